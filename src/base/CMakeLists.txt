@@ -1,0 +1,2 @@
+find_package(fmt REQUIRED)
+vento_add_module(base fmt::fmt sodium)

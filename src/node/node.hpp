@@ -1,0 +1,66 @@
+// The protocol core of one machine. It does no I/O: the daemon and the simulator are its two hosts.
+//
+// A host feeds in any number of inputs, calls poll once, applies the Output, and sleeps until the next
+// input or get_next_deadline. Packets and interface changes go to get_link_layer().
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "base/event.hpp"
+#include "link/link_layer.hpp"
+#include "node/status.hpp"
+
+namespace vento {
+
+struct NodeConfig {
+  LinkConfig link;
+  Duration lease_duration = 300s;
+  NodeId node_id = 0;
+  /// The last Output::restart_hint that was stored. It may be empty, stale or corrupt.
+  Bytes restart_hint;
+  /// Locators that a previous daemon left in this kernel, with their remaining lifetimes and no group IDs.
+  std::vector<Locator> inherited_locators;
+  /// Routes that a previous daemon left in this kernel. The core replaces or removes each of them.
+  std::vector<KernelRoute> inherited_routes;
+};
+
+/// The host applies the fields in order: a packet may acknowledge that a route or locator change is done.
+struct Output {
+  std::vector<Event> events;
+  /// Each atomically replaces any route to the same prefix.
+  std::vector<KernelRoute> replaced_routes;
+  /// If set, the complete new set of locators, preferred first. Add before removing.
+  std::optional<std::vector<Locator>> locators;
+  std::vector<Ipv6Prefix> removed_routes;
+  std::vector<Packet> packets;
+  /// If set, opaque bytes to store when convenient. Safety does not depend on them.
+  std::optional<Bytes> restart_hint;
+  /// NodeStatus::connectivity_identities may have changed.
+  bool identities_changed = false;
+};
+
+class Node {
+ public:
+  Node(Instant now, NodeConfig config, const Random::Seed& seed);
+  ~Node();
+
+  LinkLayer& get_link_layer();
+  Output poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  /// Sets the prefixes outside the mesh that this node is a gateway to.
+  void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
+  /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.
+  void begin_shutdown();
+  [[nodiscard]] bool is_shutdown_complete() const;
+
+  [[nodiscard]] NodeStatus get_status() const;
+  [[nodiscard]] std::vector<RouteStatus> get_routes() const;
+
+ private:
+  class Components;
+  std::unique_ptr<Components> components_;
+};
+
+}  // namespace vento
