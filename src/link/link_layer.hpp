@@ -1,64 +1,20 @@
 // Neighbor discovery, authentication, liveness and one reliable paced channel per neighbor. No I/O.
 #pragma once
 
-#include <array>
 #include <memory>
 #include <string>
 
-#include "address/prefix.hpp"
 #include "base/random.hpp"
+#include "link/link_types.hpp"
 
 namespace vento {
-
-/// Local handle of one adjacency (interface, link-local address, incarnation). Non-zero and never reused.
-using NeighborId = std::uint32_t;
-using MeshKey = std::array<std::uint8_t, 32>;
-using MacAddress = std::array<std::uint8_t, 6>;
-
-inline constexpr std::size_t kMaxMessageSize = 65536;
-
-/// Messages of one priority are delivered in order. A lower value is sent first.
-enum class Priority : std::uint8_t { kControl, kRouting, kDirectory };
-
-struct LinkConfig {
-  /// The first key signs and every key verifies. Empty in an open mesh.
-  std::vector<MeshKey> mesh_keys;
-  /// Peers with other sizes never become neighbors.
-  GroupSizes group_sizes = kDefaultGroupSizes;
-};
-
-struct InterfaceConfig {
-  InterfaceIndex index = 0;
-  Ipv6Address link_local_address{};
-  MacAddress mac_address{};
-  /// 0 if unknown.
-  std::uint32_t rate_kbit = 0;
-  /// 0 to derive the cost from loss and round-trip time.
-  std::uint32_t cost = 0;
-};
-
-struct NeighborInfo {
-  NodeId node_id = 0;
-  Incarnation incarnation = 0;
-  InterfaceIndex interface_index = 0;
-  Ipv6Address address{};
-  /// 16 for a clean, fast link.
-  std::uint32_t cost = 0;
-  Duration round_trip_time{};
-};
-
-struct Packet {
-  InterfaceIndex interface_index = 0;
-  /// A link-local unicast address or the protocol's multicast group.
-  Ipv6Address destination{};
-  Bytes payload;
-};
 
 /// The layer above. Its callbacks may call send_message, request_transmission and get_neighbor.
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
   virtual void handle_neighbor_up(NeighborId neighbor) = 0;
+  /// get_neighbor still answers for `neighbor` during this call; send_message refuses it.
   virtual void handle_neighbor_down(NeighborId neighbor) = 0;
   virtual void handle_cost_change(NeighborId neighbor) = 0;
   /// Returns false if `message` is malformed, which the link layer counts.
@@ -70,7 +26,8 @@ class LinkListener {
 
 class LinkLayer {
  public:
-  LinkLayer(LinkConfig config, NodeId node_id, Incarnation incarnation, Random& random, LinkListener& listener);
+  LinkLayer(LinkConfig config, NodeId node_id, Incarnation incarnation, Random& random,
+            LinkListener& listener);
   ~LinkLayer();
 
   /// Adds or updates an interface that has carrier and a usable link-local address.
@@ -80,7 +37,22 @@ class LinkLayer {
   void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload);
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
+  /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;
+  /// Returns the changes since the last call, at most one per entry. The host calls it after each poll and
+  /// applies the result before it sends the packets. A host without a neighbor cache need not call it.
+  std::vector<NeighborEntryChange> take_neighbor_entry_changes();
+
+  /// Reports that the interface sent user traffic. Its neighbors are probed quickly for the next 5 s.
+  void report_user_traffic(Instant now, InterfaceIndex index);
+  /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
+  /// The link layer subtracts its own packets. Call it every 1 to 2 s.
+  void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
+  /// Restarts the fast hello schedule, as carrier-up does.
+  void request_discovery(Instant now, InterfaceIndex index);
+  /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
+  /// step on all nodes: {old, new}, then {new, old}, then {new}.
+  void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);
 
   /// Queues `message`. It arrives exactly once, or both ends see the adjacency go down.
   /// Returns false, and drops the message, if the queue is full or the neighbor is unknown.
@@ -88,6 +60,15 @@ class LinkLayer {
   void request_transmission(NeighborId neighbor);
   /// `neighbor` must be up.
   [[nodiscard]] const NeighborInfo& get_neighbor(NeighborId neighbor) const;
+
+  /// Ordered by ID.
+  [[nodiscard]] std::vector<NeighborStatus> get_neighbors() const;
+  [[nodiscard]] std::vector<RejectedPeer> get_rejected_peers() const;
+  [[nodiscard]] const LinkCounters& get_counters() const;
+
+ private:
+  class Implementation;
+  std::unique_ptr<Implementation> implementation_;
 };
 
 }  // namespace vento

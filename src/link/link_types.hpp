@@ -1,0 +1,133 @@
+// The values that the link layer exchanges with its host and with the layer above.
+#pragma once
+
+#include <array>
+#include <optional>
+#include <string_view>
+
+#include "address/prefix.hpp"
+
+namespace vento {
+
+/// Source and destination port of every packet.
+inline constexpr std::uint16_t kLinkPort = 26901;
+/// ff02::7665:6e74. The host joins it on every interface, with multicast loopback disabled.
+inline constexpr Ipv6Address kLinkMulticastGroup{0xff, 0x02, 0, 0, 0,    0,    0,    0,
+                                                 0,    0,    0, 0, 0x76, 0x65, 0x6e, 0x74};
+/// The largest UDP payload: it fits the minimum IPv6 MTU of 1,280 bytes.
+inline constexpr std::size_t kMaxPacketSize = 1232;
+/// Ethernet, IPv6 and UDP headers. Pacing and byte counters include them.
+inline constexpr std::size_t kPacketOverhead = 62;
+inline constexpr std::size_t kMaxMessageSize = 65536;
+
+/// Local handle of one adjacency (interface, link-local address, incarnation). Non-zero and never reused.
+using NeighborId = std::uint32_t;
+using MeshKey = std::array<std::uint8_t, 32>;
+using MacAddress = std::array<std::uint8_t, 6>;
+
+/// Messages of one priority are delivered in order. A lower value is sent first.
+enum class Priority : std::uint8_t { kControl, kRouting, kDirectory };
+inline constexpr std::size_t kPriorityCount = 3;
+
+struct LinkConfig {
+  /// The first key signs and every key verifies. Empty in an open mesh.
+  std::vector<MeshKey> mesh_keys;
+  /// Peers with other sizes never become neighbors.
+  GroupSizes group_sizes = kDefaultGroupSizes;
+  /// For the simulator only; equal on all nodes. Multiplies the idle keepalive and steady hello intervals, so
+  /// that years of idle time are cheap. Silent cuts and heals of idle links are then detected as much later,
+  /// unless the host calls report_user_traffic (cut) or request_discovery (heal).
+  std::uint32_t idle_interval_scale = 1;
+};
+
+struct InterfaceConfig {
+  InterfaceIndex index = 0;
+  /// The host must send from this address: the authentication tag covers it.
+  Ipv6Address link_local_address{};
+  /// All zero if the interface has none, or if peers must resolve it by neighbor discovery.
+  MacAddress mac_address{};
+  /// 0 if unknown.
+  std::uint32_t rate_kbit = 0;
+  /// 0 to derive the cost from loss and round-trip time.
+  std::uint32_t cost = 0;
+
+  bool operator==(const InterfaceConfig&) const = default;
+};
+
+struct NeighborInfo {
+  NodeId node_id = 0;
+  Incarnation incarnation = 0;
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  /// 16 for a clean, fast link.
+  std::uint32_t cost = 0;
+  Duration round_trip_time{};
+  MacAddress mac_address{};
+};
+
+struct Packet {
+  InterfaceIndex interface_index = 0;
+  /// A link-local unicast address or kLinkMulticastGroup.
+  Ipv6Address destination{};
+  Bytes payload;
+};
+
+/// A change to the kernel's neighbor cache. With permanent entries, unicast never waits for multicast
+/// neighbor discovery.
+struct NeighborEntryChange {
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  /// If set, create or replace a permanent entry. Otherwise remove the entry, which may already be gone.
+  std::optional<MacAddress> mac_address;
+};
+
+struct NeighborStatus {
+  NeighborId id = 0;
+  NeighborInfo info;
+  Instant established_at;
+  /// Estimated probability that a packet or its reply is lost.
+  std::uint32_t loss_percent = 0;
+  /// The current limit on control traffic to this neighbor.
+  std::uint32_t pacing_rate_kbit = 0;
+  /// Message bytes that are not yet acknowledged.
+  std::size_t queued_byte_count = 0;
+  /// The interface carries user traffic, so liveness is probed at the short interval.
+  bool is_busy = false;
+};
+
+enum class RejectionReason : std::uint8_t { kOtherKey, kOtherGroupSizes, kOtherVersion, kOneWay };
+
+/// Returns "other_key", "other_group_sizes", "other_version" or "one_way".
+std::string_view get_reason_name(RejectionReason reason);
+
+/// A peer that was heard recently and cannot become a neighbor.
+struct RejectedPeer {
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  RejectionReason reason = RejectionReason::kOtherKey;
+  Instant last_heard_at;
+};
+
+/// Totals since the start.
+struct LinkCounters {
+  std::uint64_t sent_packet_count = 0;
+  std::uint64_t sent_byte_count = 0;
+  std::uint64_t received_packet_count = 0;
+  std::uint64_t received_byte_count = 0;
+  std::uint64_t malformed_packet_count = 0;
+  /// Messages for which LinkListener::handle_message returned false.
+  std::uint64_t malformed_message_count = 0;
+  /// Packets that no mesh key authenticates.
+  std::uint64_t bad_mac_count = 0;
+  /// Authentic packets that are duplicates, too old, or of an adjacency that no longer exists.
+  std::uint64_t replayed_packet_count = 0;
+  std::uint64_t retransmission_count = 0;
+  /// Messages that send_message refused because of their size or a full queue.
+  std::uint64_t refused_message_count = 0;
+  std::uint64_t neighbor_up_count = 0;
+  std::uint64_t neighbor_down_count = 0;
+  /// Times that flap damping suppressed a peer.
+  std::uint64_t damped_flap_count = 0;
+};
+
+}  // namespace vento
