@@ -1,0 +1,141 @@
+// The entries of a run record, and their JSON Lines form. docs/record-format.md defines each of them.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <variant>
+
+#include "address/prefix.hpp"
+#include "scenario/scenario.hpp"
+
+namespace vento {
+
+class ScenarioIndex;
+
+struct RunEntry {
+  std::string runner;
+  /// "vento", "babeld" or "yggdrasil".
+  std::string daemon = "vento";
+  /// Bounds the error of any entry's time.
+  Duration uncertainty{};
+  /// Bounds the additional delay of an IdentitiesEntry.
+  Duration identity_uncertainty{};
+  std::vector<std::string> unapplied_link_attributes;
+};
+
+struct InterfaceEntry {
+  NodeIndex node = 0;
+  InterfaceIndex index = 0;
+  LinkIndex link = 0;
+};
+
+struct TimeZeroEntry {};
+
+struct AddressEntry {
+  NodeIndex node = 0;
+  Ipv6Address address{};
+  bool present = true;
+  bool preferred = true;
+};
+
+struct GroupsEntry {
+  NodeIndex node = 0;
+  Ipv6Address address{};
+  GroupIds group_ids{};
+};
+
+struct RouteEntry {
+  NodeIndex node = 0;
+  Ipv6Prefix prefix;
+  bool present = true;
+  /// 0 for an `unreachable` route.
+  InterfaceIndex index = 0;
+};
+
+/// Replaces all connectivity identities of `node`.
+struct IdentitiesEntry {
+  NodeIndex node = 0;
+  std::vector<std::vector<GroupId>> identities;
+};
+
+struct EventEntry {
+  NodeIndex node = 0;
+  std::string kind;
+  std::string detail;
+  std::int64_t value = 0;
+};
+
+/// Packets of Scenario::flows[flow] that were sent at the entry's time, or up to 100 ms later.
+struct FlowEntry {
+  std::uint32_t flow = 0;
+  std::uint32_t sent_count = 1;
+  /// Excludes packets dropped by a link's configured loss.
+  std::uint32_t lost_count = 0;
+};
+
+/// One probe round from `source` to all locators of the migrating node `target`.
+struct MoverProbeEntry {
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  bool answered = true;
+};
+
+/// A packet probe between a sampled pair of nodes.
+struct ProbeEntry {
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  bool answered = true;
+};
+
+/// Control bytes that `node` sent on a rate-limited link since the previous entry for that direction.
+struct ControlEntry {
+  NodeIndex node = 0;
+  LinkIndex link = 0;
+  std::uint64_t byte_count = 0;
+};
+
+/// Control bytes sent on `direction_count` link directions during an idle interval of length `duration`.
+struct IdleControlEntry {
+  std::uint64_t byte_count = 0;
+  std::uint64_t direction_count = 0;
+  Duration duration{};
+};
+
+struct ResourcesEntry {
+  std::uint64_t rss_max_kib = 0;
+  double host_cpu_percent = 0;
+};
+
+/// A runner's own measurement, copied to the report as the field `name`.
+struct MetricEntry {
+  std::string name;
+  double value = 0;
+};
+
+/// Only advances the time. `vento-check --follow` answers it with a progress line.
+struct QueryEntry {};
+
+struct EndEntry {};
+
+using EntryBody =
+    std::variant<RunEntry, InterfaceEntry, TimeZeroEntry, Operation, AddressEntry, GroupsEntry, RouteEntry,
+                 IdentitiesEntry, EventEntry, FlowEntry, MoverProbeEntry, ProbeEntry, ControlEntry,
+                 IdleControlEntry, ResourcesEntry, MetricEntry, QueryEntry, EndEntry>;
+
+struct RecordEntry {
+  /// Since the daemons were started.
+  Duration time{};
+  EntryBody body;
+};
+
+/// Returns one line of JSON, without the newline.
+std::string format_entry(const Scenario& scenario, const RecordEntry& entry);
+
+/// Returns no value for a blank line or an unknown `type`. Throws InputError.
+std::optional<RecordEntry> parse_entry(const ScenarioIndex& index, std::string_view line);
+
+/// Calls `consume` with the entries of all files in time order. Throws InputError with the file and line.
+void read_records(const Scenario& scenario, const std::vector<std::filesystem::path>& paths,
+                  const std::function<void(const RecordEntry&)>& consume);
+
+}  // namespace vento

@@ -1,0 +1,110 @@
+// A validated scenario: topology, timed operations and flows. See docs/scenarios.md.
+//
+// Files name nodes by ID. In memory, nodes and links are indexes into Scenario::nodes and Scenario::links.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <stdexcept>
+#include <string>
+#include <string_view>
+
+#include "base/types.hpp"
+
+namespace vento {
+
+using NodeIndex = std::uint32_t;
+using LinkIndex = std::uint32_t;
+
+/// An invalid scenario or record. The message names the field. Programs exit with status 2.
+class InputError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+enum class OperationKind : std::uint8_t {
+  kStart,
+  kStop,
+  kKill,
+  kPause,
+  kResume,
+  kWipeState,
+  kSnapshotState,
+  kRestoreState,
+  kCorruptState,
+  kCloneState,
+  kPowerOff,
+  kLinkDown,
+  kLinkCut,
+  kLinkUp,
+};
+
+struct ScenarioNode {
+  std::int64_t id = 0;
+  bool up = true;
+};
+
+struct ScenarioLink {
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  bool up = true;
+  /// 0 for an unlimited rate.
+  double rate_kbit = 0;
+  double delay_ms = 0;
+  double loss_percent = 0;
+  double multicast_loss_percent = 0;
+  double reorder_percent = 0;
+  double duplicate_percent = 0;
+
+  [[nodiscard]] NodeIndex get_peer(NodeIndex node) const { return node == source ? target : source; }
+};
+
+/// One direction of a link.
+struct DirectedLink {
+  LinkIndex link = 0;
+  NodeIndex sender = 0;
+};
+
+struct Operation {
+  OperationKind kind = OperationKind::kStart;
+  std::vector<NodeIndex> nodes;
+  /// `sender` is the first node of the pair in the file. It matters only if `one_way` is set.
+  std::vector<DirectedLink> links;
+  bool one_way = false;
+};
+
+struct ScenarioEvent {
+  /// Offset from time 0.
+  Duration at{};
+  Operation operation;
+};
+
+struct ScenarioFlow {
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  double rate_pps = 20;
+};
+
+struct Scenario {
+  std::vector<ScenarioNode> nodes;
+  std::vector<ScenarioLink> links;
+  /// Sorted by time; events with equal times keep their file order.
+  std::vector<ScenarioEvent> events;
+  std::vector<ScenarioFlow> flows;
+  /// From time 0 to the end of the run.
+  Duration duration{};
+  bool may_exhaust = false;
+};
+
+/// Returns the name used in files, such as "link_up".
+std::string_view get_operation_name(OperationKind kind);
+inline bool is_link_operation(OperationKind kind) { return kind >= OperationKind::kLinkDown; }
+
+/// Both throw InputError.
+Scenario parse_scenario(std::string_view text);
+Scenario load_scenario(const std::filesystem::path& path);
+
+/// Returns `scenario` as one line of JSON with every default filled in. parse_scenario accepts it.
+std::string format_scenario(const Scenario& scenario);
+
+}  // namespace vento
