@@ -1,0 +1,1 @@
+vento_add_module(check vento_scenario vento_address)
