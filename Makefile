@@ -1,0 +1,97 @@
+# Entry points for Debian 12. Each target installs the packages that it needs. See docs/development.md.
+
+JOBS ?= $(shell nproc)
+FUZZ_SECONDS ?= 60
+# Debian's python3-* packages are visible only to Debian's interpreter.
+PYTHON ?= /usr/bin/python3
+# Clang 14, Debian's default, cannot compile the <ranges> header of libstdc++ 12.
+CLANG_VERSION := 19
+
+BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libboost-dev libcli11-dev libfmt-dev libmnl-dev \
+	libprotozero-dev libsodium-dev libtomlplusplus-dev nlohmann-json3-dev python3 iproute2 nftables
+CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgtest-dev libgmock-dev
+FORMAT_PACKAGES := git clang-format-14 black
+LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck
+TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-jsonschema \
+	iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium
+BENCH_PACKAGES := babeld yggdrasil python3-matplotlib
+
+list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
+list_scripts = $(shell awk 'FNR == 1 && /^.!.*$(1)/ { print FILENAME } { nextfile }' $(call list_files))
+CXX_FILES = $(call list_files,'*.cpp' '*.hpp')
+PYTHON_FILES = $(sort $(call list_files,'*.py') $(filter-out %.in,$(call list_scripts,python)))
+SHELL_FILES = $(call list_scripts,sh)
+
+configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING
+CLANG_OPTIONS := -DCMAKE_CXX_COMPILER=clang++-$(CLANG_VERSION) -DCMAKE_BUILD_TYPE=Debug \
+	-DCMAKE_CXX_FLAGS_DEBUG=-g1 -DVENTO_SANITIZE=ON -DCMAKE_COMPILE_WARNING_AS_ERROR=ON
+CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
+
+.NOTPARALLEL:
+.PHONY: build demo bench format lint fuzz clean build-packages configure-fuzz build-tests \
+	test test-unit test-sanitize test-models test-system
+
+build: build-packages
+	$(call configure,build) -DBUILD_TESTING=OFF
+	cmake --build build -j $(JOBS)
+
+demo: build-packages
+	$(call configure,build) -DBUILD_TESTING=OFF
+	cmake --build build -j $(JOBS) --target demo-programs
+	build/bin/vento-lab demo
+
+bench: build
+	@tools/install-packages $(BENCH_PACKAGES)
+	bench/run $(BENCH_OPTIONS)
+
+format:
+	@tools/install-packages $(FORMAT_PACKAGES)
+	@clang-format-14 -i $(CXX_FILES)
+	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
+
+lint: configure-fuzz
+	@tools/install-packages $(FORMAT_PACKAGES) $(LINT_PACKAGES)
+	@echo clang-format && clang-format-14 --dry-run --Werror $(CXX_FILES)
+	@echo shellcheck && shellcheck $(SHELL_FILES)
+	@echo flake8 && $(PYTHON) -m flake8 $(PYTHON_FILES)
+	@echo mypy && $(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
+	@echo clang-tidy && ls -S $(filter %.cpp,$(CXX_FILES)) | xargs -n 1 -P $(JOBS) \
+		clang-tidy-$(CLANG_VERSION) -p build/fuzz --quiet --extra-arg=-fno-caret-diagnostics
+
+test: FUZZ_SECONDS = 10
+test: lint test-unit test-sanitize fuzz test-models test-system
+
+test-unit: build-tests
+	$(CTEST) build
+
+test-sanitize: build-packages
+	@tools/install-packages $(CLANG_PACKAGES)
+	$(call configure,build/sanitize) $(CLANG_OPTIONS)
+	cmake --build build/sanitize -j $(JOBS)
+	$(CTEST) build/sanitize
+
+fuzz: configure-fuzz
+	cmake --build build/fuzz -j $(JOBS) --target fuzz-programs
+	find build/fuzz -path '*/fuzzers/*' -type f | xargs -r -n 1 -P $(JOBS) tools/run-fuzzer $(FUZZ_SECONDS)
+
+test-models:
+	@tools/install-packages spin gcc libc6-dev
+	models/check
+
+test-system: build-tests
+	$(PYTHON) -m pytest $(PYTEST_OPTIONS)
+
+clean:
+	rm -rf build
+
+build-packages:
+	@tools/install-packages $(BUILD_PACKAGES)
+
+build-tests: build-packages
+	@tools/install-packages $(TEST_PACKAGES)
+	$(call configure,build) -DBUILD_TESTING=ON
+	cmake --build build -j $(JOBS)
+
+configure-fuzz: build-packages
+	@tools/install-packages git $(CLANG_PACKAGES)
+	$(call configure,build/fuzz) $(CLANG_OPTIONS) -DVENTO_FUZZ=ON

@@ -1,0 +1,14 @@
+# Warnings, hardening and instrumentation for every target.
+add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
+add_compile_options(-fstack-protector-strong -ffunction-sections -fdata-sections)
+add_link_options(LINKER:--gc-sections LINKER:--as-needed LINKER:-z,relro,-z,now)
+
+if(VENTO_SANITIZE)
+  add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
+  add_link_options(-fsanitize=address,undefined)
+endif()
+
+if(VENTO_FUZZ)
+  add_compile_options(-fsanitize=fuzzer-no-link)
+endif()

@@ -1,0 +1,32 @@
+# Builds the current directory as the library vento_NAME, linked to the remaining arguments, its
+# *_test.cpp files as the test program tests/NAME_test, and each *_fuzz.cpp file as a program in fuzzers/.
+function(vento_add_module name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+  list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cpp$")
+  add_library(vento_${name} STATIC ${sources})
+  target_include_directories(vento_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  target_link_libraries(vento_${name} PUBLIC ${ARGN})
+
+  file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
+  if(BUILD_TESTING AND tests)
+    add_executable(${name}_test ${tests})
+    set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
+    target_link_libraries(${name}_test PRIVATE vento_${name} GTest::gtest_main)
+    add_test(NAME ${name}_test COMMAND ${name}_test)
+  endif()
+
+  if(VENTO_FUZZ)
+    file(GLOB fuzzer_sources CONFIGURE_DEPENDS *_fuzz.cpp)
+    foreach(fuzzer_source ${fuzzer_sources})
+      get_filename_component(fuzzer ${fuzzer_source} NAME_WE)
+      set(fuzzer ${name}_${fuzzer})
+      add_executable(${fuzzer} ${fuzzer_source})
+      set_target_properties(${fuzzer} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/fuzzers)
+      target_link_libraries(${fuzzer} PRIVATE vento_${name})
+      target_link_options(${fuzzer} PRIVATE -fsanitize=fuzzer)
+      add_dependencies(fuzz-programs ${fuzzer})
+    endforeach()
+  endif()
+endfunction()
+
+add_custom_target(fuzz-programs)
