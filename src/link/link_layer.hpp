@@ -26,7 +26,7 @@ class LinkListener {
 
 class LinkLayer {
  public:
-  LinkLayer(LinkConfig config, NodeId node_id, Incarnation incarnation, Random& random,
+  LinkLayer(const LinkConfig& config, NodeId node_id, Incarnation incarnation, Random& random,
             LinkListener& listener);
   ~LinkLayer();
 
@@ -67,8 +67,8 @@ class LinkLayer {
   [[nodiscard]] const LinkCounters& get_counters() const;
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  struct State;
+  std::unique_ptr<State> state_;
 };
 
 }  // namespace vento

@@ -19,6 +19,8 @@ inline constexpr std::size_t kMaxPacketSize = 1232;
 /// Ethernet, IPv6 and UDP headers. Pacing and byte counters include them.
 inline constexpr std::size_t kPacketOverhead = 62;
 inline constexpr std::size_t kMaxMessageSize = 65536;
+/// Neighbors plus addresses in a handshake. Packets from further addresses are dropped.
+inline constexpr std::size_t kMaxPeerCount = 4096;
 
 /// Local handle of one adjacency (interface, link-local address, incarnation). Non-zero and never reused.
 using NeighborId = std::uint32_t;

@@ -1,0 +1,57 @@
+#include "link/authenticator.hpp"
+
+#include <sodium.h>
+
+#include <algorithm>
+
+#include "link/packet.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+using Key = std::array<std::uint8_t, crypto_shorthash_siphash24_KEYBYTES>;
+using Tag = std::array<std::uint8_t, kTagSize>;
+static_assert(kTagSize == crypto_shorthash_siphash24_BYTES &&
+              sizeof(Key) == crypto_shorthash_siphashx24_BYTES);
+
+Key derive_link_key(ByteSpan mesh_key) {
+  constexpr std::string_view kContext = "vento link authentication";
+  Key key{};
+  crypto_generichash(key.data(), key.size(), reinterpret_cast<const std::uint8_t*>(kContext.data()),
+                     kContext.size(), mesh_key.data(), mesh_key.size());
+  return key;
+}
+
+Tag compute_tag(const Key& link_key, const Ipv6Address& source, ByteSpan payload) {
+  Key source_key{};
+  crypto_shorthash_siphashx24(source_key.data(), source.data(), source.size(), link_key.data());
+  Tag tag{};
+  crypto_shorthash_siphash24(tag.data(), payload.data(), payload.size() - kTagSize, source_key.data());
+  return tag;
+}
+
+}  // namespace
+
+Authenticator::Authenticator(const std::vector<MeshKey>& mesh_keys) {
+  for (const MeshKey& mesh_key : mesh_keys) {
+    link_keys_.push_back(derive_link_key(mesh_key));
+  }
+  if (link_keys_.empty()) {
+    link_keys_.push_back(derive_link_key({}));
+  }
+}
+
+void Authenticator::sign_packet(const Ipv6Address& source, Bytes& payload) const {
+  const Tag tag = compute_tag(link_keys_.front(), source, payload);
+  std::copy_backward(tag.begin(), tag.end(), payload.end());
+}
+
+bool Authenticator::verify_packet(const Ipv6Address& source, ByteSpan payload) const {
+  return payload.size() > kTagSize && payload.size() <= kMaxPacketSize &&
+         std::any_of(link_keys_.begin(), link_keys_.end(), [&](const Key& key) {
+           return sodium_memcmp(compute_tag(key, source, payload).data(), payload.last(kTagSize).data(),
+                                kTagSize) == 0;
+         });
+}
+
+}  // namespace vento::link_detail

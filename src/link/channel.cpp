@@ -1,0 +1,233 @@
+#include "link/channel.hpp"
+
+#include <cmath>
+#include <utility>
+
+namespace vento::link_detail {
+namespace {
+
+constexpr std::array kPriorities{Priority::kControl, Priority::kRouting, Priority::kDirectory};
+/// Below PacketWindow::kSize, so that one acknowledgment covers the whole flight.
+constexpr std::size_t kMaxFlightPacketCount = 48;
+constexpr int kPacketsPerAcknowledgment = 4;
+/// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
+/// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
+constexpr std::size_t kMaxRepeatedTailSize = 400;
+constexpr std::uint32_t kMaxTailRepeatCount = 4;
+
+}  // namespace
+
+Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, const ChannelPolicy& policy,
+                 LinkListener& listener, LinkCounters& counters)
+    : policy_(policy),
+      listener_(listener),
+      counters_(counters),
+      quality_(now, round_trip_time),
+      liveness_(now, policy.probing, quality_),
+      pacer_(now, kDefaultCapacity),
+      largest_received_at_(now),
+      flush_at_(now),
+      neighbor_(neighbor) {}
+
+bool Channel::enqueue_message(Priority priority, Bytes message) {
+  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message));
+  counters_.refused_message_count += is_accepted ? 0 : 1;
+  return is_accepted;
+}
+
+void Channel::request_probe(Instant now) {
+  if (!liveness_.is_waiting()) {
+    is_probe_due_ = true;
+    flush_at_ = now;
+  }
+}
+
+void Channel::request_hello_report(Instant now) {
+  is_hello_report_due_ = true;
+  flush_at_ = std::min(flush_at_, now + kAckDelay);
+}
+
+bool Channel::receive_packet(Instant now, const ChannelFields& fields) {
+  if (!received_.is_fresh(fields.number)) {
+    ++counters_.replayed_packet_count;
+    return false;
+  }
+  if (fields.largest_received >= next_number_ || has_stream_error_) {
+    ++counters_.malformed_packet_count;
+    return false;
+  }
+  const WindowChange change = received_.insert(fields.number);
+  if (change.sent_count > 0) {
+    largest_received_at_ = now;
+  }
+  quality_.record_inbound(change);
+  liveness_.record_reception();
+  schedule_acknowledgment(now, fields, change.sent_count > 1);
+  apply_acknowledgment(now, fields);
+  quality_.update_cost(now);
+
+  const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
+    counters_.malformed_message_count += listener_.handle_message(neighbor_, priority, message) ? 0 : 1;
+  };
+  has_stream_error_ =
+      !std::all_of(fields.segments.begin(), fields.segments.end(), [&](const Segment& segment) {
+        return receivers_[static_cast<std::size_t>(segment.priority)].receive_segment(segment,
+                                                                                      handle_message);
+      });
+  if (has_stream_error_) {
+    ++counters_.malformed_packet_count;
+    flush_at_ = now;
+  }
+  return !has_stream_error_;
+}
+
+void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap) {
+  if (fields.is_probe || !fields.segments.empty()) {
+    const bool is_urgent =
+        ++unacknowledged_packet_count_ >= kPacketsPerAcknowledgment || fields.is_probe || follows_gap;
+    flush_at_ = std::min(flush_at_, is_urgent ? now : now + kAckDelay);
+  }
+}
+
+void Channel::apply_acknowledgment(Instant now, const ChannelFields& fields) {
+  const WindowChange change = acknowledged_.merge({fields.largest_received, ~fields.missing_mask});
+  quality_.record_outbound(change);
+  if (change.sent_count == 0) {
+    return;
+  }
+  auto packet = flight_.begin();
+  for (; packet != flight_.end() && packet->number <= acknowledged_.largest; ++packet) {
+    flight_size_ -= packet->size;
+    if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
+      const Duration sample = std::max(now - packet->sent_at - fields.ack_delay, Duration::zero());
+      quality_.record_round_trip(now, sample);
+      capacity_estimator_.record_excess_delay(now, packet->size, sample - quality_.get_min_round_trip());
+    }
+    if (acknowledged_.contains(packet->number)) {
+      capacity_estimator_.record_delivery(now, packet->sent_at, packet->size, quality_.get_min_round_trip());
+    }
+  }
+  flight_.erase(flight_.begin(), packet);
+  if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
+    flight_.shrink_to_fit();
+  }
+  for (StreamSender& sender : senders_) {
+    sender.apply_acknowledgment(acknowledged_);
+  }
+  liveness_.record_progress(now, flight_.empty() ? kNever : flight_.front().sent_at);
+  update_pacer(now);
+}
+
+void Channel::update_pacer(Instant now) {
+  pacer_.set_capacity(now, policy_.capacity != 0 ? policy_.capacity : capacity_estimator_.get_capacity());
+}
+
+void Channel::run_probe_timer(Instant now) {
+  if (now < liveness_.get_deadline()) {
+    return;
+  }
+  liveness_.record_probe(now);
+  is_probe_due_ = true;
+  if (liveness_.get_retry_count() <= kMaxTailRepeatCount) {
+    for (StreamSender& sender : senders_) {
+      sender.retransmit_tail(kMaxRepeatedTailSize);
+    }
+  }
+}
+
+bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFields& fields) {
+  update_pacer(now);
+  run_probe_timer(now);
+  fields.is_padded = trial_packet_count_ > 0;
+  if (fields.is_padded && --trial_packet_count_ == 0) {
+    is_probe_due_ = true;
+  }
+  SegmentBatch batch{next_number_, segment_capacity, fields.segments, counters_.retransmission_count};
+  for (const Priority priority : kPriorities) {
+    if (fields.is_padded || get_send_time(priority) <= now) {
+      fill_batch(priority, batch);
+      // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
+      is_probe_due_ |= get_sender(priority).has_sendable_segment() &&
+                       flight_size_ + kMaxPacketSize + kPacketOverhead >=
+                           pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
+    }
+  }
+  if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
+    return false;
+  }
+  fields.number = next_number_++;
+  fields.largest_received = received_.largest;
+  fields.missing_mask = ~received_.arrived_mask;
+  fields.ack_delay = now - largest_received_at_;
+  fields.is_probe = std::exchange(is_probe_due_, false);
+  fields.has_hello_report = std::exchange(is_hello_report_due_, false);
+  flush_at_ = trial_packet_count_ > 0 ? now : kNever;
+  unacknowledged_packet_count_ = 0;
+  return true;
+}
+
+void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
+  StreamSender& sender = get_sender(priority);
+  sender.fill_batch(batch);
+  while (priority == Priority::kRouting && sender.is_drained() &&
+         std::exchange(is_transmission_requested_, false)) {
+    Bytes message = listener_.produce_message(neighbor_);
+    if (message.empty()) {
+      break;
+    }
+    is_transmission_requested_ = true;
+    enqueue_message(priority, std::move(message));
+    sender.fill_batch(batch);
+  }
+}
+
+void Channel::record_transmission(Instant now, const ChannelFields& fields, std::size_t size) {
+  pacer_.charge_packet(now, size);
+  if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
+    return;
+  }
+  if (flight_.empty()) {
+    capacity_estimator_.record_flight_start(now);
+  }
+  flight_.push_back({fields.number, now, size});
+  flight_size_ += size;
+  liveness_.record_transmission(now);
+
+  const bool is_budget_low = !fields.segments.empty() && pacer_.get_release_time(Priority::kDirectory) > now;
+  // A large flight is a train already, and its acknowledgments will tell as much as a trial.
+  const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
+  if (policy_.capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
+    trial_packet_count_ = capacity_estimator_.start_trial(now);
+    flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
+  }
+}
+
+Instant Channel::get_send_time(Priority priority) const {
+  const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
+  const bool has_data = sender.has_sendable_segment() ||
+                        (priority == Priority::kRouting && is_transmission_requested_ && sender.is_drained());
+  if (!has_data || flight_.size() >= kMaxFlightPacketCount ||
+      flight_size_ >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
+    return kNever;
+  }
+  return pacer_.get_release_time(priority);
+}
+
+Instant Channel::get_deadline() const {
+  Instant deadline = std::min(flush_at_, liveness_.get_deadline());
+  for (const Priority priority : kPriorities) {
+    deadline = std::min(deadline, get_send_time(priority));
+  }
+  return deadline;
+}
+
+void Channel::fill_status(Instant now, NeighborStatus& status) const {
+  status.loss_percent = static_cast<std::uint32_t>(std::lround(100 * quality_.get_round_trip_loss()));
+  status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
+  status.is_busy = now < policy_.probing.busy_until;
+  for (const StreamSender& sender : senders_) {
+    status.queued_byte_count += sender.get_queued_byte_count();
+  }
+}
+
+}  // namespace vento::link_detail

@@ -1,0 +1,94 @@
+// The reliable, paced channel of one adjacency: it numbers and acknowledges packets and decides what the next
+// one carries. Every packet acknowledges the latest 64 of the other direction.
+#pragma once
+
+#include "link/capacity_estimator.hpp"
+#include "link/link_layer.hpp"
+#include "link/liveness.hpp"
+#include "link/message_stream.hpp"
+#include "link/pacer.hpp"
+
+namespace vento::link_detail {
+
+/// Shared by the channels of one interface.
+struct ChannelPolicy {
+  ProbePolicy probing;
+  /// Each neighbor's share of the configured rate in bytes per second; 0 if no rate is configured.
+  std::int64_t capacity = 0;
+};
+
+class Channel {
+ public:
+  Channel(Instant now, Duration round_trip_time, NeighborId neighbor, const ChannelPolicy& policy,
+          LinkListener& listener, LinkCounters& counters);
+  Channel(const Channel&) = delete;
+  Channel& operator=(const Channel&) = delete;
+
+  bool enqueue_message(Priority priority, Bytes message);
+  void request_transmission() { is_transmission_requested_ = true; }
+  /// Checks at once that the neighbor still has this adjacency.
+  void request_probe(Instant now);
+  void request_hello_report(Instant now);
+
+  /// Delivers the messages that `fields` completes. Returns false if the packet was counted and dropped.
+  bool receive_packet(Instant now, const ChannelFields& fields);
+  /// Fills the empty `fields`, with at most `segment_capacity` bytes of segments. Returns false if no packet
+  /// is due. Otherwise the caller sends the packet and calls record_transmission.
+  bool build_packet(Instant now, std::size_t segment_capacity, ChannelFields& fields);
+  void record_transmission(Instant now, const ChannelFields& fields, std::size_t size);
+
+  [[nodiscard]] Instant get_deadline() const;
+  /// Whether the neighbor stopped answering or violated the protocol.
+  [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
+  [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
+  [[nodiscard]] const LinkQuality& get_quality() const { return quality_; }
+  /// Sets the fields of `status` that describe the channel.
+  void fill_status(Instant now, NeighborStatus& status) const;
+
+ private:
+  /// A packet that the neighbor must acknowledge.
+  struct SentPacket {
+    PacketNumber number = 0;
+    Instant sent_at;
+    std::size_t size = 0;
+  };
+
+  void apply_acknowledgment(Instant now, const ChannelFields& fields);
+  void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
+  void run_probe_timer(Instant now);
+  void update_pacer(Instant now);
+  void fill_batch(Priority priority, SegmentBatch& batch);
+  /// Returns when `priority` may send its next segment; kNever if it has none or awaits an acknowledgment.
+  [[nodiscard]] Instant get_send_time(Priority priority) const;
+  StreamSender& get_sender(Priority priority) { return senders_[static_cast<std::size_t>(priority)]; }
+
+  const ChannelPolicy& policy_;
+  LinkListener& listener_;
+  LinkCounters& counters_;
+  LinkQuality quality_;
+  Liveness liveness_;
+  CapacityEstimator capacity_estimator_;
+  Pacer pacer_;
+  std::array<StreamSender, kPriorityCount> senders_{
+      StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
+  std::array<StreamReceiver, kPriorityCount> receivers_;
+  PacketWindow received_;
+  PacketWindow acknowledged_;
+  /// Ordered by number.
+  std::vector<SentPacket> flight_;
+  std::size_t flight_size_ = 0;
+  PacketNumber next_number_ = 1;
+  Instant largest_received_at_;
+  /// When a packet is due even if it has no segment.
+  Instant flush_at_;
+  NeighborId neighbor_;
+  int unacknowledged_packet_count_ = 0;
+  int trial_packet_count_ = 0;
+  /// The first packet is a probe, which completes the neighbor's handshake.
+  bool is_probe_due_ = true;
+  bool is_hello_report_due_ = false;
+  bool is_transmission_requested_ = false;
+  bool has_stream_error_ = false;
+};
+
+}  // namespace vento::link_detail

@@ -1,0 +1,137 @@
+// Reliable delivery, priorities and pacing. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "link/message_stream.hpp"
+#include "link/test_network.hpp"
+
+namespace vento::link_test {
+namespace {
+
+class ChannelTest : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, ChannelTest, testing::Range(0, 20));
+
+TEST_P(ChannelTest, DeliversEveryMessageOnceAndInOrder) {
+  Network network(GetParam(), {.delay = 2ms, .jitter = 20ms, .loss_percent = 25, .duplicate_percent = 20});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.right.echoes_messages = true;
+  std::map<Priority, std::vector<Bytes>> expected;
+  for (int index = 0; index < 300; ++index) {
+    Bytes message(index == 100 ? kMaxMessageSize : network.random.draw_below(index % 10 == 0 ? 4000 : 100));
+    std::generate(message.begin(), message.end(), [&] { return network.random.draw_below(256); });
+    const auto priority = static_cast<Priority>(network.random.draw_below(kPriorityCount));
+    expected[priority].push_back(message);
+    ASSERT_TRUE(network.left.link->send_message(network.left.neighbor, priority, message));
+    network.run_for(network.draw_duration(10ms));
+  }
+  network.run_for(10min);
+  EXPECT_TRUE(network.right.messages == expected);
+  EXPECT_TRUE(network.left.messages == expected);
+  EXPECT_EQ(network.left.link->get_neighbors().at(0).queued_byte_count, 0U);
+}
+
+TEST_P(ChannelTest, StaysUnderAFifthOfTheRateInAnyFiveSeconds) {
+  const std::vector<std::pair<Conditions, bool>> cases{
+      {kBridge, false},
+      {{.rate_kbit = 256, .shaper_burst_size = 4096}, false},
+      {{.delay = 25ms, .jitter = 10ms, .rate_kbit = 256, .shaper_burst_size = 1600}, false},
+      {{.delay = 25ms, .loss_percent = 10, .rate_kbit = 64}, true},
+      {{.rate_kbit = 1000}, true}};
+  for (const auto& [conditions, is_configured] : cases) {
+    Network network(GetParam(), conditions);
+    network.left.interface.rate_kbit = is_configured ? conditions.rate_kbit : 0;
+    network.restart_host(network.left);
+    ASSERT_TRUE(network.wait_for_adjacency());
+    const auto budget = static_cast<std::size_t>(conditions.rate_kbit * 1000 / 8);
+    const int batch_size = GetParam() % 2 == 0 ? 1 : 100;
+    for (int index = 0; index < 800; index += batch_size) {
+      network.left.send_messages(static_cast<Priority>(GetParam() % kPriorityCount), batch_size,
+                                 budget / 100);
+      network.run_busy_for(25ms * batch_size);
+    }
+    EXPECT_LE(network.left.get_peak_byte_count(), budget) << conditions.shaper_burst_size;
+    EXPECT_GE(network.left.get_peak_byte_count(), budget / 2);
+  }
+}
+
+TEST_P(ChannelTest, SpeedsUpForABacklogOnAFastLink) {
+  Network network(GetParam(), {.delay = 100us + GetParam() % 20 * 500us, .rate_kbit = 100'000});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  const auto priority = static_cast<Priority>(GetParam() % kPriorityCount);
+  network.left.send_messages(priority, 1000, 200);
+  EXPECT_TRUE(network.wait_for_messages(network.right, priority, 1000, 1s));
+}
+
+TEST_P(ChannelTest, SpeedsUpForSequentialRequestsOnAFastLink) {
+  const Duration delay = 100us + GetParam() % 20 * 500us;
+  Network network(GetParam(), {.delay = delay, .rate_kbit = 100'000});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.right.echoes_messages = true;
+  for (std::size_t count = 1; count <= 1000; ++count) {
+    network.left.send_messages(Priority::kControl, 1, 60);
+    ASSERT_TRUE(network.wait_for_messages(network.left, Priority::kControl, count, 2 * delay + 2ms)) << count;
+  }
+}
+
+TEST_P(ChannelTest, BulkTransferDoesNotHoldBackControlMessages) {
+  Network network(GetParam(), {.delay = 25ms, .rate_kbit = 256});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.send_messages(Priority::kDirectory, 1200, 150);
+  for (std::size_t count = 1; count <= 50; ++count) {
+    network.run_for(network.draw_duration(200ms));
+    network.left.send_messages(Priority::kControl, 1, 60);
+    ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kControl, count, 130ms)) << count;
+  }
+}
+
+TEST(ChannelScenarioTest, RepeatsALostTailAfterAboutOneRoundTrip) {
+  Network network(1, {.delay = 25ms});
+  network.run_for(1s);
+  network.should_drop = [count = 0](const Packet&) mutable { return count++ == 0; };
+  network.left.send_messages(Priority::kControl, 1, 60);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 95ms));
+}
+
+TEST(ChannelScenarioTest, CoalescesQueuedAndProducedMessages) {
+  Network network(1);
+  network.run_for(500ms);
+  network.left.sent_packets.clear();
+  network.left.send_messages(Priority::kControl, 10, 20);
+  network.left.messages_to_produce.assign(10, Bytes(20));
+  network.left.link->request_transmission(network.left.neighbor);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 10, 100us));
+  EXPECT_EQ(network.left.sent_packets.size(), 1U);
+}
+
+TEST(ChannelScenarioTest, ProducesMessagesOnlyWhenTheyCanBeSent) {
+  Network network(1, {.rate_kbit = 256});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.messages_to_produce.assign(100, Bytes(1000));
+  network.left.link->request_transmission(network.left.neighbor);
+  ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 50, 1min));
+  EXPECT_GE(network.left.messages_to_produce.size(), 48U);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 100, 1min));
+}
+
+TEST(ChannelScenarioTest, CountsRefusedAndMalformedMessages) {
+  Network network(1);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  EXPECT_FALSE(network.left.link->send_message(network.left.neighbor + 1, Priority::kControl, Bytes(1)));
+  network.left.send_messages(Priority::kControl, 1, kMaxMessageSize + 1);
+  network.left.send_messages(Priority::kDirectory, 17, kMaxMessageSize);
+  network.left.send_messages(Priority::kControl, link_detail::kMaxQueuedMessageCount + 1, 0);
+  EXPECT_EQ(network.left.link->get_counters().refused_message_count, 3U);
+  network.run_for(10s);
+  EXPECT_EQ(network.right.link->get_counters().malformed_message_count, link_detail::kMaxQueuedMessageCount);
+}
+
+TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
+  const auto fail_test = [](Priority, ByteSpan) { FAIL() << "no message is complete"; };
+  const Bytes data(kMaxMessageSize / 2 + 1);
+  link_detail::StreamReceiver receiver;
+  EXPECT_FALSE(receiver.receive_segment({.sequence = link_detail::kSegmentWindowSize}, fail_test));
+  EXPECT_TRUE(receiver.receive_segment({.sequence = 0, .data = data}, fail_test));
+  EXPECT_FALSE(receiver.receive_segment({.sequence = 1, .ends_message = true, .data = data}, fail_test));
+}
+
+}  // namespace
+}  // namespace vento::link_test

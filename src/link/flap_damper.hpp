@@ -1,0 +1,33 @@
+// Delays the next adjacency with a peer that keeps failing.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace vento::link_detail {
+
+/// Each failure adds a penalty that drains in real time. Three failures in a row are free, and so is one
+/// every 20 s. The longest suppression is 10 s, which leaves time to converge within 30 s of the last change.
+class FlapDamper {
+ public:
+  /// Returns true if this failure suppresses the peer.
+  bool record_failure(Instant now) {
+    penalty_end_ = std::min(std::max(penalty_end_, now) + kPenaltyPerFailure, now + kMaxPenalty);
+    release_time_ = now + (penalty_end_ - now - kFreePenalty) / kSuppressionDivisor;
+    return release_time_ > now;
+  }
+
+  [[nodiscard]] Instant get_release_time() const { return release_time_; }
+
+ private:
+  static constexpr Duration kPenaltyPerFailure = 20s;
+  static constexpr Duration kFreePenalty = 60s;
+  static constexpr Duration kMaxPenalty = 120s;
+  static constexpr int kSuppressionDivisor = 6;
+
+  Instant penalty_end_ = Instant::min();
+  Instant release_time_ = Instant::min();
+};
+
+}  // namespace vento::link_detail

@@ -1,0 +1,128 @@
+#include "link/interface.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+constexpr Duration kFirstHelloInterval = 20ms;
+/// The interval grows by the elapsed time over this divisor: 30 hellos in 1 s, 56 in 3 s.
+constexpr int kHelloGrowthDivisor = 32;
+constexpr Duration kMaxIsolatedHelloInterval = 2s;
+constexpr Duration kMaxUnverifiedHelloInterval = 4s;
+constexpr Duration kSteadyHelloInterval = 12s;
+constexpr Duration kHelloTokenRotation = 1s;
+/// Retries within this time are not idle traffic, so idle_interval_scale does not apply to them.
+constexpr Duration kUnscaledPeriod = 10s;
+constexpr Duration kRetryIntervalPerNeighbor = 25ms;
+constexpr Duration kBusyDuration = 5s;
+/// The kernel sends a few packets of its own, such as multicast listener reports.
+constexpr std::uint64_t kMinUserPacketCount = 3;
+/// The approximate size of a hello, challenge or probe.
+constexpr std::int64_t kSmallPacketBitCount = 1000;
+
+}  // namespace
+
+Interface::Interface(Instant now, const InterfaceConfig& config, std::uint32_t generation,
+                     std::uint32_t idle_interval_scale, DeadlineQueue<Interface>& hello_timers)
+    : config_(config),
+      hello_timer_(hello_timers, *this),
+      generation_(generation),
+      idle_interval_scale_(std::max(idle_interval_scale, 1U)) {
+  update_policy();
+  restart_discovery(now);
+}
+
+void Interface::set_config(const InterfaceConfig& config) {
+  config_ = config;
+  update_policy();
+}
+
+void Interface::add_neighbor() {
+  ++neighbor_count_;
+  update_policy();
+}
+
+void Interface::remove_neighbor(Instant now) {
+  if (--neighbor_count_ == 0) {
+    restart_discovery(now);
+  }
+  update_policy();
+}
+
+void Interface::update_policy() {
+  const std::int64_t share_count = std::max(neighbor_count_, 1U);
+  const std::int64_t capacity = std::int64_t{config_.rate_kbit} * 1000 / 8;
+  policy_.capacity = capacity == 0 ? 0 : std::clamp<std::int64_t>(capacity / share_count, 1, kMaxCapacity);
+  policy_.probing.idle_interval = kIdleProbeInterval * idle_interval_scale_;
+  policy_.probing.shared_retry_interval = kRetryIntervalPerNeighbor * (share_count - 1);
+  // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
+  policy_.probing.busy_interval =
+      std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(5)) * share_count,
+                 kBusyProbeInterval, kIdleProbeInterval);
+}
+
+Duration Interface::get_interval_for_share(std::int64_t percent) const {
+  return config_.rate_kbit == 0 ? Duration::zero()
+                                : Duration(1ms) * kSmallPacketBitCount * 100 / (percent * config_.rate_kbit);
+}
+
+void Interface::restart_discovery(Instant now) {
+  discovery_start_ = now;
+  is_multicast_verified_ = false;
+  hello_timer_.set_deadline(now);
+}
+
+void Interface::record_hello_report(Instant now, Random& random) {
+  if (!is_multicast_verified_) {
+    is_multicast_verified_ = true;
+    hello_timer_.set_deadline(now + random.add_jitter(get_hello_interval(now)));
+  }
+}
+
+void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hello) {
+  if (now >= hello_token_drawn_at_ + kHelloTokenRotation) {
+    hello_token_ = random.draw_id();
+    hello_token_drawn_at_ = now;
+  }
+  hello.token = hello_token_;
+  hello.hello_index = hello_index_++;
+  hello.requests_hello_report = !is_multicast_verified_;
+  hello_timer_.set_deadline(now + random.add_jitter(get_hello_interval(now)));
+}
+
+Duration Interface::get_hello_interval(Instant now) const {
+  const Duration elapsed = now - discovery_start_;
+  if (is_multicast_verified_) {
+    return adjust_interval(std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
+  }
+  const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
+  return adjust_interval(std::min(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, limit), elapsed);
+}
+
+Duration Interface::adjust_interval(Duration interval, Duration elapsed) const {
+  const Duration minimum =
+      std::max(get_interval_for_share(10), kFirstHelloInterval) * std::max(neighbor_count_, 1U);
+  return std::max(interval, minimum) * (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
+}
+
+bool Interface::is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const {
+  return token == hello_token_ && hello_token_drawn_at_ > earliest &&
+         now < hello_token_drawn_at_ + 2 * kHelloTokenRotation;
+}
+
+bool Interface::record_user_traffic(Instant now) {
+  const bool was_idle = policy_.probing.busy_until <= now + policy_.probing.busy_interval;
+  policy_.probing.busy_until = now + kBusyDuration;
+  return was_idle;
+}
+
+bool Interface::update_transmit_counter(std::uint64_t packet_count) {
+  const bool is_comparable = transmit_counter_.has_value() && packet_count >= *transmit_counter_;
+  const std::uint64_t increase = is_comparable ? packet_count - *transmit_counter_ : control_packet_count_;
+  const std::uint64_t explained_count = std::min(increase, control_packet_count_);
+  transmit_counter_ = packet_count;
+  // The remaining control packets are either still queued or were dropped, so their count decays.
+  control_packet_count_ = (control_packet_count_ - explained_count) * 3 / 4;
+  return increase - explained_count >= kMinUserPacketCount;
+}
+
+}  // namespace vento::link_detail

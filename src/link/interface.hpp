@@ -1,0 +1,62 @@
+// One local interface that has carrier: its hello schedule, and the policy that its channels share.
+#pragma once
+
+#include "link/channel.hpp"
+#include "link/deadline_queue.hpp"
+
+namespace vento::link_detail {
+
+class Interface {
+ public:
+  Interface(Instant now, const InterfaceConfig& config, std::uint32_t generation,
+            std::uint32_t idle_interval_scale, DeadlineQueue<Interface>& hello_timers);
+
+  /// `config` must have the same index and addresses as before.
+  void set_config(const InterfaceConfig& config);
+  void add_neighbor();
+  void remove_neighbor(Instant now);
+
+  /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.
+  void restart_discovery(Instant now);
+  void record_hello_report(Instant now, Random& random);
+  /// Sets the fields that are specific to a hello, and schedules the next one.
+  void prepare_hello(Instant now, Random& random, HandshakeFields& hello);
+  /// Whether `token` is that of a recent hello, and was drawn after `earliest`.
+  [[nodiscard]] bool is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const;
+  /// Applies the configured rate, the neighbor count and LinkConfig::idle_interval_scale to the `interval`
+  /// between hellos or challenges that have been repeated for the time `elapsed`.
+  [[nodiscard]] Duration adjust_interval(Duration interval, Duration elapsed) const;
+
+  /// Returns true if the probe deadlines of the interface's channels may have become earlier.
+  bool record_user_traffic(Instant now);
+  void record_control_packet() { ++control_packet_count_; }
+  /// Returns true if the kernel's `packet_count` has grown by more than control traffic explains.
+  bool update_transmit_counter(std::uint64_t packet_count);
+
+  [[nodiscard]] const InterfaceConfig& get_config() const { return config_; }
+  [[nodiscard]] const ChannelPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
+
+ private:
+  void update_policy();
+  [[nodiscard]] Duration get_hello_interval(Instant now) const;
+  /// Returns the interval at which packets without messages use `percent` of the configured rate, or zero.
+  [[nodiscard]] Duration get_interval_for_share(std::int64_t percent) const;
+
+  InterfaceConfig config_;
+  ChannelPolicy policy_;
+  DeadlineQueue<Interface>::Timer hello_timer_;
+  Instant discovery_start_;
+  Instant hello_token_drawn_at_ = Instant::min();
+  std::uint64_t hello_token_ = 0;
+  std::optional<std::uint64_t> transmit_counter_;
+  /// Sent packets that `transmit_counter_` does not include yet.
+  std::uint64_t control_packet_count_ = 0;
+  std::uint32_t generation_;
+  std::uint32_t idle_interval_scale_;
+  std::uint32_t neighbor_count_ = 0;
+  std::uint8_t hello_index_ = 0;
+  bool is_multicast_verified_ = false;
+};
+
+}  // namespace vento::link_detail

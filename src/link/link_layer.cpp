@@ -1,0 +1,235 @@
+// Owns the interfaces and peers, authenticates incoming packets and passes each to its peer.
+#include "link/link_layer.hpp"
+
+#include "link/peer.hpp"
+
+namespace vento {
+
+using link_detail::Interface;
+using link_detail::PacketFields;
+using link_detail::PacketType;
+using link_detail::Peer;
+using link_detail::PeerKey;
+
+struct LinkLayer::State {
+  link_detail::PeerContext context;
+  std::uint32_t idle_interval_scale = 1;
+  std::uint32_t interface_generation = 0;
+  /// The time of the latest input, for the calls that have no time parameter.
+  Instant now;
+  link_detail::DeadlineQueue<Interface> hello_timers;
+  std::map<InterfaceIndex, Interface> interfaces;
+  /// Every peer has a session or an attempt.
+  std::map<PeerKey, Peer> peers;
+
+  Interface* find_interface(InterfaceIndex index) {
+    const auto entry = interfaces.find(index);
+    return entry != interfaces.end() ? &entry->second : nullptr;
+  }
+
+  Peer* find_neighbor(NeighborId neighbor) {
+    const auto entry = context.neighbors.find(neighbor);
+    return entry != context.neighbors.end() && entry->second->is_up() ? entry->second : nullptr;
+  }
+
+  template <typename Visitor>
+  void visit_peers(InterfaceIndex index, Visitor visit) {
+    for (auto entry = peers.lower_bound({index, {}}); entry != peers.end() && entry->first.first == index;
+         ++entry) {
+      visit(entry->second);
+    }
+  }
+
+  void reject_peer(const PeerKey& key, RejectionReason reason) {
+    const auto entry = peers.find(key);
+    if (entry == peers.end() || !entry->second.has_session()) {
+      context.rejections.add_peer({key.first, key.second, reason, now});
+    }
+  }
+
+  /// Returns the fields of an authentic packet from a compatible other node, and accounts for any other.
+  std::optional<PacketFields> validate_packet(const PeerKey& key, ByteSpan payload) {
+    link_detail::LocalEndpoint& local = context.local;
+    const bool is_authentic = local.authenticator.verify_packet(key.second, payload);
+    std::optional<PacketFields> fields = link_detail::decode_packet(payload);
+    if (!fields) {
+      ++local.counters.malformed_packet_count;
+      if (is_authentic && link_detail::has_other_version(payload)) {
+        reject_peer(key, RejectionReason::kOtherVersion);
+      }
+    } else if (!is_authentic) {
+      ++local.counters.bad_mac_count;
+      reject_peer(key, RejectionReason::kOtherKey);
+    } else if (fields->type != PacketType::kData && fields->handshake.group_sizes != local.group_sizes) {
+      reject_peer(key, RejectionReason::kOtherGroupSizes);
+    } else if (fields->handshake.incarnation != local.incarnation) {
+      return fields;
+    }
+    return std::nullopt;
+  }
+
+  void erase_interface(InterfaceIndex index, bool is_failure) {
+    visit_peers(index, [&](Peer& peer) { peer.detach_interface(now, is_failure); });
+    interfaces.erase(index);
+  }
+};
+
+std::string_view get_reason_name(RejectionReason reason) {
+  constexpr std::array<std::string_view, 4> kNames{"other_key", "other_group_sizes", "other_version",
+                                                   "one_way"};
+  return kNames.at(static_cast<std::size_t>(reason));
+}
+
+LinkLayer::LinkLayer(const LinkConfig& config, NodeId node_id, Incarnation incarnation, Random& random,
+                     LinkListener& listener)
+    : state_(new State{.context = {.local = {node_id, incarnation, config.group_sizes,
+                                             link_detail::Authenticator(config.mesh_keys)},
+                                   .random = random,
+                                   .listener = listener},
+                       .idle_interval_scale = config.idle_interval_scale}) {}
+
+LinkLayer::~LinkLayer() = default;
+
+void LinkLayer::set_interface(Instant now, const InterfaceConfig& interface) {
+  state_->now = now;
+  if (Interface* existing = state_->find_interface(interface.index)) {
+    const InterfaceConfig& old_config = existing->get_config();
+    if (old_config.link_local_address == interface.link_local_address &&
+        old_config.mac_address == interface.mac_address) {
+      existing->set_config(interface);
+      state_->visit_peers(interface.index, [now](Peer& peer) { peer.refresh_state(now); });
+      return;
+    }
+    state_->erase_interface(interface.index, false);
+  }
+  Interface& added = state_->interfaces
+                         .try_emplace(interface.index, now, interface, ++state_->interface_generation,
+                                      state_->idle_interval_scale, state_->hello_timers)
+                         .first->second;
+  state_->visit_peers(interface.index, [&](Peer& peer) { peer.attach_interface(now, added); });
+}
+
+void LinkLayer::remove_interface(Instant now, InterfaceIndex index) {
+  state_->now = now;
+  state_->erase_interface(index, true);
+}
+
+void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source,
+                               ByteSpan payload) {
+  state_->now = now;
+  Interface* interface = state_->find_interface(index);
+  if (interface == nullptr) {
+    return;
+  }
+  LinkCounters& counters = state_->context.local.counters;
+  ++counters.received_packet_count;
+  counters.received_byte_count += payload.size() + kPacketOverhead;
+  const PeerKey key{index, source};
+  const std::optional<PacketFields> fields = state_->validate_packet(key, payload);
+  if (fields && (state_->peers.size() < kMaxPeerCount || state_->peers.contains(key))) {
+    state_->peers.try_emplace(key, key, *interface, state_->context)
+        .first->second.receive_packet(now, *fields);
+  }
+}
+
+void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
+  state_->now = now;
+  link_detail::PeerContext& context = state_->context;
+  while (Peer* peer = context.timers.find_expired(now)) {
+    if (!peer->poll(now, packets)) {
+      state_->peers.erase(state_->peers.find(peer->get_key()));
+    }
+  }
+  while (Interface* interface = state_->hello_timers.find_expired(now)) {
+    PacketFields hello{.type = PacketType::kHello,
+                       .handshake = context.local.make_handshake(now, *interface)};
+    interface->prepare_hello(now, context.random, hello.handshake);
+    context.local.send_packet(*interface, kLinkMulticastGroup, hello, packets);
+  }
+}
+
+Instant LinkLayer::get_next_deadline() const {
+  return std::min(state_->context.timers.get_next_deadline(), state_->hello_timers.get_next_deadline());
+}
+
+std::vector<NeighborEntryChange> LinkLayer::take_neighbor_entry_changes() {
+  auto& pending_changes = state_->context.entry_changes;
+  std::vector<NeighborEntryChange> changes;
+  if (pending_changes) {
+    for (const auto& [key, mac_address] : *pending_changes) {
+      changes.push_back({key.first, key.second, mac_address});
+    }
+  } else {
+    for (const auto& [key, peer] : state_->peers) {
+      if (peer.get_neighbor_entry()) {
+        changes.push_back({key.first, key.second, peer.get_neighbor_entry()});
+      }
+    }
+  }
+  pending_changes.emplace();
+  return changes;
+}
+
+void LinkLayer::report_user_traffic(Instant now, InterfaceIndex index) {
+  state_->now = now;
+  Interface* interface = state_->find_interface(index);
+  if (interface != nullptr && interface->record_user_traffic(now)) {
+    state_->visit_peers(index, [now](Peer& peer) { peer.update_deadline(now); });
+  }
+}
+
+void LinkLayer::report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count) {
+  Interface* interface = state_->find_interface(index);
+  if (interface != nullptr && interface->update_transmit_counter(packet_count)) {
+    report_user_traffic(now, index);
+  }
+}
+
+void LinkLayer::request_discovery(Instant now, InterfaceIndex index) {
+  if (Interface* interface = state_->find_interface(index)) {
+    interface->restart_discovery(now);
+  }
+}
+
+void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
+  state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
+}
+
+bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message) {
+  Peer* peer = state_->find_neighbor(neighbor);
+  if (peer == nullptr || !peer->get_channel().enqueue_message(priority, std::move(message))) {
+    return false;
+  }
+  peer->update_deadline(state_->now);
+  return true;
+}
+
+void LinkLayer::request_transmission(NeighborId neighbor) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().request_transmission();
+    peer->update_deadline(state_->now);
+  }
+}
+
+const NeighborInfo& LinkLayer::get_neighbor(NeighborId neighbor) const {
+  return state_->context.neighbors.at(neighbor)->get_info();
+}
+
+std::vector<NeighborStatus> LinkLayer::get_neighbors() const {
+  std::vector<NeighborStatus> neighbors;
+  neighbors.reserve(state_->context.neighbors.size());
+  for (const auto& [id, peer] : state_->context.neighbors) {
+    neighbors.push_back(peer->get_status(state_->now));
+  }
+  std::sort(neighbors.begin(), neighbors.end(),
+            [](const auto& left, const auto& right) { return left.id < right.id; });
+  return neighbors;
+}
+
+std::vector<RejectedPeer> LinkLayer::get_rejected_peers() const {
+  return state_->context.rejections.get_peers(state_->now);
+}
+
+const LinkCounters& LinkLayer::get_counters() const { return state_->context.local.counters; }
+
+}  // namespace vento

@@ -1,0 +1,116 @@
+#include "link/link_quality.hpp"
+
+#include <cmath>
+
+namespace vento::link_detail {
+namespace {
+
+constexpr float kLossHistorySize = 256;
+/// A longer gap is an outage, which says little about the loss ratio.
+constexpr std::uint64_t kMaxCountedGap = 6;
+constexpr float kMinLossSampleCount = 12;
+constexpr Duration kMinRetransmissionTimeout = 20ms;
+constexpr Duration kMaxRetransmissionTimeout = 5s;
+constexpr Duration kMinDeviationMargin = 5ms;
+constexpr Duration kMinimumPeriod = 30s;
+constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
+constexpr Duration kCostUpdateInterval = 5s;
+constexpr float kLossDecayPerUpdate = 31.0F / 32;
+constexpr Duration kFreeRoundTrip = 20ms;
+constexpr Duration kRoundTripPerCostUnit = 4ms;
+constexpr std::int64_t kMaxDelayCost = 96;
+constexpr float kMinDeliveryRatio = 1.0F / 64;
+
+}  // namespace
+
+void LossEstimator::record_change(const WindowChange& change) {
+  const auto sent_count =
+      static_cast<float>(std::min(change.sent_count, change.arrived_count + kMaxCountedGap));
+  sent_count_ += sent_count;
+  lost_count_ = std::max(0.0F, lost_count_ + sent_count - static_cast<float>(change.arrived_count));
+  if (sent_count_ > kLossHistorySize) {
+    scale_history(0.75F);
+  }
+}
+
+void LossEstimator::scale_history(float factor) {
+  sent_count_ *= factor;
+  lost_count_ *= factor;
+}
+
+float LossEstimator::get_ratio() const { return lost_count_ / std::max(sent_count_, 1.0F); }
+
+float LossEstimator::get_ratio_lower_bound() const {
+  const float deviation = std::sqrt(lost_count_ * std::max(0.0F, 1 - get_ratio()));
+  return std::max(0.0F, lost_count_ - 1 - deviation) / std::max(sent_count_, kMinLossSampleCount);
+}
+
+LinkQuality::LinkQuality(Instant now, Duration handshake_round_trip_time)
+    : smoothed_round_trip_(handshake_round_trip_time),
+      round_trip_deviation_(handshake_round_trip_time / 16),
+      current_minimum_(handshake_round_trip_time),
+      previous_minimum_(handshake_round_trip_time),
+      minimum_period_start_(now),
+      cost_updated_at_(now) {}
+
+void LinkQuality::record_round_trip(Instant now, Duration sample) {
+  if (2 * sample < smoothed_round_trip_) {
+    // A stall has ended. Samples are too rare on a quiet link to forget it at the usual gain.
+    smoothed_round_trip_ = (smoothed_round_trip_ + sample) / 2;
+    round_trip_deviation_ /= 2;
+  } else {
+    round_trip_deviation_ += (std::chrono::abs(sample - smoothed_round_trip_) - round_trip_deviation_) / 4;
+    smoothed_round_trip_ += (sample - smoothed_round_trip_) / 8;
+  }
+  current_minimum_ = std::min(current_minimum_, sample);
+  ++period_sample_count_;
+  const Duration period = now - minimum_period_start_;
+  // The samples of the first seconds may all come from a host that a mass start overloads.
+  if (period_sample_count_ >= kMinimumPeriodSampleCount / 2 && period >= kMinimumPeriod / 3) {
+    has_round_trip_estimate_ = true;
+  }
+  if (period_sample_count_ >= kMinimumPeriodSampleCount && period >= kMinimumPeriod) {
+    previous_minimum_ = current_minimum_;
+    current_minimum_ = sample;
+    period_sample_count_ = 0;
+    minimum_period_start_ = now;
+  }
+}
+
+void LinkQuality::update_cost(Instant now) {
+  if (now - cost_updated_at_ < kCostUpdateInterval) {
+    return;
+  }
+  cost_updated_at_ = now;
+  const std::uint32_t target = compute_target_cost();
+  if (2 * target >= 3 * cost_ || 3 * target <= 2 * cost_ || target == kBaseCost) {
+    cost_ = target;
+  }
+  inbound_loss_.scale_history(kLossDecayPerUpdate);
+  outbound_loss_.scale_history(kLossDecayPerUpdate);
+}
+
+std::uint32_t LinkQuality::compute_target_cost() const {
+  const float delivery_ratio =
+      (1 - inbound_loss_.get_ratio_lower_bound()) * (1 - outbound_loss_.get_ratio_lower_bound());
+  const std::int64_t delay_cost =
+      has_round_trip_estimate_ ? (get_min_round_trip() - kFreeRoundTrip) / kRoundTripPerCostUnit : 0;
+  return static_cast<std::uint32_t>(kBaseCost / std::max(delivery_ratio, kMinDeliveryRatio)) +
+         static_cast<std::uint32_t>(std::clamp<std::int64_t>(delay_cost, 0, kMaxDelayCost));
+}
+
+Duration LinkQuality::get_retransmission_timeout() const {
+  return std::clamp(
+      smoothed_round_trip_ + std::max(4 * round_trip_deviation_, kMinDeviationMargin) + kAckDelay,
+      kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
+}
+
+float LinkQuality::get_round_trip_loss() const {
+  return 1 - (1 - inbound_loss_.get_ratio()) * (1 - outbound_loss_.get_ratio());
+}
+
+bool LinkQuality::has_loss_estimate() const {
+  return inbound_loss_.get_sample_count() + outbound_loss_.get_sample_count() >= 2 * kMinLossSampleCount;
+}
+
+}  // namespace vento::link_detail

@@ -1,0 +1,65 @@
+// Estimates of one adjacency's round-trip time and loss, and the routing cost that follows from them.
+//
+// Loss is counted from gaps in packet numbers, never from timeouts, and the cost uses the minimum round-trip
+// time. A process that is scheduled late therefore changes neither.
+#pragma once
+
+#include "link/packet_window.hpp"
+
+namespace vento::link_detail {
+
+inline constexpr std::uint32_t kBaseCost = 16;
+/// How long an acknowledgment may wait for a message to share its packet. Messages never wait.
+inline constexpr Duration kAckDelay = 5ms;
+
+/// The loss ratio of one direction over roughly the latest 256 packets.
+class LossEstimator {
+ public:
+  void record_change(const WindowChange& change);
+  void scale_history(float factor);
+  [[nodiscard]] float get_ratio() const;
+  /// The ratio less one packet and one standard deviation.
+  [[nodiscard]] float get_ratio_lower_bound() const;
+  [[nodiscard]] float get_sample_count() const { return sent_count_; }
+
+ private:
+  float sent_count_ = 0;
+  float lost_count_ = 0;
+};
+
+class LinkQuality {
+ public:
+  LinkQuality(Instant now, Duration handshake_round_trip_time);
+
+  void record_round_trip(Instant now, Duration sample);
+  void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
+  void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
+  /// Recomputes the cost, at most once in 5 s.
+  void update_cost(Instant now);
+
+  [[nodiscard]] std::uint32_t get_cost() const { return cost_; }
+  [[nodiscard]] Duration get_smoothed_round_trip() const { return smoothed_round_trip_; }
+  [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
+  [[nodiscard]] Duration get_retransmission_timeout() const;
+  /// The probability that a packet or its reply is lost.
+  [[nodiscard]] float get_round_trip_loss() const;
+  /// Whether enough packets were exchanged to tell a clean link from a lossy one.
+  [[nodiscard]] bool has_loss_estimate() const;
+
+ private:
+  [[nodiscard]] std::uint32_t compute_target_cost() const;
+
+  LossEstimator inbound_loss_;
+  LossEstimator outbound_loss_;
+  Duration smoothed_round_trip_;
+  Duration round_trip_deviation_;
+  Duration current_minimum_;
+  Duration previous_minimum_;
+  Instant minimum_period_start_;
+  Instant cost_updated_at_;
+  std::uint32_t period_sample_count_ = 0;
+  std::uint32_t cost_ = kBaseCost;
+  bool has_round_trip_estimate_ = false;
+};
+
+}  // namespace vento::link_detail

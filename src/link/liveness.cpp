@@ -1,0 +1,77 @@
+#include "link/liveness.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+constexpr Duration kBusyFailureTimeout = 1s;
+constexpr Duration kIdleFailureTimeout = 2400ms;
+/// Multiplied by the round-trip loss and added to the failure timeout.
+constexpr Duration kLossTimeoutScale = 16s;
+/// 24 exchanges all fail with probability 1e-7 at 30% loss each way, so an unmeasured link is safe too.
+constexpr int kRetriesPerTimeout = 24;
+constexpr std::uint32_t kMinRetryCount = 20;
+constexpr std::uint32_t kRetriesPerDoubling = 3;
+constexpr std::uint32_t kMaxDoublingCount = 4;
+constexpr Duration kMaxRetryInterval = 200ms;
+
+}  // namespace
+
+void Liveness::record_transmission(Instant now) {
+  if (!is_waiting()) {
+    waiting_since_ = now;
+    retry_at_ = now + quality_.get_retransmission_timeout();
+  }
+}
+
+void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
+  starts_next_exchange_ = !is_waiting();
+  progress_at_ = now;
+  retry_count_ = 0;
+  reception_count_ = 0;
+  waiting_since_ = kNever;
+  if (oldest_sent_at != kNever) {
+    const Duration timeout = quality_.get_retransmission_timeout();
+    waiting_since_ = now;
+    retry_at_ = std::max(oldest_sent_at + timeout, now + timeout / 2);
+  }
+}
+
+void Liveness::record_probe(Instant now) {
+  if (!is_waiting()) {
+    return;
+  }
+  ++retry_count_;
+  const Duration timeout = quality_.get_retransmission_timeout();
+  const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
+  const Duration limit =
+      std::min(get_failure_timeout() / kRetriesPerTimeout, std::max(kMaxRetryInterval, timeout / 8));
+  retry_at_ = now + std::min(backoff, std::max(limit, policy_.shared_retry_interval));
+}
+
+Instant Liveness::get_deadline() const {
+  if (is_waiting()) {
+    return retry_at_;
+  }
+  const bool is_busy = progress_at_ + policy_.busy_interval < policy_.busy_until;
+  const Duration interval = is_busy ? policy_.busy_interval : policy_.idle_interval;
+  return progress_at_ + (starts_next_exchange_ ? interval * 15 / 16 : interval);
+}
+
+bool Liveness::has_failed(Instant now) const {
+  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout();
+}
+
+Duration Liveness::get_failure_timeout() const {
+  Duration timeout = kIdleFailureTimeout;
+  if (waiting_since_ >= policy_.busy_until) {
+    // No traffic is at risk, so a stalled neighbor gets the whole detection time of an idle link.
+    timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - progress_at_));
+  } else if (quality_.has_loss_estimate() && reception_count_ < 2) {
+    // A neighbor that is still heard keeps the longer timeout: the outbound queue may just have filled.
+    timeout = kBusyFailureTimeout;
+  }
+  return timeout + 3 * quality_.get_retransmission_timeout() +
+         std::chrono::duration_cast<Duration>(kLossTimeoutScale * quality_.get_round_trip_loss());
+}
+
+}  // namespace vento::link_detail

@@ -1,0 +1,58 @@
+// Decides when one adjacency sends a probe, and when it has failed.
+//
+// Only a new acknowledgment counts as progress, because it proves both directions. The state is *quiet* while
+// no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
+// probes, so a node that was itself stalled does not drop its neighbors.
+#pragma once
+
+#include "link/link_quality.hpp"
+
+namespace vento::link_detail {
+
+inline constexpr Duration kIdleProbeInterval = 3300ms;
+inline constexpr Duration kBusyProbeInterval = 250ms;
+
+/// Shared by the adjacencies of one interface.
+struct ProbePolicy {
+  Duration idle_interval = kIdleProbeInterval;
+  Duration busy_interval = kBusyProbeInterval;
+  /// Retries may back off to this interval even if that delays a failure: neighbors may share a slow medium.
+  Duration shared_retry_interval{};
+  Instant busy_until = Instant::min();
+};
+
+class Liveness {
+ public:
+  Liveness(Instant now, const ProbePolicy& policy, const LinkQuality& quality)
+      : policy_(policy), quality_(quality), progress_at_(now) {}
+
+  /// Records a packet that the neighbor must acknowledge.
+  void record_transmission(Instant now);
+  /// Records any fresh packet from the neighbor.
+  void record_reception() { ++reception_count_; }
+  /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
+  void record_progress(Instant now, Instant oldest_sent_at);
+  /// Records that get_deadline has passed and that the caller sends a probe.
+  void record_probe(Instant now);
+
+  [[nodiscard]] Instant get_deadline() const;
+  [[nodiscard]] bool has_failed(Instant now) const;
+  [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
+  [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
+
+ private:
+  [[nodiscard]] Duration get_failure_timeout() const;
+
+  const ProbePolicy& policy_;
+  const LinkQuality& quality_;
+  Instant progress_at_;
+  Instant waiting_since_ = kNever;
+  Instant retry_at_ = kNever;
+  /// Both counts restart at every progress.
+  std::uint32_t retry_count_ = 0;
+  std::uint32_t reception_count_ = 0;
+  /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
+  bool starts_next_exchange_ = false;
+};
+
+}  // namespace vento::link_detail

@@ -1,0 +1,53 @@
+#include "link/pacer.hpp"
+
+#include <algorithm>
+
+#include "link/link_quality.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+constexpr std::int64_t kFullPacketSize = kMaxPacketSize + kPacketOverhead;
+/// Exceeds the rate of idle probes, so that messages progress at any configured rate.
+constexpr std::int64_t kMinRate = 200;
+constexpr std::int64_t kMinFlightLimit = 6 * kFullPacketSize;
+constexpr std::int64_t kMaxFlightLimit = 36 * kFullPacketSize;
+/// By priority.
+constexpr std::array<std::int64_t, kPriorityCount> kUsableBurstPercent{100, 88, 50};
+
+}  // namespace
+
+Pacer::Pacer(Instant now, std::int64_t capacity) : full_at_(now) { set_capacity(now, capacity); }
+
+void Pacer::set_capacity(Instant now, std::int64_t capacity) {
+  if (capacity == capacity_) {
+    return;
+  }
+  const std::int64_t used_size = std::max(full_at_ - now, Duration::zero()) * rate_ / 1s;
+  // 20% of 5 s is the capacity of 1 s. 5% of that is left for hellos and challenges.
+  const std::int64_t budget = capacity * 95 / 100;
+  const std::int64_t peak_size = std::min(capacity * 45 / 100, 12'000 + capacity / 10);
+  capacity_ = capacity;
+  rate_ = std::max((budget - peak_size) / 5, kMinRate);
+  // The last packet of a burst may overdraw the bucket.
+  burst_size_ = std::max(peak_size - kFullPacketSize, kFullPacketSize);
+  full_at_ = now + get_refill_time(std::min(used_size, burst_size_));
+}
+
+void Pacer::charge_packet(Instant now, std::size_t size) {
+  full_at_ = std::min(std::max(full_at_, now) + get_refill_time(static_cast<std::int64_t>(size)),
+                      now + get_refill_time(burst_size_ + kFullPacketSize));
+}
+
+Instant Pacer::get_release_time(Priority priority) const {
+  return full_at_ -
+         get_refill_time(burst_size_ * kUsableBurstPercent[static_cast<std::size_t>(priority)] / 100);
+}
+
+std::size_t Pacer::get_flight_limit(Priority priority, Duration round_trip) const {
+  const std::int64_t limit =
+      std::clamp<std::int64_t>(capacity_ * (round_trip + kAckDelay) / 2s, kMinFlightLimit, kMaxFlightLimit);
+  return static_cast<std::size_t>(priority == Priority::kDirectory ? limit / 4 : limit);
+}
+
+}  // namespace vento::link_detail

@@ -1,0 +1,37 @@
+// A token bucket that keeps control traffic under 20% of a link's capacity in any 5 s.
+//
+// Lower priorities stop at a higher fill level and a smaller flight size, so a bulk transfer leaves both
+// tokens and a short queue for the next urgent message.
+#pragma once
+
+#include "link/link_types.hpp"
+
+namespace vento::link_detail {
+
+class Pacer {
+ public:
+  /// `capacity` is in bytes per second, here and below. The bucket starts full.
+  Pacer(Instant now, std::int64_t capacity);
+
+  void set_capacity(Instant now, std::int64_t capacity);
+  /// Takes tokens for any packet, including acknowledgments and probes, which never wait for them.
+  void charge_packet(Instant now, std::size_t size);
+
+  /// Returns the earliest time at which a packet of `priority` may be sent.
+  [[nodiscard]] Instant get_release_time(Priority priority) const;
+  /// Returns the unacknowledged byte count at which `priority` stops sending.
+  [[nodiscard]] std::size_t get_flight_limit(Priority priority, Duration round_trip) const;
+  /// The sustained rate in bytes per second.
+  [[nodiscard]] std::int64_t get_rate() const { return rate_; }
+
+ private:
+  [[nodiscard]] Duration get_refill_time(std::int64_t size) const { return Duration(1s) * size / rate_; }
+
+  std::int64_t capacity_ = 0;
+  std::int64_t rate_ = 1;
+  std::int64_t burst_size_ = 0;
+  /// When the bucket will be full if nothing more is sent.
+  Instant full_at_;
+};
+
+}  // namespace vento::link_detail

@@ -1,0 +1,253 @@
+#include "link/packet.hpp"
+
+#include <algorithm>
+#include <protozero/basic_pbf_writer.hpp>
+#include <protozero/buffer_fixed.hpp>
+#include <protozero/pbf_reader.hpp>
+
+namespace vento::link_detail {
+namespace {
+
+using Writer = protozero::basic_pbf_writer<protozero::fixed_size_buffer_adaptor>;
+
+enum Field : std::uint8_t {
+  kSessionId = 1,
+  kNumber = 2,
+  kLargestReceived = 3,
+  kMissingMask = 4,
+  kAckDelay = 5,
+  kFlags = 6,
+  kSegmentHeader = 7,
+  kSegmentData = 8,
+  kIncarnation = 9,
+  kInterfaceGeneration = 10,
+  kMacAddress = 11,
+  kGroupSizes = 12,
+  kToken = 13,
+  kTimestamp = 14,
+  kHelloIndex = 15,
+  kNodeId = 16,
+  kEchoedToken = 17,
+  kEchoedTimestamp = 18,
+  kPadding = 19,
+};
+
+constexpr std::uint64_t kProbeFlag = 1;
+constexpr std::uint64_t kHelloReportFlag = 2;
+constexpr std::uint64_t kHelloReportRequestFlag = 4;
+constexpr std::size_t kPaddingOverhead = 4;
+constexpr std::size_t kMaxFieldsSize = kMaxPacketSize - 1 - kTagSize;
+
+constexpr std::uint32_t as_varint(Field field) {
+  return tag_and_type(field, protozero::pbf_wire_type::varint);
+}
+constexpr std::uint32_t as_fixed32(Field field) {
+  return tag_and_type(field, protozero::pbf_wire_type::fixed32);
+}
+constexpr std::uint32_t as_fixed64(Field field) {
+  return tag_and_type(field, protozero::pbf_wire_type::fixed64);
+}
+constexpr std::uint32_t as_bytes(Field field) {
+  return tag_and_type(field, protozero::pbf_wire_type::length_delimited);
+}
+
+void write_varint(Writer& writer, Field field, std::uint64_t value) {
+  if (value != 0) {
+    writer.add_uint64(field, value);
+  }
+}
+
+void write_fixed64(Writer& writer, Field field, std::uint64_t value) {
+  if (value != 0) {
+    writer.add_fixed64(field, value);
+  }
+}
+
+void write_bytes(Writer& writer, Field field, ByteSpan bytes) {
+  writer.add_bytes(field, reinterpret_cast<const char*>(bytes.data()), bytes.size());
+}
+
+void write_handshake(Writer& writer, const HandshakeFields& handshake) {
+  write_fixed64(writer, kIncarnation, handshake.incarnation);
+  write_varint(writer, kInterfaceGeneration, handshake.interface_generation);
+  write_bytes(writer, kMacAddress, handshake.mac_address);
+  std::array<std::uint8_t, kTopLevel> largest_positions{};
+  std::transform(handshake.group_sizes.begin(), handshake.group_sizes.end(), largest_positions.begin(),
+                 [](std::uint16_t size) { return static_cast<std::uint8_t>(size - 1); });
+  write_bytes(writer, kGroupSizes, largest_positions);
+  write_fixed64(writer, kToken, handshake.token);
+  writer.add_fixed32(kTimestamp, handshake.timestamp);
+  write_varint(writer, kHelloIndex, handshake.hello_index);
+  write_fixed64(writer, kNodeId, handshake.node_id);
+  if (handshake.echoed_token != 0) {
+    writer.add_fixed64(kEchoedToken, handshake.echoed_token);
+    writer.add_fixed32(kEchoedTimestamp, handshake.echoed_timestamp);
+  }
+}
+
+void write_channel(Writer& writer, const ChannelFields& channel) {
+  write_varint(writer, kNumber, channel.number);
+  write_varint(writer, kLargestReceived, channel.largest_received);
+  write_varint(writer, kMissingMask, channel.missing_mask);
+  write_varint(writer, kAckDelay, std::min(channel.ack_delay, kMaxEncodedAckDelay).count());
+  for (const Segment& segment : channel.segments) {
+    write_varint(writer, kSegmentHeader,
+                 segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
+                     (segment.ends_message ? 1U : 0U));
+    write_bytes(writer, kSegmentData, segment.data);
+  }
+}
+
+ByteSpan read_bytes(protozero::pbf_reader& reader) {
+  const protozero::data_view view = reader.get_view();
+  return {reinterpret_cast<const std::uint8_t*>(view.data()), view.size()};
+}
+
+/// Sets each element of `values` to one byte plus `offset`. Returns false if the field has another length.
+template <typename Array>
+bool read_array(protozero::pbf_reader& reader, Array& values, int offset) {
+  const ByteSpan bytes = read_bytes(reader);
+  if (bytes.size() != values.size()) {
+    return false;
+  }
+  std::transform(bytes.begin(), bytes.end(), values.begin(), [offset](int byte) { return byte + offset; });
+  return true;
+}
+
+/// Returns false on an invalid value, and throws protozero::exception on invalid framing.
+bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
+  HandshakeFields& handshake = fields.handshake;
+  ChannelFields& channel = fields.channel;
+  std::uint64_t segment_header = 0;
+  std::uint64_t flags = 0;
+  bool is_valid = true;
+  while (is_valid && reader.next()) {
+    switch (reader.tag_and_type()) {
+      case as_fixed64(kSessionId):
+        fields.session_id = reader.get_fixed64();
+        break;
+      case as_varint(kNumber):
+        channel.number = reader.get_uint64();
+        break;
+      case as_varint(kLargestReceived):
+        channel.largest_received = reader.get_uint64();
+        break;
+      case as_varint(kMissingMask):
+        channel.missing_mask = reader.get_uint64();
+        break;
+      case as_varint(kAckDelay):
+        channel.ack_delay = Duration(reader.get_uint32());
+        break;
+      case as_varint(kFlags):
+        flags = reader.get_uint64();
+        break;
+      case as_varint(kSegmentHeader):
+        segment_header = reader.get_uint64();
+        break;
+      case as_bytes(kSegmentData): {
+        const std::uint64_t priority = segment_header >> 1U & 3U;
+        is_valid = priority < kPriorityCount;
+        channel.segments.push_back({static_cast<Priority>(priority), segment_header >> 3U,
+                                    (segment_header & 1U) != 0, read_bytes(reader)});
+        segment_header = 0;
+        break;
+      }
+      case as_fixed64(kIncarnation):
+        handshake.incarnation = reader.get_fixed64();
+        break;
+      case as_varint(kInterfaceGeneration):
+        handshake.interface_generation = reader.get_uint32();
+        break;
+      case as_bytes(kMacAddress):
+        is_valid = read_array(reader, handshake.mac_address, 0);
+        break;
+      case as_bytes(kGroupSizes):
+        is_valid = read_array(reader, handshake.group_sizes, 1);
+        break;
+      case as_fixed64(kToken):
+        handshake.token = reader.get_fixed64();
+        break;
+      case as_fixed32(kTimestamp):
+        handshake.timestamp = reader.get_fixed32();
+        break;
+      case as_varint(kHelloIndex):
+        handshake.hello_index = static_cast<std::uint8_t>(reader.get_uint32());
+        break;
+      case as_fixed64(kNodeId):
+        handshake.node_id = reader.get_fixed64();
+        break;
+      case as_fixed64(kEchoedToken):
+        handshake.echoed_token = reader.get_fixed64();
+        break;
+      case as_fixed32(kEchoedTimestamp):
+        handshake.echoed_timestamp = reader.get_fixed32();
+        break;
+      default:
+        reader.skip();
+    }
+  }
+  channel.is_probe = (flags & kProbeFlag) != 0;
+  channel.has_hello_report = (flags & kHelloReportFlag) != 0;
+  handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
+  return is_valid;
+}
+
+bool has_required_fields(const PacketFields& fields) {
+  const bool has_handshake = fields.handshake.incarnation != 0 && fields.handshake.token != 0;
+  switch (fields.type) {
+    case PacketType::kHello:
+    case PacketType::kChallenge:
+      return has_handshake;
+    case PacketType::kAccept:
+      return has_handshake && fields.channel.number != 0;
+    case PacketType::kData:
+      return fields.session_id != 0 && fields.channel.number != 0;
+  }
+  return false;
+}
+
+}  // namespace
+
+Bytes encode_packet(const PacketFields& fields) {
+  std::array<char, kMaxFieldsSize> storage{};
+  protozero::fixed_size_buffer_adaptor buffer(storage);
+  Writer writer(buffer);
+  write_fixed64(writer, kSessionId, fields.session_id);
+  write_varint(writer, kFlags,
+               (fields.channel.is_probe ? kProbeFlag : 0) |
+                   (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
+                   (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
+  if (fields.type != PacketType::kData) {
+    write_handshake(writer, fields.handshake);
+  }
+  write_channel(writer, fields.channel);
+  if (fields.channel.is_padded && buffer.size() + kPaddingOverhead < kMaxFieldsSize) {
+    write_bytes(writer, kPadding, Bytes(kMaxFieldsSize - kPaddingOverhead - buffer.size()));
+  }
+  Bytes payload(1 + buffer.size() + kTagSize);
+  payload[0] = kProtocolVersion << 4U | static_cast<std::uint8_t>(fields.type);
+  std::copy_n(storage.begin(), buffer.size(), payload.begin() + 1);
+  return payload;
+}
+
+std::optional<PacketFields> decode_packet(ByteSpan payload) {
+  if (payload.size() <= kTagSize || payload.size() > kMaxPacketSize || has_other_version(payload)) {
+    return std::nullopt;
+  }
+  PacketFields fields;
+  fields.type = static_cast<PacketType>(payload[0] & 0x0fU);
+  try {
+    const protozero::pbf_reader reader(reinterpret_cast<const char*>(&payload[1]),
+                                       payload.size() - 1 - kTagSize);
+    if (!read_fields(reader, fields) || !has_required_fields(fields)) {
+      return std::nullopt;
+    }
+  } catch (const protozero::exception&) {
+    return std::nullopt;
+  }
+  return fields;
+}
+
+bool has_other_version(ByteSpan payload) { return !payload.empty() && payload[0] >> 4U != kProtocolVersion; }
+
+}  // namespace vento::link_detail

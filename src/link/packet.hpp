@@ -1,0 +1,97 @@
+// The packet codec: | version and type, 1 byte | Protocol Buffers fields | authentication tag, 8 bytes |
+// Unknown fields are skipped. docs/links.md lists the fields.
+#pragma once
+
+#include "link/link_types.hpp"
+
+namespace vento::link_detail {
+
+inline constexpr std::uint8_t kProtocolVersion = 1;
+inline constexpr std::size_t kTagSize = 8;
+/// Upper bound on the encoded size of a segment without its data.
+inline constexpr std::size_t kMaxSegmentOverhead = 12;
+/// ChannelFields::ack_delay saturates at this value, which yields no round-trip sample.
+inline constexpr Duration kMaxEncodedAckDelay{16383};
+
+using PacketNumber = std::uint64_t;
+
+enum class PacketType : std::uint8_t {
+  /// Multicast announcement. Has HandshakeFields.
+  kHello,
+  /// Asks the receiver to echo a token. Has HandshakeFields.
+  kChallenge,
+  /// Replaces kData until the receiver is known to have the session. Has both groups of fields.
+  kAccept,
+  /// Has ChannelFields.
+  kData,
+};
+
+struct HandshakeFields {
+  NodeId node_id = 0;
+  Incarnation incarnation = 0;
+  /// Changes whenever the sender's interface has lost all its sessions.
+  std::uint32_t interface_generation = 0;
+  MacAddress mac_address{};
+  GroupSizes group_sizes{};
+  /// A random value. A packet that echoes it was created after it.
+  std::uint64_t token = 0;
+  std::uint64_t echoed_token = 0;
+  /// The sender's clock in microseconds, modulo 2^32. It serves only for the first round-trip sample.
+  std::uint32_t timestamp = 0;
+  /// The timestamp that came with `echoed_token`, plus the time since it arrived.
+  std::uint32_t echoed_timestamp = 0;
+  /// Counts an interface's hellos, modulo 256.
+  std::uint8_t hello_index = 0;
+  /// The sender of this hello has no evidence yet that its multicast is delivered.
+  bool requests_hello_report = false;
+
+  bool operator==(const HandshakeFields&) const = default;
+};
+
+/// A message, or a part of one.
+struct Segment {
+  Priority priority = Priority::kControl;
+  /// Counts the segments of one priority from 0.
+  std::uint64_t sequence = 0;
+  bool ends_message = false;
+  ByteSpan data;
+};
+using SegmentList = std::vector<Segment>;
+
+struct ChannelFields {
+  /// Counts from 1. A retransmission has a new number.
+  PacketNumber number = 0;
+  PacketNumber largest_received = 0;
+  /// Bit i is set if packet `largest_received` - i has not arrived.
+  std::uint64_t missing_mask = 0;
+  /// The time since packet `largest_received` arrived.
+  Duration ack_delay{};
+  /// Requests an immediate acknowledgment.
+  bool is_probe = false;
+  /// The sender received several consecutive hellos from the receiver.
+  bool has_hello_report = false;
+  /// The encoder fills the packet to about kMaxPacketSize.
+  bool is_padded = false;
+  SegmentList segments;
+};
+
+struct PacketFields {
+  PacketType type = PacketType::kData;
+  /// In kData and kChallenge, the sender's current session with the receiver; 0 if it has none.
+  std::uint64_t session_id = 0;
+  HandshakeFields handshake;
+  ChannelFields channel;
+};
+
+/// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.
+constexpr std::size_t get_segment_capacity(PacketType type) {
+  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 120 : 50);
+}
+
+/// Returns the packet with a zero tag, for Authenticator::sign_packet.
+Bytes encode_packet(const PacketFields& fields);
+/// Returns no value if `payload` is malformed or of another version. Segments point into `payload`.
+std::optional<PacketFields> decode_packet(ByteSpan payload);
+bool has_other_version(ByteSpan payload);
+
+}  // namespace vento::link_detail

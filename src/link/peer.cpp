@@ -1,0 +1,314 @@
+#include "link/peer.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+/// The lifetime of an attempt: beside a session, for a peer that was heard, and for a lost neighbor.
+constexpr Duration kReplacementLifetime = 500ms;
+constexpr Duration kAttemptLifetime = 20s;
+constexpr Duration kRedialLifetime = 15min;
+/// However often a peer sends hellos, the answers slow down to this interval.
+constexpr Duration kMaxChallengeDelay = 200ms;
+/// A peer that is heard for this long without answering a challenge is reported as one-way.
+constexpr Duration kOneWayTimeout = 3s;
+constexpr Duration kMaxHandshakeRoundTrip = 3s;
+constexpr std::uint32_t kReportedHelloCount = 3;
+
+Duration get_challenge_interval(Duration elapsed) {
+  return std::min<Duration>({40ms + elapsed / 4, 400ms + elapsed / 128, 5s});
+}
+
+std::uint64_t derive_session_id(std::uint64_t sender_token, std::uint64_t receiver_token) {
+  return (std::rotl(sender_token, 1) ^ receiver_token) | 1U;
+}
+
+}  // namespace
+
+void Peer::Tokens::record_remote(Instant now, const HandshakeFields& handshake) {
+  remote = handshake.token;
+  timestamp_offset = handshake.timestamp - get_timestamp(now);
+}
+
+std::uint64_t Peer::Tokens::get_outbound_session_id() const { return derive_session_id(local, remote); }
+
+std::uint64_t Peer::Tokens::get_inbound_session_id() const { return derive_session_id(remote, local); }
+
+Peer::Session::Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
+                       const ChannelPolicy& policy, PeerContext& context)
+    : id(++context.last_neighbor_id),
+      tokens(session_tokens),
+      info(neighbor_info),
+      established_at(now),
+      channel(now, info.round_trip_time, id, policy, context.listener, context.local.counters) {}
+
+Peer::Peer(PeerKey key, Interface& interface, PeerContext& context)
+    : key_(std::move(key)), interface_(&interface), context_(context), timer_(context.timers, *this) {}
+
+void Peer::attach_interface(Instant now, Interface& interface) {
+  interface_ = &interface;
+  // The expiry stays, so that carrier changes do not keep a departed peer forever.
+  attempt_->started_at = now;
+  attempt_->challenge_at = now;
+  set_neighbor_entry(proven_mac_address_);
+  update_deadline(now);
+}
+
+void Peer::detach_interface(Instant now, bool is_failure) {
+  if (session_) {
+    close_session(now, is_failure);
+    start_attempt(now, kRedialLifetime);
+  }
+  interface_ = nullptr;
+  set_neighbor_entry({});
+  update_deadline(now);
+}
+
+void Peer::receive_packet(Instant now, const PacketFields& fields) {
+  if (now < damper_.get_release_time()) {
+    return;
+  }
+  if (fields.type == PacketType::kHello) {
+    receive_hello(now, fields.handshake);
+  } else if (fields.type == PacketType::kChallenge) {
+    receive_challenge(now, fields);
+  } else {
+    receive_channel_packet(now, fields);
+  }
+  refresh_state(now);
+}
+
+void Peer::receive_hello(Instant now, const HandshakeFields& hello) {
+  consecutive_hello_count_ = hello.hello_index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
+  next_hello_index_ = hello.hello_index + 1;
+  if (!session_ || hello.incarnation != session_->info.incarnation ||
+      hello.interface_generation != session_->interface_generation) {
+    challenge_sender(now, hello);
+  } else if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
+    consecutive_hello_count_ = 0;
+    session_->channel.request_hello_report(now);
+  }
+}
+
+void Peer::receive_challenge(Instant now, const PacketFields& fields) {
+  // Either the challenge that opened this session, or the answer to a replay by a peer that has the session.
+  if (session_ && (fields.handshake.token == session_->tokens.remote ||
+                   fields.session_id == session_->tokens.get_inbound_session_id())) {
+    return;
+  }
+  if (is_fresh_echo(now, fields.handshake.echoed_token)) {
+    open_session(now, fields.handshake);
+  } else {
+    challenge_sender(now, fields.handshake);
+  }
+}
+
+void Peer::receive_channel_packet(Instant now, const PacketFields& fields) {
+  const HandshakeFields& handshake = fields.handshake;
+  const bool is_accept = fields.type == PacketType::kAccept;
+  const std::uint64_t session_id =
+      is_accept ? derive_session_id(handshake.token, handshake.echoed_token) : fields.session_id;
+  if (is_accept && attempt_ && handshake.echoed_token == attempt_->tokens.local) {
+    open_session(now, handshake);
+  }
+  if (!session_ || session_id != session_->tokens.get_inbound_session_id()) {
+    // Either a replay, or the peer still has a session that this end lost.
+    ++context_.local.counters.replayed_packet_count;
+    start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
+  } else if (session_->channel.receive_packet(now, fields.channel) && fields.channel.has_hello_report) {
+    interface_->record_hello_report(now, context_.random);
+  }
+}
+
+void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
+  if (!session_) {
+    set_neighbor_entry(handshake.mac_address);
+  } else if (!attempt_) {
+    session_->channel.request_probe(now);
+  }
+  start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
+  if (attempt_->tokens.remote == 0) {
+    // Earlier challenges had nothing to echo, so they do not delay this one.
+    attempt_->challenge_at = now;
+  }
+  attempt_->tokens.record_remote(now, handshake);
+  attempt_->uses_multicast = session_ && handshake.mac_address != proven_mac_address_;
+  if (now > attempt_->last_heard_at + kAttemptLifetime) {
+    attempt_->first_heard_at = now;
+    attempt_->started_at = now;
+  }
+  attempt_->last_heard_at = now;
+  if (!session_ && now - attempt_->first_heard_at >= kOneWayTimeout) {
+    context_.rejections.add_peer({key_.first, key_.second, RejectionReason::kOneWay, now});
+  }
+}
+
+void Peer::start_attempt(Instant now, Duration lifetime) {
+  if (!attempt_) {
+    attempt_ = std::make_unique<Attempt>(Attempt{.tokens = {.local = context_.random.draw_id()},
+                                                 .token_drawn_at = now,
+                                                 .started_at = now,
+                                                 .expires_at = now,
+                                                 .challenge_at = now});
+  }
+  attempt_->expires_at = std::max(attempt_->expires_at, now + lifetime);
+  const Duration min_interval =
+      interface_->adjust_interval(std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {});
+  attempt_->challenge_at =
+      std::min(attempt_->challenge_at, std::max(now, attempt_->challenged_at + min_interval));
+}
+
+bool Peer::is_fresh_echo(Instant now, std::uint64_t echoed_token) const {
+  // All peers share a hello token, so it proves freshness only if this peer has had no session since.
+  return (attempt_ && echoed_token == attempt_->tokens.local) ||
+         (!session_ && interface_->is_fresh_hello_token(now, echoed_token, session_closed_at_));
+}
+
+void Peer::open_session(Instant now, const HandshakeFields& handshake) {
+  Tokens tokens{.local = attempt_ ? attempt_->tokens.local : context_.random.draw_id()};
+  tokens.record_remote(now, handshake);
+  attempt_.reset();
+  interface_->add_neighbor();
+  if (session_) {
+    close_session(now, false);
+  }
+  const NeighborInfo info{
+      .node_id = handshake.node_id,
+      .incarnation = handshake.incarnation,
+      .interface_index = key_.first,
+      .address = key_.second,
+      .round_trip_time =
+          std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(now) - handshake.echoed_timestamp)),
+                     Duration::zero(), kMaxHandshakeRoundTrip),
+      .mac_address = handshake.mac_address};
+  session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
+  session_->interface_generation = handshake.interface_generation;
+  session_->info.cost = get_cost();
+  proven_mac_address_ = handshake.mac_address;
+  set_neighbor_entry(proven_mac_address_);
+  context_.rejections.remove_peer(key_.first, key_.second);
+  context_.neighbors.emplace(session_->id, this);
+  ++context_.local.counters.neighbor_up_count;
+  context_.listener.handle_neighbor_up(session_->id);
+}
+
+void Peer::close_session(Instant now, bool is_failure) {
+  session_->is_closing = true;
+  ++context_.local.counters.neighbor_down_count;
+  context_.listener.handle_neighbor_down(session_->id);
+  context_.neighbors.erase(session_->id);
+  session_.reset();
+  attempt_.reset();
+  session_closed_at_ = now;
+  interface_->remove_neighbor(now);
+  if (is_failure && damper_.record_failure(now)) {
+    ++context_.local.counters.damped_flap_count;
+  }
+}
+
+bool Peer::poll(Instant now, std::vector<Packet>& packets) {
+  if (session_ && session_->channel.has_failed(now)) {
+    close_session(now, true);
+    start_attempt(now, kRedialLifetime);
+  }
+  if (attempt_ && now >= attempt_->expires_at) {
+    attempt_.reset();
+  }
+  if (!session_ && !attempt_) {
+    set_neighbor_entry({});
+    return false;
+  }
+  if (attempt_ && interface_ != nullptr &&
+      now >= std::max(attempt_->challenge_at, damper_.get_release_time())) {
+    send_challenge(now, packets);
+  }
+  if (session_) {
+    send_channel_packets(now, packets);
+  }
+  update_deadline(now);
+  return true;
+}
+
+void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
+  if (now - attempt_->token_drawn_at > kAttemptLifetime) {
+    attempt_->tokens.local = context_.random.draw_id();
+    attempt_->token_drawn_at = now;
+  }
+  const PacketFields fields{.type = PacketType::kChallenge,
+                            .session_id = session_ ? session_->tokens.get_outbound_session_id() : 0,
+                            .handshake = make_handshake(now, attempt_->tokens)};
+  context_.local.send_packet(*interface_, attempt_->uses_multicast ? kLinkMulticastGroup : key_.second,
+                             fields, packets);
+  const Duration elapsed = now - attempt_->started_at;
+  attempt_->challenged_at = now;
+  attempt_->challenge_at =
+      now + context_.random.add_jitter(interface_->adjust_interval(get_challenge_interval(elapsed), elapsed));
+}
+
+void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
+  Channel& channel = session_->channel;
+  while (channel.get_deadline() <= now) {
+    PacketFields fields;
+    if (channel.has_received_packet()) {
+      fields.session_id = session_->tokens.get_outbound_session_id();
+    } else {
+      fields.type = PacketType::kAccept;
+      fields.handshake = make_handshake(now, session_->tokens);
+    }
+    if (channel.build_packet(now, get_segment_capacity(fields.type), fields.channel)) {
+      const std::size_t size = context_.local.send_packet(*interface_, key_.second, fields, packets);
+      channel.record_transmission(now, fields.channel, size);
+    }
+  }
+}
+
+HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
+  HandshakeFields handshake = context_.local.make_handshake(now, *interface_);
+  handshake.node_id = context_.local.node_id;
+  handshake.token = tokens.local;
+  handshake.echoed_token = tokens.remote;
+  handshake.echoed_timestamp = handshake.timestamp + tokens.timestamp_offset;
+  return handshake;
+}
+
+std::uint32_t Peer::get_cost() const {
+  const std::uint32_t configured_cost = interface_->get_config().cost;
+  return configured_cost != 0 ? configured_cost : session_->channel.get_quality().get_cost();
+}
+
+void Peer::refresh_state(Instant now) {
+  if (session_) {
+    session_->info.round_trip_time = session_->channel.get_quality().get_smoothed_round_trip();
+    if (session_->info.cost != get_cost()) {
+      session_->info.cost = get_cost();
+      context_.listener.handle_cost_change(session_->id);
+    }
+  }
+  update_deadline(now);
+}
+
+void Peer::update_deadline(Instant now) {
+  Instant deadline = session_ ? session_->channel.get_deadline() : kNever;
+  if (attempt_) {
+    const Instant challenge_at =
+        interface_ != nullptr ? std::max(attempt_->challenge_at, damper_.get_release_time()) : kNever;
+    deadline = std::min({deadline, challenge_at, attempt_->expires_at});
+  }
+  timer_.set_deadline(std::max(deadline, now));
+}
+
+void Peer::set_neighbor_entry(const MacAddress& mac_address) {
+  const auto entry = mac_address != MacAddress{} ? std::optional(mac_address) : std::nullopt;
+  if (entry != neighbor_entry_ && context_.entry_changes) {
+    (*context_.entry_changes)[key_] = entry;
+  }
+  neighbor_entry_ = entry;
+}
+
+NeighborStatus Peer::get_status(Instant now) const {
+  NeighborStatus status{
+      .id = session_->id, .info = session_->info, .established_at = session_->established_at};
+  session_->channel.fill_status(now, status);
+  return status;
+}
+
+}  // namespace vento::link_detail

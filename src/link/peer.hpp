@@ -1,0 +1,131 @@
+// The handshake state machine for one link-local address on one interface.
+//
+// A peer has at most one *session* (the adjacency, named by one random token from each end) and at most one
+// *attempt* (a token that awaits its echo). A packet that may be a replay can only start an attempt. Only the
+// echo of a fresh token creates or replaces a session, and each token names at most one session.
+#pragma once
+
+#include <unordered_map>
+
+#include "link/flap_damper.hpp"
+#include "link/local_endpoint.hpp"
+#include "link/rejection_list.hpp"
+
+namespace vento::link_detail {
+
+class Peer;
+using PeerKey = std::pair<InterfaceIndex, Ipv6Address>;
+
+/// What the peers of one node share.
+struct PeerContext {
+  LocalEndpoint local;
+  Random& random;
+  LinkListener& listener;
+  DeadlineQueue<Peer> timers;
+  RejectionList rejections;
+  /// The peers that have a session.
+  std::unordered_map<NeighborId, Peer*> neighbors;
+  NeighborId last_neighbor_id = 0;
+  /// Unset until the host first asks for neighbor entries.
+  std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
+};
+
+class Peer {
+ public:
+  Peer(PeerKey key, Interface& interface, PeerContext& context);
+
+  /// Resumes after carrier-up, and challenges the peer without waiting for its hello.
+  void attach_interface(Instant now, Interface& interface);
+  /// Ends the session before the interface is destroyed. `is_failure` counts it for flap damping.
+  void detach_interface(Instant now, bool is_failure);
+  /// `fields` is authentic, and the interface is attached.
+  void receive_packet(Instant now, const PacketFields& fields);
+  /// Appends the packets that are due. Returns false if the peer has expired and must be destroyed.
+  bool poll(Instant now, std::vector<Packet>& packets);
+  /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
+  void refresh_state(Instant now);
+  void update_deadline(Instant now);
+
+  [[nodiscard]] const PeerKey& get_key() const { return key_; }
+  [[nodiscard]] const std::optional<MacAddress>& get_neighbor_entry() const { return neighbor_entry_; }
+  [[nodiscard]] bool has_session() const { return session_ != nullptr; }
+  /// These three require a session.
+  Channel& get_channel() { return session_->channel; }
+  [[nodiscard]] const NeighborInfo& get_info() const { return session_->info; }
+  [[nodiscard]] NeighborStatus get_status(Instant now) const;
+  /// False while the listener is told that the session ends.
+  [[nodiscard]] bool is_up() const { return session_ && !session_->is_closing; }
+
+ private:
+  struct Tokens {
+    std::uint64_t local = 0;
+    std::uint64_t remote = 0;
+    /// The timestamp that came with `remote`, minus the local timestamp at its arrival.
+    std::uint32_t timestamp_offset = 0;
+
+    void record_remote(Instant now, const HandshakeFields& handshake);
+    [[nodiscard]] std::uint64_t get_outbound_session_id() const;
+    [[nodiscard]] std::uint64_t get_inbound_session_id() const;
+  };
+
+  struct Attempt {
+    Tokens tokens;
+    Instant token_drawn_at;
+    Instant started_at;
+    Instant expires_at;
+    Instant challenge_at;
+    Instant challenged_at = Instant::min();
+    /// The start of the current run of hellos and challenges from the peer, and the latest of them.
+    Instant first_heard_at;
+    Instant last_heard_at = Instant::min();
+    /// The peer claims another MAC address than its session has, so unicast may not reach it.
+    bool uses_multicast = false;
+  };
+
+  struct Session {
+    Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
+            const ChannelPolicy& policy, PeerContext& context);
+
+    NeighborId id;
+    std::uint32_t interface_generation = 0;
+    Tokens tokens;
+    NeighborInfo info;
+    Instant established_at;
+    Channel channel;
+    bool is_closing = false;
+  };
+
+  void receive_hello(Instant now, const HandshakeFields& hello);
+  void receive_challenge(Instant now, const PacketFields& fields);
+  void receive_channel_packet(Instant now, const PacketFields& fields);
+  /// Answers a packet that does not prove its freshness.
+  void challenge_sender(Instant now, const HandshakeFields& handshake);
+  /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.
+  void start_attempt(Instant now, Duration lifetime);
+  [[nodiscard]] bool is_fresh_echo(Instant now, std::uint64_t echoed_token) const;
+  void open_session(Instant now, const HandshakeFields& handshake);
+  void close_session(Instant now, bool is_failure);
+  void send_challenge(Instant now, std::vector<Packet>& packets);
+  void send_channel_packets(Instant now, std::vector<Packet>& packets);
+  [[nodiscard]] HandshakeFields make_handshake(Instant now, const Tokens& tokens) const;
+  [[nodiscard]] std::uint32_t get_cost() const;
+  /// An all-zero `mac_address` removes the entry.
+  void set_neighbor_entry(const MacAddress& mac_address);
+
+  PeerKey key_;
+  /// Null while the interface has no carrier.
+  Interface* interface_;
+  PeerContext& context_;
+  DeadlineQueue<Peer>::Timer timer_;
+  std::unique_ptr<Session> session_;
+  std::unique_ptr<Attempt> attempt_;
+  FlapDamper damper_;
+  Instant session_closed_at_ = Instant::min();
+  std::optional<MacAddress> neighbor_entry_;
+  /// That of the latest session.
+  MacAddress proven_mac_address_{};
+  std::uint8_t next_hello_index_ = 0;
+  std::uint32_t consecutive_hello_count_ = 0;
+};
+
+}  // namespace vento::link_detail
