@@ -9,7 +9,6 @@ constexpr std::int64_t kShaperBurstSize = 4096;
 constexpr Duration kMaxTrainGap = 2ms;
 constexpr Duration kMinTrainDuration = 200us;
 constexpr int kTrialPacketCount = 5;
-constexpr std::int64_t kMaxTrialCapacity = 8 * kDefaultCapacity;
 constexpr Duration kMinTrialInterval = 1s;
 constexpr Duration kMinTrialBackoff = 30ms;
 constexpr Duration kMaxTrialBackoff = 60s;
@@ -41,6 +40,7 @@ void CapacityEstimator::record_delivery(Instant now, Instant sent_at, std::size_
   if (rate > capacity_ * 5 / 4) {
     capacity_ = std::min(rate, kMaxCapacity);
     trial_backoff_ = {};
+    next_trial_at_ = std::min(next_trial_at_, now + min_round_trip);
   }
 }
 
@@ -57,7 +57,7 @@ void CapacityEstimator::record_excess_delay(Instant now, std::size_t size, Durat
 }
 
 int CapacityEstimator::start_trial(Instant now) {
-  if (was_large_packet_slow_ || now < next_trial_at_ || capacity_ >= kMaxTrialCapacity) {
+  if (was_large_packet_slow_ || now < next_trial_at_) {
     return 0;
   }
   trial_backoff_ = std::clamp(2 * trial_backoff_, kMinTrialInterval, kMaxTrialBackoff);

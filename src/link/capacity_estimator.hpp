@@ -21,7 +21,7 @@ class CapacityEstimator {
   void record_delivery(Instant now, Instant sent_at, std::size_t size, Duration min_round_trip);
   /// Records by how much the round trip of a packet of `size` bytes exceeded the minimum.
   void record_excess_delay(Instant now, std::size_t size, Duration excess_delay);
-  /// Returns how many full packets to send at once: 0 if the link is known to be slow, or fast enough.
+  /// Returns how many full packets to send at once: 0 if the link is known to be slow, or was tried recently.
   int start_trial(Instant now);
 
   /// In bytes per second.

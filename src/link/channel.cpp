@@ -10,6 +10,8 @@ constexpr std::array kPriorities{Priority::kControl, Priority::kRouting, Priorit
 /// Below PacketWindow::kSize, so that one acknowledgment covers the whole flight.
 constexpr std::size_t kMaxFlightPacketCount = 48;
 constexpr int kPacketsPerAcknowledgment = 4;
+constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
+constexpr int kMaxClockDriftPercent = 1;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -17,13 +19,13 @@ constexpr std::uint32_t kMaxTailRepeatCount = 4;
 
 }  // namespace
 
-Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, const ChannelPolicy& policy,
-                 LinkListener& listener, LinkCounters& counters)
+Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, bool is_primary,
+                 const ChannelPolicy& policy, LinkListener& listener, LinkCounters& counters)
     : policy_(policy),
       listener_(listener),
       counters_(counters),
       quality_(now, round_trip_time),
-      liveness_(now, policy.probing, quality_),
+      liveness_(now, is_primary, policy.probing, quality_),
       pacer_(now, kDefaultCapacity),
       largest_received_at_(now),
       flush_at_(now),
@@ -47,7 +49,7 @@ void Channel::request_hello_report(Instant now) {
   flush_at_ = std::min(flush_at_, now + kAckDelay);
 }
 
-bool Channel::receive_packet(Instant now, const ChannelFields& fields) {
+bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelFields& fields) {
   if (!received_.is_fresh(fields.number)) {
     ++counters_.replayed_packet_count;
     return false;
@@ -58,12 +60,12 @@ bool Channel::receive_packet(Instant now, const ChannelFields& fields) {
   }
   const WindowChange change = received_.insert(fields.number);
   if (change.sent_count > 0) {
-    largest_received_at_ = now;
+    largest_received_at_ = arrived_at;
   }
   quality_.record_inbound(change);
   liveness_.record_reception();
   schedule_acknowledgment(now, fields, change.sent_count > 1);
-  apply_acknowledgment(now, fields);
+  apply_acknowledgment(now, arrived_at, fields);
   quality_.update_cost(now);
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
@@ -89,33 +91,53 @@ void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, 
   }
 }
 
-void Channel::apply_acknowledgment(Instant now, const ChannelFields& fields) {
+void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields) {
   const WindowChange change = acknowledged_.merge({fields.largest_received, ~fields.missing_mask});
   quality_.record_outbound(change);
-  if (change.sent_count == 0) {
+  const PacketNumber unheard_count = next_number_ - 1 - acknowledged_.largest;
+  if (change.sent_count == 0 && unheard_count > 0) {
+    if (fields.is_probe && fields.segments.empty() && unheard_count >= kMaxUnheardAcknowledgmentCount) {
+      // The neighbor keeps probing and hears no answer, so the outbound direction is suspect.
+      request_probe(now);
+    }
     return;
   }
-  auto packet = flight_.begin();
-  for (; packet != flight_.end() && packet->number <= acknowledged_.largest; ++packet) {
-    flight_size_ -= packet->size;
-    if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
-      const Duration sample = std::max(now - packet->sent_at - fields.ack_delay, Duration::zero());
-      quality_.record_round_trip(now, sample);
-      capacity_estimator_.record_excess_delay(now, packet->size, sample - quality_.get_min_round_trip());
-    }
-    if (acknowledged_.contains(packet->number)) {
-      capacity_estimator_.record_delivery(now, packet->sent_at, packet->size, quality_.get_min_round_trip());
-    }
-  }
-  flight_.erase(flight_.begin(), packet);
-  if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
-    flight_.shrink_to_fit();
-  }
+  retire_packets(now, arrived_at, fields);
   for (StreamSender& sender : senders_) {
     sender.apply_acknowledgment(acknowledged_);
   }
   liveness_.record_progress(now, flight_.empty() ? kNever : flight_.front().sent_at);
   update_pacer(now);
+}
+
+void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields) {
+  // When the acknowledgment would have been read if neither process had waited.
+  const Instant returned_at = arrived_at - fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
+  SentPacket longest_packet;
+  auto packet = flight_.begin();
+  for (; packet != flight_.end() && packet->number <= acknowledged_.largest; ++packet) {
+    flight_size_ -= packet->size;
+    if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
+      quality_.record_round_trip(now, std::max(returned_at - packet->sent_at, Duration::zero()));
+      // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
+      const Duration excluded_delay =
+          received_.contains(fields.number - 1) ? std::min(fields.ack_delay, kAckDelay) : fields.ack_delay;
+      quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
+    }
+    if (acknowledged_.contains(packet->number)) {
+      capacity_estimator_.record_delivery(returned_at, packet->sent_at, packet->size,
+                                          quality_.get_min_round_trip());
+      longest_packet = packet->size >= longest_packet.size ? *packet : longest_packet;
+    }
+  }
+  if (longest_packet.size > 0) {
+    capacity_estimator_.record_excess_delay(
+        now, longest_packet.size, returned_at - longest_packet.sent_at - quality_.get_min_round_trip());
+  }
+  flight_.erase(flight_.begin(), packet);
+  if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
+    flight_.shrink_to_fit();
+  }
 }
 
 void Channel::update_pacer(Instant now) {
@@ -139,7 +161,8 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   update_pacer(now);
   run_probe_timer(now);
   fields.is_padded = trial_packet_count_ > 0;
-  if (fields.is_padded && --trial_packet_count_ == 0) {
+  if (fields.is_padded) {
+    --trial_packet_count_;
     is_probe_due_ = true;
   }
   SegmentBatch batch{next_number_, segment_capacity, fields.segments, counters_.retransmission_count};

@@ -19,8 +19,8 @@ struct ChannelPolicy {
 
 class Channel {
  public:
-  Channel(Instant now, Duration round_trip_time, NeighborId neighbor, const ChannelPolicy& policy,
-          LinkListener& listener, LinkCounters& counters);
+  Channel(Instant now, Duration round_trip_time, NeighborId neighbor, bool is_primary,
+          const ChannelPolicy& policy, LinkListener& listener, LinkCounters& counters);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
@@ -31,7 +31,7 @@ class Channel {
   void request_hello_report(Instant now);
 
   /// Delivers the messages that `fields` completes. Returns false if the packet was counted and dropped.
-  bool receive_packet(Instant now, const ChannelFields& fields);
+  bool receive_packet(Instant now, Instant arrived_at, const ChannelFields& fields);
   /// Fills the empty `fields`, with at most `segment_capacity` bytes of segments. Returns false if no packet
   /// is due. Otherwise the caller sends the packet and calls record_transmission.
   bool build_packet(Instant now, std::size_t segment_capacity, ChannelFields& fields);
@@ -53,7 +53,9 @@ class Channel {
     std::size_t size = 0;
   };
 
-  void apply_acknowledgment(Instant now, const ChannelFields& fields);
+  void apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields);
+  /// Removes the packets that `fields` covers from the flight, and feeds their timing to the estimators.
+  void retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields);
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
   void update_pacer(Instant now);

@@ -114,8 +114,8 @@ void LinkLayer::remove_interface(Instant now, InterfaceIndex index) {
   state_->erase_interface(index, true);
 }
 
-void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source,
-                               ByteSpan payload) {
+void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
+                               Duration socket_delay) {
   state_->now = now;
   Interface* interface = state_->find_interface(index);
   if (interface == nullptr) {
@@ -127,8 +127,11 @@ void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
   const PeerKey key{index, source};
   const std::optional<PacketFields> fields = state_->validate_packet(key, payload);
   if (fields && (state_->peers.size() < kMaxPeerCount || state_->peers.contains(key))) {
-    state_->peers.try_emplace(key, key, *interface, state_->context)
-        .first->second.receive_packet(now, *fields);
+    Peer& peer = state_->peers.try_emplace(key, key, *interface, state_->context).first->second;
+    // Kernel timestamps follow the wall clock, so a value out of range means that the clock stepped.
+    const bool is_plausible =
+        socket_delay > Duration::zero() && socket_delay < link_detail::kMaxEncodedAckDelay;
+    peer.receive_packet(now, is_plausible ? now - socket_delay : now, *fields);
   }
 }
 

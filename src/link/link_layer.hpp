@@ -34,7 +34,10 @@ class LinkLayer {
   void set_interface(Instant now, const InterfaceConfig& interface);
   /// Reports carrier loss or deletion.
   void remove_interface(Instant now, InterfaceIndex index);
-  void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload);
+  /// `socket_delay` is the time since the kernel received the packet, or zero if unknown. It must not be too
+  /// high. Without it, an overloaded host looks like a slow link and pacing stays slow.
+  void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
+                      Duration socket_delay = {});
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
   /// Returns a time in the past if poll has work to do at once.

@@ -53,7 +53,7 @@ LinkQuality::LinkQuality(Instant now, Duration handshake_round_trip_time)
       minimum_period_start_(now),
       cost_updated_at_(now) {}
 
-void LinkQuality::record_round_trip(Instant now, Duration sample) {
+void LinkQuality::record_response_time(Duration sample) {
   if (2 * sample < smoothed_round_trip_) {
     // A stall has ended. Samples are too rare on a quiet link to forget it at the usual gain.
     smoothed_round_trip_ = (smoothed_round_trip_ + sample) / 2;
@@ -62,6 +62,9 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
     round_trip_deviation_ += (std::chrono::abs(sample - smoothed_round_trip_) - round_trip_deviation_) / 4;
     smoothed_round_trip_ += (sample - smoothed_round_trip_) / 8;
   }
+}
+
+void LinkQuality::record_round_trip(Instant now, Duration sample) {
   current_minimum_ = std::min(current_minimum_, sample);
   ++period_sample_count_;
   const Duration period = now - minimum_period_start_;
@@ -100,9 +103,11 @@ std::uint32_t LinkQuality::compute_target_cost() const {
 }
 
 Duration LinkQuality::get_retransmission_timeout() const {
-  return std::clamp(
-      smoothed_round_trip_ + std::max(4 * round_trip_deviation_, kMinDeviationMargin) + kAckDelay,
-      kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
+  // The margin can be small, because an early timeout costs only one short packet.
+  const Duration margin =
+      std::max(std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin);
+  return std::clamp(smoothed_round_trip_ + margin + kAckDelay, kMinRetransmissionTimeout,
+                    kMaxRetransmissionTimeout);
 }
 
 float LinkQuality::get_round_trip_loss() const {

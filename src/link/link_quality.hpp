@@ -31,6 +31,9 @@ class LinkQuality {
  public:
   LinkQuality(Instant now, Duration handshake_round_trip_time);
 
+  /// `sample` includes the time that either process waited for a CPU. It sets the retransmission timeout.
+  void record_response_time(Duration sample);
+  /// `sample` is the time on the link alone.
   void record_round_trip(Instant now, Duration sample);
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }

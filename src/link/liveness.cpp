@@ -10,15 +10,18 @@ constexpr Duration kLossTimeoutScale = 16s;
 /// 24 exchanges all fail with probability 1e-7 at 30% loss each way, so an unmeasured link is safe too.
 constexpr int kRetriesPerTimeout = 24;
 constexpr std::uint32_t kMinRetryCount = 20;
+constexpr std::uint32_t kMinHeardPacketCount = 3;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
 constexpr Duration kMaxRetryInterval = 200ms;
+constexpr int kAdvanceDivisor = 32;
 
 }  // namespace
 
 void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
     waiting_since_ = now;
+    reception_count_ = 0;
     retry_at_ = now + quality_.get_retransmission_timeout();
   }
 }
@@ -54,7 +57,8 @@ Instant Liveness::get_deadline() const {
   }
   const bool is_busy = progress_at_ + policy_.busy_interval < policy_.busy_until;
   const Duration interval = is_busy ? policy_.busy_interval : policy_.idle_interval;
-  return progress_at_ + (starts_next_exchange_ ? interval * 15 / 16 : interval);
+  const int advance_count = (starts_next_exchange_ ? 2 : 0) + (is_primary_ ? 1 : 0);
+  return progress_at_ + interval - advance_count * interval / kAdvanceDivisor;
 }
 
 bool Liveness::has_failed(Instant now) const {
@@ -62,12 +66,13 @@ bool Liveness::has_failed(Instant now) const {
 }
 
 Duration Liveness::get_failure_timeout() const {
+  // While the neighbor is still heard, the link is either one-way or its outbound queue has just filled.
+  const bool is_silent = reception_count_ < kMinHeardPacketCount;
   Duration timeout = kIdleFailureTimeout;
-  if (waiting_since_ >= policy_.busy_until) {
+  if (is_silent && waiting_since_ >= policy_.busy_until) {
     // No traffic is at risk, so a stalled neighbor gets the whole detection time of an idle link.
     timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - progress_at_));
-  } else if (quality_.has_loss_estimate() && reception_count_ < 2) {
-    // A neighbor that is still heard keeps the longer timeout: the outbound queue may just have filled.
+  } else if (is_silent && quality_.has_loss_estimate()) {
     timeout = kBusyFailureTimeout;
   }
   return timeout + 3 * quality_.get_retransmission_timeout() +

@@ -23,8 +23,9 @@ struct ProbePolicy {
 
 class Liveness {
  public:
-  Liveness(Instant now, const ProbePolicy& policy, const LinkQuality& quality)
-      : policy_(policy), quality_(quality), progress_at_(now) {}
+  /// `is_primary` must be true at exactly one end. It keeps the two ends' probes from staying simultaneous.
+  Liveness(Instant now, bool is_primary, const ProbePolicy& policy, const LinkQuality& quality)
+      : policy_(policy), quality_(quality), progress_at_(now), is_primary_(is_primary) {}
 
   /// Records a packet that the neighbor must acknowledge.
   void record_transmission(Instant now);
@@ -48,11 +49,12 @@ class Liveness {
   Instant progress_at_;
   Instant waiting_since_ = kNever;
   Instant retry_at_ = kNever;
-  /// Both counts restart at every progress.
+  /// Both count from `waiting_since_`.
   std::uint32_t retry_count_ = 0;
   std::uint32_t reception_count_ = 0;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
+  bool is_primary_;
 };
 
 }  // namespace vento::link_detail

@@ -10,10 +10,12 @@ namespace {
 constexpr std::int64_t kFullPacketSize = kMaxPacketSize + kPacketOverhead;
 /// Exceeds the rate of idle probes, so that messages progress at any configured rate.
 constexpr std::int64_t kMinRate = 200;
+/// Limits how long a run of probes or acknowledgments can hold back messages.
+constexpr std::int64_t kMaxDebt = kFullPacketSize * 3 / 2;
 constexpr std::int64_t kMinFlightLimit = 6 * kFullPacketSize;
 constexpr std::int64_t kMaxFlightLimit = 36 * kFullPacketSize;
 /// By priority.
-constexpr std::array<std::int64_t, kPriorityCount> kUsableBurstPercent{100, 88, 50};
+constexpr std::array<std::int64_t, kPriorityCount> kUsableBurstPercent{100, 88, 45};
 
 }  // namespace
 
@@ -30,13 +32,13 @@ void Pacer::set_capacity(Instant now, std::int64_t capacity) {
   capacity_ = capacity;
   rate_ = std::max((budget - peak_size) / 5, kMinRate);
   // The last packet of a burst may overdraw the bucket.
-  burst_size_ = std::max(peak_size - kFullPacketSize, kFullPacketSize);
+  burst_size_ = std::max(peak_size - kMaxDebt, kFullPacketSize);
   full_at_ = now + get_refill_time(std::min(used_size, burst_size_));
 }
 
 void Pacer::charge_packet(Instant now, std::size_t size) {
   full_at_ = std::min(std::max(full_at_, now) + get_refill_time(static_cast<std::int64_t>(size)),
-                      now + get_refill_time(burst_size_ + kFullPacketSize));
+                      now + get_refill_time(burst_size_ + kMaxDebt));
 }
 
 Instant Pacer::get_release_time(Priority priority) const {

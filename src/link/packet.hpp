@@ -11,7 +11,7 @@ inline constexpr std::size_t kTagSize = 8;
 /// Upper bound on the encoded size of a segment without its data.
 inline constexpr std::size_t kMaxSegmentOverhead = 12;
 /// ChannelFields::ack_delay saturates at this value, which yields no round-trip sample.
-inline constexpr Duration kMaxEncodedAckDelay{16383};
+inline constexpr Duration kMaxEncodedAckDelay = 1s;
 
 using PacketNumber = std::uint64_t;
 

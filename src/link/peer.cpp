@@ -39,7 +39,8 @@ Peer::Session::Session(Instant now, const Tokens& session_tokens, const Neighbor
       tokens(session_tokens),
       info(neighbor_info),
       established_at(now),
-      channel(now, info.round_trip_time, id, policy, context.listener, context.local.counters) {}
+      channel(now, info.round_trip_time, id, tokens.local > tokens.remote, policy, context.listener,
+              context.local.counters) {}
 
 Peer::Peer(PeerKey key, Interface& interface, PeerContext& context)
     : key_(std::move(key)), interface_(&interface), context_(context), timer_(context.timers, *this) {}
@@ -63,7 +64,7 @@ void Peer::detach_interface(Instant now, bool is_failure) {
   update_deadline(now);
 }
 
-void Peer::receive_packet(Instant now, const PacketFields& fields) {
+void Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
   if (now < damper_.get_release_time()) {
     return;
   }
@@ -72,7 +73,7 @@ void Peer::receive_packet(Instant now, const PacketFields& fields) {
   } else if (fields.type == PacketType::kChallenge) {
     receive_challenge(now, fields);
   } else {
-    receive_channel_packet(now, fields);
+    receive_channel_packet(now, arrived_at, fields);
   }
   refresh_state(now);
 }
@@ -102,7 +103,7 @@ void Peer::receive_challenge(Instant now, const PacketFields& fields) {
   }
 }
 
-void Peer::receive_channel_packet(Instant now, const PacketFields& fields) {
+void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
   const HandshakeFields& handshake = fields.handshake;
   const bool is_accept = fields.type == PacketType::kAccept;
   const std::uint64_t session_id =
@@ -114,7 +115,8 @@ void Peer::receive_channel_packet(Instant now, const PacketFields& fields) {
     // Either a replay, or the peer still has a session that this end lost.
     ++context_.local.counters.replayed_packet_count;
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
-  } else if (session_->channel.receive_packet(now, fields.channel) && fields.channel.has_hello_report) {
+  } else if (session_->channel.receive_packet(now, arrived_at, fields.channel) &&
+             fields.channel.has_hello_report) {
     interface_->record_hello_report(now, context_.random);
   }
 }

@@ -39,7 +39,7 @@ class Peer {
   /// Ends the session before the interface is destroyed. `is_failure` counts it for flap damping.
   void detach_interface(Instant now, bool is_failure);
   /// `fields` is authentic, and the interface is attached.
-  void receive_packet(Instant now, const PacketFields& fields);
+  void receive_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Appends the packets that are due. Returns false if the peer has expired and must be destroyed.
   bool poll(Instant now, std::vector<Packet>& packets);
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
@@ -97,7 +97,7 @@ class Peer {
 
   void receive_hello(Instant now, const HandshakeFields& hello);
   void receive_challenge(Instant now, const PacketFields& fields);
-  void receive_channel_packet(Instant now, const PacketFields& fields);
+  void receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Answers a packet that does not prove its freshness.
   void challenge_sender(Instant now, const HandshakeFields& handshake);
   /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.

@@ -192,6 +192,7 @@ class Network {
     Host* receiver = nullptr;
     Ipv6Address source{};
     Bytes payload;
+    Duration socket_delay{};
   };
 
   bool draw_event(unsigned percent) { return random.draw_below(100) < percent; }
@@ -200,9 +201,11 @@ class Network {
     while (!deliveries_.empty() && deliveries_.begin()->first <= now) {
       Delivery delivery = std::move(deliveries_.extract(deliveries_.begin()).mapped());
       if (const Instant resume_at = delivery.receiver->stalled_until; now < resume_at) {
+        delivery.socket_delay += resume_at - now;
         deliveries_.emplace(resume_at, std::move(delivery));
       } else {
-        delivery.receiver->link->receive_packet(now, kInterface, delivery.source, delivery.payload);
+        delivery.receiver->link->receive_packet(now, kInterface, delivery.source, delivery.payload,
+                                                delivery.socket_delay);
       }
     }
     for (Host& host : hosts) {
