@@ -1,0 +1,77 @@
+// Keeps the kernel's network state equal to the desired state.
+//
+// Changes are written at once, in batches. A failed write, a foreign change or a lost notification schedules
+// a reconciliation, which dumps the kernel's tables and corrects the differences.
+#pragma once
+
+#include "kernel/interface_table.hpp"
+#include "kernel/locator_table.hpp"
+#include "kernel/neighbor_cache.hpp"
+#include "kernel/route_table.hpp"
+
+namespace vento {
+
+struct InheritedState {
+  std::vector<Locator> locators;
+  std::vector<KernelRoute> routes;
+};
+
+/// Totals since the start.
+struct KernelCounters {
+  std::uint64_t reconciliation_count = 0;
+  std::uint64_t netlink_overrun_count = 0;
+  std::uint64_t netlink_failure_count = 0;
+};
+
+class Kernel {
+ public:
+  Kernel();
+
+  /// Enables forwarding, prepares the interfaces and takes over what a previous daemon left.
+  /// Throws std::system_error if the process lacks the privilege.
+  InheritedState adopt_state(std::vector<std::string> interface_globs);
+  void set_interface_globs(Instant now, std::vector<std::string> globs);
+
+  [[nodiscard]] int get_descriptor() const { return subscription_.get_descriptor(); }
+  void receive_notifications(Instant now);
+  /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
+  std::optional<std::string> poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const { return reconcile_at_; }
+
+  KernelInterfaceTable& get_interface_table() { return interface_table_; }
+  KernelRouteTable& get_route_table() { return route_table_; }
+  KernelLocatorTable& get_locator_table() { return locator_table_; }
+  KernelNeighborCache& get_neighbor_cache() { return neighbor_cache_; }
+  [[nodiscard]] const KernelCounters& get_counters() const { return counters_; }
+
+ private:
+  struct Snapshot {
+    std::vector<LinkEntry> links;
+    std::vector<AddressEntry> addresses;
+    std::vector<RouteEntry> routes;
+  };
+
+  /// Returns true if the notification shows a difference that only a reconciliation corrects.
+  bool apply_notification(const nlmsghdr& message);
+  void schedule_reconciliation(Instant now);
+  std::optional<Snapshot> dump_tables();
+  void reconcile_tables(Instant now, const Snapshot& snapshot);
+  void update_transit_rules();
+
+  Rtnetlink rtnetlink_;
+  /// Every subscriber on the host slows every route change, in all network namespaces, so there is only one.
+  NetlinkSubscription subscription_;
+  KernelInterfaceTable interface_table_{rtnetlink_};
+  KernelRouteTable route_table_{rtnetlink_};
+  KernelLocatorTable locator_table_{rtnetlink_};
+  KernelNeighborCache neighbor_cache_{rtnetlink_};
+  bool has_transit_rules_ = false;
+  bool have_links_changed_ = false;
+  Instant started_at_;
+  Instant reconciled_at_;
+  Instant reconcile_at_ = kNever;
+  Duration reconcile_delay_{};
+  KernelCounters counters_;
+};
+
+}  // namespace vento

@@ -1,0 +1,105 @@
+#include "kernel/kernel.hpp"
+
+#include <gtest/gtest.h>
+#include <linux/capability.h>
+#include <sched.h>
+#include <sys/syscall.h>
+
+#include "linux/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// Without its capabilities, every netlink change of the process fails.
+void set_capabilities_effective(bool is_effective) {
+  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, 0};
+  std::array<__user_cap_data_struct, 2> sets{};
+  check_system_call(syscall(SYS_capget, &header, sets.data()), "capget");
+  for (auto& set : sets) set.effective = is_effective ? set.permitted : 0;
+  check_system_call(syscall(SYS_capset, &header, sets.data()), "capset");
+}
+
+Locator make_locator(Position position, Duration lifetime, bool preferred = true) {
+  return {.address = Prefix{1, {position}, 0}.to_ipv6().address,
+          .deadline = read_clock() + lifetime,
+          .preferred = preferred};
+}
+
+/// Each test has its own network namespace.
+class KernelTest : public testing::Test {
+ protected:
+  KernelTest() {
+    if (unshare(CLONE_NEWNET) < 0) check_system_call(unshare(CLONE_NEWUSER | CLONE_NEWNET), "unshare");
+    rtnetlink.emplace();
+    restart_daemon();
+  }
+
+  InheritedState restart_daemon() { return kernel.emplace().adopt_state({}); }
+  void set_locators(std::vector<Locator> locators) {
+    kernel->get_locator_table().set_locators(std::move(locators));
+  }
+  std::map<Ipv6Address, AddressEntry> dump_locators() {
+    std::map<Ipv6Address, AddressEntry> locators;
+    const auto addresses = rtnetlink->dump_entries<AddressEntry>();
+    for (const AddressEntry& entry : *addresses) {
+      if (KernelLocatorTable::is_locator(entry)) locators[entry.address] = entry;
+    }
+    return locators;
+  }
+
+  std::optional<Rtnetlink> rtnetlink;
+  std::optional<Kernel> kernel;
+};
+
+TEST_F(KernelTest, LifetimesNeverExceedDeadlines) {
+  const Locator preferred = make_locator(1, 100s);
+  const Locator deprecated = make_locator(2, 50s, false);
+  set_locators({preferred, deprecated, make_locator(3, 900ms), make_locator(4, -1h)});
+  const auto installed = dump_locators();
+  ASSERT_EQ(installed.size(), 2U);
+  EXPECT_LT(installed.at(preferred.address).valid_seconds, 100U);
+  EXPECT_EQ(installed.at(deprecated.address).preferred_seconds, 0U);
+
+  const auto inherited = restart_daemon().locators;
+  ASSERT_EQ(inherited.size(), 2U);
+  EXPECT_EQ(inherited[0].address, preferred.address);
+  EXPECT_LE(inherited[0].deadline, preferred.deadline);
+  EXPECT_GT(inherited[0].deadline, preferred.deadline - 5s);
+}
+
+TEST_F(KernelTest, NewLocatorOfAMoveReceivesPacketsAtOnce) {
+  set_locators({make_locator(0, 100s)});
+  for (Position position = 1; position < 50; ++position) {
+    const Locator locator = make_locator(position, 100s);
+    set_locators({locator});
+    ASSERT_TRUE(rtnetlink->is_local_address(locator.address));
+  }
+  EXPECT_EQ(dump_locators().size(), 1U);
+}
+
+TEST_F(KernelTest, FailedRemovalIsPendingUntilARetrySucceeds) {
+  set_locators({make_locator(1, 100s)});
+  set_capabilities_effective(false);
+  set_locators({});
+  EXPECT_TRUE(kernel->poll(read_clock()).has_value());
+  EXPECT_TRUE(kernel->poll(kernel->get_next_deadline()).has_value());
+  set_capabilities_effective(true);
+  EXPECT_TRUE(kernel->get_locator_table().is_removal_pending());
+  EXPECT_LT(kernel->get_next_deadline(), read_clock() + 1s);
+
+  EXPECT_EQ(kernel->poll(kernel->get_next_deadline()), std::nullopt);
+  EXPECT_FALSE(kernel->get_locator_table().is_removal_pending());
+  EXPECT_TRUE(dump_locators().empty());
+}
+
+TEST_F(KernelTest, LargeBatchIsInheritedWithoutForbiddenPrefixes) {
+  std::vector<KernelRoute> routes;
+  for (NetworkId network_id = 1; network_id <= 2000; ++network_id)
+    routes.push_back({Prefix{network_id}.to_ipv6()});
+  kernel->get_route_table().replace_routes(routes);
+  kernel->get_route_table().replace_routes({{{{0xfc, 1}, 64}}, {{{0xfe, 0x80}, 64}}, {{{0xfd, 0x76}, 17}}});
+  EXPECT_EQ(restart_daemon().routes, routes);
+}
+
+}  // namespace
+}  // namespace vento

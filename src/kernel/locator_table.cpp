@@ -1,0 +1,110 @@
+#include "kernel/locator_table.hpp"
+
+#include <algorithm>
+#include <thread>
+
+#include "linux/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// A lifetime is relative, so a pause between reading the clock and the netlink call extends it. This bound
+/// leaves half of the 30 s reuse margin for clock drift and for late expiry in the kernel.
+constexpr Duration kInstallTimeout = 15s;
+constexpr Duration kActivationTimeout = 1s;
+
+}  // namespace
+
+bool KernelLocatorTable::is_locator(const AddressEntry& entry) {
+  return entry.interface_index == kLoopbackIndex && entry.prefix_length == 128 &&
+         kLocatorSpace.contains({entry.address, 128});
+}
+
+std::vector<Locator> KernelLocatorTable::adopt_locators(Instant dumped_at,
+                                                        const std::vector<AddressEntry>& installed) {
+  for (const AddressEntry& entry : installed) {
+    // No daemon installed an address without a lifetime, so it proves no lease.
+    if (!is_locator(entry) || entry.valid_seconds == kInfiniteLifetime || entry.valid_seconds <= 1) continue;
+    // The kernel rounds the remaining lifetime up.
+    const Locator locator{.address = entry.address,
+                          .deadline = dumped_at + std::chrono::seconds(entry.valid_seconds - 1),
+                          .preferred = entry.preferred_seconds > 0};
+    locators_.insert(locator.preferred ? locators_.begin() : locators_.end(), locator);
+  }
+  return locators_;
+}
+
+bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
+  return std::any_of(locators_.begin(), locators_.end(),
+                     [&](const Locator& locator) { return locator.address == address; });
+}
+
+void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
+  const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
+  for (const Locator& locator : previous) {
+    if (!has_locator(locator.address)) pending_removals_.insert(locator.address);
+  }
+  for (const Locator& locator : locators_) {
+    if (std::find(previous.begin(), previous.end(), locator) != previous.end()) continue;
+    install_locator(locator);
+    if (!previous.empty() && previous.front().address != locator.address) wait_until_local(locator.address);
+  }
+  remove_pending_locators();
+}
+
+void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& installed) {
+  std::vector<Locator> missing = locators_;
+  for (const AddressEntry& entry : installed) {
+    if (!is_locator(entry)) continue;
+    // Only adding the address again restores a flushed local route.
+    if (!has_locator(entry.address) || !rtnetlink_.is_local_address(entry.address)) {
+      pending_removals_.insert(entry.address);
+    } else if (entry.valid_seconds != kInfiniteLifetime) {
+      std::erase_if(missing, [&](const Locator& locator) {
+        const Instant expires_at = read_clock() + std::chrono::seconds(entry.valid_seconds);
+        return locator.address == entry.address && locator.preferred == (entry.preferred_seconds > 0) &&
+               std::chrono::abs(locator.deadline - expires_at) < 3s;
+      });
+    }
+  }
+  remove_pending_locators();
+  for (const Locator& locator : missing) install_locator(locator);
+  remove_pending_locators();
+}
+
+void KernelLocatorTable::install_locator(const Locator& locator) {
+  const KillGuard guard(kInstallTimeout);
+  const auto lifetime = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>((locator.deadline - read_clock()) / 1s, 0, kInfiniteLifetime - 1));
+  if (lifetime == 0) {
+    pending_removals_.insert(locator.address);
+    return;
+  }
+  pending_removals_.erase(locator.address);
+  rtnetlink_.queue_change(Change::kReplace,
+                          AddressEntry{.interface_index = kLoopbackIndex,
+                                       .address = locator.address,
+                                       .preferred_seconds = locator.preferred ? lifetime : 0,
+                                       .valid_seconds = lifetime});
+  rtnetlink_.commit_changes();
+}
+
+/// The kernel adds the local route of a new address from a work queue, even without duplicate address
+/// detection. A move must not confirm its new locator before then.
+void KernelLocatorTable::wait_until_local(const Ipv6Address& address) {
+  if (pending_removals_.contains(address)) return;
+  const Instant deadline = read_clock() + kActivationTimeout;
+  for (Duration interval = 100us; !rtnetlink_.is_local_address(address) && read_clock() < deadline;) {
+    std::this_thread::sleep_for(interval);
+    interval = std::min<Duration>(2 * interval, 20ms);
+  }
+}
+
+void KernelLocatorTable::remove_pending_locators() {
+  for (const Ipv6Address& address : pending_removals_) {
+    rtnetlink_.queue_change(Change::kRemove, AddressEntry{kLoopbackIndex, address});
+  }
+  if (rtnetlink_.commit_changes()) pending_removals_.clear();
+}
+
+}  // namespace vento

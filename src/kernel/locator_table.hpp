@@ -1,0 +1,39 @@
+// The locators on the loopback interface. Each has a valid lifetime, so the kernel removes it at its deadline
+// even if the daemon is paused or dead.
+#pragma once
+
+#include <set>
+
+#include "address/kernel_state.hpp"
+#include "kernel/rtnetlink.hpp"
+
+namespace vento {
+
+class KernelLocatorTable {
+ public:
+  explicit KernelLocatorTable(Rtnetlink& rtnetlink) : rtnetlink_(rtnetlink) {}
+
+  static bool is_locator(const AddressEntry& entry);
+
+  /// Takes over the locators of a previous daemon, and returns them. `dumped_at` must precede the dump.
+  std::vector<Locator> adopt_locators(Instant dumped_at, const std::vector<AddressEntry>& installed);
+  /// Installs `locators`, preferred first, then removes all others.
+  void set_locators(std::vector<Locator> locators);
+  /// Corrects every difference from `installed`, a dump of the kernel's addresses.
+  void reconcile_locators(const std::vector<AddressEntry>& installed);
+
+  [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
+  /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
+  [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
+
+ private:
+  void install_locator(const Locator& locator);
+  void wait_until_local(const Ipv6Address& address);
+  void remove_pending_locators();
+
+  Rtnetlink& rtnetlink_;
+  std::vector<Locator> locators_;
+  std::set<Ipv6Address> pending_removals_;
+};
+
+}  // namespace vento

@@ -1,0 +1,128 @@
+// Typed rtnetlink messages for links and for IPv6 addresses, routes, rules and neighbor entries.
+#pragma once
+
+#include <linux/rtnetlink.h>
+
+#include "link/link_types.hpp"
+#include "linux/netlink_socket.hpp"
+
+namespace vento {
+
+/// Marks the routes and rules of this daemon: `ip -6 route show proto 118`.
+inline constexpr std::uint8_t kRouteProtocol = 118;
+inline constexpr InterfaceIndex kLoopbackIndex = 1;
+inline constexpr std::uint32_t kInfiniteLifetime = UINT32_MAX;
+
+struct LinkEntry {
+  static constexpr std::uint16_t kDumpType = RTM_GETLINK;
+  static std::optional<LinkEntry> parse_message(const nlmsghdr& message);
+
+  InterfaceIndex index = 0;
+  std::string name;
+  bool is_up = false;
+  bool has_carrier = false;
+  /// A port of a bridge or bond. Its master receives its packets.
+  bool is_port = false;
+  std::uint32_t mtu = 0;
+  /// All zero unless the link is Ethernet.
+  MacAddress mac_address{};
+};
+
+struct AddressEntry {
+  static constexpr std::uint16_t kDumpType = RTM_GETADDR;
+  static std::optional<AddressEntry> parse_message(const nlmsghdr& message);
+
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  std::uint8_t prefix_length = 128;
+  std::uint32_t preferred_seconds = kInfiniteLifetime;
+  std::uint32_t valid_seconds = kInfiniteLifetime;
+};
+
+struct RouteEntry {
+  static constexpr std::uint16_t kDumpType = RTM_GETROUTE;
+  static std::optional<RouteEntry> parse_message(const nlmsghdr& message);
+
+  Ipv6Prefix prefix;
+  /// 0 for a multipath route.
+  InterfaceIndex interface_index = 0;
+  Ipv6Address gateway{};
+  std::uint32_t metric = 0;
+  std::uint8_t table = RT_TABLE_MAIN;
+  std::uint8_t protocol = kRouteProtocol;
+  std::uint8_t type = RTN_UNICAST;
+  bool has_carrier = true;
+};
+
+struct RuleEntry {
+  static constexpr std::uint16_t kDumpType = RTM_GETRULE;
+  /// Returns no value unless the rule has kRouteProtocol.
+  static std::optional<RuleEntry> parse_message(const nlmsghdr& message);
+
+  std::uint32_t priority = 0;
+  Ipv6Prefix source;
+  /// Empty for any interface.
+  std::string input_interface;
+  std::uint8_t table = RT_TABLE_MAIN;
+  bool ignores_default_route = false;
+
+  bool operator==(const RuleEntry&) const = default;
+};
+
+struct NeighborEntry {
+  static constexpr std::uint16_t kDumpType = RTM_GETNEIGH;
+  static std::optional<NeighborEntry> parse_message(const nlmsghdr& message);
+
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  /// Set only for a permanent entry.
+  std::optional<MacAddress> mac_address;
+};
+
+enum class Change : std::uint8_t { kReplace, kRemove };
+
+/// Executes batches of changes and dumps.
+class Rtnetlink {
+ public:
+  [[nodiscard]] std::uint32_t get_port_id() const { return client_.get_port_id(); }
+
+  void queue_link_up(InterfaceIndex index);
+  /// The address skips duplicate address detection.
+  void queue_change(Change change, const AddressEntry& entry);
+  void queue_change(Change change, const RouteEntry& entry);
+  void queue_change(Change change, const RuleEntry& entry);
+  void queue_change(Change change, const NeighborEntry& entry);
+  /// Returns true if every queued change took effect. Removing an absent entry succeeds.
+  bool commit_changes();
+
+  /// Returns no value if the dump failed. No change may be queued.
+  template <typename Entry>
+  std::optional<std::vector<Entry>> dump_entries() {
+    std::vector<Entry> entries;
+    const auto add_entry = [&](const nlmsghdr& message) {
+      if (auto entry = Entry::parse_message(message)) entries.push_back(std::move(*entry));
+    };
+    if (!dump_messages(Entry::kDumpType, add_entry, [&] { entries.clear(); })) return std::nullopt;
+    return entries;
+  }
+  /// Returns true if the kernel delivers packets for `address` to this host.
+  bool is_local_address(const Ipv6Address& address);
+
+  /// Returns the first failure since the last call.
+  std::optional<std::system_error> take_failure() { return std::exchange(failure_, {}); }
+
+ private:
+  struct QueuedChange {
+    Change change;
+    const char* subject;
+  };
+
+  bool dump_messages(std::uint16_t type, const NetlinkHandler& handler, const std::function<void()>& restart);
+  void record_failure(int error, const std::string& context);
+
+  NetlinkClient client_{NETLINK_ROUTE};
+  std::vector<QueuedChange> queued_changes_;
+  std::optional<std::system_error> failure_;
+};
+
+}  // namespace vento

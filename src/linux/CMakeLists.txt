@@ -1,0 +1,1 @@
+vento_add_module(linux vento_address mnl)

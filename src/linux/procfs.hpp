@@ -1,0 +1,17 @@
+// IPv6 settings and interface counters in /proc. Every function throws std::system_error.
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <string>
+
+namespace vento {
+
+/// Reads net.ipv6.conf.`interface_name`.`setting`.
+int read_ipv6_setting(const std::string& interface_name, const std::string& setting);
+void write_ipv6_setting(const std::string& interface_name, const std::string& setting, int value);
+
+/// Returns the transmitted packets by interface name. Unlike a netlink dump, it takes no host-wide lock.
+std::map<std::string, std::uint64_t> read_transmit_counters();
+
+}  // namespace vento
