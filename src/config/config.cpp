@@ -1,0 +1,15 @@
+#include "config/config.hpp"
+
+#include <fnmatch.h>
+
+namespace vento {
+
+std::uint32_t find_interface_setting(const std::vector<InterfaceSetting>& settings,
+                                     const std::string& interface_name) {
+  for (const auto& [glob, value] : settings) {
+    if (fnmatch(glob.c_str(), interface_name.c_str(), 0) == 0) return value;
+  }
+  return 0;
+}
+
+}  // namespace vento

@@ -1,0 +1,50 @@
+// The daemon's settings. Every flag is also a key of the TOML file, and flags take precedence.
+#pragma once
+
+#include <stdexcept>
+
+#include "link/link_types.hpp"
+
+namespace vento {
+
+inline constexpr std::string_view kDefaultSocketPath = "/run/vento/ventod.sock";
+
+/// The message names the field and the cause.
+class ConfigError : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+enum class LogFormat : std::uint8_t { kText, kJson };
+
+struct InterfaceSetting {
+  std::string glob;
+  std::uint32_t value = 0;
+
+  bool operator==(const InterfaceSetting&) const = default;
+};
+
+/// Returns the value of the first setting that matches `interface_name`, or 0.
+std::uint32_t find_interface_setting(const std::vector<InterfaceSetting>& settings,
+                                     const std::string& interface_name);
+
+struct Config {
+  std::vector<std::string> interface_globs;
+  std::string key_file;
+  bool is_open = false;
+  /// The content of `key_file`.
+  std::vector<MeshKey> mesh_keys;
+  std::string state_directory = "/var/lib/vento";
+  std::string socket_path{kDefaultSocketPath};
+  GroupSizes group_sizes = kDefaultGroupSizes;
+  std::chrono::seconds lease_duration = 300s;
+  std::vector<InterfaceSetting> interface_rates_kbit;
+  std::vector<InterfaceSetting> interface_costs;
+  std::vector<Ipv6Prefix> announced_prefixes;
+  std::vector<Ipv6Address> health_check_addresses;
+  LogFormat log_format = LogFormat::kText;
+
+  bool operator==(const Config&) const = default;
+};
+
+}  // namespace vento

@@ -1,0 +1,13 @@
+// Builds a validated Config from the file, the flags and the key file.
+#pragma once
+
+#include "config/command_line.hpp"
+
+namespace vento {
+
+/// Throws ConfigError.
+Config load_config(const CommandLine& command_line);
+/// Throws ConfigError if `next` changes a setting that needs a restart.
+void check_reloadable(const Config& current, const Config& next);
+
+}  // namespace vento

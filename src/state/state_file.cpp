@@ -1,0 +1,62 @@
+#include "state/state_file.hpp"
+
+#include <sodium.h>
+
+#include <algorithm>
+#include <numeric>
+
+namespace vento {
+namespace {
+
+using Hash = std::array<std::uint8_t, 16>;
+
+constexpr std::array<std::uint8_t, 6> kHeader{'v', 'e', 'n', 't', 'o', 1};
+constexpr std::size_t kHintOffset = sizeof(kHeader) + sizeof(NodeKey) + sizeof(Hash);
+
+Hash compute_hash(ByteSpan bytes) {
+  Hash hash{};
+  crypto_generichash(hash.data(), hash.size(), bytes.data(), bytes.size(), nullptr, 0);
+  return hash;
+}
+
+void append_with_checksum(Bytes& content, ByteSpan field) {
+  content.insert(content.end(), field.begin(), field.end());
+  const Hash checksum = compute_hash(content);
+  content.insert(content.end(), checksum.begin(), checksum.end());
+}
+
+bool ends_with_checksum(ByteSpan content) {
+  const Hash checksum = compute_hash(content.first(content.size() - sizeof(Hash)));
+  return std::equal(checksum.rbegin(), checksum.rend(), content.rbegin());
+}
+
+}  // namespace
+
+NodeId derive_node_id(const NodeKey& node_key) {
+  std::array<std::uint8_t, crypto_sign_PUBLICKEYBYTES> public_key{};
+  std::array<std::uint8_t, crypto_sign_SECRETKEYBYTES> secret_key{};
+  crypto_sign_seed_keypair(public_key.data(), secret_key.data(), node_key.data());
+  const Hash hash = compute_hash(public_key);
+  return std::accumulate(hash.begin(), hash.begin() + sizeof(NodeId), NodeId{0},
+                         [](NodeId node_id, std::uint8_t byte) { return node_id << 8 | byte; });
+}
+
+Bytes encode_state(const PersistentState& state) {
+  Bytes content(kHeader.begin(), kHeader.end());
+  append_with_checksum(content, state.node_key);
+  append_with_checksum(content, state.restart_hint);
+  return content;
+}
+
+std::optional<PersistentState> decode_state(ByteSpan content) {
+  if (content.size() < kHintOffset || !ends_with_checksum(content.first(kHintOffset))) return std::nullopt;
+  PersistentState state;
+  std::copy_n(content.begin() + kHeader.size(), state.node_key.size(), state.node_key.begin());
+  if (content.size() >= kHintOffset + sizeof(Hash) &&
+      std::equal(kHeader.begin(), kHeader.end(), content.begin()) && ends_with_checksum(content)) {
+    state.restart_hint.assign(content.begin() + kHintOffset, content.end() - sizeof(Hash));
+  }
+  return state;
+}
+
+}  // namespace vento

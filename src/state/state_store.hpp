@@ -1,0 +1,42 @@
+// Loads the state file and writes it at a bounded rate. No storage failure stops the daemon.
+#pragma once
+
+#include <string>
+
+#include "state/state_file.hpp"
+
+namespace vento {
+
+class StateStore {
+ public:
+  /// Without an intact key in `directory`, it draws a new one.
+  StateStore(Instant now, const std::string& directory);
+
+  [[nodiscard]] const PersistentState& get_state() const { return state_; }
+  void set_restart_hint(Instant now, Bytes hint);
+
+  /// Writes the file if that is due.
+  void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const { return write_at_; }
+  /// Writes any unsaved change, regardless of the rate limit.
+  void flush_state();
+
+  /// Describes the last failed read or write. A successful write clears it.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+
+ private:
+  void load_state();
+  void schedule_write(Instant earliest);
+
+  std::string path_;
+  PersistentState state_;
+  std::optional<PersistentState> saved_state_;
+  /// The file exists but is unusable. It may still hold the key, so it is renamed and not overwritten.
+  bool is_file_damaged_ = false;
+  Instant write_at_ = kNever;
+  /// The time at which the token bucket for writes is full again.
+  Instant bucket_full_at_;
+  std::string error_;
+};
+
+}  // namespace vento
