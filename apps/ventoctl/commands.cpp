@@ -1,0 +1,132 @@
+#include "commands.hpp"
+
+#include <fmt/chrono.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "config/mesh_key.hpp"
+#include "control/control_client.hpp"
+#include "doctor.hpp"
+#include "exports.hpp"
+#include "linux/clock.hpp"
+#include "table.hpp"
+#include "trace.hpp"
+
+namespace vento {
+namespace {
+
+Json fetch_report(const Invocation& invocation, const std::string& name) {
+  return ControlClient(invocation.socket_path, name).read_reply();
+}
+
+void print_text(const std::string& text) {
+  fmt::print("{}", text);
+  check_system_call(std::fflush(stdout), "cannot write to standard output");
+}
+
+template <typename Formatter>
+bool print_report(const Invocation& invocation, const Json& report, Formatter format_text) {
+  print_text(invocation.prints_json ? report.dump(2) + "\n" : format_text(report));
+  return true;
+}
+
+bool print_table(const Invocation& invocation, const Json& rows, std::string_view empty_text = "") {
+  return print_report(invocation, rows,
+                      [empty_text](const Json& report) { return format_table(report, empty_text); });
+}
+
+bool run_keygen(const Invocation& invocation) {
+  // The shell creates the file of `ventoctl keygen > FILE` readable for everyone.
+  struct stat status {};
+  if (fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0)
+    fchmod(STDOUT_FILENO, 0600);
+  return print_report(invocation, {{"key", generate_mesh_key()}},
+                      [](const Json& report) { return format_value(report.at("key")) + "\n"; });
+}
+
+bool run_trace(const Invocation& invocation) {
+  const auto destination = parse_address(invocation.address);
+  if (!destination)
+    throw std::invalid_argument("ADDRESS: expected an IPv6 address, got '" +
+                                format_value(invocation.address) + "'");
+  const Json hops = trace_path(*destination);
+  print_table(invocation, hops);
+  return hops.back().at("result") == "reached";
+}
+
+[[noreturn]] bool run_watch(const Invocation& invocation) {
+  ControlClient client(invocation.socket_path, "watch");
+  while (true) {
+    const Json record = client.read_reply();
+    const double age_seconds =
+        to_seconds(read_clock().time_since_epoch()) - record.at("boottime_s").get<double>();
+    const std::time_t logged_at = std::time(nullptr) - static_cast<std::time_t>(age_seconds);
+    print_text(invocation.prints_json
+                   ? serialize_json(record) + "\n"
+                   : fmt::format("{:%F %T} {}\n", fmt::localtime(logged_at), format_record(record)));
+  }
+}
+
+bool run_doctor(const Invocation& invocation) {
+  // The "host" request also starts the firewall probes, whose results are in the later "interfaces" report.
+  const Json host = fetch_report(invocation, "host");
+  const Json status = fetch_report(invocation, "status");
+  const Json findings = diagnose_node(host, status, fetch_report(invocation, "interfaces"));
+  print_table(invocation, findings);
+  return std::none_of(findings.begin(), findings.end(),
+                      [](const Json& row) { return row.at("result") == "failed"; });
+}
+
+bool run_metrics(const Invocation& invocation) {
+  return print_report(
+      invocation, build_metrics(fetch_report(invocation, "status"), fetch_report(invocation, "neighbors")),
+      format_metrics);
+}
+
+bool run_netjson(const Invocation& invocation) {
+  print_text(
+      build_network_graph(fetch_report(invocation, "status"), fetch_report(invocation, "neighbors")).dump(2) +
+      "\n");
+  return true;
+}
+
+constexpr auto kCommands = std::to_array<Command>({
+    {"keygen", "Print a new mesh key", run_keygen},
+    {"status", "Show the node's addresses, and why a join waits or a peer is rejected",
+     [](const Invocation& invocation) {
+       return print_report(invocation, fetch_report(invocation, "status"), format_status);
+     }},
+    {"interfaces", "List the mesh interfaces",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "interfaces"), "No interface matches.");
+     }},
+    {"neighbors", "List the adjacencies",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "neighbors"), "No neighbors.");
+     }},
+    {"routes", "List the selected routes",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "routes"), "No routes.");
+     }},
+    {"identities", "List the connectivity identities and the nodes that each connects",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "status").at("connectivity_identities"),
+                          "No connectivity identities.");
+     }},
+    {"migrations", "List the moves in progress and their reasons",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "status").at("migrations"), "No migrations.");
+     }},
+    {"trace", "Show the hops that packets take to ADDRESS", run_trace},
+    {"watch", "Print the recent events, then new ones as they happen", run_watch},
+    {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},
+    {"metrics", "Print metrics in the Prometheus text format", run_metrics},
+    {"netjson", "Print the node and its neighbors as a NetJSON NetworkGraph", run_netjson},
+});
+
+}  // namespace
+
+std::span<const Command> get_commands() { return kCommands; }
+
+}  // namespace vento

@@ -1,0 +1,26 @@
+// The commands of ventoctl.
+#pragma once
+
+#include <span>
+#include <string>
+
+namespace vento {
+
+struct Invocation {
+  std::string socket_path;
+  bool prints_json = false;
+  /// The argument of "trace".
+  std::string address;
+};
+
+struct Command {
+  const char* name;
+  const char* help;
+  /// Prints the result and returns false if it shows a fault. Throws std::invalid_argument for a bad
+  /// argument.
+  bool (*run_command)(const Invocation& invocation);
+};
+
+std::span<const Command> get_commands();
+
+}  // namespace vento

@@ -1,0 +1,142 @@
+#include "doctor.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "link/link_types.hpp"
+
+namespace vento {
+namespace {
+
+/// The minimum IPv6 MTU plus the 56 bytes that encapsulate a packet to a stable address.
+constexpr int kRecommendedMtu = 1280 + 56;
+
+class Findings {
+ public:
+  void add_failure(std::string_view check, const std::string& detail) { add_row(check, "failed", detail); }
+  void add_warning(std::string_view check, const std::string& detail) { add_row(check, "warning", detail); }
+  /// Ends `check`. It has passed if nothing was added for it.
+  void finish_check(std::string_view check, const std::string& success_detail) {
+    if (rows_.empty() || rows_.back().at("check").get<std::string>() != check)
+      add_row(check, "ok", success_detail);
+  }
+  Json take_rows() { return std::move(rows_); }
+
+ private:
+  void add_row(std::string_view check, std::string_view result, const std::string& detail) {
+    rows_.push_back({{"check", check}, {"result", result}, {"detail", detail}});
+  }
+
+  Json rows_ = Json::array();
+};
+
+std::string get_text(const Json& object, const char* key) {
+  return object.at(key).is_string() ? object.at(key).get<std::string>() : format_value(object.at(key));
+}
+
+void check_interfaces(Findings& findings, const Json& interfaces) {
+  const std::map<std::string, std::string_view> explanations{
+      {"down", "is administratively down"},
+      {"no_carrier", "has no carrier"},
+      {"port", "is a port of a bridge or bond; list its master instead"},
+      {"no_address", "has no link-local address; check its disable_ipv6 setting"}};
+  int usable_count = 0;
+  for (const Json& interface : interfaces) {
+    if (interface.at("state") == "up") ++usable_count;
+    const auto explanation = explanations.find(get_text(interface, "state"));
+    if (explanation == explanations.end()) continue;
+    findings.add_warning("interfaces",
+                         fmt::format("{} {}", get_text(interface, "name"), explanation->second));
+  }
+  if (usable_count == 0)
+    findings.add_failure("interfaces", "no usable interface matches the configured globs");
+  findings.finish_check("interfaces", fmt::format("{} usable", usable_count));
+}
+
+void check_mtu(Findings& findings, const Json& interfaces) {
+  for (const Json& interface : interfaces) {
+    const std::string subject =
+        fmt::format("{} has MTU {}", get_text(interface, "name"), get_text(interface, "mtu"));
+    if (interface.at("state") == "small_mtu") {
+      findings.add_failure("mtu", subject + "; IPv6 needs 1280");
+    } else if (interface.at("mtu") < kRecommendedMtu) {
+      findings.add_warning("mtu", fmt::format("{}; encapsulated packets need {}", subject, kRecommendedMtu));
+    }
+  }
+  findings.finish_check("mtu", fmt::format("at least {} on every interface", kRecommendedMtu));
+}
+
+void check_firewall(Findings& findings, const Json& host, const Json& interfaces) {
+  for (const Json& interface : interfaces) {
+    const std::string state = get_text(interface, "firewall");
+    if (!state.starts_with("blocks_")) continue;
+    findings.add_failure("firewall", fmt::format("{} UDP port {} is blocked on {}",
+                                                 state == "blocks_input" ? "incoming" : "outgoing", kLinkPort,
+                                                 get_text(interface, "name")));
+  }
+  for (const Json& chain : host.at("dropping_forward_chains")) {
+    findings.add_warning("firewall", fmt::format("nftables chain '{}' drops forwarded packets by default; it "
+                                                 "must accept them between mesh interfaces",
+                                                 chain.get<std::string>()));
+  }
+  findings.finish_check("firewall",
+                        fmt::format("UDP port {} is open, and no forward chain drops by default", kLinkPort));
+}
+
+void check_peers(Findings& findings, const Json& status) {
+  const std::map<std::string, std::string> explanations{
+      {"other_key", "uses another mesh key"},
+      {"other_group_sizes", "uses other group-sizes"},
+      {"other_version", "uses an incompatible protocol version"},
+      {"one_way", "is heard but does not answer: the link is one-way, or unicast is filtered"}};
+  for (const Json& peer : status.at("rejected_peers")) {
+    const std::string reason = get_text(peer, "reason");
+    findings.add_failure("peers",
+                         fmt::format("{} on {} {}", get_text(peer, "address"), get_text(peer, "interface"),
+                                     explanations.contains(reason) ? explanations.at(reason) : reason));
+  }
+  if (status.at("neighbor_count") == 0) findings.add_warning("peers", "the node has no neighbor");
+  findings.finish_check("peers",
+                        fmt::format("{} established, none rejected", get_text(status, "neighbor_count")));
+}
+
+void check_daemon(Findings& findings, const Json& status) {
+  if (status.at("locators").empty())
+    findings.add_failure("locator", "none yet: " + get_text(status, "join_delay_reason"));
+  findings.finish_check("locator", get_text(status, "locators"));
+  if (!status.at("state_error").is_null()) findings.add_warning("state", get_text(status, "state_error"));
+  findings.finish_check("state", "no read or write has failed");
+  if (!status.at("reload_error").is_null())
+    findings.add_failure("config", "the last reload failed: " + get_text(status, "reload_error"));
+  if (status.at("mesh_key_count") == 0)
+    findings.add_warning("config", "the mesh is open: anyone on a link can change routes");
+  findings.finish_check("config", "in force");
+  for (const Json& announcement : status.at("announcements")) {
+    if (announcement.at("state") == "announced") continue;
+    findings.add_failure("gateway", fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"),
+                                                announcement.at("state") == "no_route"
+                                                    ? "the node has no route of its own to it"
+                                                    : "no health-check address answers"));
+  }
+  if (!status.at("announcements").empty()) findings.finish_check("gateway", "every prefix is announced");
+}
+
+}  // namespace
+
+Json diagnose_node(const Json& host, const Json& status, const Json& interfaces) {
+  Findings findings;
+  if (host.at("is_forwarding") == false) {
+    findings.add_failure("forwarding",
+                         "another program set net.ipv6.conf.all.forwarding to 0; a reload sets it to 1");
+  }
+  findings.finish_check("forwarding", "enabled");
+  check_interfaces(findings, interfaces);
+  check_mtu(findings, interfaces);
+  check_firewall(findings, host, interfaces);
+  check_peers(findings, status);
+  check_daemon(findings, status);
+  return findings.take_rows();
+}
+
+}  // namespace vento

@@ -1,0 +1,46 @@
+// ventoctl. It exits with 0 on success, 1 on a failure or a diagnosed fault, and 2 for bad arguments.
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include <CLI/CLI.hpp>
+
+#include "commands.hpp"
+#include "config/config.hpp"
+
+namespace {
+
+int run_program(int argument_count, char** arguments) {
+  if (sodium_init() < 0) throw std::runtime_error("cannot initialize libsodium");
+  vento::Invocation invocation{.socket_path = std::string(vento::kDefaultSocketPath)};
+  CLI::App parser("Inspects a running ventod", "ventoctl");
+  parser.set_version_flag("--version", "ventoctl " VENTO_VERSION);
+  parser.add_option("--socket", invocation.socket_path, "Control socket of the daemon")
+      ->type_name("PATH")
+      ->capture_default_str();
+  parser.add_flag("--json", invocation.prints_json, "Print JSON instead of text");
+  parser.require_subcommand(0, 1)->fallthrough();
+  for (const vento::Command& command : vento::get_commands())
+    parser.add_subcommand(command.name, command.help);
+  parser.get_subcommand("trace")->add_option("ADDRESS", invocation.address, "IPv6 destination")->required();
+  try {
+    parser.parse(argument_count, arguments);
+  } catch (const CLI::ParseError& error) {
+    return parser.exit(error) == 0 ? 0 : 2;
+  }
+  for (const vento::Command& command : vento::get_commands()) {
+    if (parser.got_subcommand(command.name)) return command.run_command(invocation) ? 0 : 1;
+  }
+  fmt::print(stderr, "{}", parser.help());
+  return 2;
+}
+
+}  // namespace
+
+int main(int argument_count, char** arguments) {
+  try {
+    return run_program(argument_count, arguments);
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "ventoctl: {}\n", error.what());
+    return dynamic_cast<const std::invalid_argument*>(&error) != nullptr ? 2 : 1;
+  }
+}

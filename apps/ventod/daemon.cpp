@@ -1,0 +1,198 @@
+#include "daemon.hpp"
+
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/signalfd.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <csignal>
+
+#include "config/loader.hpp"
+#include "linux/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// How long the core may take to hand its committee seats over.
+constexpr Duration kShutdownTimeout = 2s;
+
+FileDescriptor open_signal_descriptor() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGXFSZ}) sigaddset(&signals, number);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+}
+
+Random::Seed draw_seed() {
+  Random::Seed seed{};
+  randombytes_buf(seed.data(), seed.size());
+  return seed;
+}
+
+}  // namespace
+
+Daemon::Daemon(CommandLine command_line, Config config)
+    : command_line_(std::move(command_line)),
+      config_(std::move(config)),
+      started_at_(read_clock()),
+      signals_(open_signal_descriptor()),
+      control_server_(event_loop_, config_.socket_path,
+                      [this](std::string_view command) { return handle_command(command); }),
+      logger_(config_.log_format, [this](std::string_view line) { control_server_.publish_line(line); }),
+      state_store_(started_at_, config_.state_directory),
+      node_(create_node()),
+      link_driver_(node_.get_link_layer(), link_socket_, kernel_.get_interface_table(), logger_) {
+  apply_config(started_at_, config_);
+  event_loop_.set_watch(signals_.get(), POLLIN, [this] { handle_signals(); });
+  // A packet can arrive together with the notification that makes its interface usable.
+  const auto receive_input = [this] {
+    kernel_.receive_notifications(read_clock());
+    link_driver_.update_interfaces(read_clock(), config_);
+    link_driver_.receive_packets();
+  };
+  event_loop_.set_watch(kernel_.get_descriptor(), POLLIN, receive_input);
+  event_loop_.set_watch(link_socket_.get_descriptor(), POLLIN, receive_input);
+}
+
+Node Daemon::create_node() {
+  InheritedState inherited = kernel_.adopt_state(config_.interface_globs);
+  const LinkConfig link_config{.mesh_keys = config_.mesh_keys, .group_sizes = config_.group_sizes};
+  NodeConfig node_config{.link = link_config,
+                         .lease_duration = config_.lease_duration,
+                         .node_id = derive_node_id(state_store_.get_state().node_key),
+                         .restart_hint = state_store_.get_state().restart_hint,
+                         .inherited_locators = std::move(inherited.locators),
+                         .inherited_routes = std::move(inherited.routes)};
+  logger_.log_event(
+      {"started", fmt::format("version {}, node {:016x}, inherited {} locators and {} routes", VENTO_VERSION,
+                              node_config.node_id, node_config.inherited_locators.size(),
+                              node_config.inherited_routes.size())});
+  return {read_clock(), std::move(node_config), draw_seed()};
+}
+
+void Daemon::apply_config(Instant now, Config config) {
+  // The only step that can fail comes first.
+  gateway_monitor_.set_targets(now, config.announced_prefixes, config.health_check_addresses);
+  if (config.mesh_keys != config_.mesh_keys) node_.get_link_layer().set_mesh_keys(config.mesh_keys);
+  config_ = std::move(config);
+  logger_.set_format(config_.log_format);
+  struct stat status {};
+  if (stat(config_.key_file.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
+    logger_.log_warning(
+        fmt::format("key-file: all users can access {}; set its mode to 600", config_.key_file));
+  }
+}
+
+void Daemon::reload_config(Instant now) {
+  try {
+    Config config = load_config(command_line_);
+    check_reloadable(config_, config);
+    apply_config(now, std::move(config));
+    // The reconciliation reports every interface as changed, which applies the new rates and costs.
+    kernel_.set_interface_globs(now, config_.interface_globs);
+    reload_error_.clear();
+    logger_.log_event({"reloaded", "the new configuration is in force"});
+  } catch (const std::runtime_error& error) {
+    reload_error_ = error.what();
+    logger_.log_event({"reload_failed", reload_error_});
+  }
+}
+
+void Daemon::handle_signals() {
+  signalfd_siginfo signal{};
+  while (read(signals_.get(), &signal, sizeof(signal)) > 0) {
+    if (signal.ssi_signo == SIGHUP) reload_config(read_clock());
+    if ((signal.ssi_signo == SIGTERM || signal.ssi_signo == SIGINT) && shutdown_deadline_ == kNever) {
+      service_notifier_.send_state("STOPPING=1");
+      shutdown_deadline_ = read_clock() + kShutdownTimeout;
+      node_.begin_shutdown();
+    }
+  }
+}
+
+std::optional<std::string> Daemon::handle_command(std::string_view command) {
+  if (command == "host") link_driver_.probe_firewall();
+  return build_report(command, {.config = config_,
+                                .node = node_,
+                                .link_layer = node_.get_link_layer(),
+                                .link_driver = link_driver_,
+                                .interface_table = kernel_.get_interface_table(),
+                                .kernel_counters = kernel_.get_counters(),
+                                .gateway_monitor = gateway_monitor_,
+                                .state_store = state_store_,
+                                .logger = logger_,
+                                .reload_error = reload_error_,
+                                .uptime = read_clock() - started_at_});
+}
+
+void Daemon::run_until_stopped() {
+  report_state_error();
+  if (kernel_.get_interface_table().get_interfaces().empty()) {
+    logger_.log_warning(
+        fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
+  }
+  poll_components();
+  service_notifier_.send_state("READY=1");
+  while (shutdown_deadline_ == kNever ||
+         (!node_.is_shutdown_complete() && read_clock() < shutdown_deadline_)) {
+    event_loop_.dispatch_events(get_next_deadline());
+    poll_components();
+  }
+  state_store_.flush_state();
+  report_state_error();
+  logger_.log_event({"stopped", "routes stay in the kernel, and locators stay until their leases expire"});
+}
+
+void Daemon::poll_components() {
+  if (gateway_monitor_.poll(read_clock())) update_announcements();
+  link_driver_.poll(read_clock());
+  apply_output(node_.poll(read_clock()));
+  if (const auto failure = kernel_.poll(read_clock())) logger_.log_warning(*failure + "; retrying");
+  const Instant now = read_clock();
+  link_driver_.update_interfaces(now, config_);
+  service_notifier_.poll(now);
+  state_store_.poll(now);
+  report_state_error();
+}
+
+void Daemon::apply_output(Output output) {
+  for (const Event& event : output.events) logger_.log_event(event);
+  if (output.identities_changed) logger_.log_identities(node_.get_status().connectivity_identities);
+  kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
+  kernel_.get_route_table().replace_routes(output.replaced_routes);
+  if (output.locators) {
+    logger_.log_new_locators(*output.locators);
+    kernel_.get_locator_table().set_locators(std::move(*output.locators));
+  }
+  kernel_.get_route_table().remove_routes(output.removed_routes);
+  // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until that is
+  // true.
+  if (!kernel_.get_locator_table().is_removal_pending()) link_driver_.send_packets(output.packets);
+  if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));
+}
+
+void Daemon::report_state_error() {
+  const std::string& error = state_store_.get_error();
+  if (error == logged_state_error_) return;
+  logged_state_error_ = error;
+  if (!error.empty()) logger_.log_warning("state-dir: " + error);
+}
+
+void Daemon::update_announcements() {
+  std::vector<Ipv6Prefix> prefixes;
+  for (const auto& [prefix, state] : gateway_monitor_.get_announcements()) {
+    logger_.log_event({"gateway", fmt::format("{} {}", format_prefix(prefix), state)});
+    if (state == "announced") prefixes.push_back(prefix);
+  }
+  node_.set_announcements(prefixes);
+}
+
+Instant Daemon::get_next_deadline() const {
+  return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
+                   gateway_monitor_.get_next_deadline(), state_store_.get_next_deadline(),
+                   service_notifier_.get_next_deadline(), shutdown_deadline_});
+}
+
+}  // namespace vento

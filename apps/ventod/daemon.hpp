@@ -1,0 +1,52 @@
+// The Linux host of the protocol core: it owns the components and runs the event loop.
+#pragma once
+
+#include "config/command_line.hpp"
+#include "control/control_server.hpp"
+#include "linux/service_notifier.hpp"
+#include "reports.hpp"
+
+namespace vento {
+
+class Daemon {
+ public:
+  /// Throws std::system_error if a socket is in use or a privilege is missing.
+  Daemon(CommandLine command_line, Config config);
+
+  /// Returns after SIGTERM or SIGINT. Routes and locators stay in the kernel for the next daemon.
+  void run_until_stopped();
+
+ private:
+  Node create_node();
+  void apply_config(Instant now, Config config);
+  void reload_config(Instant now);
+  void handle_signals();
+  std::optional<std::string> handle_command(std::string_view command);
+
+  void poll_components();
+  void apply_output(Output output);
+  void report_state_error();
+  void update_announcements();
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  const CommandLine command_line_;
+  Config config_;
+  const Instant started_at_;
+  EventLoop event_loop_;
+  FileDescriptor signals_;
+  /// Both sockets precede `kernel_`, so that a second daemon fails before it changes anything.
+  LinkSocket link_socket_;
+  ControlServer control_server_;
+  Logger logger_;
+  StateStore state_store_;
+  Kernel kernel_;
+  Node node_;
+  LinkDriver link_driver_;
+  GatewayMonitor gateway_monitor_{event_loop_};
+  ServiceNotifier service_notifier_;
+  std::string reload_error_;
+  std::string logged_state_error_;
+  Instant shutdown_deadline_ = kNever;
+};
+
+}  // namespace vento

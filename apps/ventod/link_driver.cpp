@@ -1,0 +1,112 @@
+#include "link_driver.hpp"
+
+#include <fmt/format.h>
+
+#include "linux/clock.hpp"
+#include "linux/procfs.hpp"
+#include "linux/special_prefixes.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Duration kSampleInterval = 1500ms;
+/// A flood must not starve the timers and the other descriptors.
+constexpr int kMaxPacketsPerDispatch = 2048;
+
+}  // namespace
+
+const LinkDriver::ActiveInterface* LinkDriver::find_interface(InterfaceIndex index) const {
+  const auto entry = active_interfaces_.find(index);
+  return entry == active_interfaces_.end() ? nullptr : &entry->second;
+}
+
+void LinkDriver::update_interfaces(Instant now, const Config& config) {
+  for (const InterfaceIndex index : interface_table_.take_changed_indexes()) {
+    const MeshInterface* interface = interface_table_.find_interface(index);
+    if (interface != nullptr && interface->is_usable()) {
+      activate_interface(now, *interface, config);
+    } else {
+      deactivate_interface(now, index, interface == nullptr ? "removed" : interface->get_state());
+    }
+  }
+}
+
+void LinkDriver::activate_interface(Instant now, const MeshInterface& interface, const Config& config) {
+  const LinkEntry& link = interface.link;
+  const InterfaceConfig interface_config{
+      .index = link.index,
+      .link_local_address = interface.address,
+      .mac_address = link.mac_address,
+      .rate_kbit = find_interface_setting(config.interface_rates_kbit, link.name),
+      .cost = find_interface_setting(config.interface_costs, link.name)};
+  if (const int error = socket_.join_group(link.index)) {
+    logger_.log_warning(
+        fmt::format("cannot join the multicast group on {}: {}", link.name, describe_error(error)));
+  }
+  const auto [entry, is_new] = active_interfaces_.try_emplace(link.index);
+  entry->second.name = link.name;
+  if (is_new) logger_.log_event({"interface_up", link.name});
+  if (std::exchange(entry->second.config, interface_config) != interface_config)
+    link_layer_.set_interface(now, interface_config);
+}
+
+void LinkDriver::deactivate_interface(Instant now, InterfaceIndex index, std::string_view reason) {
+  const auto entry = active_interfaces_.extract(index);
+  if (!entry) return;
+  logger_.log_event({"interface_down", fmt::format("{} {}", entry.mapped().name, reason)});
+  socket_.leave_group(index);
+  link_layer_.remove_interface(now, index);
+}
+
+void LinkDriver::receive_packets() {
+  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+    const std::optional<Datagram> packet = socket_.receive_packet();
+    if (!packet) return;
+    const auto entry = active_interfaces_.find(packet->interface_index);
+    if (entry == active_interfaces_.end() || !kLinkLocalSpace.contains({packet->source, 128})) continue;
+    if (packet->source == entry->second.config.link_local_address) {
+      entry->second.firewall_state = "open";
+    } else {
+      link_layer_.receive_packet(read_clock(), packet->interface_index, packet->source, packet->payload,
+                                 packet->socket_delay);
+    }
+  }
+}
+
+void LinkDriver::send_packets(const std::vector<Packet>& packets) {
+  for (const Packet& packet : packets) {
+    const ActiveInterface* interface = find_interface(packet.interface_index);
+    // The link layer treats a failed send like any other loss.
+    if (interface != nullptr && socket_.send_packet(packet, interface->config.link_local_address) != 0)
+      ++send_failure_count_;
+  }
+}
+
+void LinkDriver::probe_firewall() {
+  std::set<InterfaceIndex> indexes_with_neighbors;
+  for (const NeighborStatus& neighbor : link_layer_.get_neighbors())
+    indexes_with_neighbors.insert(neighbor.info.interface_index);
+  for (auto& [index, interface] : active_interfaces_) {
+    interface.firewall_state = "open";
+    if (indexes_with_neighbors.contains(index)) continue;
+    const int error = socket_.send_loopback_probe(index, interface.config.link_local_address);
+    interface.firewall_state = error == 0 ? "blocks_input" : "blocks_output";
+    receive_packets();
+  }
+}
+
+void LinkDriver::poll(Instant now) {
+  if (now < get_next_deadline()) return;
+  sample_at_ = now + kSampleInterval;
+  try {
+    const auto counters = read_transmit_counters();
+    for (const auto& [index, interface] : active_interfaces_) {
+      const auto counter = counters.find(interface.name);
+      if (counter != counters.end()) link_layer_.report_transmit_counter(now, index, counter->second);
+    }
+  } catch (const std::system_error& error) {
+    logger_.log_warning(fmt::format("silent link failures are detected late: {}", error.what()));
+  }
+}
+
+}  // namespace vento

@@ -1,0 +1,53 @@
+// Connects the link layer to the UDP socket and to the kernel's interfaces.
+#pragma once
+
+#include "config/config.hpp"
+#include "kernel/interface_table.hpp"
+#include "link/link_layer.hpp"
+#include "linux/link_socket.hpp"
+#include "logger.hpp"
+
+namespace vento {
+
+class LinkDriver {
+ public:
+  /// An interface that the link layer uses.
+  struct ActiveInterface {
+    std::string name;
+    InterfaceConfig config;
+    /// The result of the last probe_firewall: "untested", "open", "blocks_input" or "blocks_output".
+    std::string_view firewall_state = "untested";
+  };
+
+  LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table, Logger& logger)
+      : link_layer_(link_layer), socket_(socket), interface_table_(interface_table), logger_(logger) {}
+
+  /// Passes the interface table's changes to the link layer.
+  void update_interfaces(Instant now, const Config& config);
+  void receive_packets();
+  void send_packets(const std::vector<Packet>& packets);
+  /// Tests whether the firewall lets link packets through, on each interface that has no neighbor.
+  void probe_firewall();
+
+  /// Reports the kernel's transmit counters if that is due.
+  void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const { return active_interfaces_.empty() ? kNever : sample_at_; }
+
+  /// Returns null unless the link layer uses the interface.
+  [[nodiscard]] const ActiveInterface* find_interface(InterfaceIndex index) const;
+  [[nodiscard]] std::uint64_t get_send_failure_count() const { return send_failure_count_; }
+
+ private:
+  void activate_interface(Instant now, const MeshInterface& interface, const Config& config);
+  void deactivate_interface(Instant now, InterfaceIndex index, std::string_view reason);
+
+  LinkLayer& link_layer_;
+  LinkSocket& socket_;
+  KernelInterfaceTable& interface_table_;
+  Logger& logger_;
+  std::map<InterfaceIndex, ActiveInterface> active_interfaces_;
+  Instant sample_at_;
+  std::uint64_t send_failure_count_ = 0;
+};
+
+}  // namespace vento

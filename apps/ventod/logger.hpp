@@ -1,0 +1,50 @@
+// The log on standard error. Every record has "boottime_s" and "type", and also goes to `ventoctl watch`.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <nlohmann/json_fwd.hpp>
+
+#include "base/event.hpp"
+#include "config/config.hpp"
+#include "node/status.hpp"
+
+namespace vento {
+
+class Logger {
+ public:
+  using LineHandler = std::function<void(std::string_view json_line)>;
+
+  Logger(LogFormat format, LineHandler publish_line)
+      : publish_line_(std::move(publish_line)), format_(format) {}
+
+  void set_format(LogFormat format) { format_ = format; }
+
+  void log_event(const Event& event);
+  /// Logs an event of kind "warning", unless the same `detail` was logged within the last minute.
+  void log_warning(const std::string& detail);
+  /// Logs the group IDs of each locator that was not in the previous call.
+  void log_new_locators(const std::vector<Locator>& locators);
+  /// Logs `identities` if their groups differ from the previous call.
+  void log_identities(const std::vector<IdentityStatus>& identities);
+
+  [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_event_counts() const {
+    return event_counts_;
+  }
+
+ private:
+  void write_record(std::string_view type, const nlohmann::ordered_json& fields);
+  void write_text(Instant now, const std::string& text);
+
+  LineHandler publish_line_;
+  LogFormat format_;
+  std::map<std::string_view, std::uint64_t> event_counts_;
+  std::map<std::string, Instant> warning_deadlines_;
+  std::map<Ipv6Address, GroupIds> logged_locators_;
+  std::vector<std::vector<GroupId>> logged_identities_;
+  /// The time at which the token bucket for text lines is full again.
+  Instant bucket_full_at_;
+  std::uint64_t suppressed_line_count_ = 0;
+};
+
+}  // namespace vento

@@ -1,0 +1,27 @@
+// ventod. It exits with 0 after a requested stop, 1 after a run-time failure and 2 for a bad configuration.
+#include <fmt/format.h>
+#include <sodium.h>
+
+#include "config/loader.hpp"
+#include "daemon.hpp"
+
+int main(int argument_count, char** arguments) {
+  try {
+    if (sodium_init() < 0) throw std::runtime_error("cannot initialize libsodium");
+    auto command_line = vento::parse_command_line({arguments, arguments + argument_count}, VENTO_VERSION);
+    if (!command_line.message.empty()) {
+      fmt::print("{}", command_line.message);
+      return 0;
+    }
+    auto config = vento::load_config(command_line);
+    if (command_line.only_checks_config) {
+      fmt::print("The configuration is valid.\n");
+      return 0;
+    }
+    vento::Daemon(std::move(command_line), std::move(config)).run_until_stopped();
+    return 0;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "ventod: {}\n", error.what());
+    return dynamic_cast<const vento::ConfigError*>(&error) != nullptr ? 2 : 1;
+  }
+}

@@ -1,0 +1,200 @@
+#include "reports.hpp"
+
+#include "control/json.hpp"
+#include "linux/clock.hpp"
+#include "linux/firewall.hpp"
+#include "linux/procfs.hpp"
+
+namespace vento {
+namespace {
+
+Json describe_optional_text(const std::string& text) { return text.empty() ? Json() : Json(text); }
+
+Json get_interface_name(InterfaceIndex index, const ReportSources& sources) {
+  const MeshInterface* interface = sources.interface_table.find_interface(index);
+  return interface == nullptr ? Json() : Json(interface->link.name);
+}
+
+Json describe_item(const Locator& locator, const ReportSources& /*sources*/) {
+  return format_address(locator.address);
+}
+
+Json describe_item(const IdentityStatus& identity, const ReportSources& /*sources*/) {
+  return {{"level", identity.level},
+          {"state", identity.state},
+          {"group_ids", format_ids(identity.group_ids)},
+          {"connected_nodes", format_ids(identity.connected_nodes)}};
+}
+
+Json describe_item(const MigrationStatus& migration, const ReportSources& /*sources*/) {
+  return {{"level", migration.level},
+          {"mover_id", format_id(migration.mover_id)},
+          {"destination_group_id", format_id(migration.destination_group_id)},
+          {"step", migration.step},
+          {"reason", migration.reason}};
+}
+
+Json describe_item(const CommitteeStatus& committee, const ReportSources& /*sources*/) {
+  return {{"group_id", format_id(committee.group_id)},
+          {"level", committee.level},
+          {"is_coordinator", committee.is_coordinator},
+          {"voter_count", committee.voter_count},
+          {"held_slot_count", committee.held_slot_count}};
+}
+
+Json describe_item(const RejectedPeer& peer, const ReportSources& sources) {
+  return {{"interface", get_interface_name(peer.interface_index, sources)},
+          {"address", format_address(peer.address)},
+          {"reason", get_reason_name(peer.reason)},
+          {"last_heard_s", (read_clock() - peer.last_heard_at) / 1s}};
+}
+
+Json describe_item(const Announcement& announcement, const ReportSources& /*sources*/) {
+  return {{"prefix", format_prefix(announcement.prefix)}, {"state", announcement.state}};
+}
+
+Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources) {
+  return {{"node_id", format_id(neighbor.info.node_id)},
+          {"interface", get_interface_name(neighbor.info.interface_index, sources)},
+          {"address", format_address(neighbor.info.address)},
+          {"cost", neighbor.info.cost},
+          {"rtt_ms", to_seconds(1000 * neighbor.info.round_trip_time)},
+          {"loss_percent", neighbor.loss_percent},
+          {"pacing_kbit", neighbor.pacing_rate_kbit},
+          {"queued_bytes", neighbor.queued_byte_count},
+          {"is_busy", neighbor.is_busy},
+          {"uptime_s", (read_clock() - neighbor.established_at) / 1s}};
+}
+
+Json describe_item(const RouteStatus& status, const ReportSources& sources) {
+  const KernelRoute& route = status.route;
+  return {{"prefix", format_prefix(route.prefix)},
+          {"type", route.interface_index == 0 ? "unreachable" : "unicast"},
+          {"interface", get_interface_name(route.interface_index, sources)},
+          {"gateway", route.interface_index == 0 ? Json() : Json(format_address(route.gateway))},
+          {"cost", status.cost}};
+}
+
+Json describe_item(const KernelInterfaceTable::InterfaceMap::value_type& entry,
+                   const ReportSources& sources) {
+  const auto& [index, interface] = entry;
+  const auto* match = sources.link_driver.find_interface(index);
+  const auto active = match == nullptr ? LinkDriver::ActiveInterface{} : *match;
+  return {{"name", interface.link.name},
+          {"index", index},
+          {"state", interface.get_state()},
+          {"address", format_address(interface.address)},
+          {"mtu", interface.link.mtu},
+          {"rate_kbit", active.config.rate_kbit == 0 ? Json() : Json(active.config.rate_kbit)},
+          {"cost", active.config.cost == 0 ? Json() : Json(active.config.cost)},
+          {"firewall", active.firewall_state}};
+}
+
+template <typename Items>
+Json describe_items(const Items& items, const ReportSources& sources) {
+  Json list = Json::array();
+  for (const auto& item : items) list.push_back(describe_item(item, sources));
+  return list;
+}
+
+/// Holds one item as a JSON tree at a time, which bounds the memory that a report takes on a hub.
+template <typename Items>
+std::string serialize_items(const Items& items, const ReportSources& sources) {
+  std::string text = "[";
+  for (const auto& item : items) {
+    if (text.size() > 1) text += ',';
+    text += serialize_json(describe_item(item, sources));
+  }
+  text += ']';
+  return text;
+}
+
+Json describe_counters(const ReportSources& sources) {
+  const LinkCounters& link = sources.link_layer.get_counters();
+  const KernelCounters& kernel = sources.kernel_counters;
+  const auto values = std::to_array<std::pair<const char*, std::uint64_t>>({
+      {"sent_packets", link.sent_packet_count},
+      {"sent_bytes", link.sent_byte_count},
+      {"received_packets", link.received_packet_count},
+      {"received_bytes", link.received_byte_count},
+      {"malformed_packets", link.malformed_packet_count},
+      {"malformed_messages", link.malformed_message_count},
+      {"unauthenticated_packets", link.bad_mac_count},
+      {"replayed_packets", link.replayed_packet_count},
+      {"retransmissions", link.retransmission_count},
+      {"refused_messages", link.refused_message_count},
+      {"neighbor_ups", link.neighbor_up_count},
+      {"neighbor_downs", link.neighbor_down_count},
+      {"damped_flaps", link.damped_flap_count},
+      {"send_failures", sources.link_driver.get_send_failure_count()},
+      {"reconciliations", kernel.reconciliation_count},
+      {"netlink_overruns", kernel.netlink_overrun_count},
+      {"netlink_failures", kernel.netlink_failure_count},
+  });
+  Json counters;
+  for (const auto& [name, value] : values) counters[name] = value;
+  return counters;
+}
+
+Json describe_status(const ReportSources& sources) {
+  const NodeStatus status = sources.node.get_status();
+  Json report;
+  report["node_id"] = format_id(status.node_id);
+  report["network_id"] = nullptr;
+  report["positions"] = Json::array();
+  report["group_ids"] = Json::array();
+  report["locators"] = describe_items(status.locators, sources);
+  report["stable_address"] = nullptr;
+  report["lease_remaining_s"] = nullptr;
+  if (!status.locators.empty()) {
+    const Locator& locator = status.locators.front();
+    const Prefix prefix = Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{});
+    report["network_id"] = format_id(prefix.network_id);
+    report["positions"] = prefix.positions;
+    if (locator.group_ids != GroupIds{}) report["group_ids"] = format_ids(locator.group_ids);
+    report["lease_remaining_s"] = (locator.deadline - read_clock()) / 1s;
+  }
+  report["join_delay_reason"] = describe_optional_text(status.join_delay_reason);
+  report["version"] = VENTO_VERSION;
+  report["incarnation"] = format_id(status.incarnation);
+  report["uptime_s"] = sources.uptime / 1s;
+  report["group_sizes"] = sources.config.group_sizes;
+  report["mesh_key_count"] = sources.config.mesh_keys.size();
+  report["neighbor_count"] = sources.link_layer.get_neighbors().size();
+  report["route_count"] = sources.node.get_routes().size();
+  report["state_error"] = describe_optional_text(sources.state_store.get_error());
+  report["reload_error"] = describe_optional_text(sources.reload_error);
+  report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);
+  report["announcements"] = describe_items(sources.gateway_monitor.get_announcements(), sources);
+  report["connectivity_identities"] = describe_items(status.connectivity_identities, sources);
+  report["migrations"] = describe_items(status.migrations, sources);
+  report["committees"] = describe_items(status.committees, sources);
+  report["counters"] = describe_counters(sources);
+  report["event_counts"] = Json::object();
+  for (const auto& [kind, count] : sources.logger.get_event_counts())
+    report["event_counts"][std::string(kind)] = count;
+  return report;
+}
+
+/// The daemon reads these itself, because ventoctl may run in another network namespace.
+Json describe_host() {
+  try {
+    return {{"is_forwarding", read_ipv6_setting("all", "forwarding") != 0},
+            {"dropping_forward_chains", find_dropping_forward_chains()}};
+  } catch (const std::system_error& error) {
+    return {{"error", error.what()}};
+  }
+}
+
+}  // namespace
+
+std::optional<std::string> build_report(std::string_view name, const ReportSources& sources) {
+  if (name == "status") return serialize_json(describe_status(sources));
+  if (name == "neighbors") return serialize_items(sources.link_layer.get_neighbors(), sources);
+  if (name == "routes") return serialize_items(sources.node.get_routes(), sources);
+  if (name == "interfaces") return serialize_items(sources.interface_table.get_interfaces(), sources);
+  if (name == "host") return serialize_json(describe_host());
+  return std::nullopt;
+}
+
+}  // namespace vento

@@ -1,0 +1,29 @@
+// The replies of the control socket.
+#pragma once
+
+#include "gateway/gateway_monitor.hpp"
+#include "kernel/kernel.hpp"
+#include "link_driver.hpp"
+#include "node/node.hpp"
+#include "state/state_store.hpp"
+
+namespace vento {
+
+struct ReportSources {
+  const Config& config;
+  const Node& node;
+  const LinkLayer& link_layer;
+  const LinkDriver& link_driver;
+  const KernelInterfaceTable& interface_table;
+  const KernelCounters& kernel_counters;
+  const GatewayMonitor& gateway_monitor;
+  const StateStore& state_store;
+  const Logger& logger;
+  const std::string& reload_error;
+  Duration uptime;
+};
+
+/// Returns the report `name` ("status", "neighbors", "routes", "interfaces" or "host") as JSON, or no value.
+std::optional<std::string> build_report(std::string_view name, const ReportSources& sources);
+
+}  // namespace vento
