@@ -1,0 +1,95 @@
+// `route_convergence`, and the times at which the mesh becomes reachable and settled.
+//
+// The destination of a pair is the target's preferred locator. The other locators are routed only for part
+// of a move, so they are checked once, at the end of the run.
+#pragma once
+
+#include "check/check_context.hpp"
+#include "check/reachability.hpp"
+
+namespace vento {
+
+/// Since when a condition has held. It ignores interruptions within the timestamp uncertainty.
+class ConditionTimer {
+ public:
+  void update(bool holds, const RunClock& clock);
+  [[nodiscard]] std::optional<Duration> get_start() const {
+    return holds_ ? std::optional(start_) : std::nullopt;
+  }
+  /// Returns when the condition last stopped holding.
+  [[nodiscard]] Duration get_end() const { return end_; }
+
+ private:
+  bool holds_ = false;
+  Duration start_{};
+  Duration end_ = kDistantPast;
+};
+
+class ConvergenceCheck {
+ public:
+  ConvergenceCheck(const CheckContext& context, Reachability& reachability);
+
+  /// For a daemon without kernel routes.
+  void use_probes_only() { uses_probes_only_ = true; }
+  /// Must follow a change to the state, component or locators of `node`.
+  void update_node(NodeIndex node);
+  void add_probe(const ProbeEntry& probe);
+  /// Evaluates the state after all entries of one instant.
+  void finish_step();
+  void check_deadlines();
+  void record_cold_start() { cold_start_ = settled_.get_start(); }
+
+  /// Fills every field except `identity_count` and `violation_count`.
+  Progress get_progress();
+  std::string describe_unsettled_state();
+  [[nodiscard]] std::size_t get_moving_count() const { return moving_count_; }
+  [[nodiscard]] std::optional<Duration> get_settled_time() const { return settled_.get_start(); }
+  [[nodiscard]] Duration get_last_reachable_time() const;
+
+  void finish_run(Report& report);
+
+ private:
+  struct NodeState {
+    bool is_running = false;
+    std::size_t locator_count = 0;
+    std::optional<Reachability::Target> target;
+    Duration locator_change_time{};
+  };
+
+  struct Finding {
+    std::vector<NodeIndex> nodes;
+    std::string message;
+  };
+
+  void add_to_counts(const NodeState& state);
+  void remove_from_counts(const NodeState& state);
+  bool is_reachable();
+  [[nodiscard]] bool has_one_network_per_component() const {
+    return network_sizes_.size() == component_sizes_.size();
+  }
+  Finding describe_unreachable_state();
+  [[nodiscard]] Finding describe_second_network() const;
+  void check_remaining_locators();
+  void check_end_conditions();
+
+  CheckContext context_;
+  Reachability& reachability_;
+  std::vector<NodeState> nodes_;
+  std::size_t running_count_ = 0;
+  std::size_t unaddressed_count_ = 0;
+  std::size_t moving_count_ = 0;
+  /// Both count preferred locators.
+  std::map<std::pair<PartLabel, PrefixKey>, std::size_t> network_sizes_;
+  std::map<PartLabel, std::size_t> component_sizes_;
+  Duration last_locator_change_{};
+
+  bool uses_probes_only_ = false;
+  std::size_t consecutive_answer_count_ = 0;
+
+  ConditionTimer reachable_;
+  ConditionTimer settled_;
+  std::optional<Duration> cold_start_;
+  Duration last_violation_time_ = kDistantPast;
+};
+
+}  // namespace vento

@@ -1,0 +1,79 @@
+#include "check/interruption_check.hpp"
+
+#include <algorithm>
+
+namespace vento {
+namespace {
+
+/// Kernels change their routes one by one, so a walk may fail while an update is in flight. Shorter
+/// interruptions are counted, and `traffic_continuity` limits the loss that they cause.
+constexpr Duration kMaxInterruption = 1s;
+
+bool share_group(const KernelModel& first, const KernelModel& second) {
+  const auto has_same_network = [](const auto& left, const auto& right) {
+    return left.group_ids.back() != 0 && left.group_ids.back() == right.group_ids.back();
+  };
+  return std::ranges::find_first_of(first.get_locators(), second.get_locators(), has_same_network) !=
+         first.get_locators().end();
+}
+
+}  // namespace
+
+void InterruptionCheck::add_sample(const Sample& sample) {
+  const MeshState& mesh = context_.mesh;
+  if (sample.source != sample.target && mesh.are_connected(sample.source, sample.target) &&
+      share_group(mesh.get_kernel(sample.source), mesh.get_kernel(sample.target)) &&
+      mesh.can_reach(sample.source, sample.target)) {
+    step_samples_.push_back(sample);
+  }
+}
+
+void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link) {
+  if (is_suspended()) return;
+  const LinkIndex previous_link = context_.mesh.get_kernel(node).find_link(prefix);
+  if (previous_link == kNoLink || previous_link == link) return;
+  if (const auto* const target = reachability_.find_target(context_.mesh.get_component(node), prefix)) {
+    add_sample({context_.clock.now, node, target->holder, node, prefix});
+  }
+}
+
+void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey address) {
+  if (is_suspended()) return;
+  // The sources are a neighbor and one node of each enclosing group.
+  std::set<NodeIndex> sources;
+  if (const auto& edges = context_.mesh.get_graph().get_edges(node); !edges.empty())
+    sources.insert(edges.front().peer);
+  for (int level = 1; level <= kTopLevel; ++level) {
+    const auto* const member =
+        reachability_.find_target(context_.mesh.get_component(node), address.get_ancestor(level));
+    if (member != nullptr) sources.insert(member->holder);
+  }
+  for (const NodeIndex source : sources) add_sample({context_.clock.now, source, node, node, address});
+}
+
+void InterruptionCheck::finish_step() {
+  for (const Sample& sample : step_samples_) {
+    context_.verdicts.group_connectivity.add_checks();
+    if (context_.mesh.can_reach(sample.source, sample.target)) continue;
+    ++interruption_count_;
+    interruptions_.push_back(sample);
+  }
+  step_samples_.clear();
+}
+
+void InterruptionCheck::check_deadlines() {
+  const auto& [mesh, clock, verdicts] = context_;
+  for (; !interruptions_.empty(); interruptions_.pop_front()) {
+    const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
+    if (clock.now <= time + kMaxInterruption + clock.tolerance) return;
+    if (is_suspended() || mesh.can_reach(source, target)) continue;
+    verdicts.group_connectivity.add_violation(
+        time, {source, target},
+        fmt::format("without a fault, node {} lost its route to node {} when node {} {} {}; {} s later, {}",
+                    mesh.get_id(source), mesh.get_id(target), mesh.get_id(changed_node),
+                    changed_node == source ? "changed its route to" : "removed", prefix.to_string(),
+                    to_seconds(kMaxInterruption), mesh.describe_walks(source, target)));
+  }
+}
+
+}  // namespace vento

@@ -1,0 +1,45 @@
+// The routing half of `group_connectivity`: without a fault, a pair inside a group that had a working route
+// keeps one. Each next-hop change and each locator removal is tested with walks before and after it.
+#pragma once
+
+#include <deque>
+
+#include "check/check_context.hpp"
+#include "check/reachability.hpp"
+
+namespace vento {
+
+class InterruptionCheck {
+ public:
+  InterruptionCheck(const CheckContext& context, const Reachability& reachability)
+      : context_(context), reachability_(reachability) {}
+
+  /// Both must precede the change. `link` is kNoLink for a removed or `unreachable` route.
+  void prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link);
+  void prepare_locator_removal(NodeIndex node, PrefixKey address);
+
+  void finish_step();
+  void check_deadlines();
+  void finish_run(Report& report) const { report["route_interruption_count"] = interruption_count_; }
+
+ private:
+  /// A pair that had a working route until `changed_node` changed `prefix` at `time`.
+  struct Sample {
+    Duration time{};
+    NodeIndex source = 0;
+    NodeIndex target = 0;
+    NodeIndex changed_node = 0;
+    PrefixKey prefix;
+  };
+
+  void add_sample(const Sample& sample);
+  [[nodiscard]] bool is_suspended() const { return context_.clock.has_fault_within(kSplitRepairLimit); }
+
+  CheckContext context_;
+  const Reachability& reachability_;
+  std::vector<Sample> step_samples_;
+  std::deque<Sample> interruptions_;
+  std::size_t interruption_count_ = 0;
+};
+
+}  // namespace vento

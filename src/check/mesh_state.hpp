@@ -1,0 +1,87 @@
+// The true state of the mesh: which daemons run, which links work, and what each kernel holds.
+#pragma once
+
+#include "check/connected_parts.hpp"
+#include "check/kernel_model.hpp"
+#include "check/run_clock.hpp"
+#include "check/walk.hpp"
+
+namespace vento {
+
+enum class DaemonState : std::uint8_t { kPoweredOff, kStopped, kPaused, kRunning };
+
+class MeshState {
+ public:
+  explicit MeshState(const Scenario& scenario);
+  MeshState(const MeshState&) = delete;
+  MeshState& operator=(const MeshState&) = delete;
+
+  void set_daemon_state(NodeIndex node, DaemonState state, Duration now);
+  /// Returns false if the link already had the state that `operation` sets.
+  bool apply_link_operation(const Operation& operation, DirectedLink link);
+  /// Must follow a change to the locators of `node`.
+  void update_membership(NodeIndex node);
+  /// Returns the nodes whose component changed since the previous call.
+  std::vector<NodeIndex> take_relabeled_nodes();
+
+  [[nodiscard]] const Scenario& get_scenario() const { return scenario_; }
+  [[nodiscard]] const LinkGraph& get_graph() const { return graph_; }
+  [[nodiscard]] NodeIndex get_node_count() const { return static_cast<NodeIndex>(nodes_.size()); }
+  [[nodiscard]] std::int64_t get_id(NodeIndex node) const { return scenario_.nodes[node].id; }
+  [[nodiscard]] KernelModel& get_kernel(NodeIndex node) { return nodes_[node].kernel; }
+  [[nodiscard]] const KernelModel& get_kernel(NodeIndex node) const { return nodes_[node].kernel; }
+  [[nodiscard]] DaemonState get_daemon_state(NodeIndex node) const { return nodes_[node].state; }
+  [[nodiscard]] Duration get_state_change_time(NodeIndex node) const {
+    return nodes_[node].state_change_time;
+  }
+  [[nodiscard]] bool is_running(NodeIndex node) const { return nodes_[node].state == DaemonState::kRunning; }
+
+  /// Returns kNoPart for a node outside the true graph: it is not running, or `may_exhaust` lets it stay
+  /// without a locator.
+  [[nodiscard]] PartLabel get_component(NodeIndex node) const { return nodes_[node].component; }
+  [[nodiscard]] std::size_t get_component_count() const { return components_.get_part_count(); }
+  [[nodiscard]] bool are_connected(NodeIndex first, NodeIndex second) const {
+    return get_component(first) != kNoPart && get_component(first) == get_component(second);
+  }
+
+  /// Returns the node that receives a packet sent on `link`, if any.
+  [[nodiscard]] std::optional<NodeIndex> find_receiver(DirectedLink link) const;
+  [[nodiscard]] Walk walk_routes(NodeIndex source, PrefixKey address) const;
+  /// True if the routes lead from `source` to any locator of `target`.
+  [[nodiscard]] bool can_reach(NodeIndex source, NodeIndex target) const;
+  [[nodiscard]] std::string describe_walk(NodeIndex source, PrefixKey address) const;
+  /// Describes the walk to each locator of `target`.
+  [[nodiscard]] std::string describe_walks(NodeIndex source, NodeIndex target) const;
+
+ private:
+  struct NodeState {
+    KernelModel kernel;
+    DaemonState state = DaemonState::kPoweredOff;
+    PartLabel component = kNoPart;
+    Duration state_change_time{};
+  };
+
+  const Scenario& scenario_;
+  LinkGraph graph_;
+  std::vector<NodeState> nodes_;
+  ConnectedParts components_;
+  std::vector<NodeIndex> relabeled_nodes_;
+};
+
+/// Brent's cycle detection for a sequence of nodes in which each node determines the next.
+class LoopDetector {
+ public:
+  /// Returns true once the sequence is known to repeat.
+  bool add_node(NodeIndex node) {
+    if (node == checkpoint_) return true;
+    ++node_count_;
+    if ((node_count_ & (node_count_ - 1)) == 0) checkpoint_ = node;
+    return false;
+  }
+
+ private:
+  NodeIndex checkpoint_ = UINT32_MAX;
+  std::size_t node_count_ = 0;
+};
+
+}  // namespace vento

@@ -1,0 +1,190 @@
+#include "check/split_check.hpp"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+
+namespace vento {
+namespace {
+
+/// A node may leave a group on evidence that a fault has invalidated since. The record cannot tell this from
+/// a wrong decision, so a disconnection this soon after a fault in the group is inconclusive.
+constexpr Duration kFaultRaceInterval = 10s;
+constexpr std::size_t kMaxRepairSampleCount = 100'000;
+constexpr std::size_t kMaxDescribedPartCount = 4;
+constexpr std::size_t kMaxDescribedHolderCount = 8;
+
+}  // namespace
+
+SplitCheck::SplitCheck(const CheckContext& context, GroupMembership& membership)
+    : context_(context), membership_(membership), split_times_(context.mesh.get_node_count(), kDistantPast) {}
+
+void SplitCheck::finish_step() {
+  for (const GroupId group_id : membership_.apply_changes()) update_group(group_id);
+}
+
+void SplitCheck::update_group(GroupId group_id) {
+  context_.verdicts.group_connectivity.add_checks();
+  const Duration now = context_.clock.now;
+  const Group* const group = membership_.find_group(group_id);
+  const bool is_operation = group != nullptr && group->last_operation == now;
+  if (group == nullptr || group->holder_counts.size() <= 1) {
+    const auto ended = disconnections_.extract(group_id);
+    if (ended.empty() || is_operation || !ended.mapped().voluntary_cause.empty()) return;
+    const Duration repair_time = now - ended.mapped().start;
+    max_repair_time_ = std::max(max_repair_time_, repair_time);
+    if (++repair_count_ <= kMaxRepairSampleCount) repair_time_samples_.push_back(repair_time);
+    return;
+  }
+  Disconnection& disconnection = disconnections_[group_id];
+  if (is_operation && group->holder_counts.size() > disconnection.part_count) {
+    disconnection = record_split(group_id, *group);
+  } else if (disconnection.part_count == 0) {
+    disconnection = classify_disconnection(group_id, *group);
+  }
+  disconnection.part_count = group->holder_counts.size();
+  next_deadline_ = std::min(next_deadline_, disconnection.deadline.value_or(Duration::max()));
+}
+
+SplitCheck::Disconnection SplitCheck::classify_disconnection(GroupId group_id, const Group& group) {
+  const auto& [mesh, clock, verdicts] = context_;
+  const bool has_joined = group.holders.contains(group.last_changed_node);
+  std::string cause = fmt::format("node {} {}", mesh.get_id(group.last_changed_node),
+                                  has_joined ? "added a locator in it" : "left it");
+  // A fault may have removed the path of a joining node before that node was a member.
+  const bool may_race_with_fault = has_joined ? clock.has_fault_within(kConvergenceLimit)
+                                              : clock.has_fault_within(kFaultRaceInterval) &&
+                                                    clock.now - group.last_operation <= kFaultRaceInterval;
+  if (!may_race_with_fault) {
+    return {.start = clock.now,
+            .deadline = clock.now + clock.tolerance + clock.identity_uncertainty,
+            .voluntary_cause = std::move(cause)};
+  }
+  std::vector<NodeIndex> nodes;
+  const std::string description = describe_group(group_id, nodes);
+  verdicts.group_connectivity.add_inconclusive(
+      clock.now, nodes,
+      fmt::format("a group was disconnected when {}, {} s after a fault: {}", cause,
+                  to_seconds(clock.now - clock.last_fault), description));
+  return record_split(group_id, group);
+}
+
+SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group& group) {
+  const Duration now = context_.clock.now;
+  ++split_count_;
+  const auto get_size = [](const auto& entry) { return entry.second; };
+  const auto largest = std::ranges::max_element(group.holder_counts, {}, get_size);
+  std::vector<NodeIndex> largest_part;
+  std::vector<NodeIndex> other_parts;
+  std::ranges::partition_copy(
+      group.holders, std::back_inserter(largest_part), std::back_inserter(other_parts),
+      [&](NodeIndex node) { return group.members.get_label(node) == largest->first; });
+  // Traffic for the largest part can be misrouted only into a part that it is still connected to.
+  const bool has_outside_path = std::ranges::any_of(
+      other_parts, [&](NodeIndex node) { return context_.mesh.are_connected(node, largest_part.front()); });
+  for (const NodeIndex node : other_parts) split_times_[node] = now;
+  if (has_outside_path) {
+    for (const NodeIndex node : largest_part) split_times_[node] = now;
+  }
+  if (std::ranges::count(group.holder_counts, largest->second, get_size) == 1) {
+    larger_parts_.push_back({now, group_id, std::move(largest_part)});
+  }
+  return {.start = now, .deadline = now + kSplitRepairLimit + context_.clock.tolerance};
+}
+
+void SplitCheck::evaluate_larger_part(const LargerPart& part) {
+  const Group* const group = membership_.find_group(part.group_id);
+  bool has_surviving_holder = false;
+  for (const NodeIndex node : part.holders) {
+    if (group != nullptr && group->holders.contains(node)) return;
+    has_surviving_holder =
+        has_surviving_holder || context_.mesh.get_state_change_time(node) <= part.split_time;
+  }
+  if (has_surviving_holder) ++larger_part_renumbered_count_;
+}
+
+void SplitCheck::check_deadlines() {
+  const Duration now = context_.clock.now;
+  for (; !larger_parts_.empty() && now > larger_parts_.front().split_time + kSplitRepairLimit;
+       larger_parts_.pop_front()) {
+    evaluate_larger_part(larger_parts_.front());
+  }
+  if (now <= next_deadline_) return;
+  next_deadline_ = Duration::max();
+  for (auto& [group_id, disconnection] : disconnections_) {
+    const Duration deadline = disconnection.deadline.value_or(Duration::max());
+    if (now <= deadline) {
+      next_deadline_ = std::min(next_deadline_, deadline);
+      continue;
+    }
+    disconnection.deadline.reset();
+    std::vector<NodeIndex> nodes;
+    const std::string description = describe_group(group_id, nodes);
+    Verdict& verdict = context_.verdicts.group_connectivity;
+    if (disconnection.voluntary_cause.empty()) {
+      verdict.add_violation(
+          deadline, nodes,
+          fmt::format("a split at {} s was not repaired within {} s: {}", to_seconds(disconnection.start),
+                      to_seconds(kSplitRepairLimit), description));
+    } else {
+      verdict.add_violation(disconnection.start, nodes,
+                            fmt::format("a group was disconnected without a fault when {}: {}",
+                                        disconnection.voluntary_cause, description));
+    }
+  }
+}
+
+std::string SplitCheck::describe_group(GroupId group_id, std::vector<NodeIndex>& nodes) const {
+  const Group& group = *membership_.find_group(group_id);
+  std::string text = fmt::format("group {:016x}", group_id);
+  for (const auto& locator : context_.mesh.get_kernel(*group.holders.begin()).get_locators()) {
+    const auto level =
+        static_cast<int>(std::ranges::find(locator.group_ids, group_id) - locator.group_ids.begin()) + 1;
+    if (level > kTopLevel) continue;
+    text += fmt::format(" (level {}, {})", level, locator.address.get_ancestor(level).to_string());
+    break;
+  }
+  text += fmt::format(" has {} parts", group.holder_counts.size());
+  for (const auto& [label, holder_count] : group.holder_counts) {
+    if (nodes.size() == kMaxDescribedPartCount) break;
+    std::vector<std::int64_t> ids;
+    for (const NodeIndex node : group.holders) {
+      if (ids.size() == kMaxDescribedHolderCount || group.members.get_label(node) != label) continue;
+      if (ids.empty()) nodes.push_back(node);
+      ids.push_back(context_.mesh.get_id(node));
+    }
+    text += fmt::format("; size {} with nodes {}", holder_count, fmt::join(ids, ", "));
+  }
+  return text;
+}
+
+std::size_t SplitCheck::check_redundant_identities() {
+  const auto& [mesh, clock, verdicts] = context_;
+  std::size_t redundant_count = 0;
+  for (NodeIndex node = 0; node < mesh.get_node_count(); ++node) {
+    for (const auto& group_ids : membership_.get_identities(node)) {
+      // A node that waits for its first locator is attached to a group in order to join it.
+      const bool is_joining = mesh.get_kernel(node).get_locators().empty();
+      if (!mesh.is_running(node) || is_joining || membership_.is_identity_needed(node, group_ids)) continue;
+      ++redundant_count;
+      if (clock.get_stable_duration() < kEndConditionLimit) continue;
+      verdicts.end_conditions.add_violation(clock.now, {node},
+                                            fmt::format("node {} has a redundant identity in groups {:016x}",
+                                                        mesh.get_id(node), fmt::join(group_ids, ", ")));
+    }
+  }
+  return redundant_count;
+}
+
+void SplitCheck::finish_run(Report& report) {
+  for (const LargerPart& part : larger_parts_) evaluate_larger_part(part);
+  report["split_count"] = split_count_;
+  report["larger_part_renumbered_count"] = larger_part_renumbered_count_;
+  report["split_repair_count"] = repair_count_;
+  report["split_repair_p50_s"] = get_percentile_seconds(repair_time_samples_, 50);
+  report["split_repair_max_s"] = repair_count_ == 0 ? Report() : Report(to_seconds(max_repair_time_));
+  report["connectivity_identity_count"] = membership_.get_identity_count();
+  report["redundant_identity_count"] = check_redundant_identities();
+}
+
+}  // namespace vento

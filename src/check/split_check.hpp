@@ -1,0 +1,64 @@
+// The membership half of `group_connectivity`: no voluntary action disconnects a group (invariant I4), and a
+// group that a fault splits is renumbered in time. At the end it finds the redundant identities.
+#pragma once
+
+#include <deque>
+
+#include "check/check_context.hpp"
+#include "check/group_membership.hpp"
+
+namespace vento {
+
+class SplitCheck {
+ public:
+  SplitCheck(const CheckContext& context, GroupMembership& membership);
+
+  void finish_step();
+  void check_deadlines();
+  /// Returns when a split last affected the routes to the locator of `node`.
+  [[nodiscard]] Duration get_last_split_time(NodeIndex node) const { return split_times_[node]; }
+  void finish_run(Report& report);
+
+ private:
+  using Group = GroupMembership::Group;
+
+  /// A group whose holders are in several parts now.
+  struct Disconnection {
+    Duration start{};
+    /// It is a violation if it lasts beyond this time. No value once reported.
+    std::optional<Duration> deadline;
+    std::size_t part_count = 0;
+    /// Empty if a fault caused it.
+    std::string voluntary_cause;
+  };
+
+  /// The holders in the strictly largest part of a split, kept until the repair is due.
+  struct LargerPart {
+    Duration split_time{};
+    GroupId group_id = 0;
+    std::vector<NodeIndex> holders;
+  };
+
+  void update_group(GroupId group_id);
+  Disconnection classify_disconnection(GroupId group_id, const Group& group);
+  Disconnection record_split(GroupId group_id, const Group& group);
+  void evaluate_larger_part(const LargerPart& part);
+  /// Appends one holder of each described part to `nodes`.
+  std::string describe_group(GroupId group_id, std::vector<NodeIndex>& nodes) const;
+  std::size_t check_redundant_identities();
+
+  CheckContext context_;
+  GroupMembership& membership_;
+  std::map<GroupId, Disconnection> disconnections_;
+  Duration next_deadline_ = Duration::max();
+  std::deque<LargerPart> larger_parts_;
+  std::vector<Duration> split_times_;
+
+  std::size_t split_count_ = 0;
+  std::size_t larger_part_renumbered_count_ = 0;
+  std::size_t repair_count_ = 0;
+  Duration max_repair_time_{};
+  std::vector<Duration> repair_time_samples_;
+};
+
+}  // namespace vento

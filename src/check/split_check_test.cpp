@@ -1,0 +1,79 @@
+#include "check/ring_fixture.hpp"
+
+namespace vento {
+namespace {
+
+using GroupTest = RingFixture;
+
+TEST_F(GroupTest, CutVertexThatLeavesWithoutAnIdentityFails) {
+  move_node(5s, 1, make_locator(2, 0), 0xc);
+  finish_run(6s);
+  expect_violation(get_promise("group_connectivity"), "when node 1 left it: group 000000000000000a (level 1");
+}
+
+TEST_F(GroupTest, IdentityOnACutVertexIsNeeded) {
+  move_node(5s, 1, make_locator(2, 0), 0xc);
+  add_entry(5s, IdentitiesEntry{1, {{kGroupA}}});
+  finish_run(200s);
+  expect_pass();
+  EXPECT_EQ(report["connectivity_identity_count"], 1);
+  EXPECT_EQ(report["redundant_identity_count"], 0);
+}
+
+TEST_F(GroupTest, IdentityMayBeReportedLateWithinItsUncertainty) {
+  add_entry(3s, RunEntry{.identity_uncertainty = 1s});
+  move_node(5s, 1, make_locator(2, 0), 0xc);
+  add_entry(5900ms, IdentitiesEntry{1, {{kGroupA}}});
+  finish_run(10s);
+  expect_pass();
+}
+
+TEST_F(GroupTest, RedundantIdentityFails) {
+  add_entry(5s, IdentitiesEntry{3, {{kGroupA}}});
+  finish_run(121s);
+  expect_violation(report["end_conditions"], "node 3 has a redundant identity");
+}
+
+TEST_F(GroupTest, UnrepairedSplitFails) {
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  finish_run(66s);
+  expect_violation(get_promise("group_connectivity"), "a split at 5 s was not repaired within 60 s");
+}
+
+TEST_F(GroupTest, RenumberingTheSmallerPartRepairsASplit) {
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  move_node(25s, 0, make_locator(0, 0, 2), 0xc);
+  finish_run(200s);
+  expect_pass();
+  EXPECT_EQ(report["split_count"], kTopLevel);
+  EXPECT_EQ(report["split_repair_max_s"], 20);
+  EXPECT_EQ(report["larger_part_renumbered_count"], 0);
+}
+
+TEST_F(GroupTest, CountsARenumberedLargerPart) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  move_node(8s, 1, make_locator(2, 1), 0xc);
+  move_node(8s, 2, make_locator(2, 2), 0xc);
+  finish_run(9s);
+  EXPECT_EQ(report["split_count"], 1);
+  EXPECT_EQ(report["larger_part_renumbered_count"], 1);
+}
+
+TEST_F(GroupTest, RouteLostInsideAGroupWithoutAFaultFails) {
+  add_entry(5s, RouteEntry{1, get_initial_locator(2).to_ipv6(), false});
+  set_route(7s, 1, get_initial_locator(2), kToNext);
+  finish_run(10s);
+  expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
+}
+
+TEST_F(GroupTest, BreakBeforeMakeFails) {
+  add_locator(5s, 2, make_locator(1, 9), kGroupB);
+  remove_locator(6s, 2, get_initial_locator(2));
+  add_routes(8s, 2, make_locator(1, 9));
+  finish_run(10s);
+  expect_violation(get_promise("group_connectivity"), "when node 2 removed fd76::1:0:0:2");
+}
+
+}  // namespace
+}  // namespace vento

@@ -1,0 +1,185 @@
+#include "check/traffic_check.hpp"
+
+#include <algorithm>
+
+namespace vento {
+namespace {
+
+constexpr double kLossLimitPercent = 1;
+constexpr Duration kMaxFlightTime = 2s;
+/// The migration window closes this long after the last change of a locator or identity.
+constexpr Duration kMigrationWindowTail = 1s;
+
+}  // namespace
+
+double TrafficCheck::LossCounter::get_loss_percent() const {
+  return sent_count == 0 ? 0 : 100 * static_cast<double>(lost_count) / static_cast<double>(sent_count);
+}
+
+TrafficCheck::TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence,
+                           const SplitCheck& splits)
+    : context_(context),
+      convergence_(convergence),
+      splits_(splits),
+      flows_(context.mesh.get_scenario().flows.size()) {}
+
+void TrafficCheck::inspect_path(std::size_t flow) {
+  const MeshState& mesh = context_.mesh;
+  const ScenarioFlow& ends = mesh.get_scenario().flows[flow];
+  if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].last_disconnected_time = context_.clock.now;
+  const auto address = mesh.get_kernel(ends.target).get_preferred_locator();
+  if (!address) return;
+  const Walk walk = mesh.walk_routes(ends.source, *address);
+  const bool has_failed_hop = std::ranges::any_of(walk.hops, [&](DirectedLink hop) {
+    const ScenarioLink& link = mesh.get_scenario().links[hop.link];
+    return !mesh.is_running(link.source) || !mesh.is_running(link.target) ||
+           !mesh.get_graph().is_two_way(hop.link);
+  });
+  if (has_failed_hop || walk.outcome == WalkOutcome::kLinkFailed)
+    flows_[flow].last_broken_time = context_.clock.now;
+}
+
+void TrafficCheck::inspect_paths() {
+  for (std::size_t flow = 0; flow < flows_.size(); ++flow) inspect_path(flow);
+}
+
+bool TrafficCheck::is_outage(std::size_t flow, Duration send_time) const {
+  const ScenarioFlow& ends = context_.mesh.get_scenario().flows[flow];
+  return send_time <=
+         kConvergenceLimit +
+             std::max({flows_[flow].last_broken_time, flows_[flow].last_disconnected_time,
+                       splits_.get_last_split_time(ends.source), splits_.get_last_split_time(ends.target)});
+}
+
+void TrafficCheck::add_packets(const FlowEntry& entry) {
+  const Duration now = context_.clock.now;
+  const ScenarioFlow& ends = context_.mesh.get_scenario().flows[entry.flow];
+  QueuedPackets packets{.time = now,
+                        .entry = entry,
+                        .is_during_migration = convergence_.get_moving_count() > 0 ||
+                                               now - last_migration_activity_ <= kMigrationWindowTail,
+                        .is_connected = context_.mesh.are_connected(ends.source, ends.target)};
+  Duration& last_disconnected_time = flows_[entry.flow].last_disconnected_time;
+  if (convergence_.get_last_reachable_time() >
+      std::max(last_disconnected_time, context_.clock.last_change + kMaxFlightTime)) {
+    last_disconnected_time = kDistantPast;
+  }
+  if (entry.lost_count > 0) {
+    inspect_path(entry.flow);
+    if (!is_outage(entry.flow, now)) packets.walk = context_.mesh.describe_walks(ends.source, ends.target);
+  }
+  if (entry.lost_count < entry.sent_count && packets.is_connected) last_disconnected_time = kDistantPast;
+  queued_packets_.push_back(std::move(packets));
+}
+
+void TrafficCheck::classify_packets(const QueuedPackets& packets) {
+  const auto [flow_index, sent_count, lost_count] = packets.entry;
+  FlowState& flow = flows_[flow_index];
+  LossCounter& counter = packets.is_during_migration ? flow.during_migration : flow.outside_migration;
+  const bool has_outage = lost_count > 0 && (packets.walk.empty() || is_outage(flow_index, packets.time));
+
+  if (flow.outage_start) flow.max_outage = std::max(flow.max_outage, packets.time - *flow.outage_start);
+  if (has_outage && packets.is_connected) {
+    flow.outage_start = flow.outage_start.value_or(packets.time);
+  } else if (sent_count > 0) {
+    flow.outage_start.reset();
+  }
+
+  if (has_outage) {
+    flow.outage_packet_count += lost_count;
+    counter.sent_count += sent_count - lost_count;
+    return;
+  }
+  if (counter.lost_count == 0 && lost_count > 0) {
+    counter.first_loss_time = packets.time;
+    counter.first_loss_walk = packets.walk;
+  }
+  counter.sent_count += sent_count;
+  counter.lost_count += lost_count;
+}
+
+void TrafficCheck::add_mover_probe(const MoverProbeEntry& probe) {
+  const auto& [mesh, clock, verdicts] = context_;
+  if (!mesh.are_connected(probe.source, probe.target)) return;
+  ++mover_probe_count_;
+  if (probe.answered) return;
+  // A pair that a start or a merge has only just connected has no reachability to preserve.
+  const auto source_locator = mesh.get_kernel(probe.source).get_preferred_locator();
+  const auto target_locator = mesh.get_kernel(probe.target).get_preferred_locator();
+  const bool spans_networks =
+      source_locator && target_locator && source_locator->get_network() != target_locator->get_network();
+  const Duration connection_time = spans_networks ? clock.last_change
+                                                  : std::max(mesh.get_state_change_time(probe.source),
+                                                             mesh.get_state_change_time(probe.target));
+  if (convergence_.get_last_reachable_time() <= connection_time) return;
+  unanswered_probes_.push_back(
+      {clock.now, probe,
+       fmt::format("{}; for the reply, {}", mesh.describe_walks(probe.source, probe.target),
+                   mesh.describe_walks(probe.target, probe.source))});
+}
+
+void TrafficCheck::classify_entries_before(Duration time) {
+  const auto& [mesh, clock, verdicts] = context_;
+  for (; !queued_packets_.empty() && queued_packets_.front().time < time; queued_packets_.pop_front()) {
+    classify_packets(queued_packets_.front());
+  }
+  for (; !unanswered_probes_.empty() && unanswered_probes_.front().time < time;
+       unanswered_probes_.pop_front()) {
+    const auto& [send_time, probe, walks] = unanswered_probes_.front();
+    if (send_time <= clock.last_fault + kConvergenceLimit) continue;
+    ++mover_probe_failure_count_;
+    verdicts.traffic_continuity.add_violation(
+        send_time, {probe.source, probe.target},
+        fmt::format("the migrating node {} answered node {} at none of its locators; {}",
+                    mesh.get_id(probe.target), mesh.get_id(probe.source), walks));
+  }
+}
+
+void TrafficCheck::check_deadlines() { classify_entries_before(context_.clock.now - kMaxFlightTime); }
+
+void TrafficCheck::check_loss(const ScenarioFlow& flow, const LossCounter& counter, std::string_view period) {
+  context_.verdicts.traffic_continuity.add_checks(counter.sent_count);
+  if (counter.get_loss_percent() < kLossLimitPercent) return;
+  context_.verdicts.traffic_continuity.add_violation(
+      counter.first_loss_time, {flow.source, flow.target},
+      fmt::format("the flow from node {} to node {} lost {} of {} packets {}; at the first loss, {}",
+                  context_.mesh.get_id(flow.source), context_.mesh.get_id(flow.target), counter.lost_count,
+                  counter.sent_count, period, counter.first_loss_walk));
+}
+
+void TrafficCheck::finish_run(Report& report) {
+  classify_entries_before(Duration::max());
+  context_.verdicts.traffic_continuity.add_checks(mover_probe_count_);
+  double worst_loss_percent = 0;
+  std::uint64_t total_lost_count = 0;
+  std::vector<Duration> outages;
+  Report rows = Report::array();
+  for (const FlowState& flow : flows_) {
+    const ScenarioFlow& ends = context_.mesh.get_scenario().flows[rows.size()];
+    check_loss(ends, flow.during_migration, "during migrations");
+    check_loss(ends, flow.outside_migration, "outside migrations");
+    worst_loss_percent = std::max({worst_loss_percent, flow.during_migration.get_loss_percent(),
+                                   flow.outside_migration.get_loss_percent()});
+    const std::uint64_t lost_count = flow.during_migration.lost_count + flow.outside_migration.lost_count;
+    total_lost_count += lost_count;
+    if (flow.max_outage > 0s) outages.push_back(flow.max_outage);
+    rows.push_back({{"source", context_.mesh.get_id(ends.source)},
+                    {"target", context_.mesh.get_id(ends.target)},
+                    {"sent_count", flow.during_migration.sent_count + flow.outside_migration.sent_count +
+                                       flow.outage_packet_count},
+                    {"lost_count", lost_count},
+                    {"migration_sent_count", flow.during_migration.sent_count},
+                    {"migration_lost_count", flow.during_migration.lost_count},
+                    {"outage_packet_count", flow.outage_packet_count},
+                    {"max_outage_s", to_seconds(flow.max_outage)}});
+  }
+  report["worst_flow_loss_percent"] = worst_loss_percent;
+  report["lost_packet_count"] = total_lost_count;
+  report["max_outage_s"] = outages.empty() ? 0 : to_seconds(std::ranges::max(outages));
+  report["outage_p50_s"] = get_percentile_seconds(outages, 50);
+  report["mover_probe_count"] = mover_probe_count_;
+  report["mover_probe_failure_count"] = mover_probe_failure_count_;
+  report["flows"] = std::move(rows);
+}
+
+}  // namespace vento

@@ -1,0 +1,77 @@
+#include "check/ring_fixture.hpp"
+
+namespace vento {
+namespace {
+
+using TrafficTest = RingFixture;
+
+TEST_F(TrafficTest, LossIsMeasuredOverTheMigrationAndNotTheWholeRun) {
+  add_entry(4s, FlowEntry{0, 100'000, 0});
+  move_node(10s, 2, make_locator(1, 9), kGroupB);
+  add_entry(10s, FlowEntry{0, 1000, 10});
+  finish_run(20s);
+  expect_violation(get_promise("traffic_continuity"), "lost 10 of 1000 packets during migrations");
+  EXPECT_EQ(report["worst_flow_loss_percent"], 1);
+}
+
+TEST_F(TrafficTest, LossUnderOnePercentPasses) {
+  add_entry(4s, FlowEntry{0, 500, 0});
+  add_entry(5s, FlowEntry{0, 500, 9});
+  finish_run(20s);
+  expect_pass();
+  EXPECT_EQ(report["lost_packet_count"], 9);
+}
+
+TEST_F(TrafficTest, LossInEveryEntryFails) {
+  for (Duration time = 4s; time < 10s; time += 1s) add_entry(time, FlowEntry{0, 100, 5});
+  finish_run(10s);
+  expect_violation(get_promise("traffic_continuity"), "outside migrations");
+}
+
+TEST_F(TrafficTest, FlowThatNeverDeliversOverWorkingRoutesFails) {
+  add_entry(4s, FlowEntry{0, 100, 100});
+  finish_run(10s);
+  expect_violation(get_promise("traffic_continuity"), "lost 100 of 100");
+}
+
+TEST_F(TrafficTest, LossOnAPathThatAFaultBrokeIsOutage) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  add_entry(9s, FlowEntry{0, 1, 0});
+  add_entry(9900ms, FlowEntry{0, 1, 1});
+  apply_to_link(10s, OperationKind::kLinkCut, 2);
+  add_entry(11s, FlowEntry{0, 1, 1});
+  set_route(12s, 0, get_initial_locator(5), kToPrevious);
+  add_entry(12400ms, FlowEntry{0, 1, 0});
+  finish_run(20s);
+  expect_pass();
+  EXPECT_EQ(report["max_outage_s"], 2.5);
+}
+
+TEST_F(TrafficTest, FaultOffThePathDoesNotExcuseLoss) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  add_entry(9s, FlowEntry{0, 1, 0});
+  apply_to_link(10s, OperationKind::kLinkCut, 5);
+  add_entry(11s, FlowEntry{0, 1, 1});
+  finish_run(20s);
+  expect_violation(get_promise("traffic_continuity"), "lost 1 of 2");
+}
+
+TEST_F(TrafficTest, PacketsBetweenDisconnectedNodesAreNeitherLossNorOutageTime) {
+  apply_to_link(4s, OperationKind::kLinkDown, 2);
+  for (Duration time = 5s; time < 50s; time += 1s) add_entry(time, FlowEntry{0, 1, 1});
+  finish_run(50s);
+  expect_pass();
+  EXPECT_EQ(report["max_outage_s"], 0);
+}
+
+TEST_F(TrafficTest, UnansweredMoverFailsUnlessAFaultPrecedes) {
+  add_entry(5s, MoverProbeEntry{0, 2, false});
+  apply_to_node(10s, OperationKind::kKill, 5);
+  add_entry(11s, MoverProbeEntry{0, 3, false});
+  finish_run(20s);
+  expect_violation(get_promise("traffic_continuity"), "the migrating node 2 answered node 0 at none");
+  EXPECT_EQ(report["mover_probe_failure_count"], 1);
+}
+
+}  // namespace
+}  // namespace vento
