@@ -1,0 +1,237 @@
+// The command line of vento-sim. Exit status: 0 if every promise held, 1 on a violation, 2 on bad input.
+#include <CLI/CLI.hpp>
+
+#include <iostream>
+#include <thread>
+
+#include "campaign/campaign.hpp"
+#include "campaign/trial.hpp"
+#include "commands.hpp"
+
+namespace vento::sim {
+namespace {
+
+constexpr std::int64_t kMaxNodeCount = 200000;
+constexpr double kMaxSeconds = 1e7;
+
+template <typename Integer>
+CLI::Option* add_integer_option(CLI::App& command, const std::string& name, Integer& value,
+                                std::int64_t minimum, std::int64_t maximum, const std::string& description) {
+  return command.add_option(name, value, description)
+      ->type_name("N")
+      ->check(CLI::Range(minimum, maximum).description(""));
+}
+
+template <typename Target>
+void add_seconds_option(CLI::App& command, const std::string& name, Target& duration,
+                        const std::string& description) {
+  command
+      .add_option_function<double>(
+          name,
+          [&duration, name](double seconds) {
+            if (std::isnan(seconds)) throw CLI::ValidationError(name, "expected a number");
+            duration = convert_seconds(seconds);
+          },
+          description)
+      ->type_name("SECONDS")
+      ->check(CLI::Range(0.0, kMaxSeconds).description(""));
+}
+
+CLI::Option* add_file_option(CLI::App& command, const std::string& name, auto& path,
+                             const std::string& description) {
+  return command.add_option(name, path, description)->type_name("FILE");
+}
+
+void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
+  add_integer_option(command, "--seed", overrides.seed, 0, INT64_MAX,
+                     "Equal seeds give identical runs (default 1)");
+  add_integer_option(command, "--group-sizes", overrides.group_sizes, 1, kMaxGroupSize,
+                     "Children per group, level 1 first (default 64,32,32,32,32,32)")
+      ->delimiter(',')
+      ->expected(1, kTopLevel)
+      ->allow_extra_args(false);
+  add_integer_option(command, "--lease-seconds", overrides.lease_seconds, kMinLeaseSeconds, kMaxLeaseSeconds,
+                     "Lifetime of a locator without renewal (default 300)");
+  add_seconds_option(command, "--max-expiry-delay-s", overrides.max_expiry_delay,
+                     "Kernels remove expired addresses up to this late (default 0)");
+  add_seconds_option(command, "--settle-timeout-s", overrides.settle_timeout,
+                     "Fail if the cold start takes longer (default 120)");
+  command.add_flag("--configure-rates", overrides.configures_rates,
+                   "Tell each daemon the rates of its links");
+}
+
+CLI::Option* add_shape_option(CLI::App& command, Shape& shape) {
+  static const std::map<std::string, Shape> kShapes{{"hubs", Shape::kHubs},
+                                                    {"leaves", Shape::kLeaves},
+                                                    {"dense", Shape::kDense},
+                                                    {"rooftops", Shape::kRooftops},
+                                                    {"star", Shape::kStar}};
+  return command
+      .add_option_function<std::string>(
+          "--shape", [&shape](const std::string& name) { shape = kShapes.at(name); },
+          "Graph model (default hubs)")
+      ->check(CLI::IsMember(kShapes));
+}
+
+void add_graph_options(CLI::App& command, GraphOptions& graph) {
+  CLI::Option* shape = add_shape_option(command, graph.shape);
+  CLI::Option* nodes =
+      add_integer_option(command, "--nodes", graph.node_count, 1, kMaxNodeCount, "Number of nodes")
+          ->capture_default_str();
+  add_file_option(command, "--topology", graph.topology_path, "Use the nodes and links of this scenario")
+      ->excludes(shape)
+      ->excludes(nodes);
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_file_option(command, "SCENARIO", options.scenario_path, "Scenario file")->required();
+  add_file_option(command, "--report", options.report_path, "Write the report as JSON");
+  add_file_option(command, "--record", options.record_path, "Write the run record as JSON Lines");
+  add_file_option(command, "--html", options.html_path, "Write a page that replays the run");
+  add_setting_options(command, options.overrides);
+  command.add_flag("--trace", options.prints_trace,
+                   "Print operations, events, and locator and identity changes");
+  command.add_flag("--trace-routes", options.trace_filter.includes_routes,
+                   "Like --trace, with route changes");
+  command.add_flag("--dump", options.dumps_at_end, "Print each node's status and routes at the end");
+  command
+      .add_option("--dump-at", options.dump_times_s,
+                  "Like --dump, at these seconds since the daemons started")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->check(CLI::Range(0.0, kMaxSeconds).description(""));
+  command
+      .add_option("--only-nodes", options.trace_filter.node_ids,
+                  "Limit the trace and the dumps to these node IDs")
+      ->delimiter(',')
+      ->allow_extra_args(false);
+}
+
+void add_island_options(CLI::App& command, GeneratorOptions& options) {
+  add_shape_option(command, options.graph.shape);
+  add_integer_option(command, "--island-sizes", options.island_sizes, 1, kMaxNodeCount,
+                     "Nodes of each island, such as 680,320")
+      ->delimiter(',');
+  const auto add_attribute = [&](const std::string& name, double& value, double maximum) {
+    command.add_option(name, value)->capture_default_str()->check(CLI::Range(0.0, maximum).description(""));
+  };
+  add_attribute("--bridge-rate-kbit", options.bridge.rate_kbit, 1e8);
+  add_attribute("--bridge-delay-ms", options.bridge.delay_ms, 1e4);
+  add_attribute("--bridge-loss-percent", options.bridge.loss_percent, 100);
+}
+
+void add_generate_options(CLI::App& command, const ScenarioKind& kind, GeneratorOptions& options) {
+  add_integer_option(command, "--seed", options.seed, 0, INT64_MAX, "Equal seeds give identical scenarios")
+      ->capture_default_str();
+  if (kind.has_islands) {
+    add_island_options(command, options);
+  } else {
+    add_graph_options(command, options.graph);
+  }
+  add_seconds_option(command, "--duration-s", options.duration,
+                     "Length of the run; later events are dropped (default: 125 s after the last event)");
+  if (kind.name == "growth")
+    add_seconds_option(command, "--join-interval-s", options.join_interval,
+                       "Time between two starts (default 0.2)");
+  command.option_defaults()->always_capture_default();
+  if (kind.name == "crowd" || kind.name == "partition" || kind.name == "three-valleys") {
+    add_integer_option(command, "--crowd-size", options.crowd_size, 0, kMaxNodeCount,
+                       "Number of joining nodes");
+    add_integer_option(command, "--hub-count", options.hub_count, 0, kMaxNodeCount,
+                       "Hubs that the crowd joins; 0 scatters it");
+  }
+  add_integer_option(command, "--flow-count", options.flow_count, 0, 10000, "Number of flows");
+  command.add_option("--flow-rate-pps", options.flow_rate_pps, "Mean packet rate of a flow")
+      ->check(CLI::Range(0.1, 4000.0).description(""));
+}
+
+void add_campaign_options(CLI::App& command, CampaignOptions& options) {
+  options.limits.job_count = std::max(1U, std::thread::hardware_concurrency());
+  command.option_defaults()->always_capture_default();
+  add_integer_option(command, "--first-seed", options.first_seed, 0, INT64_MAX / 2,
+                     "First of the consecutive seeds");
+  add_integer_option(command, "--seed-count", options.seed_count, 1, INT32_MAX, "Number of seeds");
+  add_integer_option(command, "--max-nodes", options.max_node_count, kMinTrialNodeCount, 1000,
+                     "Size of the largest mesh");
+  add_integer_option(command, "--jobs", options.limits.job_count, 1, 256, "Parallel processes");
+  add_integer_option(command, "--cpu-timeout-s", options.limits.cpu_timeout_s, 0, 86400,
+                     "CPU time limit of one seed; 0 for none");
+  add_integer_option(command, "--shrink-count", options.shrink_count, 0, INT32_MAX,
+                     "Failures to shrink in each class");
+  add_integer_option(command, "--shrink-attempts", options.shrink_attempt_count, 0, INT32_MAX,
+                     "Runs to spend on shrinking one failure");
+  command.add_option("--output-directory", options.output_directory, "Gets a replay file for each failure")
+      ->type_name("DIR");
+}
+
+void add_age_options(CLI::App& command, AgeOptions& options) {
+  add_file_option(command, "--output", options.series_path, "Write one CSV row per day")->required();
+  add_file_option(command, "--report", options.report_path, "Write the report as JSON");
+  add_graph_options(command, options.churn.graph);
+  add_setting_options(command, options.overrides);
+  add_seconds_option(command, "--event-interval-s", options.churn.event_interval,
+                     "Simulated time between two joins or departures (default 0.25)");
+  command.option_defaults()->always_capture_default();
+  add_integer_option(command, "--days", options.churn.day_count, 1, 36500, "Number of days");
+  add_integer_option(command, "--joins-per-day", options.churn.daily_join_count, 0, 1000,
+                     "Joins, and as many departures, on each day");
+  add_integer_option(command, "--split-interval-days", options.churn.split_interval_days, 1, 36500,
+                     "Days between two splits, each followed by a merge");
+  add_integer_option(command, "--idle-interval-scale", options.idle_interval_scale, 1, 1000,
+                     "Factor on the idle keepalive and hello intervals");
+}
+
+int run_command_line(int argc, char** argv) {
+  CLI::App app("Runs the Vento protocol core in simulated time.", "vento-sim");
+  app.require_subcommand(1);
+  bool passed = true;
+
+  RunOptions run_options;
+  add_run_options(*app.add_subcommand("run", "Run a scenario and check the promises")->callback([&] {
+    passed = execute_run(run_options);
+  }),
+                  run_options);
+
+  GeneratorOptions generator_options;
+  std::string output_path;
+  CLI::App* generate = app.add_subcommand("generate", "Write a random scenario")->require_subcommand(1);
+  for (const ScenarioKind& kind : get_scenario_kinds()) {
+    CLI::App* command = generate->add_subcommand(std::string(kind.name), std::string(kind.description));
+    command->callback([&] { execute_generate(kind.name, generator_options, output_path); });
+    add_file_option(*command, "--output", output_path, "Write here and not to standard output");
+    add_generate_options(*command, kind, generator_options);
+  }
+
+  CampaignOptions campaign_options;
+  add_campaign_options(
+      *app.add_subcommand("campaign", "Run random meshes with random faults, and shrink the failures")
+           ->callback([&] { passed = run_campaign(campaign_options, std::cout); }),
+      campaign_options);
+
+  AgeOptions age_options;
+  add_age_options(
+      *app.add_subcommand("age", "Run years of joins, departures, splits and merges")->callback([&] {
+        passed = execute_age(age_options);
+      }),
+      age_options);
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return passed ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace vento::sim
+
+int main(int argc, char** argv) {
+  try {
+    vento::sim::install_crash_handlers();
+    return vento::sim::run_command_line(argc, argv);
+  } catch (const std::exception& error) {
+    std::cerr << "vento-sim: " << error.what() << '\n';
+    return 2;
+  }
+}

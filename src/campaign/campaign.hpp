@@ -1,0 +1,26 @@
+// The randomized fault campaign: many seeds in parallel, failures by class, and a replay file for each.
+#pragma once
+
+#include <filesystem>
+#include <ostream>
+
+#include "campaign/process_pool.hpp"
+
+namespace vento::sim {
+
+struct CampaignOptions {
+  std::uint64_t first_seed = 1;
+  std::size_t seed_count = 100;
+  std::uint32_t max_node_count = 40;
+  PoolLimits limits{.cpu_timeout_s = 60};
+  /// The smallest failures of each class that are shrunk.
+  std::size_t shrink_count = 2;
+  std::size_t shrink_attempt_count = 400;
+  /// Gets CLASS-SEED.json for each failure and CLASS-SEED-shrunk.json for each shrunk one.
+  std::filesystem::path output_directory = "campaign-failures";
+};
+
+/// Writes progress and the summary to `log`. Returns true if every seed passed.
+bool run_campaign(const CampaignOptions& options, std::ostream& log);
+
+}  // namespace vento::sim

@@ -1,0 +1,30 @@
+// Turns aimed faults into timed scenario events while the simulation runs.
+#pragma once
+
+#include "campaign/trial.hpp"
+#include "generate/scenario_edits.hpp"
+#include "sim/simulation.hpp"
+
+namespace vento::sim {
+
+class FaultInjector {
+ public:
+  /// Receives the fault that fired and an input that replays the run with all faults so far.
+  using InjectionHandler = std::function<void(const AimedFault&, const RunInput&)>;
+
+  /// `simulation` must have been constructed from `trial.input` and not have run yet.
+  FaultInjector(Trial trial, Simulation& simulation, InjectionHandler handle_injection);
+
+ private:
+  void handle_move_step(const EventEntry& event);
+  /// Returns false if no node has the role of the victim now.
+  bool inject_fault(const AimedFault& fault, NodeIndex mover, Duration at);
+  [[nodiscard]] NodeList find_victims(Victim victim, NodeIndex mover) const;
+
+  Trial trial_;
+  Simulation& simulation_;
+  InjectionHandler handle_injection_;
+  Random random_;
+};
+
+}  // namespace vento::sim

@@ -1,0 +1,133 @@
+#include "campaign/trial.hpp"
+
+#include "campaign/faults.hpp"
+#include "generate/sampling.hpp"
+#include "generate/scenario_kinds.hpp"
+
+namespace vento::sim {
+namespace {
+
+using enum OperationKind;
+
+/// Joins, merges and faults begin within this time after time 0.
+constexpr Duration kActiveInterval = 40s;
+constexpr std::size_t kFlowCount = 3;
+constexpr double kFlowRatePps = 20;
+constexpr std::array<std::string_view, 5> kMoveSteps{"attach", "commit", "announce", "confirm", "drain"};
+
+Settings draw_settings(std::uint64_t seed, Random& random) {
+  constexpr std::array<GroupSizes, 6> kGroupSizeChoices{kDefaultGroupSizes, {8, 8, 8, 8, 8, 8},
+                                                        {4, 4, 4, 4, 4, 4}, {4, 4, 4, 4, 4, 4},
+                                                        {6, 3, 4, 4, 4, 4}, {4, 4, 4, 1, 1, 1}};
+  return {.seed = seed,
+          .group_sizes = draw_element(random, kGroupSizeChoices),
+          .lease_duration = draw_element(random, std::array{20s, 30s, 60s, 300s}),
+          .max_expiry_delay = draw_element(random, std::array{0s, 0s, 1s, 7s})};
+}
+
+void impair_link(ScenarioLink& link, Random& random) {
+  link.rate_kbit = draw_element(random, std::array{0, 0, 256, 2000});
+  link.delay_ms = draw_element(random, std::array{1, 5, 25, 60});
+  link.loss_percent = draw_element(random, std::array{0, 0, 1, 5, 10});
+  link.multicast_loss_percent = draw_element(random, std::array{0, 0, 10, 40});
+  link.reorder_percent = draw_element(random, std::array{0, 0, 10});
+  link.duplicate_percent = draw_element(random, std::array{0, 0, 5});
+}
+
+/// Adds one to three islands, and the bridges that merge them.
+void add_islands(Scenario& scenario, std::uint32_t node_count, Random& random) {
+  constexpr std::array kShapes{Shape::kHubs,   Shape::kHubs,     Shape::kDense, Shape::kDense,
+                               Shape::kLeaves, Shape::kRooftops, Shape::kStar};
+  for (std::uint32_t island_count = draw_element(random, std::array{1, 1, 2, 3}); island_count > 0;
+       --island_count) {
+    const std::uint32_t size =
+        island_count == 1 ? node_count : draw_between(random, 1, node_count - island_count + 1);
+    node_count -= size;
+    const NodeList nodes = add_graph(scenario, generate_graph(draw_element(random, kShapes), size, random));
+    if (nodes.front() == 0) continue;
+    const DirectedLink bridge =
+        add_link(scenario, {draw_between(random, 0, nodes.front() - 1), draw_element(random, nodes), false});
+    add_link_event(scenario, draw_duration(random, 0s, kActiveInterval), kLinkUp, {bridge});
+  }
+}
+
+/// Adds links that close cycles later, so that connectivity identities can retire.
+void add_bypass_links(Scenario& scenario, Random& random) {
+  for (std::uint32_t count = draw_between(random, 0, 3); count > 0; --count) {
+    const NodeIndex source = random.draw_below(scenario.nodes.size());
+    const NodeIndex target = random.draw_below(scenario.nodes.size());
+    if (search_breadth_first(build_adjacency_lists(extract_graph(scenario)), source).distances[target] < 2)
+      continue;
+    const DirectedLink link = add_link(scenario, {source, target, false});
+    add_link_event(scenario, draw_duration(random, 0s, kActiveInterval), kLinkUp, {link});
+  }
+}
+
+/// Returns the nodes that still run from the beginning.
+NodeList add_late_starts(Scenario& scenario, Random& random) {
+  const double late_percent = draw_element(random, std::array{0, 15, 30, 60});
+  const Duration spread = draw_element(random, std::array<Duration, 3>{100ms, 2s, kActiveInterval});
+  const Duration begin = draw_duration(random, 0s, kActiveInterval - spread);
+  NodeList initial_nodes{0};
+  for (NodeIndex node = 1; node < scenario.nodes.size(); ++node) {
+    scenario.nodes[node].up = !draw_chance(random, late_percent);
+    if (scenario.nodes[node].up) {
+      initial_nodes.push_back(node);
+    } else {
+      add_node_event(scenario, begin + draw_duration(random, 0s, spread), kStart, {node});
+    }
+  }
+  return initial_nodes;
+}
+
+std::vector<ScenarioEvent> draw_timed_fault(const RunInput& input, Random& random) {
+  const Scenario& scenario = input.scenario;
+  const Duration at = draw_duration(random, 0s, kActiveInterval);
+  if (draw_chance(random, 30)) {
+    const LinkIndex link = random.draw_below(scenario.links.size());
+    return draw_link_fault(input, {{link, scenario.links[link].source}}, at, random);
+  }
+  const NodeIndex node = random.draw_below(scenario.nodes.size());
+  if (draw_chance(random, 70)) return draw_node_fault(input, {node}, at, random);
+  return draw_node_fault(
+      input, find_peripheral_region(scenario, node, draw_between(random, 2, scenario.nodes.size() / 2)), at,
+      random);
+}
+
+AimedFault draw_aimed_fault(const Scenario& scenario, Random& random) {
+  return {draw_element(random, kMoveSteps),
+          draw_chance(random, 50) ? 0s : draw_element(random, scenario.events).at,
+          draw_element(random, std::array<Duration, 5>{1us, 1us, 300us, 3ms, 50ms}),
+          draw_element(random, std::array{Victim::kMover, Victim::kMover, Victim::kMoverNeighbor,
+                                          Victim::kSourceCoordinator, Victim::kDestinationCoordinator,
+                                          Victim::kWaitingNode})};
+}
+
+}  // namespace
+
+Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count) {
+  Random random(seed);
+  Trial trial{{{}, draw_settings(seed, random)}, {}};
+  Scenario& scenario = trial.input.scenario;
+  add_islands(scenario, draw_between(random, kMinTrialNodeCount, max_node_count), random);
+  add_bypass_links(scenario, random);
+  const double impaired_percent = draw_element(random, std::array{0, 0, 10, 50});
+  for (ScenarioLink& link : scenario.links) {
+    if (draw_chance(random, impaired_percent)) impair_link(link, random);
+  }
+  const NodeList initial_nodes = add_late_starts(scenario, random);
+  add_uneven_flows(scenario, initial_nodes, kFlowCount, kFlowRatePps, random);
+  // A later `restore_state` brings back this state, stale by then.
+  add_node_event(scenario, 0s, kSnapshotState, initial_nodes);
+  for (std::uint32_t count = draw_between(random, 0, 5); count > 0; --count) {
+    for (ScenarioEvent& event : draw_timed_fault(trial.input, random)) add_event(scenario, std::move(event));
+  }
+  for (std::uint32_t count = draw_between(random, 0, 3); count > 0; --count) {
+    trial.aimed_faults.push_back(draw_aimed_fault(scenario, random));
+  }
+  scenario.may_exhaust = trial.input.settings.group_sizes.back() == 1;
+  scenario.duration = get_default_duration(scenario);
+  return trial;
+}
+
+}  // namespace vento::sim

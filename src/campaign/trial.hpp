@@ -1,0 +1,37 @@
+// One campaign run, drawn entirely from its seed.
+#pragma once
+
+#include "sim/settings.hpp"
+
+namespace vento::sim {
+
+enum class Victim : std::uint8_t {
+  kMover,
+  kMoverNeighbor,
+  /// The coordinator of one of the groups that the mover is in.
+  kSourceCoordinator,
+  kDestinationCoordinator,
+  /// A node that waits for a slot, such as the beneficiary of a migration path.
+  kWaitingNode,
+};
+
+/// A fault whose time and target are known only during the run.
+struct AimedFault {
+  /// "attach", "commit", "announce", "confirm" or "drain".
+  std::string_view step;
+  /// The fault fires at the first such `move_step` event from this offset from time 0 on.
+  Duration armed_at{};
+  Duration delay{};
+  Victim victim = Victim::kMover;
+};
+
+struct Trial {
+  RunInput input;
+  std::vector<AimedFault> aimed_faults;
+};
+
+inline constexpr std::uint32_t kMinTrialNodeCount = 4;
+
+Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count);
+
+}  // namespace vento::sim

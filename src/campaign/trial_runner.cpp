@@ -1,0 +1,73 @@
+#include "campaign/trial_runner.hpp"
+
+#include <fmt/format.h>
+
+#include <boost/algorithm/string/trim.hpp>
+#include <sstream>
+
+#include "campaign/fault_injector.hpp"
+
+namespace vento::sim {
+namespace {
+
+/// Writes one JSON line for each fault as it fires, so that a crash can be replayed, and one for the verdict.
+void run_trial_in_child(const Trial& trial, std::FILE* output) {
+  install_crash_handlers();
+  const auto write_line = [&](const nlohmann::json& line) { fmt::print(output, "{}\n", line.dump()); };
+  Simulation simulation(trial.input);
+  FaultInjector injector(trial, simulation, [&](const AimedFault& fault, const RunInput& replay) {
+    write_line({{"step", fault.step}, {"replay", format_run_input(replay)}});
+  });
+  const Verdict verdict = classify_report(simulation.run_scenario());
+  write_line({{"class", verdict.failure_class}, {"message", verdict.message}});
+}
+
+TrialResult parse_task_result(const Trial& trial, const TaskResult& task) {
+  TrialResult result{{"crash", boost::trim_copy(task.standard_error)}, trial.input, {}};
+  if (task.is_timed_out) result.verdict = {"timeout", "the run exceeded its CPU time limit"};
+  std::istringstream lines(task.output);
+  // A line that the end of the child truncated has no newline.
+  for (std::string text; std::getline(lines, text) && !lines.eof();) {
+    const nlohmann::json line = nlohmann::json::parse(text);
+    if (line.contains("replay")) {
+      result.replay = parse_run_input(line["replay"].get<std::string>());
+      result.fault_steps.push_back(line["step"]);
+    } else {
+      result.verdict = {line["class"], line["message"]};
+    }
+  }
+  return result;
+}
+
+}  // namespace
+
+Verdict classify_report(const Report& report) {
+  if (report.at("passed")) return {};
+  Report checks = report.at("promises");
+  checks["end_conditions"] = report.at("end_conditions");
+  Verdict verdict{"unclassified", "the report lists no violation"};
+  double earliest_time = std::numeric_limits<double>::infinity();
+  for (const auto& [name, check] : checks.items()) {
+    if (check.at("violations").empty()) continue;
+    const Report& violation = check["violations"].front();
+    if (name == "unique_addresses") return {name, violation.at("message")};
+    if (violation.at("t") >= earliest_time) continue;
+    earliest_time = violation["t"];
+    verdict = {name, violation.at("message")};
+  }
+  if (report.contains("failure")) return {report["failure"]["class"], report["failure"]["message"]};
+  return verdict;
+}
+
+void run_trials(std::size_t trial_count, const PoolLimits& limits,
+                const std::function<Trial(std::size_t)>& get_trial,
+                const std::function<void(TrialResult)>& consume_result) {
+  run_in_processes(
+      trial_count, limits,
+      [&](std::size_t index, std::FILE* output) { run_trial_in_child(get_trial(index), output); },
+      [&](std::size_t index, const TaskResult& task) {
+        consume_result(parse_task_result(get_trial(index), task));
+      });
+}
+
+}  // namespace vento::sim

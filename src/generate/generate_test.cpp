@@ -1,0 +1,135 @@
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <set>
+
+#include "generate/churn.hpp"
+#include "generate/scenario_edits.hpp"
+
+namespace vento::sim {
+namespace {
+
+AdjacencyLists generate_adjacency(Shape shape, Vertex vertex_count, std::uint64_t seed) {
+  Random random(seed);
+  return build_adjacency_lists(generate_graph(shape, vertex_count, random));
+}
+
+double measure_leaf_percent(const AdjacencyLists& adjacency) {
+  return 100.0 * std::ranges::count(adjacency, 1U, &std::vector<Vertex>::size) / adjacency.size();
+}
+
+/// Returns the number of nodes that the first running node reaches through running nodes.
+std::size_t count_reached_nodes(const Scenario& scenario, const std::set<NodeIndex>& running) {
+  Graph graph = extract_graph(scenario);
+  std::erase_if(graph.edges,
+                [&](Edge edge) { return !running.contains(edge.first) || !running.contains(edge.second); });
+  return search_breadth_first(build_adjacency_lists(graph), *running.begin()).order.size();
+}
+
+/// Returns the number of running nodes at the end.
+std::size_t expect_connected_throughout(const Scenario& scenario) {
+  std::set<NodeIndex> running;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].up) running.insert(node);
+  }
+  for (const auto& [at, operation] : scenario.events) {
+    if (operation.kind == OperationKind::kStart) running.insert(operation.nodes.front());
+    if (operation.kind == OperationKind::kPowerOff) running.erase(operation.nodes.front());
+    EXPECT_EQ(count_reached_nodes(scenario, running), running.size());
+  }
+  return running.size();
+}
+
+TEST(Shapes, AreConnectedAndSimpleAtEverySize) {
+  Random random(1);
+  for (const Shape shape : {Shape::kHubs, Shape::kLeaves, Shape::kDense, Shape::kRooftops, Shape::kStar}) {
+    for (const Vertex vertex_count : {1, 2, 3, 7, 42, 500}) {
+      const Graph graph = generate_graph(shape, vertex_count, random);
+      EXPECT_EQ(search_breadth_first(build_adjacency_lists(graph), 0).order.size(), vertex_count);
+      EXPECT_EQ(std::ranges::adjacent_find(graph.edges), graph.edges.end());
+      for (const auto& [first, second] : graph.edges) EXPECT_LT(first, second);
+    }
+  }
+}
+
+TEST(Shapes, HaveTheLeafSharesOfCommunityMeshes) {
+  for (std::uint64_t seed = 1; seed <= 5; ++seed) {
+    EXPECT_NEAR(measure_leaf_percent(generate_adjacency(Shape::kHubs, 1000, seed)), 54, 8);
+    EXPECT_NEAR(measure_leaf_percent(generate_adjacency(Shape::kLeaves, 2800, seed)), 95, 2);
+    EXPECT_NEAR(measure_leaf_percent(generate_adjacency(Shape::kDense, 2000, seed)), 19, 8);
+  }
+}
+
+TEST(Shapes, RooftopsHaveDiameter40) {
+  for (const Vertex vertex_count : {41, 100, 600}) {
+    const AdjacencyLists adjacency = generate_adjacency(Shape::kRooftops, vertex_count, vertex_count);
+    std::uint32_t diameter = 0;
+    for (Vertex root = 0; root < vertex_count; ++root) {
+      diameter = std::max(diameter, std::ranges::max(search_breadth_first(adjacency, root).distances));
+    }
+    EXPECT_EQ(diameter, 40U);
+  }
+}
+
+TEST(ScenarioKinds, AreValidAndDependOnlyOnTheOptions) {
+  for (const ScenarioKind& kind : get_scenario_kinds()) {
+    SCOPED_TRACE(kind.name);
+    GeneratorOptions options{.graph = {.node_count = 90}, .island_sizes = {40, 30, 20}, .crowd_size = 10};
+    const std::string text = format_scenario(generate_scenario(kind.name, options));
+    EXPECT_EQ(format_scenario(parse_scenario(text)), text);
+    EXPECT_EQ(format_scenario(generate_scenario(kind.name, options)), text);
+    ++options.seed;
+    EXPECT_NE(format_scenario(generate_scenario(kind.name, options)), text);
+  }
+}
+
+TEST(ScenarioKinds, DefaultMergeIsTheReferenceMerge) {
+  const Scenario scenario = generate_scenario("merge", {});
+  ASSERT_EQ(scenario.nodes.size(), 3700U);
+  const auto joins_islands = [](const auto& pair) { return (pair.source < 2500) != (pair.target < 2500); };
+  EXPECT_EQ(std::ranges::count_if(scenario.links, joins_islands), 1);
+  EXPECT_EQ(std::ranges::count_if(scenario.flows, joins_islands), 0);
+  EXPECT_EQ(scenario.flows.size(), 20U);
+  const ScenarioLink& bridge = scenario.links[scenario.events.at(0).operation.links.at(0).link];
+  EXPECT_TRUE(joins_islands(bridge));
+  EXPECT_EQ(std::tuple(bridge.up, bridge.rate_kbit, bridge.delay_ms, bridge.loss_percent),
+            std::tuple(false, 256, 25, 5));
+}
+
+TEST(ScenarioKinds, SilentCutLengthensEveryFlowAndDisconnectsNone) {
+  const Scenario scenario = generate_scenario("silent-cut", {});
+  Graph graph = extract_graph(scenario);
+  const AdjacencyLists before = build_adjacency_lists(graph);
+  graph.edges.erase(graph.edges.begin() + scenario.events.at(0).operation.links.at(0).link);
+  ASSERT_EQ(scenario.flows.size(), 20U);
+  for (const ScenarioFlow& flow : scenario.flows) {
+    const std::uint32_t distance =
+        search_breadth_first(build_adjacency_lists(graph), flow.source).distances[flow.target];
+    EXPECT_GT(distance, search_breadth_first(before, flow.source).distances[flow.target]);
+    EXPECT_NE(distance, kUnreached);
+  }
+}
+
+TEST(ScenarioKinds, RejectImpossibleOptions) {
+  EXPECT_THROW(generate_scenario("silent-cut", {.graph = {Shape::kStar, 10}}), InputError);
+  EXPECT_THROW(generate_scenario("three-valleys", {.island_sizes = {5, 5}}), InputError);
+}
+
+TEST(ScenarioKinds, GrowthStaysConnected) {
+  EXPECT_EQ(expect_connected_throughout(generate_scenario("growth", {.graph = {.node_count = 120}})), 120U);
+}
+
+TEST(Churn, KeepsTheNodeCountAndStrandsNoNode) {
+  Random random(1);
+  const ChurnSchedule schedule =
+      generate_churn({.graph = {.node_count = 100}, .day_count = 4, .split_interval_days = 2}, random);
+  EXPECT_EQ(expect_connected_throughout(schedule.scenario), 100U);
+  EXPECT_EQ(std::ranges::count_if(
+                schedule.scenario.events,
+                [](const ScenarioEvent& event) { return event.operation.kind == OperationKind::kStart; }),
+            160);
+  EXPECT_EQ(schedule.day_end_times.size(), 4U);
+}
+
+}  // namespace
+}  // namespace vento::sim

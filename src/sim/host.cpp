@@ -1,0 +1,265 @@
+#include "sim/host.hpp"
+
+#include <fmt/format.h>
+
+#include <bit>
+#include <cmath>
+#include <utility>
+
+#include "generate/sampling.hpp"
+#include "scenario/json_field.hpp"
+
+namespace vento::sim {
+namespace {
+
+/// Simulated time passes between two polls even if the core asks to be polled at once.
+constexpr Duration kMinPollInterval = 10us;
+
+}  // namespace
+
+Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const Recorder& recorder,
+           ModelNetwork& network)
+    : index_(index),
+      scenario_id_(input.scenario.nodes[index].id),
+      settings_(input.settings),
+      scheduler_(scheduler),
+      recorder_(recorder),
+      network_(network),
+      random_(derive_random(settings_.seed, RandomStream::kHost, scenario_id_)),
+      clock_(random_),
+      kernel_(index, recorder),
+      expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)) {
+  network.set_listener(index, *this);
+}
+
+template <typename Call>
+void Host::call_core(const Call& call) {
+  const CoreCallScope scope(scenario_id_, scheduler_.get_time());
+  try {
+    call();
+  } catch (const std::exception& error) {
+    throw_failure("core_exception", fmt::format("the protocol core threw an exception: {}", error.what()));
+  }
+}
+
+template <typename Call>
+void Host::deliver_input(const Call& call) {
+  call_core(call);
+  if (input_timer_.get_deadline() == Duration::max()) {
+    input_timer_.set_deadline(scheduler_.get_time() + random_.add_jitter(kPollLatency));
+  }
+}
+
+void Host::throw_failure(std::string_view failure_class, std::string_view problem) const {
+  throw RunFailure(failure_class, fmt::format("node {} at t={:.6f} s: {}", scenario_id_,
+                                              to_seconds(scheduler_.get_time()), problem));
+}
+
+void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
+  if (state_ == ProcessState::kStopping) {
+    operations_after_exit_.emplace_back(kind, clone_source);
+    if (kind == OperationKind::kKill || kind == OperationKind::kPowerOff) exit_daemon();
+    return;
+  }
+  switch (kind) {
+    case OperationKind::kStart:
+      start_daemon();
+      break;
+    case OperationKind::kStop:
+      stop_daemon();
+      break;
+    case OperationKind::kKill:
+      exit_daemon();
+      break;
+    case OperationKind::kPowerOff:
+      exit_daemon();
+      kernel_.clear_state();
+      clock_ = ModelClock(random_);
+      break;
+    case OperationKind::kPause:
+      if (is_running()) state_ = ProcessState::kPaused;
+      break;
+    case OperationKind::kResume:
+      resume_daemon();
+      break;
+    case OperationKind::kWipeState:
+      disk_ = {};
+      break;
+    case OperationKind::kSnapshotState:
+      disk_snapshot_ = disk_;
+      break;
+    case OperationKind::kRestoreState:
+      disk_ = disk_snapshot_;
+      break;
+    case OperationKind::kCorruptState:
+      corrupt_disk(disk_, random_);
+      break;
+    case OperationKind::kCloneState:
+      disk_ = clone_source;
+      break;
+    default:
+      throw std::logic_error(fmt::format("{} is not a node operation", get_operation_name(kind)));
+  }
+}
+
+void Host::start_daemon() {
+  if (state_ != ProcessState::kExited) return;
+  if (!disk_.node_id) disk_.node_id = random_.draw_id();
+  kernel_.clear_group_ids();
+  NodeConfig config;
+  config.link.mesh_keys = {MeshKey{1}};
+  config.link.group_sizes = settings_.group_sizes;
+  config.link.idle_interval_scale = settings_.idle_interval_scale;
+  config.lease_duration = settings_.lease_duration;
+  config.node_id = *disk_.node_id;
+  config.restart_hint = disk_.restart_hint;
+  config.inherited_locators = kernel_.get_locators();
+  config.inherited_routes = kernel_.get_routes();
+  const auto seed = std::bit_cast<Random::Seed>(
+      std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
+  deliver_input([&] { node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed); });
+  state_ = ProcessState::kRunning;
+  for (InterfaceIndex index = 1; index <= network_.get_interface_count(index_); ++index) {
+    if (network_.get_port(index_, index).interface.has_carrier()) update_interface(index);
+  }
+}
+
+void Host::stop_daemon() {
+  resume_daemon();
+  if (!is_running()) return;
+  state_ = ProcessState::kStopping;
+  shutdown_timer_.set_deadline(scheduler_.get_time() + kShutdownTimeout);
+  deliver_input([&] { node_->begin_shutdown(); });
+}
+
+void Host::resume_daemon() {
+  if (state_ != ProcessState::kPaused) return;
+  state_ = ProcessState::kRunning;
+  // A resumed process may see its expired timers either before or after its old packets.
+  if (draw_chance(random_, 50)) poll_node();
+  for (ReceivedPacket& packet : std::exchange(unread_packets_, {})) handle_packet(std::move(packet));
+  for (const InterfaceIndex index : std::exchange(unread_carrier_changes_, {})) update_interface(index);
+  input_timer_.set_deadline(scheduler_.get_time() + kMinPollInterval);
+}
+
+void Host::exit_daemon() {
+  state_ = ProcessState::kExited;
+  call_core([&] { node_.reset(); });
+  shutdown_timer_.set_deadline(Duration::max());
+  recorded_identities_.clear();
+  unread_packets_.clear();
+  unread_carrier_changes_.clear();
+  for (const auto& [kind, clone_source] : std::exchange(operations_after_exit_, {}))
+    apply_operation(kind, clone_source);
+}
+
+void Host::handle_packet(ReceivedPacket packet) {
+  if (is_executing()) {
+    deliver_input([&] {
+      node_->get_link_layer().receive_packet(get_local_time(), packet.interface_index, packet.source,
+                                             packet.payload,
+                                             get_local_time() - clock_.to_local(packet.arrival_time));
+    });
+  } else if (state_ == ProcessState::kPaused && unread_packets_.size() < kSocketPacketCount) {
+    unread_packets_.push_back(std::move(packet));
+  }
+}
+
+void Host::handle_carrier_change(InterfaceIndex index) {
+  if (is_executing()) update_interface(index);
+  if (state_ == ProcessState::kPaused) unread_carrier_changes_.push_back(index);
+}
+
+void Host::update_interface(InterfaceIndex index) {
+  const ModelInterface& interface = network_.get_port(index_, index).interface;
+  InterfaceConfig config = get_interface_config(index_, index);
+  if (settings_.configures_rates) config.rate_kbit = std::lround(std::ceil(interface.get_rate_kbit()));
+  deliver_input([&] {
+    if (interface.has_carrier()) {
+      node_->get_link_layer().set_interface(get_local_time(), config);
+    } else {
+      node_->get_link_layer().remove_interface(get_local_time(), index);
+    }
+  });
+}
+
+void Host::count_user_packet(InterfaceIndex index) {
+  if (busy_interfaces_.empty()) traffic_timer_.set_deadline(scheduler_.get_time() + kTrafficReportInterval);
+  if (std::ranges::find(busy_interfaces_, index) == busy_interfaces_.end()) busy_interfaces_.push_back(index);
+}
+
+void Host::report_user_traffic() {
+  if (is_executing()) {
+    deliver_input([&] {
+      for (const InterfaceIndex index : busy_interfaces_)
+        node_->get_link_layer().report_user_traffic(get_local_time(), index);
+    });
+  }
+  busy_interfaces_.clear();
+}
+
+void Host::poll_node() {
+  if (!is_executing()) return;
+  const Duration now = scheduler_.get_time();
+  input_timer_.set_deadline(Duration::max());
+  Output output;
+  Duration deadline{};
+  call_core([&] {
+    output = node_->poll(get_local_time());
+    deadline = clock_.to_simulated(node_->get_next_deadline());
+  });
+  apply_output(std::move(output));
+  const std::string spin =
+      spin_detector_.count_poll(now, deadline <= now, network_.get_interface_count(index_));
+  if (!spin.empty()) throw_failure("spin", spin);
+  deadline_timer_.set_deadline(std::max(deadline, now + kMinPollInterval));
+  if (state_ == ProcessState::kStopping && node_->is_shutdown_complete()) exit_daemon();
+}
+
+void Host::apply_output(Output output) {
+  for (Event& event : output.events) {
+    recorder_.record_entry(EventEntry{index_, std::string(event.kind), std::move(event.detail), event.value});
+  }
+  for (const KernelRoute& route : output.replaced_routes) {
+    validate_route(route);
+    kernel_.replace_route(route);
+  }
+  if (output.locators) {
+    kernel_.set_locators(get_local_time(), std::move(*output.locators));
+    schedule_expiry();
+  }
+  for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
+  for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
+  if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
+  // The `stop` entry has already cleared the identities of a stopping daemon.
+  if (output.identities_changed && is_running()) record_identities();
+}
+
+void Host::validate_route(const KernelRoute& route) {
+  const InterfaceIndex index = route.interface_index;
+  if (index == 0) return;
+  if (index > network_.get_interface_count(index_) ||
+      route.gateway != get_link_local_address(network_.get_port(index_, index).peer)) {
+    throw_failure("invalid_route",
+                  fmt::format("the route to {} has gateway {}, which is not on interface {}",
+                              format_prefix(route.prefix), format_address(route.gateway), index));
+  }
+}
+
+void Host::record_identities() {
+  NodeStatus status = node_->get_status();
+  std::vector<std::vector<GroupId>> identities;
+  identities.reserve(status.connectivity_identities.size());
+  for (IdentityStatus& identity : status.connectivity_identities)
+    identities.push_back(std::move(identity.group_ids));
+  if (identities == recorded_identities_) return;
+  recorded_identities_ = identities;
+  recorder_.record_entry(IdentitiesEntry{index_, std::move(identities)});
+}
+
+void Host::schedule_expiry() {
+  const Duration expiry = clock_.to_simulated(kernel_.get_next_expiry());
+  expiry_timer_.set_deadline(expiry == Duration::max() ? expiry : expiry + expiry_delay_);
+}
+
+}  // namespace vento::sim

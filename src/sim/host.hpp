@@ -1,0 +1,104 @@
+// One simulated machine: a clock, a kernel, a disk and at most one daemon process.
+//
+//   kExited --start--> kRunning --stop--> kStopping --hand-over complete, or timeout--> kExited
+//                      kRunning <--pause, resume--> kPaused
+//   any state --kill, power_off--> kExited
+#pragma once
+
+#include "node/node.hpp"
+#include "sim/core_guard.hpp"
+#include "sim/model_clock.hpp"
+#include "sim/model_disk.hpp"
+#include "sim/model_kernel.hpp"
+#include "sim/model_network.hpp"
+#include "sim/settings.hpp"
+
+namespace vento::sim {
+
+enum class ProcessState : std::uint8_t { kExited, kRunning, kPaused, kStopping };
+
+class Host final : public NetworkListener {
+ public:
+  /// Mean time from an input to the poll. Inputs that arrive in between share the poll.
+  static constexpr Duration kPollLatency = 100us;
+  static constexpr Duration kShutdownTimeout = 2s;
+  /// Capacity of the socket of a paused daemon.
+  static constexpr std::size_t kSocketPacketCount = 1024;
+  /// The daemon reads the transmit counters at this interval.
+  static constexpr Duration kTrafficReportInterval = 1s;
+
+  Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const Recorder& recorder,
+       ModelNetwork& network);
+
+  /// Applies a node operation. `clone_source` is read only by kCloneState. As with a service manager, `start`
+  /// and the state operations wait until a stopping daemon has exited.
+  void apply_operation(OperationKind kind, const ModelDisk& clone_source = {});
+  void handle_packet(ReceivedPacket packet) override;
+  void handle_carrier_change(InterfaceIndex index) override;
+  /// Notes that the kernel sent a user packet on the interface `index`.
+  void count_user_packet(InterfaceIndex index);
+
+  [[nodiscard]] ProcessState get_state() const { return state_; }
+  [[nodiscard]] bool is_running() const { return state_ == ProcessState::kRunning; }
+  [[nodiscard]] const ModelKernel& get_kernel() const { return kernel_; }
+  [[nodiscard]] const ModelDisk& get_disk() const { return disk_; }
+  [[nodiscard]] Instant get_local_time() const { return clock_.to_local(scheduler_.get_time()); }
+  /// Returns null in the state kExited.
+  [[nodiscard]] Node* get_node() const { return node_.get(); }
+
+ private:
+  void start_daemon();
+  void stop_daemon();
+  void resume_daemon();
+  void exit_daemon();
+  void poll_node();
+  void apply_output(Output output);
+  void validate_route(const KernelRoute& route);
+  void record_identities();
+  void schedule_expiry();
+  void report_user_traffic();
+  void update_interface(InterfaceIndex index);
+
+  [[nodiscard]] bool is_executing() const { return is_running() || state_ == ProcessState::kStopping; }
+  /// Runs `call` and converts any exception to a RunFailure that names this node.
+  template <typename Call>
+  void call_core(const Call& call);
+  /// Like call_core, and schedules a poll.
+  template <typename Call>
+  void deliver_input(const Call& call);
+  [[noreturn]] void throw_failure(std::string_view failure_class, std::string_view problem) const;
+
+  NodeIndex index_;
+  std::int64_t scenario_id_;
+  const Settings& settings_;
+  Scheduler& scheduler_;
+  const Recorder& recorder_;
+  ModelNetwork& network_;
+  Random random_;
+
+  ModelClock clock_;
+  ModelKernel kernel_;
+  Duration expiry_delay_;
+  ModelDisk disk_;
+  ModelDisk disk_snapshot_;
+
+  ProcessState state_ = ProcessState::kExited;
+  std::unique_ptr<Node> node_;
+  SpinDetector spin_detector_;
+  std::vector<std::vector<GroupId>> recorded_identities_;
+  std::vector<ReceivedPacket> unread_packets_;
+  std::vector<InterfaceIndex> unread_carrier_changes_;
+  std::vector<InterfaceIndex> busy_interfaces_;
+  std::vector<std::pair<OperationKind, ModelDisk>> operations_after_exit_;
+
+  Timer input_timer_{scheduler_, [this] { poll_node(); }};
+  Timer deadline_timer_{scheduler_, [this] { poll_node(); }};
+  Timer shutdown_timer_{scheduler_, [this] { exit_daemon(); }};
+  Timer traffic_timer_{scheduler_, [this] { report_user_traffic(); }};
+  Timer expiry_timer_{scheduler_, [this] {
+                        kernel_.expire_locators(get_local_time());
+                        schedule_expiry();
+                      }};
+};
+
+}  // namespace vento::sim

@@ -1,0 +1,40 @@
+// All hosts and links of a scenario on one event queue.
+#pragma once
+
+#include <deque>
+
+#include "sim/host.hpp"
+
+namespace vento::sim {
+
+class Mesh {
+ public:
+  /// The daemons of the initial topology start at random times within this interval.
+  static constexpr Duration kStartInterval = 50ms;
+
+  /// `input` must outlive the mesh.
+  explicit Mesh(const RunInput& input);
+
+  /// Records the interfaces and schedules the start of every node that is initially up.
+  void start_hosts();
+  /// Records `operation` and applies it.
+  void apply_operation(const Operation& operation);
+
+  [[nodiscard]] const Scenario& get_scenario() const { return input_.scenario; }
+  [[nodiscard]] Duration get_time() const { return scheduler_.get_time(); }
+  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
+  [[nodiscard]] Recorder& get_recorder() { return recorder_; }
+  [[nodiscard]] ModelNetwork& get_network() { return network_; }
+  [[nodiscard]] Host& get_host(NodeIndex node) { return hosts_[node]; }
+  [[nodiscard]] const std::deque<Host>& get_hosts() const { return hosts_; }
+
+ private:
+  const RunInput& input_;
+  Scheduler scheduler_;
+  Recorder recorder_{scheduler_};
+  ModelNetwork network_;
+  /// A deque, because timers and the network hold pointers to hosts.
+  std::deque<Host> hosts_;
+};
+
+}  // namespace vento::sim

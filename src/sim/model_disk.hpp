@@ -1,0 +1,20 @@
+// The state file of one machine.
+#pragma once
+
+#include <optional>
+
+#include "base/random.hpp"
+
+namespace vento::sim {
+
+struct ModelDisk {
+  /// Stands for the node key. A daemon that finds none creates one.
+  std::optional<NodeId> node_id;
+  Bytes restart_hint;
+};
+
+/// Flips a bit of the hint, truncates it, or replaces it with random bytes and loses the key. No checksum
+/// is modeled, so the protocol core sees the damaged hint.
+void corrupt_disk(ModelDisk& disk, Random& random);
+
+}  // namespace vento::sim

@@ -1,0 +1,43 @@
+#include "sim/model_interface.hpp"
+
+#include <cmath>
+
+#include "generate/sampling.hpp"
+
+namespace vento::sim {
+
+void ModelInterface::apply_operation(OperationKind kind) {
+  if (kind != OperationKind::kLinkCut) has_carrier_ = kind == OperationKind::kLinkUp;
+  if (kind != OperationKind::kLinkDown) is_cut_ = kind == OperationKind::kLinkCut;
+}
+
+Duration ModelInterface::get_serialization_time(std::size_t byte_count) const {
+  return Duration(std::llround(static_cast<double>(byte_count) * 8000 / link_.rate_kbit));
+}
+
+std::optional<Duration> ModelInterface::enqueue_frame(Duration now, std::size_t byte_count) {
+  if (link_.rate_kbit == 0) return now;
+  const Duration sent_at = std::max(now, busy_until_) + get_serialization_time(byte_count);
+  if (sent_at - now > get_serialization_time(kQueueByteCount)) return std::nullopt;
+  busy_until_ = sent_at;
+  return sent_at;
+}
+
+ModelInterface::ArrivalTimes ModelInterface::transmit_frame(Duration now, std::size_t byte_count,
+                                                            bool is_multicast) {
+  const std::optional<Duration> sent_at = enqueue_frame(now, byte_count);
+  if (!sent_at || !is_delivering() || draw_chance(random_, link_.loss_percent) ||
+      (is_multicast && draw_chance(random_, link_.multicast_loss_percent))) {
+    return {};
+  }
+  const Duration delay = kBaseLatency + Duration(std::llround(link_.delay_ms * 1000));
+  const Duration arrival = *sent_at + delay;
+  const auto draw_late_arrival = [&] {
+    return arrival + Duration(random_.draw_below((kMaxReorderDelay + delay).count()));
+  };
+  ArrivalTimes arrivals{draw_chance(random_, link_.reorder_percent) ? draw_late_arrival() : arrival};
+  if (draw_chance(random_, link_.duplicate_percent)) arrivals.push_back(draw_late_arrival());
+  return arrivals;
+}
+
+}  // namespace vento::sim

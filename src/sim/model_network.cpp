@@ -1,0 +1,82 @@
+#include "sim/model_network.hpp"
+
+#include <boost/endian/conversion.hpp>
+
+#include <algorithm>
+
+#include "sim/settings.hpp"
+
+namespace vento::sim {
+
+Ipv6Address get_link_local_address(NodeIndex node) {
+  Ipv6Address address{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
+  boost::endian::store_big_u32(&address[12], node);
+  return address;
+}
+
+ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Scheduler& scheduler,
+                           const Recorder& recorder)
+    : scenario_(scenario), scheduler_(scheduler), recorder_(recorder), endpoints_(scenario.nodes.size()) {
+  for (LinkIndex link_index = 0; link_index < scenario.links.size(); ++link_index) {
+    const ScenarioLink& link = scenario.links[link_index];
+    const auto add_port = [&](NodeIndex node, NodeIndex peer, InterfaceIndex peer_interface_index) {
+      const Random random =
+          derive_random(seed, RandomStream::kLink, scenario.nodes[node].id, scenario.nodes[peer].id);
+      endpoints_[node].ports.push_back(
+          {link_index, peer, peer_interface_index, ModelInterface(link, random)});
+    };
+    add_port(link.source, link.target, get_interface_count(link.target) + 1);
+    add_port(link.target, link.source, get_interface_count(link.source));
+  }
+}
+
+InterfaceConfig get_interface_config(NodeIndex node, InterfaceIndex index) {
+  InterfaceConfig config{
+      .index = index, .link_local_address = get_link_local_address(node), .mac_address = {2}};
+  boost::endian::store_big_u32(&config.mac_address[2], node);
+  return config;
+}
+
+void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
+  Port& port = get_port(sender, packet.interface_index);
+  if (!port.interface.has_carrier()) return;
+  const std::size_t byte_count = packet.payload.size() + kPacketOverhead;
+  ++totals_.packet_count;
+  totals_.byte_count += byte_count;
+  if (scenario_.links[port.link].rate_kbit > 0)
+    recorder_.record_entry(ControlEntry{sender, port.link, byte_count});
+
+  const bool is_multicast = packet.destination == kLinkMulticastGroup;
+  const auto arrivals = port.interface.transmit_frame(scheduler_.get_time(), byte_count, is_multicast);
+  if (arrivals.empty() || (!is_multicast && packet.destination != get_link_local_address(port.peer))) return;
+  if (arrivals.size() > 1) schedule_delivery(arrivals.back(), sender, port, packet.payload);
+  schedule_delivery(arrivals.front(), sender, port, std::move(packet.payload));
+}
+
+void ModelNetwork::schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload) {
+  scheduler_.schedule_action(time, [this, sender, &port, payload = std::move(payload)]() mutable {
+    if (!port.interface.is_delivering()) return;
+    endpoints_[port.peer].listener->handle_packet({port.peer_interface_index, get_link_local_address(sender),
+                                                   std::move(payload), scheduler_.get_time()});
+  });
+}
+
+void ModelNetwork::apply_operation(const Operation& operation) {
+  for (const auto& [link, sender] : operation.links) {
+    const std::vector<Port>& ports = endpoints_[sender].ports;
+    const auto port = std::ranges::lower_bound(ports, link, {}, &Port::link);
+    apply_to_port(sender, port - ports.begin() + 1, operation.kind);
+    if (operation.kind != OperationKind::kLinkCut || !operation.one_way) {
+      apply_to_port(port->peer, port->peer_interface_index, operation.kind);
+    }
+  }
+}
+
+void ModelNetwork::apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind) {
+  ModelInterface& interface = get_port(node, index).interface;
+  const bool had_carrier = interface.has_carrier();
+  interface.apply_operation(kind);
+  if (interface.has_carrier() != had_carrier) endpoints_[node].listener->handle_carrier_change(index);
+}
+
+}  // namespace vento::sim

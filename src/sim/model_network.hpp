@@ -1,0 +1,75 @@
+// The links of a scenario. Every link is one interface on each of its ends, numbered from 1 in file order.
+#pragma once
+
+#include "link/link_types.hpp"
+#include "sim/model_interface.hpp"
+#include "sim/recorder.hpp"
+
+namespace vento::sim {
+
+struct Port {
+  LinkIndex link = 0;
+  NodeIndex peer = 0;
+  InterfaceIndex peer_interface_index = 0;
+  ModelInterface interface;
+};
+
+struct ReceivedPacket {
+  InterfaceIndex interface_index = 0;
+  Ipv6Address source{};
+  Bytes payload;
+  Duration arrival_time{};
+};
+
+struct ControlTotals {
+  std::uint64_t packet_count = 0;
+  /// Ethernet headers included.
+  std::uint64_t byte_count = 0;
+};
+
+class NetworkListener {
+ public:
+  virtual ~NetworkListener() = default;
+  virtual void handle_packet(ReceivedPacket packet) = 0;
+  virtual void handle_carrier_change(InterfaceIndex index) = 0;
+};
+
+class ModelNetwork {
+ public:
+  ModelNetwork(const Scenario& scenario, std::uint64_t seed, Scheduler& scheduler, const Recorder& recorder);
+
+  /// Every node needs a listener before the first packet or operation.
+  void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
+  void send_packet(NodeIndex sender, Packet packet);
+  void apply_operation(const Operation& operation);
+
+  [[nodiscard]] InterfaceIndex get_interface_count(NodeIndex node) const {
+    return endpoints_[node].ports.size();
+  }
+  /// Throws std::out_of_range unless `index` is in [1, get_interface_count(node)].
+  [[nodiscard]] Port& get_port(NodeIndex node, InterfaceIndex index) {
+    return endpoints_[node].ports.at(index - 1);
+  }
+  [[nodiscard]] const ControlTotals& get_totals() const { return totals_; }
+
+ private:
+  struct Endpoint {
+    NetworkListener* listener = nullptr;
+    std::vector<Port> ports;
+  };
+
+  void schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload);
+  void apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind);
+
+  const Scenario& scenario_;
+  Scheduler& scheduler_;
+  const Recorder& recorder_;
+  std::vector<Endpoint> endpoints_;
+  ControlTotals totals_;
+};
+
+Ipv6Address get_link_local_address(NodeIndex node);
+/// Returns the addresses of an interface, with no configured rate or cost.
+InterfaceConfig get_interface_config(NodeIndex node, InterfaceIndex index);
+
+}  // namespace vento::sim

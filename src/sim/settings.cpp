@@ -1,0 +1,62 @@
+#include "sim/settings.hpp"
+
+#include <bit>
+#include <fstream>
+#include <sstream>
+
+#include "scenario/json_field.hpp"
+
+namespace vento::sim {
+namespace {
+
+Settings parse_settings(std::string_view text) {
+  const nlohmann::json document = parse_json(text);
+  const JsonField field = JsonField(document)["simulator"];
+  Settings settings;
+  if (!field.is_present()) return settings;
+  settings.seed = field["seed"].get_integer(0, INT64_MAX, settings.seed);
+  settings.lease_duration = 1s * field["lease_seconds"].get_integer(kMinLeaseSeconds, kMaxLeaseSeconds,
+                                                                    settings.lease_duration / 1s);
+  settings.max_expiry_delay = field["max_expiry_delay_s"].get_duration(settings.max_expiry_delay);
+  if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
+    const std::vector<JsonField> elements = sizes.get_elements(kTopLevel);
+    settings.group_sizes.fill(1);
+    for (std::size_t index = 0; index < elements.size(); ++index) {
+      settings.group_sizes[index] = elements[index].get_integer(1, kMaxGroupSize);
+    }
+  }
+  return settings;
+}
+
+}  // namespace
+
+RunInput parse_run_input(std::string_view text) { return {parse_scenario(text), parse_settings(text)}; }
+
+RunInput load_run_input(const std::filesystem::path& path) {
+  RunInput input{load_scenario(path), {}};
+  // A pipe cannot be read twice.
+  if (!std::filesystem::is_regular_file(path)) return input;
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  input.settings = parse_settings(text.view());
+  return input;
+}
+
+std::string format_run_input(const RunInput& input) {
+  nlohmann::ordered_json document;
+  document["simulator"] = {{"seed", input.settings.seed},
+                           {"group_sizes", input.settings.group_sizes},
+                           {"lease_seconds", input.settings.lease_duration / 1s},
+                           {"max_expiry_delay_s", to_seconds(input.settings.max_expiry_delay)}};
+  document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));
+  return document.dump();
+}
+
+Random derive_random(std::uint64_t seed, RandomStream stream, std::int64_t first_id, std::int64_t second_id) {
+  // The offset separates every stream from Random(seed).
+  const std::array words{seed, static_cast<std::uint64_t>(stream) + 1, static_cast<std::uint64_t>(first_id),
+                         static_cast<std::uint64_t>(second_id)};
+  return Random(std::bit_cast<Random::Seed>(words));
+}
+
+}  // namespace vento::sim

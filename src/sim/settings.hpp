@@ -1,0 +1,46 @@
+// Everything besides the scenario that determines a simulated run.
+#pragma once
+
+#include "address/prefix.hpp"
+#include "base/random.hpp"
+#include "scenario/scenario.hpp"
+
+namespace vento::sim {
+
+inline constexpr std::int64_t kMinLeaseSeconds = 5;
+inline constexpr std::int64_t kMaxLeaseSeconds = 86400;
+inline constexpr std::int64_t kMaxGroupSize = 256;
+
+struct Settings {
+  std::uint64_t seed = 1;
+  GroupSizes group_sizes = kDefaultGroupSizes;
+  Duration lease_duration = 300s;
+  /// Each kernel removes expired addresses late by its own constant delay, of at most this much.
+  Duration max_expiry_delay{};
+  /// The run fails if the initial topology has not settled by then.
+  Duration settle_timeout = 120s;
+  /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
+  bool configures_rates = false;
+  /// See LinkConfig::idle_interval_scale.
+  std::uint32_t idle_interval_scale = 1;
+};
+
+/// The complete input of a run. Its file form is a scenario with the additional key `simulator`.
+struct RunInput {
+  Scenario scenario;
+  Settings settings;
+};
+
+/// Both throw InputError.
+RunInput parse_run_input(std::string_view text);
+RunInput load_run_input(const std::filesystem::path& path);
+std::string format_run_input(const RunInput& input);
+
+enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults };
+
+/// Returns an independent generator. Hosts and links pass scenario node IDs, so that removing one node from
+/// a scenario leaves the random choices of all others unchanged.
+Random derive_random(std::uint64_t seed, RandomStream stream, std::int64_t first_id = 0,
+                     std::int64_t second_id = 0);
+
+}  // namespace vento::sim

@@ -1,0 +1,72 @@
+#include "sim/simulation.hpp"
+
+#include <fmt/format.h>
+
+#include "scenario/json_field.hpp"
+#include "sim/control_meter.hpp"
+#include "sim/state_dump.hpp"
+
+namespace vento::sim {
+
+Simulation::Simulation(RunInput input) : input_(std::move(input)) {
+  mesh_.get_recorder().add_observer([this](const RecordEntry& entry) { checker_.add_entry(entry); });
+}
+
+void Simulation::schedule_event(const ScenarioEvent& event) {
+  if (!time_zero_) throw std::logic_error("schedule_event was called before time 0");
+  mesh_.get_scheduler().schedule_priority_action(
+      *time_zero_ + event.at, [this, operation = event.operation] { mesh_.apply_operation(operation); });
+}
+
+Report Simulation::run_scenario() {
+  Report failure;
+  mesh_.get_recorder().record_entry(RunEntry{.runner = "sim"});
+  try {
+    run_cold_start();
+    run_events();
+  } catch (const RunFailure& error) {
+    failure = {{"class", error.get_class()}, {"message", error.what()}};
+  }
+  mesh_.get_recorder().record_entry(EndEntry{});
+  Report report = checker_.finish_run();
+  report["seed"] = input_.settings.seed;
+  if (!failure.is_null()) {
+    report["passed"] = false;
+    report["failure"] = failure;
+  }
+  return report;
+}
+
+bool Simulation::run_step(Duration end_time) {
+  mesh_.get_scheduler().run_until(std::min(mesh_.get_time() + kProgressInterval, end_time));
+  progress_ = checker_.get_progress();
+  return progress_.settled && progress_.moving_count == 0;
+}
+
+void Simulation::run_cold_start() {
+  mesh_.start_hosts();
+  const Duration timeout = input_.settings.settle_timeout;
+  for (Duration unsettled_at{}; mesh_.get_time() < std::min(unsettled_at + kSettledInterval, timeout);) {
+    if (!run_step(timeout)) unsettled_at = mesh_.get_time();
+  }
+  if (progress_.settled) return;
+  throw RunFailure("never_settled",
+                   fmt::format("the initial topology did not settle within {} s: {}{}", to_seconds(timeout),
+                               checker_.describe_unsettled_state(), describe_waiting_joins(mesh_)));
+}
+
+void Simulation::run_events() {
+  time_zero_ = mesh_.get_time();
+  mesh_.get_recorder().record_entry(TimeZeroEntry{});
+  for (const ScenarioEvent& event : input_.scenario.events) schedule_event(event);
+  traffic_.start_sending();
+  ControlMeter meter(mesh_);
+  for (bool was_settled = true; mesh_.get_time() < *time_zero_ + input_.scenario.duration;) {
+    const bool is_settled = run_step(*time_zero_ + input_.scenario.duration);
+    meter.add_step(was_settled && is_settled);
+    was_settled = is_settled;
+  }
+  meter.record_metrics();
+}
+
+}  // namespace vento::sim

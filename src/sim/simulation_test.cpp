@@ -1,0 +1,129 @@
+// The simulator around the real protocol core.
+#include "sim/simulation.hpp"
+
+#include <gtest/gtest.h>
+
+#include "generate/scenario_kinds.hpp"
+#include "sim/ageing.hpp"
+#include "sim/state_dump.hpp"
+
+namespace vento::sim {
+namespace {
+
+using enum OperationKind;
+
+RunInput build_chain() {
+  return {{.nodes = {{0}, {1}, {2}}, .links = {{0, 1}, {1, 2}}, .flows = {{0, 2, 10}}, .duration = 40s},
+          {.lease_duration = 30s}};
+}
+
+class ChainOfThree : public testing::Test {
+ protected:
+  ChainOfThree() {
+    mesh.start_hosts();
+    run_for(20s);
+  }
+
+  void run_for(Duration duration) { mesh.get_scheduler().run_until(mesh.get_time() + duration); }
+
+  void apply_to_middle(std::initializer_list<OperationKind> kinds) {
+    for (const OperationKind kind : kinds) mesh.apply_operation({kind, {1}});
+    run_for(3s);
+  }
+
+  NodeId get_node_id(NodeIndex node) { return mesh.get_host(node).get_node()->get_status().node_id; }
+
+  const RunInput input = build_chain();
+  Mesh mesh{input};
+  const ModelKernel& middle_kernel = mesh.get_host(1).get_kernel();
+};
+
+class DaemonFault : public ChainOfThree, public testing::WithParamInterface<OperationKind> {};
+
+TEST_P(DaemonFault, KeepsTheRoutesAndExpiresTheAddress) {
+  apply_to_middle({GetParam()});
+  EXPECT_FALSE(mesh.get_host(1).is_running());
+  EXPECT_EQ(middle_kernel.get_locators().size(), 1U);
+  run_for(30s);
+  EXPECT_TRUE(middle_kernel.get_locators().empty());
+  EXPECT_FALSE(middle_kernel.get_routes().empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Host, DaemonFault, testing::Values(kKill, kPause));
+
+TEST_F(ChainOfThree, PowerLossClearsTheKernelAndKeepsTheDisk) {
+  const NodeId node_id = get_node_id(1);
+  apply_to_middle({kPowerOff});
+  EXPECT_TRUE(middle_kernel.get_locators().empty());
+  EXPECT_TRUE(middle_kernel.get_routes().empty());
+  apply_to_middle({kStart});
+  EXPECT_EQ(get_node_id(1), node_id);
+}
+
+TEST_F(ChainOfThree, StateOperationsApplyAfterAStoppingDaemonExits) {
+  const NodeId node_id = get_node_id(1);
+  apply_to_middle({kSnapshotState, kStop, kWipeState, kStart});
+  EXPECT_NE(get_node_id(1), node_id);
+  apply_to_middle({kStop, kRestoreState, kStart});
+  EXPECT_EQ(get_node_id(1), node_id);
+  apply_to_middle({kKill});
+  mesh.apply_operation({kCloneState, {0, 1}});
+  apply_to_middle({kStart});
+  EXPECT_EQ(get_node_id(1), get_node_id(0));
+}
+
+std::string record_merge(std::uint64_t seed, bool dumps_state) {
+  Simulation simulation(
+      {generate_scenario("merge", {.island_sizes = {8, 5}, .flow_count = 2, .duration = 15s}),
+       {.seed = seed}});
+  Mesh& mesh = simulation.get_mesh();
+  std::string record;
+  mesh.get_recorder().add_observer(
+      [&](const RecordEntry& entry) { record += format_entry(mesh.get_scenario(), entry); });
+  if (dumps_state)
+    mesh.get_scheduler().schedule_periodic_action(1s, 1s, [&] { format_state_dump(mesh, {}); });
+  simulation.run_scenario();
+  return record;
+}
+
+TEST(Simulation, RecordDependsOnlyOnTheSeed) {
+  const std::string record = record_merge(1, false);
+  EXPECT_TRUE(record == record_merge(1, true));
+  EXPECT_FALSE(record == record_merge(2, false));
+}
+
+TEST(Simulation, FlowLosesExactlyThePacketsAfterACut) {
+  RunInput input = build_chain();
+  input.scenario.events = {{30s, {kLinkCut, {}, {{1, 1}}}}};
+  Simulation simulation(input);
+  FlowEntry total{0, 0, 0};
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    if (const auto* flow = std::get_if<FlowEntry>(&entry.body)) {
+      total.sent_count += flow->sent_count;
+      total.lost_count += flow->lost_count;
+    }
+  });
+  simulation.run_scenario();
+  EXPECT_EQ(total.sent_count, 400U);
+  EXPECT_EQ(total.lost_count, 100U);
+}
+
+TEST(Simulation, FailsIfTheColdStartExceedsTheTimeout) {
+  RunInput input = build_chain();
+  input.scenario.links[0].delay_ms = 5000;
+  input.settings.settle_timeout = 2s;
+  const Report report = Simulation(input).run_scenario();
+  EXPECT_EQ(report.at("passed"), false);
+  EXPECT_EQ(report.at("failure").at("class"), "never_settled");
+}
+
+TEST(Ageing, WritesOneRowPerDay) {
+  std::ostringstream series;
+  run_ageing({.graph = {.node_count = 20}, .day_count = 3, .daily_join_count = 2}, {}, series);
+  EXPECT_TRUE(series.view().starts_with("day,"));
+  EXPECT_EQ(std::ranges::count(series.view(), '\n'), 4);
+  EXPECT_EQ(std::ranges::count(series.view(), ','), 4 * 12);
+}
+
+}  // namespace
+}  // namespace vento::sim

@@ -1,0 +1,39 @@
+// User flows and probes. A packet crosses the model kernels in one instant.
+#pragma once
+
+#include <map>
+
+#include "sim/mesh.hpp"
+
+namespace vento::sim {
+
+class Traffic {
+ public:
+  static constexpr std::size_t kFlowPayloadSize = 100;
+  static constexpr Duration kProbeInterval = 50ms;
+
+  Traffic(Mesh& mesh, std::uint64_t seed);
+
+  /// Starts the scenario's flows, the mover probes and the probes of sampled pairs.
+  void start_sending();
+
+ private:
+  /// Flow packets occupy transmit queues and mark interfaces as busy. Probes only observe.
+  enum class PacketKind : std::uint8_t { kFlow, kProbe };
+
+  /// Returns true if the packet arrives at `target`. Configured link loss does not apply.
+  bool forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination, PacketKind kind);
+  bool forward_to_any_locator(NodeIndex source, NodeIndex target);
+  bool probe_round_trip(NodeIndex first, NodeIndex second);
+  void send_flow_packet(std::uint32_t flow_index);
+  void probe_movers();
+  void probe_sampled_pair();
+  [[nodiscard]] bool can_probe(NodeIndex node) const;
+
+  Mesh& mesh_;
+  Random random_;
+  /// Each node with several locators, and a node that has reached it and must continue to.
+  std::map<NodeIndex, std::optional<NodeIndex>> probe_sources_by_mover_;
+};
+
+}  // namespace vento::sim
