@@ -19,6 +19,10 @@ void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
   settings.configures_rates = overrides.configures_rates;
   if (overrides.lease_seconds) settings.lease_duration = 1s * *overrides.lease_seconds;
+  if (overrides.group_sizes.size() > kTopLevel) {
+    throw InputError(fmt::format("--group-sizes: expected 1 to {} sizes, got {}", kTopLevel,
+                                 overrides.group_sizes.size()));
+  }
   if (!overrides.group_sizes.empty()) {
     settings.group_sizes.fill(1);
     std::ranges::copy(overrides.group_sizes, settings.group_sizes.begin());

@@ -1,6 +1,7 @@
 // The command line of vento-sim. Exit status: 0 if every promise held, 1 on a violation, 2 on bad input.
 #include <CLI/CLI.hpp>
 
+#include <cmath>
 #include <iostream>
 #include <thread>
 
@@ -13,6 +14,14 @@ namespace {
 
 constexpr std::int64_t kMaxNodeCount = 200000;
 constexpr double kMaxSeconds = 1e7;
+
+/// CLI::Range accepts NaN.
+CLI::Validator create_range_validator(double minimum, double maximum) {
+  const auto reject_nan = [](const std::string& text) {
+    return std::isnan(std::strtod(text.c_str(), nullptr)) ? "Value is not a number" : "";
+  };
+  return (CLI::Range(minimum, maximum) & CLI::Validator(reject_nan, "")).description("");
+}
 
 template <typename Integer>
 CLI::Option* add_integer_option(CLI::App& command, const std::string& name, Integer& value,
@@ -27,14 +36,9 @@ void add_seconds_option(CLI::App& command, const std::string& name, Target& dura
                         const std::string& description) {
   command
       .add_option_function<double>(
-          name,
-          [&duration, name](double seconds) {
-            if (std::isnan(seconds)) throw CLI::ValidationError(name, "expected a number");
-            duration = convert_seconds(seconds);
-          },
-          description)
+          name, [&duration](double seconds) { duration = convert_seconds(seconds); }, description)
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, kMaxSeconds).description(""));
+      ->check(create_range_validator(0.0, kMaxSeconds));
 }
 
 CLI::Option* add_file_option(CLI::App& command, const std::string& name, auto& path,
@@ -48,7 +52,8 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
   add_integer_option(command, "--group-sizes", overrides.group_sizes, 1, kMaxGroupSize,
                      "Children per group, level 1 first (default 64,32,32,32,32,32)")
       ->delimiter(',')
-      ->expected(1, kTopLevel)
+      ->expected(1)
+      ->take_all()
       ->allow_extra_args(false);
   add_integer_option(command, "--lease-seconds", overrides.lease_seconds, kMinLeaseSeconds, kMaxLeaseSeconds,
                      "Lifetime of a locator without renewal (default 300)");
@@ -99,7 +104,7 @@ void add_run_options(CLI::App& command, RunOptions& options) {
                   "Like --dump, at these seconds since the daemons started")
       ->delimiter(',')
       ->allow_extra_args(false)
-      ->check(CLI::Range(0.0, kMaxSeconds).description(""));
+      ->check(create_range_validator(0.0, kMaxSeconds));
   command
       .add_option("--only-nodes", options.trace_filter.node_ids,
                   "Limit the trace and the dumps to these node IDs")
@@ -113,7 +118,7 @@ void add_island_options(CLI::App& command, GeneratorOptions& options) {
                      "Nodes of each island, such as 680,320")
       ->delimiter(',');
   const auto add_attribute = [&](const std::string& name, double& value, double maximum) {
-    command.add_option(name, value)->capture_default_str()->check(CLI::Range(0.0, maximum).description(""));
+    command.add_option(name, value)->capture_default_str()->check(create_range_validator(0.0, maximum));
   };
   add_attribute("--bridge-rate-kbit", options.bridge.rate_kbit, 1e8);
   add_attribute("--bridge-delay-ms", options.bridge.delay_ms, 1e4);
@@ -142,7 +147,7 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
   }
   add_integer_option(command, "--flow-count", options.flow_count, 0, 10000, "Number of flows");
   command.add_option("--flow-rate-pps", options.flow_rate_pps, "Mean packet rate of a flow")
-      ->check(CLI::Range(0.1, 4000.0).description(""));
+      ->check(create_range_validator(0.1, 4000.0));
 }
 
 void add_campaign_options(CLI::App& command, CampaignOptions& options) {
@@ -218,6 +223,10 @@ int run_command_line(int argc, char** argv) {
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {
+    // CLI11 reports a misspelled subcommand only as a missing one.
+    if (error.get_exit_code() != 0 && app.remaining_size(true) > 0) {
+      throw InputError("unknown argument: " + app.remaining(true).front() + " (see --help)");
+    }
     return app.exit(error) == 0 ? 0 : 2;
   }
   return passed ? 0 : 1;

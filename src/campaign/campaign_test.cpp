@@ -63,8 +63,9 @@ std::string record_run(Simulation& simulation) {
 
 TEST(FaultInjector, ReplayFileReproducesTheRecord) {
   int injection_count = 0;
-  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
-    const Trial trial = draw_trial(seed, 10);
+  for (std::uint64_t seed = 1; seed <= 6; ++seed) {
+    Trial trial = draw_trial(seed, 10);
+    trial.aimed_faults.push_back({.step = "attach", .delay = 1us});
     std::string replay_text;
     Simulation original(trial.input);
     FaultInjector injector(trial, original, [&](const AimedFault&, const RunInput& replay) {
