@@ -7,6 +7,7 @@
 
 #include "check/checker.hpp"
 #include "scenario/scenario_index.hpp"
+#include "viewer/html_report.hpp"
 
 namespace vento {
 namespace {
@@ -18,6 +19,7 @@ struct Options {
   std::string scenario_path;
   std::vector<std::string> record_paths;
   std::string report_path;
+  std::string html_path;
   bool validate = false;
   bool follow = false;
 };
@@ -63,15 +65,19 @@ void follow_record(const Scenario& scenario) {
 
 int check_records(const Scenario& scenario, const Options& options) {
   Checker checker(scenario);
+  std::optional<HtmlReport> html;
+  if (!options.html_path.empty()) html.emplace(scenario);
   bool has_end = false;
   read_records(scenario, {options.record_paths.begin(), options.record_paths.end()},
                [&](const RecordEntry& entry) {
                  checker.add_entry(entry);
+                 if (html) html->add_entry(entry);
                  has_end = has_end || std::holds_alternative<EndEntry>(entry.body);
                });
   if (!has_end) throw InputError("the record is incomplete: it has no `end` line");
   const Report report = checker.finish_run();
   if (!options.report_path.empty()) write_file(options.report_path, report.dump(2) + "\n");
+  if (html) html->write_page(options.html_path, report);
   std::cout << format_summary(report);
   return report.at("passed").get<bool>() ? 0 : kExitViolation;
 }
@@ -83,6 +89,9 @@ int run_command(int argument_count, char** arguments) {
   auto* const records =
       app.add_option("RECORD", options.record_paths, "Record files (JSON Lines), merged by time");
   app.add_option("--report", options.report_path, "Write the JSON report to FILE")
+      ->type_name("FILE")
+      ->needs(records);
+  app.add_option("--html", options.html_path, "Write a self-contained page that replays the run to FILE")
       ->type_name("FILE")
       ->needs(records);
   auto* const validate =
