@@ -1,6 +1,7 @@
 #include "link/capacity_estimator.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace vento::link_detail {
 namespace {
@@ -20,27 +21,23 @@ constexpr int kCapacityReductionFactor = 8;
 
 }  // namespace
 
-void CapacityEstimator::record_flight_start(Instant now) {
-  if (now > delivered_at_ + kMaxTrainGap) {
-    start_train(now);
-  }
-}
-
-void CapacityEstimator::record_delivery(Instant now, Instant sent_at, std::size_t size,
+void CapacityEstimator::record_delivery(Instant returned_at, Instant sent_at, std::size_t size,
                                         Duration min_round_trip) {
-  delivered_at_ = now;
+  if (sent_at > std::exchange(previous_sent_at_, sent_at) + min_round_trip + kMaxTrainGap) {
+    start_train(sent_at);
+  }
   if (sent_at < train_start_) {
     return;
   }
   train_byte_count_ += static_cast<std::int64_t>(size);
   // The second term bounds the error when `min_round_trip` is too high.
   const Duration duration =
-      std::max({now - train_start_ - min_round_trip, min_round_trip / 8, kMinTrainDuration});
+      std::max({returned_at - train_start_ - min_round_trip, min_round_trip / 8, kMinTrainDuration});
   const std::int64_t rate = (train_byte_count_ - kShaperBurstSize) * 1s / duration;
   if (rate > capacity_ * 5 / 4) {
     capacity_ = std::min(rate, kMaxCapacity);
     trial_backoff_ = {};
-    next_trial_at_ = std::min(next_trial_at_, now + min_round_trip);
+    next_trial_at_ = std::min(next_trial_at_, returned_at + min_round_trip);
   }
 }
 
@@ -67,7 +64,7 @@ int CapacityEstimator::start_trial(Instant now) {
 }
 
 void CapacityEstimator::start_train(Instant now) {
-  train_start_ = now;
+  train_start_ = std::max(train_start_, now);
   train_byte_count_ = 0;
 }
 

@@ -15,10 +15,8 @@ inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 
 class CapacityEstimator {
  public:
-  /// Records a transmission while no other packet is in flight.
-  void record_flight_start(Instant now);
-  /// Records the acknowledgment of a packet of `size` bytes.
-  void record_delivery(Instant now, Instant sent_at, std::size_t size, Duration min_round_trip);
+  /// Records the acknowledgment of a packet of `size` bytes. `returned_at` excludes the processes' delays.
+  void record_delivery(Instant returned_at, Instant sent_at, std::size_t size, Duration min_round_trip);
   /// Records by how much the round trip of a packet of `size` bytes exceeded the minimum.
   void record_excess_delay(Instant now, std::size_t size, Duration excess_delay);
   /// Returns how many full packets to send at once: 0 if the link is known to be slow, or was tried recently.
@@ -34,7 +32,7 @@ class CapacityEstimator {
   std::int64_t capacity_ = kDefaultCapacity;
   std::int64_t train_byte_count_ = 0;
   Instant train_start_;
-  Instant delivered_at_ = Instant::min();
+  Instant previous_sent_at_ = Instant::min();
   Instant next_trial_at_ = Instant::min();
   Duration trial_backoff_{};
   Instant queue_seen_at_;

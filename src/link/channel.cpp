@@ -11,11 +11,13 @@ constexpr std::array kPriorities{Priority::kControl, Priority::kRouting, Priorit
 constexpr std::size_t kMaxFlightPacketCount = 48;
 constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
-constexpr int kMaxClockDriftPercent = 1;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
 constexpr std::uint32_t kMaxTailRepeatCount = 4;
+
+/// Converts a duration on the neighbor's clock, which may run 1% fast, to a lower bound on the local clock.
+Duration subtract_clock_drift(Duration duration) { return duration - duration / 100; }
 
 }  // namespace
 
@@ -61,6 +63,9 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   const WindowChange change = received_.insert(fields.number);
   if (change.sent_count > 0) {
     largest_received_at_ = arrived_at;
+  }
+  if (fields.has_payload()) {
+    payload_received_at_ = arrived_at;
   }
   quality_.record_inbound(change);
   liveness_.record_reception();
@@ -111,8 +116,10 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
 }
 
 void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields) {
-  // When the acknowledgment would have been read if neither process had waited.
-  const Instant returned_at = arrived_at - fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
+  // When the acknowledgments would have been read if neither process had waited.
+  const Instant returned_at = arrived_at - subtract_clock_drift(fields.ack_delay);
+  const Instant payload_returned_at =
+      arrived_at - subtract_clock_drift(std::max(fields.ack_delay, fields.payload_ack_delay));
   SentPacket longest_packet;
   auto packet = flight_.begin();
   for (; packet != flight_.end() && packet->number <= acknowledged_.largest; ++packet) {
@@ -124,15 +131,16 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
           received_.contains(fields.number - 1) ? std::min(fields.ack_delay, kAckDelay) : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
-    if (acknowledged_.contains(packet->number)) {
-      capacity_estimator_.record_delivery(returned_at, packet->sent_at, packet->size,
+    if (packet->has_payload && acknowledged_.contains(packet->number)) {
+      capacity_estimator_.record_delivery(payload_returned_at, packet->sent_at, packet->size,
                                           quality_.get_min_round_trip());
       longest_packet = packet->size >= longest_packet.size ? *packet : longest_packet;
     }
   }
   if (longest_packet.size > 0) {
     capacity_estimator_.record_excess_delay(
-        now, longest_packet.size, returned_at - longest_packet.sent_at - quality_.get_min_round_trip());
+        now, longest_packet.size,
+        payload_returned_at - longest_packet.sent_at - quality_.get_min_round_trip());
   }
   flight_.erase(flight_.begin(), packet);
   if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
@@ -175,13 +183,17 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
                            pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
     }
   }
-  if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
+  if (!fields.has_payload() && !is_probe_due_ && now < flush_at_) {
     return false;
   }
   fields.number = next_number_++;
   fields.largest_received = received_.largest;
   fields.missing_mask = ~received_.arrived_mask;
   fields.ack_delay = now - largest_received_at_;
+  if (payload_received_at_ < largest_received_at_) {
+    fields.payload_ack_delay = now - payload_received_at_;
+  }
+  payload_received_at_ = kNever;
   fields.is_probe = std::exchange(is_probe_due_, false);
   fields.has_hello_report = std::exchange(is_hello_report_due_, false);
   flush_at_ = trial_packet_count_ > 0 ? now : kNever;
@@ -206,13 +218,10 @@ void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
 
 void Channel::record_transmission(Instant now, const ChannelFields& fields, std::size_t size) {
   pacer_.charge_packet(now, size);
-  if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
+  if (!fields.has_payload() && !fields.is_probe) {
     return;
   }
-  if (flight_.empty()) {
-    capacity_estimator_.record_flight_start(now);
-  }
-  flight_.push_back({fields.number, now, size});
+  flight_.push_back({fields.number, now, size, fields.has_payload()});
   flight_size_ += size;
   liveness_.record_transmission(now);
 
@@ -222,6 +231,12 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   if (policy_.capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
     trial_packet_count_ = capacity_estimator_.start_trial(now);
     flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
+  }
+}
+
+void Channel::correct_send_time(Instant built_at, Instant sent_at) {
+  for (auto packet = flight_.rbegin(); packet != flight_.rend() && packet->sent_at == built_at; ++packet) {
+    packet->sent_at = sent_at;
   }
 }
 

@@ -72,6 +72,29 @@ TEST_P(ChannelTest, SpeedsUpForSequentialRequestsOnAFastLink) {
   }
 }
 
+TEST_P(ChannelTest, SpeedsUpOnAnOverloadedHost) {
+  Network network(GetParam());
+  ASSERT_TRUE(network.wait_for_adjacency());
+  for (int index = 0; index < 200; ++index) {
+    network.hosts[index % 2].send_delay = 50ms + network.draw_duration(100ms);
+    network.left.send_messages(Priority::kRouting, 1, 100);
+    network.run_for(10ms);
+  }
+  EXPECT_GT(network.left.link->get_neighbors().at(0).pacing_rate_kbit, 1000U);
+}
+
+TEST_P(ChannelTest, SlowsDownWhenTheRateFalls) {
+  Network network(GetParam(), {.delay = 1ms, .rate_kbit = 100'000});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.send_messages(Priority::kRouting, 1000, 1000);
+  ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 100, 1s));
+  network.left.conditions.rate_kbit = 256;
+  network.run_for(10s);
+  network.left.sent_packets.clear();
+  network.run_for(20s);
+  EXPECT_LE(network.left.get_peak_byte_count(), 32'000U);
+}
+
 TEST_P(ChannelTest, BulkTransferDoesNotHoldBackControlMessages) {
   Network network(GetParam(), {.delay = 25ms, .rate_kbit = 256});
   ASSERT_TRUE(network.wait_for_adjacency());

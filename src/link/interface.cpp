@@ -18,6 +18,11 @@ constexpr Duration kBusyDuration = 5s;
 constexpr std::uint64_t kMinUserPacketCount = 3;
 /// The approximate size of a hello, challenge or probe.
 constexpr std::int64_t kSmallPacketBitCount = 1000;
+/// Shares of a configured rate.
+constexpr std::int64_t kIsolatedDiscoveryPercent = 10;
+constexpr std::int64_t kDiscoveryPercent = 1;
+constexpr std::int64_t kBusyProbePercent = 5;
+constexpr Duration kMaxCrowdedInterval = 640ms;
 
 }  // namespace
 
@@ -56,7 +61,7 @@ void Interface::update_policy() {
   policy_.probing.shared_retry_interval = kRetryIntervalPerNeighbor * (share_count - 1);
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
   policy_.probing.busy_interval =
-      std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(5)) * share_count,
+      std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(kBusyProbePercent)) * share_count,
                  kBusyProbeInterval, kIdleProbeInterval);
 }
 
@@ -99,8 +104,11 @@ Duration Interface::get_hello_interval(Instant now) const {
 }
 
 Duration Interface::adjust_interval(Duration interval, Duration elapsed) const {
-  const Duration minimum =
-      std::max(get_interval_for_share(10), kFirstHelloInterval) * std::max(neighbor_count_, 1U);
+  const Duration rate_interval =
+      get_interval_for_share(neighbor_count_ == 0 ? kIsolatedDiscoveryPercent : kDiscoveryPercent);
+  const Duration minimum = std::max(
+      rate_interval,
+      std::clamp<Duration>(kFirstHelloInterval * neighbor_count_, kFirstHelloInterval, kMaxCrowdedInterval));
   return std::max(interval, minimum) * (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
 }
 

@@ -40,6 +40,9 @@ class LinkLayer {
                       Duration socket_delay = {});
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
+  /// Optional. A host that does slow work between poll and sending its packets calls this just before it
+  /// sends them, so that the delay is not attributed to the links. Successive polls then need distinct times.
+  void report_send_time(Instant now);
   /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;
   /// Returns the changes since the last call, at most one per entry. The host calls it after each poll and
@@ -64,6 +67,8 @@ class LinkLayer {
   /// `neighbor` must be up.
   [[nodiscard]] const NeighborInfo& get_neighbor(NeighborId neighbor) const;
 
+  /// Returns the `now` of the call in progress, or else of the latest call.
+  [[nodiscard]] Instant get_current_time() const;
   /// Ordered by ID.
   [[nodiscard]] std::vector<NeighborStatus> get_neighbors() const;
   [[nodiscard]] std::vector<RejectedPeer> get_rejected_peers() const;

@@ -30,6 +30,7 @@ enum Field : std::uint8_t {
   kEchoedToken = 17,
   kEchoedTimestamp = 18,
   kPadding = 19,
+  kPayloadAckDelay = 20,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -90,6 +91,7 @@ void write_channel(Writer& writer, const ChannelFields& channel) {
   write_varint(writer, kLargestReceived, channel.largest_received);
   write_varint(writer, kMissingMask, channel.missing_mask);
   write_varint(writer, kAckDelay, std::min(channel.ack_delay, kMaxEncodedAckDelay).count());
+  write_varint(writer, kPayloadAckDelay, std::min(channel.payload_ack_delay, kMaxEncodedAckDelay).count());
   for (const Segment& segment : channel.segments) {
     write_varint(writer, kSegmentHeader,
                  segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
@@ -137,6 +139,13 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kAckDelay):
         channel.ack_delay = Duration(reader.get_uint32());
+        break;
+      case as_varint(kPayloadAckDelay):
+        channel.payload_ack_delay = Duration(reader.get_uint32());
+        break;
+      case as_bytes(kPadding):
+        channel.is_padded = true;
+        reader.skip();
         break;
       case as_varint(kFlags):
         flags = reader.get_uint64();

@@ -66,6 +66,8 @@ struct ChannelFields {
   std::uint64_t missing_mask = 0;
   /// The time since packet `largest_received` arrived.
   Duration ack_delay{};
+  /// If not zero, the time since the latest packet with segments or padding arrived, when probes followed it.
+  Duration payload_ack_delay{};
   /// Requests an immediate acknowledgment.
   bool is_probe = false;
   /// The sender received several consecutive hellos from the receiver.
@@ -73,6 +75,8 @@ struct ChannelFields {
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
   SegmentList segments;
+
+  [[nodiscard]] bool has_payload() const { return is_padded || !segments.empty(); }
 };
 
 struct PacketFields {
@@ -85,7 +89,7 @@ struct PacketFields {
 
 /// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.
 constexpr std::size_t get_segment_capacity(PacketType type) {
-  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 120 : 50);
+  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 120 : 54);
 }
 
 /// Returns the packet with a zero tag, for Authenticator::sign_packet.

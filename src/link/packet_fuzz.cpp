@@ -1,8 +1,9 @@
 // libFuzzer target: feeds packets to one end of a live adjacency.
 //
-// The input is a sequence of records: | 1 byte of time | 1 byte of length | payload |. Each payload is
-// delivered as it is, and again with the adjacency's session ID and a valid tag, so that it reaches the
-// channel.
+// The input is a sequence of records: | template index | delay | length | data |, the first three one byte
+// each. The data is delivered as a packet, then appended to the fields of one of the other end's packets and
+// signed. A later field overrides an earlier one, so the fuzzer controls every value behind the
+// authentication.
 #include "link/authenticator.hpp"
 #include "link/packet.hpp"
 #include "link/test_network.hpp"
@@ -13,28 +14,22 @@ namespace {
 void deliver_records(ByteSpan input) {
   Network network(1);
   network.run_for(1ms);
-  const std::uint64_t session_id =
-      link_detail::decode_packet(network.right.sent_packets.back().second.payload)
-          .value_or(link_detail::PacketFields{})
-          .session_id;
   const link_detail::Authenticator authenticator({kMeshKey});
   const Ipv6Address& source = network.right.interface.link_local_address;
   network.left.echoes_messages = true;
   network.left.send_messages(Priority::kRouting, 2, 2000);
-  while (input.size() >= 2) {
-    const ByteSpan record = input.subspan(2, std::min<std::size_t>(input[1], input.size() - 2));
-    network.left.link->receive_packet(network.now, kInterface, source, record);
-    if (std::optional<link_detail::PacketFields> fields = link_detail::decode_packet(record)) {
-      if (fields->type == link_detail::PacketType::kData) {
-        fields->session_id = session_id;
-      }
-      fields->handshake.group_sizes = kDefaultGroupSizes;
-      Bytes payload = link_detail::encode_packet(*fields);
-      authenticator.sign_packet(source, payload);
-      network.left.link->receive_packet(network.now, kInterface, source, payload);
-    }
-    network.run_for(10us * input[0] * input[0]);
-    input = input.subspan(2 + record.size());
+  network.right.send_messages(Priority::kControl, 2, 2000);
+  constexpr std::size_t kHeaderSize = 3;
+  while (input.size() >= kHeaderSize) {
+    const ByteSpan data =
+        input.subspan(kHeaderSize, std::min<std::size_t>(input[2], input.size() - kHeaderSize));
+    network.left.link->receive_packet(network.now, kInterface, source, data);
+    Bytes payload = network.right.sent_packets[input[0] % network.right.sent_packets.size()].second.payload;
+    payload.insert(payload.end() - link_detail::kTagSize, data.begin(), data.end());
+    authenticator.sign_packet(source, payload);
+    network.left.link->receive_packet(network.now, kInterface, source, payload);
+    network.run_for(10us * input[1] * input[1]);
+    input = input.subspan(kHeaderSize + data.size());
   }
 }
 

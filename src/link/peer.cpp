@@ -247,6 +247,7 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
 }
 
 void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
+  context_.polled_neighbors.push_back(session_->id);
   Channel& channel = session_->channel;
   while (channel.get_deadline() <= now) {
     PacketFields fields;

@@ -42,6 +42,8 @@ struct Host : LinkListener {
   std::unique_ptr<LinkLayer> link;
   /// The process does not run before this time. Packets wait in its socket.
   Instant stalled_until;
+  /// The process stalls for this long between each poll and sending its packets.
+  Duration send_delay{};
   Instant queue_empty_at;
 
   /// The latest neighbor; 0 once it is down.
@@ -212,6 +214,8 @@ class Network {
       std::vector<Packet> packets;
       if (now >= std::max(host.link->get_next_deadline(), host.stalled_until)) {
         host.link->poll(now, packets);
+        host.stalled_until = now + host.send_delay;
+        host.link->report_send_time(host.stalled_until);
       }
       for (const Packet& packet : packets) {
         transmit_packet(host, packet);
@@ -223,7 +227,7 @@ class Network {
     sender.sent_packets.emplace_back(now, packet);
     const Conditions& conditions = sender.conditions;
     const std::optional<Instant> departure =
-        sender.enqueue_frame(now, packet.payload.size() + kPacketOverhead);
+        sender.enqueue_frame(now + sender.send_delay, packet.payload.size() + kPacketOverhead);
     if (!departure || (should_drop && should_drop(packet))) {
       return;
     }

@@ -1,5 +1,7 @@
-// Prints the simulated figures in docs/links.md: the median, 99th percentile and worst of 1,000 seeds.
+// Prints the figures in docs/links.md: simulated times over 1,000 seeds, then the memory and CPU time of a
+// hub.
 #include <fmt/format.h>
+#include <malloc.h>
 
 #include "link/test_network.hpp"
 
@@ -126,7 +128,45 @@ void print_table() {
   print_row("30% loss: adjacency failures in 10 busy minutes", {.loss_percent = 30}, count_flaps);
 }
 
+/// Passes the packets that `sender` has due to `receiver` without delay, and returns their count.
+std::size_t transfer_packets(Instant now, const Host& sender, const Host& receiver) {
+  std::vector<Packet> packets;
+  sender.link->poll(now, packets);
+  for (const Packet& packet : packets) {
+    receiver.link->receive_packet(now, packet.interface_index, sender.interface.link_local_address,
+                                  packet.payload);
+  }
+  return packets.size();
+}
+
+void print_hub_cost() {
+  constexpr InterfaceIndex kNeighborCount = 600;
+  Network network(kFirstSeed);
+  const std::size_t initial_heap_size = mallinfo2().uordblks;
+  for (Host& host : network.hosts) {
+    for (host.interface.index = 1; host.interface.index <= kNeighborCount; ++host.interface.index) {
+      host.link->set_interface(network.now, host.interface);
+    }
+  }
+  std::size_t packet_count = 0;
+  const auto start = std::chrono::steady_clock::now();
+  for (Instant now = network.now; now < network.now + 1h;
+       now = std::min(network.left.link->get_next_deadline(), network.right.link->get_next_deadline())) {
+    packet_count += transfer_packets(now, network.left, network.right);
+    packet_count += transfer_packets(now, network.right, network.left);
+  }
+  fmt::print(
+      "\n{} neighbors: {} heap bytes per neighbor and its interface, {} ns to send and receive one idle "
+      "packet\n",
+      network.left.link->get_counters().neighbor_up_count,
+      (mallinfo2().uordblks - initial_heap_size) / kNeighborCount / 2,
+      (std::chrono::steady_clock::now() - start) / 1ns / std::max<std::size_t>(packet_count, 1));
+}
+
 }  // namespace
 }  // namespace vento::link_test
 
-int main() { vento::link_test::print_table(); }
+int main() {
+  vento::link_test::print_table();
+  vento::link_test::print_hub_cost();
+}
