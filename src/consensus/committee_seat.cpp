@@ -1,0 +1,73 @@
+#include "consensus/committee_seat.hpp"
+
+namespace vento {
+
+void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& return_path) {
+  if (return_path.empty()) return;
+  set_path(return_path);
+  replica_.handle_message(return_path.back(), message);
+}
+
+void CommitteeSeat::poll(bool is_shutting_down) {
+  Membership* group = groups_.find_group(group_);
+  is_active_ = group != nullptr && replica_.get_role() != Replica::Role::kDismissed;
+  inactivity_timer_.update(context_, !is_active_);
+  is_coordinator_ = false;
+  if (group == nullptr) {
+    replica_.step_down();
+    send_messages(nullptr);
+    return;
+  }
+  RouteScope& routes = group->routes;
+  const bool has_quorum = replica_.has_majority([&](Incarnation voter) {
+    return voter == context_.self || routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
+  });
+  poll_election(routes, has_quorum);
+  replica_.poll();
+  send_messages(&routes);
+
+  if (replica_.is_committed()) committed_term_ = replica_.get_term();
+  is_coordinator_ =
+      has_quorum && replica_.get_role() == Replica::Role::kLeader && committed_term_ == replica_.get_term();
+  const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real};
+  routes.set_origin({{DestinationKind::kVoter, context_.self}, 0, state.to_value()}, is_active_);
+}
+
+void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
+  const Route* coordinator = find_coordinator(routes);
+  const bool is_remote = coordinator != nullptr && !coordinator->path.empty();
+  const std::uint64_t coordinator_term =
+      is_remote ? VoterState::from_value(coordinator->value).coordinator_term : 0;
+  replica_.observe_term(coordinator_term);
+  if (std::exchange(observed_term_, replica_.get_term()) != replica_.get_term()) {
+    election_timer_.reset();
+    election_backoff_ =
+        context_.random.add_jitter(std::min(2 * election_backoff_ + kElectionDelay, kMaxRetryInterval));
+  }
+  const bool has_leader =
+      replica_.get_role() == Replica::Role::kLeader || coordinator_term == replica_.get_term();
+  if (has_leader) election_backoff_ = {};
+
+  const auto& voters = replica_.get_voters();
+  const auto own_entry = std::ranges::find(voters, context_.self);
+  election_timer_.update(context_, is_active_ && own_entry != voters.end() && has_quorum && !has_leader);
+  const auto rank = std::count_if(voters.begin(), own_entry, [&](Incarnation voter) {
+    return routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
+  });
+  if (election_timer_.has_lasted(context_, kElectionDelay + rank * kElectionRankDelay + election_backoff_)) {
+    replica_.start_election();
+    context_.request_pass();
+  }
+}
+
+void CommitteeSeat::send_messages(const RouteScope* routes) {
+  for (auto& [receiver, message] : replica_.take_messages()) {
+    const Route* route =
+        routes != nullptr ? routes->find_route({DestinationKind::kVoter, receiver}) : nullptr;
+    const Path& path = route != nullptr ? route->path : paths_[receiver];
+    if (!path.empty()) relay_.send_message(path, ConsensusMessage{group_, std::move(message)});
+  }
+  std::erase_if(paths_, [&](const auto& entry) { return !replica_.has_follower(entry.first); });
+}
+
+}  // namespace vento

@@ -1,0 +1,58 @@
+// Connects one replica to its group. Voters are destinations in the group's scope, so the route map is the
+// failure detector and an idle committee sends nothing. The map only decides when to try; Replica keeps it
+// safe.
+#pragma once
+
+#include "consensus/replica.hpp"
+#include "group/relay.hpp"
+
+namespace vento {
+
+struct ConsensusMessage {
+  static constexpr MessageType kType = MessageType::kConsensus;
+  GroupId group = 0;
+  ReplicaMessage body;
+
+  VENTO_FIELDS(group, body)
+};
+
+class CommitteeSeat {
+ public:
+  CommitteeSeat(Context& context, GroupSet& groups, Relay& relay, GroupId group)
+      : context_(context), groups_(groups), relay_(relay), group_(group), replica_(context) {}
+
+  void handle_message(const ReplicaMessage& message, const Path& return_path);
+  /// Sets the path to a node that is not a destination yet.
+  void set_path(const Path& path) { paths_[path.back()] = path; }
+  void poll(bool is_shutting_down);
+
+  Replica& get_replica() { return replica_; }
+  [[nodiscard]] const Replica& get_replica() const { return replica_; }
+  /// Returns whether the node is a voter or learner of a group that it is a member of.
+  [[nodiscard]] bool is_active() const { return is_active_; }
+  /// Returns whether the node has committed in its own term and has routes to a majority.
+  [[nodiscard]] bool is_coordinator() const { return is_coordinator_; }
+  /// Returns whether the seat has been inactive for so long that it may be forgotten.
+  [[nodiscard]] bool has_expired() const { return inactivity_timer_.has_lasted(context_, kReplicaRetention); }
+
+ private:
+  void poll_election(const RouteScope& routes, bool has_quorum);
+  void send_messages(const RouteScope* routes);
+
+  Context& context_;
+  GroupSet& groups_;
+  Relay& relay_;
+  GroupId group_;
+  Replica replica_;
+  std::map<Incarnation, Path> paths_;
+  ConditionTimer election_timer_;
+  ConditionTimer inactivity_timer_;
+  std::uint64_t observed_term_ = 0;
+  std::uint64_t committed_term_ = 0;
+  /// Added to the election delay; grows with each term that had no coordinator.
+  Duration election_backoff_{};
+  bool is_active_ = true;
+  bool is_coordinator_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,152 @@
+#include "consensus/replica.hpp"
+
+namespace vento {
+
+using Kind = ReplicaMessage::Kind;
+
+void Replica::found_committee(Bytes value) {
+  value_ = std::move(value);
+  voters_ = {context_.self};
+  start_election();
+}
+
+void Replica::start_election() {
+  observe_term(term_ + 1);
+  role_ = Role::kCandidate;
+  voted_for_ = context_.self;
+  received_votes_ = {context_.self};
+  for (const Incarnation voter : voters_) {
+    if (voter != context_.self) send_message(voter, {Kind::kVoteRequest});
+  }
+  count_votes();
+}
+
+void Replica::count_votes() {
+  if (!has_majority([&](Incarnation voter) { return contains(received_votes_, voter); })) return;
+  role_ = Role::kLeader;
+  stamp_ = {term_, stamp_.second + 1};
+  value_index_ = stamp_.second;
+  for (const Incarnation voter : voters_) {
+    if (voter != context_.self) followers_[voter] = {};
+  }
+  context_.request_pass();
+}
+
+void Replica::observe_term(std::uint64_t term) {
+  if (term <= term_) return;
+  term_ = term;
+  voted_for_ = 0;
+  step_down();
+}
+
+void Replica::step_down() {
+  if (role_ != Role::kDismissed) role_ = Role::kFollower;
+  followers_.clear();
+}
+
+void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) {
+  observe_term(message.term);
+  if (message.term < term_) {
+    if (message.kind == Kind::kAppend || message.kind == Kind::kVoteRequest)
+      send_message(sender, {Kind::kAppendReply});
+    return;
+  }
+  switch (message.kind) {
+    case Kind::kAppend:
+      step_down();
+      role_ = message.is_dismissal && message.stamp >= stamp_ ? Role::kDismissed : Role::kFollower;
+      if (message.stamp > stamp_ && (!message.value.empty() || stamp_.first == term_)) {
+        stamp_ = message.stamp;
+        voters_ = message.voters;
+        if (!message.value.empty()) value_ = message.value;
+      }
+      send_message(sender, {Kind::kAppendReply});
+      break;
+    case Kind::kAppendReply:
+      if (const auto follower = followers_.find(sender);
+          follower != followers_.end() && message.stamp.first == term_) {
+        follower->second.acknowledged_index =
+            std::max(follower->second.acknowledged_index, message.stamp.second);
+      }
+      break;
+    case Kind::kVoteRequest:
+      if ((voted_for_ == 0 || voted_for_ == sender) && message.stamp >= stamp_) {
+        voted_for_ = sender;
+        send_message(sender, {Kind::kVoteGranted});
+      }
+      break;
+    case Kind::kVoteGranted:
+      if (role_ == Role::kCandidate && !contains(received_votes_, sender)) {
+        received_votes_.push_back(sender);
+        count_votes();
+      }
+      break;
+    case Kind::kHandOver:
+      if (contains(voters_, context_.self)) start_election();
+      break;
+  }
+}
+
+void Replica::poll() {
+  for (auto& [node, follower] : followers_) {
+    if (follower.acknowledged_index == stamp_.second) continue;
+    if (follower.acknowledged_index >= follower.sent_index) follower.retry_timer = {};
+    if (!follower.retry_timer.take_attempt(context_)) continue;
+    follower.sent_index = stamp_.second;
+    send_message(node, {.kind = Kind::kAppend,
+                        .voters = voters_,
+                        .value = follower.acknowledged_index < value_index_ ? value_ : Bytes()});
+  }
+}
+
+void Replica::propose_value(Bytes value) {
+  ++stamp_.second;
+  if (value != value_) value_index_ = stamp_.second;
+  value_ = std::move(value);
+  context_.request_pass();
+}
+
+void Replica::toggle_voter(Incarnation node) {
+  if (std::erase(voters_, node) == 0) {
+    voters_.push_back(node);
+    add_learner(node);
+  } else {
+    followers_.erase(node);
+  }
+  propose_value(value_);
+}
+
+void Replica::add_learner(Incarnation node) {
+  followers_.try_emplace(node);
+  context_.request_pass();
+}
+
+void Replica::dismiss_learner(Incarnation node) {
+  followers_.erase(node);
+  send_message(node, {.kind = Kind::kAppend, .voters = voters_, .value = value_, .is_dismissal = true});
+  context_.request_pass();
+}
+
+void Replica::hand_over(Incarnation voter) {
+  send_message(voter, {Kind::kHandOver});
+  step_down();
+  context_.request_pass();
+}
+
+bool Replica::is_committed() const {
+  return role_ == Role::kLeader && has_majority([&](Incarnation voter) { return has_caught_up(voter); });
+}
+
+bool Replica::has_caught_up(Incarnation node) const {
+  const auto follower = followers_.find(node);
+  return node == context_.self ||
+         (follower != followers_.end() && follower->second.acknowledged_index == stamp_.second);
+}
+
+void Replica::send_message(Incarnation receiver, ReplicaMessage message) {
+  message.term = term_;
+  message.stamp = stamp_;
+  outbox_.emplace_back(receiver, std::move(message));
+}
+
+}  // namespace vento

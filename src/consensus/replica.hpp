@@ -1,0 +1,106 @@
+// One voter's copy of a small replicated value: Raft with a log of one entry.
+//
+// The leader proposes a whole new state, stamped (term, index), once the previous one is committed. A
+// proposal adds or removes at most one voter, and a new leader first commits the state that it has under its
+// own term. Nothing is stored on disk: a restarted daemon is a new incarnation and never votes as its former
+// self.
+#pragma once
+
+#include <map>
+
+#include "protocol/context.hpp"
+#include "wire/codec.hpp"
+
+namespace vento {
+
+/// The term in which a state was proposed, and its index.
+using Stamp = std::pair<std::uint64_t, std::uint64_t>;
+
+struct ReplicaMessage {
+  enum class Kind : std::uint8_t { kAppend, kAppendReply, kVoteRequest, kVoteGranted, kHandOver };
+
+  Kind kind{};
+  std::uint64_t term = 0;
+  /// The sender's newest state.
+  Stamp stamp;
+  std::vector<Incarnation> voters;
+  /// Empty if the receiver has acknowledged the same value.
+  Bytes value;
+  /// The receiver is neither a voter nor about to become one.
+  bool is_dismissal = false;
+
+  [[nodiscard]] bool is_valid() const { return voters.size() <= kMaxVoters; }
+  VENTO_FIELDS(kind, term, stamp.first, stamp.second, voters, value, is_dismissal)
+};
+
+class Replica {
+ public:
+  enum class Role : std::uint8_t {
+    kDismissed,  ///< Only answers, so that it never contradicts an earlier vote.
+    kFollower,   ///< A voter, or a learner that is catching up to become one.
+    kCandidate,
+    kLeader,
+  };
+
+  explicit Replica(Context& context) : context_(context) {}
+
+  /// Starts a new replicated value with this node as its only voter.
+  void found_committee(Bytes value);
+  void start_election();
+  /// Reports a term that was learned outside the consensus messages.
+  void observe_term(std::uint64_t term);
+  /// Gives up leadership or candidacy.
+  void step_down();
+  void handle_message(Incarnation sender, const ReplicaMessage& message);
+  /// Retransmits.
+  void poll();
+  std::vector<std::pair<Incarnation, ReplicaMessage>> take_messages() { return std::exchange(outbox_, {}); }
+
+  // These five require is_committed(). `value` is never empty.
+  void propose_value(Bytes value);
+  /// Adds `node` to the voters, or removes it if it is one. `node` is not the leader.
+  void toggle_voter(Incarnation node);
+  void add_learner(Incarnation node);
+  void dismiss_learner(Incarnation node);
+  void hand_over(Incarnation voter);
+
+  /// Returns whether this node leads and a majority has its newest state.
+  [[nodiscard]] bool is_committed() const;
+  [[nodiscard]] bool has_caught_up(Incarnation node) const;
+  [[nodiscard]] bool has_follower(Incarnation node) const { return followers_.contains(node); }
+  [[nodiscard]] Role get_role() const { return role_; }
+  [[nodiscard]] std::uint64_t get_term() const { return term_; }
+  [[nodiscard]] const Bytes& get_value() const { return value_; }
+  [[nodiscard]] const std::vector<Incarnation>& get_voters() const { return voters_; }
+
+  template <typename Predicate>
+  [[nodiscard]] bool has_majority(Predicate predicate) const {
+    return 2 * static_cast<std::size_t>(std::ranges::count_if(voters_, predicate)) > voters_.size();
+  }
+
+ private:
+  struct Follower {
+    std::uint64_t acknowledged_index = 0;
+    /// One append is in flight at a time, so a slow follower gets only the newest state.
+    std::uint64_t sent_index = 0;
+    RetryTimer retry_timer;
+  };
+
+  void count_votes();
+  void send_message(Incarnation receiver, ReplicaMessage message);
+
+  Context& context_;
+  Role role_ = Role::kDismissed;
+  std::uint64_t term_ = 0;
+  Incarnation voted_for_ = 0;
+  Stamp stamp_;
+  std::vector<Incarnation> voters_;
+  Bytes value_;
+  std::vector<Incarnation> received_votes_;
+  /// The first index of this term at which the value was value_.
+  std::uint64_t value_index_ = 0;
+  std::map<Incarnation, Follower> followers_;
+  std::vector<std::pair<Incarnation, ReplicaMessage>> outbox_;
+};
+
+}  // namespace vento

@@ -1,0 +1,175 @@
+#include "consensus/voter_manager.hpp"
+
+#include "consensus/voter_placement.hpp"
+
+namespace vento {
+namespace {
+
+/// Node counts are scaled, because a child's count is divided among its own children.
+constexpr std::uint64_t kWeightScale = 1024;
+constexpr Duration kExclusionTime = 5 * kVoterTimeout;
+
+}  // namespace
+
+void VoterManager::poll(const Membership& group, bool may_hand_over) {
+  update_selection(group);
+  dismiss_former_voters(group.routes);
+  if (!selected_paths_.empty()) apply_selection(group.routes, may_hand_over);
+}
+
+void VoterManager::update_selection(const Membership& group) {
+  const bool exclusion_ended = std::erase_if(excluded_nodes_, [&](const auto& entry) {
+                                 return context_.has_reached(entry.second);
+                               }) > 0;
+  const std::uint64_t route_version =
+      group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
+  if (std::exchange(route_version_, route_version) != route_version || exclusion_ended) {
+    rebalance_time_ = context_.now + kRebalanceDelay;
+    needs_selection_ |= selected_paths_.size() < kMaxVoters;
+  }
+  for (const Path& path : selected_paths_) {
+    const Incarnation node = get_node(path);
+    const Route* route = group.routes.find_route({DestinationKind::kVoter, node});
+    ConditionTimer& absence_timer = absence_timers_[node];
+    absence_timer.update(context_, route == nullptr);
+    if (route != nullptr ? VoterState::from_value(route->value).is_departing
+                         : absence_timer.has_lasted(context_, kVoterTimeout)) {
+      excluded_nodes_[node] = context_.schedule_pass(kExclusionTime);
+      needs_selection_ = true;
+      if (route != nullptr) next_selection_ = {};
+    }
+  }
+  const bool is_rebalance = context_.has_reached(rebalance_time_);
+  if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
+  if (is_rebalance) rebalance_time_ = kNever;
+  needs_selection_ = false;
+  has_selected_ = true;
+  next_selection_ = context_.now + kVoterSelectionInterval;
+  select_committee(group, !is_rebalance);
+  std::erase_if(absence_timers_, [&](const auto& entry) { return !is_selected(entry.first); });
+  context_.request_pass();
+}
+
+// The map shows only the nearest node of each child, so this node's own child is replaced by its children.
+void VoterManager::add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
+                                std::map<std::size_t, int>& levels) const {
+  const auto routes = group.routes.list_routes(DestinationKind::kChild);
+  for (const Route* route : routes) {
+    if (route->cost >= kFailedGroupCost) continue;
+    const std::uint64_t weight = std::max<std::uint64_t>(
+        1, total_weight != 0 ? total_weight / routes.size()
+                             : kWeightScale * get_weight_(static_cast<Position>(route->destination.id)));
+    const Membership* child = route->path.empty() ? groups_.find_group(route->value) : nullptr;
+    if (child != nullptr && child->level < group.level) {
+      add_children(*child, weight, tree, levels);
+    } else {
+      int& level = levels[tree.add_path(route->path, weight)];
+      level = std::max(level, group.level);
+    }
+  }
+}
+
+void VoterManager::select_committee(const Membership& group, bool keeps_incumbents) {
+  PathTree tree(context_.self);
+  std::map<std::size_t, int> levels;
+  add_children(group, 0, tree, levels);
+  std::vector<Incarnation> incumbents;
+  for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
+    if (VoterState::from_value(route->value).is_departing) {
+      excluded_nodes_[route->destination.id] = context_.schedule_pass(kExclusionTime);
+    } else {
+      excluded_nodes_.erase(route->destination.id);
+      tree.add_path(route->path, 0);
+      incumbents.push_back(route->destination.id);
+    }
+  }
+
+  std::vector<VoterCandidate> candidates;
+  for (std::size_t vertex = 0; vertex < tree.get_vertices().size(); ++vertex) {
+    const Incarnation node = tree.get_vertices()[vertex].node;
+    const bool is_incumbent = contains(incumbents, node) || is_selected(node);
+    if (excluded_nodes_.contains(node) || (group.level == 1 && !is_incumbent && levels[vertex] == 0))
+      continue;
+    // Above level 1, nodes of different level-1 groups come first, so that a local power cut spares the
+    // quorum.
+    const int tier = levels[vertex] >= std::min(group.level, 2) ? 1 : 2;
+    candidates.push_back({vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent});
+  }
+  std::vector<std::size_t> selected = select_voters(tree, std::move(candidates));
+
+  // Another coordinator would see another tree, so this one stays unless it is clearly off center.
+  const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight;
+  if (!selected.empty() && !excluded_nodes_.contains(context_.self) && (keeps_incumbents || is_central)) {
+    if (std::erase(selected, 0) == 0) selected.pop_back();
+    selected.insert(selected.begin(), 0);
+  }
+  selected_paths_.clear();
+  for (const std::size_t vertex : selected) selected_paths_.push_back(tree.get_path(vertex));
+}
+
+void VoterManager::apply_selection(const RouteScope& routes, bool may_hand_over) {
+  const auto& voters = replica_.get_voters();
+  const auto is_reachable = [&](Incarnation node) {
+    return routes.find_route({DestinationKind::kVoter, node}) != nullptr;
+  };
+  const Incarnation successor = get_node(selected_paths_.front());
+  if (successor != context_.self && may_hand_over && contains(voters, successor) && is_reachable(successor)) {
+    if (replica_.has_caught_up(successor)) replica_.hand_over(successor);
+    return;
+  }
+
+  Incarnation addition = 0;
+  bool has_learner = false;
+  for (const Path& path : selected_paths_) {
+    const Incarnation node = get_node(path);
+    if (contains(voters, node)) continue;
+    has_learner = true;
+    if (!replica_.has_follower(node)) {
+      seat_.set_path(path);
+      replica_.add_learner(node);
+      learners_.push_back(node);
+    } else if (addition == 0 && replica_.has_caught_up(node) && is_reachable(node)) {
+      addition = node;
+    }
+  }
+  Incarnation removal = 0;
+  for (const Incarnation voter : voters) {
+    if (voter != context_.self && !is_selected(voter) && (removal == 0 || !is_reachable(voter)))
+      removal = voter;
+  }
+  const bool keeps_quorum =
+      2 * std::ranges::count_if(voters,
+                                [&](Incarnation voter) { return voter != removal && is_reachable(voter); }) >=
+      std::ssize(voters);
+  if (addition != 0 && voters.size() < kMaxVoters) {
+    replica_.toggle_voter(addition);
+  } else if (removal != 0 && keeps_quorum && (addition != 0 || !has_learner)) {
+    replica_.toggle_voter(removal);
+    learners_.push_back(removal);
+  }
+}
+
+void VoterManager::dismiss_former_voters(const RouteScope& routes) {
+  const auto is_former = [&](Incarnation node) {
+    return !is_selected(node) && !contains(replica_.get_voters(), node);
+  };
+  std::erase_if(learners_, [&](Incarnation node) {
+    if (!is_former(node)) return contains(replica_.get_voters(), node);
+    replica_.dismiss_learner(node);
+    next_dismissal_ = context_.now + kRetryInterval;
+    return true;
+  });
+  // A node that missed its dismissal still announces itself.
+  for (const Route* route : routes.list_routes(DestinationKind::kVoter)) {
+    if (is_former(route->destination.id) && context_.has_reached(next_dismissal_)) {
+      learners_.push_back(route->destination.id);
+      context_.request_pass();
+    }
+  }
+}
+
+bool VoterManager::is_selected(Incarnation node) const {
+  return std::ranges::any_of(selected_paths_, [&](const Path& path) { return get_node(path) == node; });
+}
+
+}  // namespace vento

@@ -1,0 +1,60 @@
+// The coordinator's upkeep of its committee: it replaces dead and departing voters, moves voters towards the
+// center of the group, and hands the coordinator role over. One voter changes per committed round.
+#pragma once
+
+#include <functional>
+
+#include "consensus/committee_seat.hpp"
+
+namespace vento {
+
+class VoterManager {
+ public:
+  /// Returns the number of nodes in the child at a position.
+  using WeightFunction = std::function<std::uint64_t(Position)>;
+
+  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, WeightFunction get_weight)
+      : context_(context),
+        groups_(groups),
+        seat_(seat),
+        replica_(seat.get_replica()),
+        get_weight_(std::move(get_weight)) {}
+
+  /// Requires a committed replica, and may start a round or end this node's leadership.
+  /// `may_hand_over` is false while the coordinator has work that only it knows of.
+  void poll(const Membership& group, bool may_hand_over);
+  /// Returns whether no other node could take this node's seat.
+  [[nodiscard]] bool is_irreplaceable() const { return has_selected_ && selected_paths_.empty(); }
+
+ private:
+  void update_selection(const Membership& group);
+  void select_committee(const Membership& group, bool keeps_incumbents);
+  void add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
+                    std::map<std::size_t, int>& levels) const;
+  void apply_selection(const RouteScope& routes, bool may_hand_over);
+  void dismiss_former_voters(const RouteScope& routes);
+  [[nodiscard]] bool is_selected(Incarnation node) const;
+  [[nodiscard]] Incarnation get_node(const Path& path) const {
+    return path.empty() ? context_.self : path.back();
+  }
+
+  Context& context_;
+  const GroupSet& groups_;
+  CommitteeSeat& seat_;
+  Replica& replica_;
+  WeightFunction get_weight_;
+  /// The paths to the intended voters; the first is the intended coordinator.
+  std::vector<Path> selected_paths_;
+  /// Nodes that declined or did not answer, until the time given.
+  std::map<Incarnation, Instant> excluded_nodes_;
+  std::map<Incarnation, ConditionTimer> absence_timers_;
+  std::vector<Incarnation> learners_;
+  std::uint64_t route_version_ = 0;
+  Instant rebalance_time_ = kNever;
+  Instant next_selection_{};
+  Instant next_dismissal_{};
+  bool needs_selection_ = true;
+  bool has_selected_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,24 @@
+// Chooses voters so that the largest part of a group keeps the majority after any single failure:
+// near the centroid of the group, and fewer than half of them in any one branch of the centroid.
+#pragma once
+
+#include "routing/path.hpp"
+
+namespace vento {
+
+struct VoterCandidate {
+  /// Index in the PathTree.
+  std::size_t vertex = 0;
+  /// A lower tier is chosen first, whatever the centrality.
+  int tier = 0;
+  /// Wins ties.
+  bool is_incumbent = false;
+};
+
+/// Returns an odd number of vertices, at most kMaxVoters, most central first; none if there is no candidate.
+std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCandidate> candidates);
+
+/// Returns the weight of the heaviest component of `tree` without `vertex`.
+std::uint64_t get_largest_component(const PathTree& tree, std::size_t vertex);
+
+}  // namespace vento

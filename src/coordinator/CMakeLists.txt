@@ -1,0 +1,1 @@
+vento_add_module(coordinator vento_migration vento_consensus)

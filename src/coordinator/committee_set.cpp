@@ -1,0 +1,142 @@
+#include "coordinator/committee_set.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+CommitteeSet::CommitteeSet(const Services& services) : services_(services), context_(services.context) {
+  Relay& relay = services.relay;
+  relay.set_handler<ConsensusMessage>([this](const ConsensusMessage& message, const Path& return_path) {
+    const bool is_invitation = message.body.kind == ReplicaMessage::Kind::kAppend &&
+                               !message.body.value.empty() &&
+                               services_.groups.find_group(message.group) != nullptr;
+    if (is_invitation || entries_.contains(message.group))
+      add_entry(message.group).seat.handle_message(message.body, return_path);
+  });
+  relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
+    if (Coordinator* coordinator = find_coordinator(request.group))
+      coordinator->handle_request(request, return_path);
+  });
+  relay.set_handler<ReservationRequest>([this](const ReservationRequest& request, const Path& return_path) {
+    if (Coordinator* coordinator = find_coordinator(request.group)) {
+      const auto result = coordinator->get_allocator().handle_reservation(request);
+      services_.relay.send_message(return_path, ReservationReply{request.search, request.group, result});
+    }
+  });
+  relay.set_handler<SurveyReply>([this](const SurveyReply& reply, const Path&) {
+    if (PathSearch* search = find_search(reply.search)) search->handle_survey_reply(reply);
+  });
+  relay.set_handler<ReservationReply>([this](const ReservationReply& reply, const Path&) {
+    if (PathSearch* search = find_search(reply.search)) search->handle_reservation_reply(reply);
+  });
+}
+
+CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
+  return entries_.try_emplace(group, Entry{{context_, services_.groups, services_.relay, group}})
+      .first->second;
+}
+
+void CommitteeSet::poll() {
+  for (auto& [id, entry] : entries_) {
+    poll_seat(id, entry);
+    if (entry.coordinator && entry.seat.is_coordinator()) entry.coordinator->poll(is_shutting_down_);
+  }
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.seat.has_expired(); });
+}
+
+void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
+  Membership* group = services_.groups.find_group(id);
+  Replica& replica = entry.seat.get_replica();
+  if (entry.coordinator && find_coordinator(id) == nullptr) {
+    if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
+    entry.coordinator.reset();
+  }
+  entry.seat.poll(is_shutting_down_);
+  if (group == nullptr) return;
+  group->routes.set_origin({kAnchorDestination}, entry.seat.is_coordinator());
+  if (entry.coordinator || !entry.seat.is_coordinator()) return;
+  if (auto table = decode_message<SlotTable>(replica.get_value())) {
+    entry.coordinator =
+        std::make_unique<Coordinator>(services_, *this, entry.seat, *group, std::move(*table));
+    entry.handle = group->handle;
+    context_.log_event("coordinator",
+                       fmt::format("level {} group {:016x}, term {}", group->level, id, replica.get_term()));
+  }
+}
+
+Coordinator* CommitteeSet::find_coordinator(GroupId group) {
+  const auto found = entries_.find(group);
+  if (found == entries_.end() || !found->second.coordinator) return nullptr;
+  const auto& [seat, coordinator, handle] = found->second;
+  const Membership* membership = services_.groups.find_group(group);
+  const bool is_current = membership != nullptr && membership->handle == handle &&
+                          seat.get_replica().get_role() == Replica::Role::kLeader &&
+                          seat.get_replica().get_term() == coordinator->get_term();
+  return is_current ? coordinator.get() : nullptr;
+}
+
+PathSearch* CommitteeSet::find_search(const SearchId& search) {
+  Coordinator* coordinator = find_coordinator(search.origin);
+  return coordinator != nullptr ? coordinator->get_planner().get_search() : nullptr;
+}
+
+bool CommitteeSet::has_seat(GroupId group) const {
+  const auto entry = entries_.find(group);
+  return entry != entries_.end() && entry->second.seat.is_active();
+}
+
+bool CommitteeSet::has_handed_over() const {
+  return std::ranges::all_of(entries_, [&](const auto& item) {
+    const auto& [id, entry] = item;
+    const Membership* group = services_.groups.find_group(id);
+    return !entry.seat.is_active() || group == nullptr || group->is_failed ||
+           (entry.coordinator && entry.coordinator->is_irreplaceable());
+  });
+}
+
+void CommitteeSet::found_group(GroupId id, int level, const SlotTable& table) {
+  if (entries_.contains(id) || services_.groups.found_group(id, level) == nullptr) return;
+  Entry& entry = add_entry(id);
+  entry.seat.get_replica().found_committee(encode_message(table));
+  poll_seat(id, entry);
+}
+
+GroupId CommitteeSet::found_network() {
+  const NetworkId network_id = context_.random.draw_id();
+  const GroupId id = derive_group_id(network_id, 1);
+  context_.log_event("network_founded", fmt::format("{:016x}", network_id));
+  found_group(id, 1, {.holder = {{{.network_id = network_id, .grant = context_.random.draw_id()}}}});
+  return id;
+}
+
+GroupId CommitteeSet::found_sibling(int level) {
+  const GroupId id = context_.random.draw_id();
+  found_group(id, level, {});
+  return id;
+}
+
+SiblingHost::Progress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
+  Coordinator* coordinator = find_coordinator(sibling);
+  if (coordinator == nullptr || coordinator->get_table().is_closed) return Progress::kFailed;
+  if (services_.groups.get_ancestry(sibling).is_complete()) return Progress::kPlaced;
+  Mover& mover = coordinator->get_mover();
+  if (mover.was_refused_within(kRefusalLifetime)) return Progress::kRefused;
+
+  const Ancestry ancestry = services_.groups.get_ancestry(group);
+  if (!ancestry.is_complete()) return Progress::kPending;
+  if (ancestry.groups.empty()) {
+    if (Coordinator* root = find_coordinator(group)) root->add_parent_level();
+    return Progress::kPending;
+  }
+  if (mover.is_idle() && coordinator->get_table().holder.bindings.empty()) {
+    mover.handle_order({MoveReason::kJoin, sibling, 0, ancestry.groups.front()->id}, {});
+  }
+  return Progress::kPending;
+}
+
+void CommitteeSet::reserve_slot(GroupId sibling, const Reservation& reservation) {
+  if (Coordinator* coordinator = find_coordinator(sibling))
+    coordinator->get_allocator().add_reservation(reservation);
+}
+
+}  // namespace vento

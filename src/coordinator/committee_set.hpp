@@ -1,0 +1,50 @@
+// The committee seats of one node, and a Coordinator for each committee that it leads.
+// Dispatches the messages that are addressed to a group.
+#pragma once
+
+#include <memory>
+
+#include "coordinator/coordinator.hpp"
+
+namespace vento {
+
+class CommitteeSet final : public CoordinatorHost {
+ public:
+  struct Entry {
+    CommitteeSeat seat;
+    std::unique_ptr<Coordinator> coordinator;
+    /// The handle of the membership that `coordinator` refers to.
+    std::uint32_t handle = 0;
+  };
+
+  explicit CommitteeSet(const Services& services);
+
+  /// Founds a network whose root is an empty level-1 group, and returns the ID of that group.
+  GroupId found_network();
+  void begin_shutdown() { is_shutting_down_ = true; }
+  void poll();
+
+  /// Returns null unless this node coordinates `group`.
+  Coordinator* find_coordinator(GroupId group);
+  [[nodiscard]] bool has_seat(GroupId group) const;
+  /// Returns whether every seat that another node could take has been handed over.
+  [[nodiscard]] bool has_handed_over() const;
+  [[nodiscard]] const std::map<GroupId, Entry>& get_entries() const { return entries_; }
+
+ private:
+  void found_group(GroupId id, int level, const SlotTable& table) override;
+  GroupId found_sibling(int level) override;
+  Progress place_sibling(GroupId sibling, GroupId group) override;
+  void reserve_slot(GroupId sibling, const Reservation& reservation) override;
+
+  Entry& add_entry(GroupId group);
+  void poll_seat(GroupId id, Entry& entry);
+  PathSearch* find_search(const SearchId& search);
+
+  Services services_;
+  Context& context_;
+  std::map<GroupId, Entry> entries_;
+  bool is_shutting_down_ = false;
+};
+
+}  // namespace vento

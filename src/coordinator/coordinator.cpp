@@ -1,0 +1,198 @@
+#include "coordinator/coordinator.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+Coordinator::Coordinator(const Services& services, CoordinatorHost& host, CommitteeSeat& seat,
+                         const Membership& group, SlotTable table)
+    : services_(services),
+      context_(services.context),
+      host_(host),
+      replica_(seat.get_replica()),
+      group_(group),
+      term_(replica_.get_term()),
+      table_(table),
+      committed_table_(std::move(table)),
+      allocator_(services, group, table_),
+      split_detector_(context_, group, table_, allocator_),
+      planner_(services, group, table_, allocator_, host),
+      coalescer_(services, group, table_, allocator_),
+      mover_(services, {group.id, group.level, table_.holder}),
+      lease_keeper_(services, {group.id, group.level, table_.holder},
+                    [this](GrantId grant) { return allocator_.is_confirmed(grant); }),
+      repair_timer_(services, {group.id, group.level, table_.holder}, mover_),
+      voter_manager_(context_, services.groups, seat,
+                     [this](Position position) {
+                       const Slot* slot = table_.find_slot(&Slot::position, position);
+                       return slot != nullptr ? slot->counts.reachable : 0;
+                     }),
+      publisher_(context_, services.groups, group, term_) {
+  table_.holder.merge_deadlines(group.view.holder);
+}
+
+void Coordinator::handle_request(const SlotRequest& request, const Path& return_path) {
+  if (request.operation > SlotRequest::Operation::kReclaim) {
+    if (!table_.is_closed) allocator_.handle_request(request, return_path);
+    return;
+  }
+  const NetworkRank network = services_.groups.get_ancestry(group_.id).network;
+  const bool is_open = !table_.is_closed && table_.holder.find_binding(BindingState::kActive) != nullptr &&
+                       network.id != 0 && !group_.is_failed;
+  // Each of two networks may believe for a moment that it is the lesser.
+  if (!is_open || (request.network.id != network.id && request.network > network) ||
+      request.holder_level + 1 < group_.level) {
+    allocator_.send_result(request, return_path, SlotReply::Result::kUnavailable);
+  } else if (request.holder_level + 1 == group_.level) {
+    allocator_.handle_request(request, return_path);
+  } else if (redirected_requests_.size() < kMaxQueueLength) {
+    redirected_requests_.push_back({request, return_path, context_.now, context_.now + kRequestTimeout});
+  }
+}
+
+void Coordinator::handle_reply(const SlotReply& reply) {
+  mover_.handle_reply(reply);
+  lease_keeper_.handle_reply(reply);
+}
+
+void Coordinator::poll(bool is_shutting_down) {
+  if (round_ && replica_.is_committed()) finish_round(*std::exchange(round_, std::nullopt));
+  allocator_.poll();
+  split_detector_.poll();
+  // After a publication, the derived state of the group is out of date until the next pass.
+  if (!publisher_.offer_view(build_view()) && !table_.is_closed) {
+    if (table_.holder == committed_table_.holder && (!round_ || round_->table.holder == table_.holder))
+      poll_holder();
+    redirect_requests();
+    planner_.poll();
+    coalescer_.poll();
+  }
+  if (round_ || !replica_.is_committed()) return;
+
+  departure_timer_.update(context_, !group_.is_real);
+  const bool is_idle =
+      allocator_.is_idle() && planner_.is_idle() && mover_.is_idle() && table_.holder.bindings.size() <= 1;
+  const bool is_round_needed = needs_round();
+  voter_manager_.poll(group_, !is_round_needed && (is_idle || is_shutting_down ||
+                                                   departure_timer_.has_lasted(context_, kMoveTimeout)));
+  if (is_round_needed && replica_.is_committed()) start_round();
+}
+
+void Coordinator::poll_holder() {
+  // Each of these acts only on committed bindings, so the first that changes them ends the sequence.
+  const auto is_unchanged = [&] { return table_.holder == committed_table_.holder; };
+  lease_keeper_.poll(split_detector_.get_counts());
+  if (is_unchanged()) mover_.poll(split_detector_.get_counts());
+  if (is_unchanged() && !group_.is_failed && !table_.slots.empty() && repair_timer_.poll())
+    mover_.found_network();
+  if (is_unchanged()) poll_closure();
+}
+
+void Coordinator::poll_closure() {
+  const bool is_busy = !allocator_.is_idle() || (!mover_.is_idle() && table_.slots.empty());
+  unused_timer_.update(context_, split_detector_.count_reachable_children() == 0 && !is_busy);
+  if (!unused_timer_.has_lasted(context_,
+                                table_.slots.empty() ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+    return;
+  if (table_.slots.empty()) mover_.drop_all_bindings();
+  table_.is_closed = !table_.slots.empty() || table_.holder.bindings.empty();
+  if (table_.is_closed)
+    context_.log_event("group_closed", fmt::format("level {} group {:016x}", group_.level, group_.id));
+}
+
+bool Coordinator::needs_round() {
+  const Duration min_remaining = context_.lease_duration - context_.lease_duration / kRenewalsPerLease;
+  return table_ != committed_table_ || context_.has_reached(allocator_.get_round_deadline()) ||
+         std::ranges::any_of(table_.holder.bindings, [&](const Binding& binding) {
+           return binding.is_root() && !binding.is_sealed &&
+                  context_.has_reached(binding.deadline - min_remaining);
+         });
+}
+
+void Coordinator::start_round() {
+  round_ = {table_, allocator_.take_deferred_replies(), context_.now};
+  for (Binding& binding : round_->table.holder.bindings) binding.deadline = {};
+  replica_.propose_value(encode_message(round_->table));
+}
+
+void Coordinator::finish_round(Round round) {
+  committed_table_ = std::move(round.table);
+  // A root has a lease too, from its own quorum, so that it ends in every kernel once the root gets a parent.
+  const Instant deadline = round.start_time + context_.lease_duration;
+  for (Binding& binding : table_.holder.bindings) {
+    if (binding.is_root() && !binding.is_sealed &&
+        deadline - binding.deadline >= context_.lease_duration / kRenewalsPerLease) {
+      binding.deadline = deadline;
+    }
+  }
+  for (const auto& [path, reply] : round.replies) {
+    const bool is_grant = reply.result == SlotReply::Result::kGranted;
+    services_.relay.send_message(
+        path, reply,
+        is_grant ? RelayOptions{0, group_.id, static_cast<std::uint8_t>(group_.level)} : RelayOptions{});
+  }
+  if (must_found_parent_ && committed_table_.holder == table_.holder) found_parent();
+}
+
+void Coordinator::add_parent_level() {
+  auto& bindings = table_.holder.bindings;
+  const Binding* active = table_.holder.find_binding(BindingState::kActive);
+  if (active == nullptr || !active->is_root() || !context_.has_parent_level(group_.level) ||
+      !mover_.can_start())
+    return;
+  const Binding child{.parent = derive_group_id(active->network_id, group_.level + 1),
+                      .network_id = active->network_id,
+                      .grant = active->grant,
+                      .deadline = active->deadline};
+  bindings.front().is_sealed = true;
+  mover_.replace_active_binding(child);
+  must_found_parent_ = true;
+}
+
+void Coordinator::found_parent() {
+  must_found_parent_ = false;
+  const Binding& child = table_.holder.bindings.front();
+  const Duration lease = std::max(context_.lease_duration, child.deadline - context_.now);
+  host_.found_group(
+      child.parent, group_.level + 1,
+      {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_counts()}},
+       .holder = {{{.network_id = child.network_id, .grant = context_.random.draw_id()}}},
+       .next_position = 1});
+}
+
+void Coordinator::redirect_requests() {
+  if (redirected_requests_.empty()) return;
+  add_parent_level();
+  const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
+  const bool has_parent = ancestry.is_complete() && !ancestry.groups.empty();
+  std::erase_if(redirected_requests_, [&](const Newcomer& newcomer) {
+    if (has_parent) {
+      services_.relay.send_message(newcomer.path, MoveOrder{MoveReason::kRedirect, newcomer.request.holder,
+                                                            group_.id, ancestry.groups.front()->id});
+    }
+    return has_parent || context_.has_reached(newcomer.expiry);
+  });
+}
+
+GroupView Coordinator::build_view() const {
+  GroupView view{.id = group_.id,
+                 .holder = committed_table_.holder,
+                 .node_count = split_detector_.get_counts().reachable,
+                 .free_slot_count = static_cast<std::uint16_t>(allocator_.count_free_slots()),
+                 .is_sparse = is_sparse(),
+                 .is_minority = split_detector_.is_minority(),
+                 .is_closed = committed_table_.is_closed};
+  view.holder.merge_deadlines(table_.holder);
+  return view;
+}
+
+bool Coordinator::is_sparse() const {
+  if (mover_.was_refused_within(2 * kMoveTimeout)) return true;
+  const std::uint64_t node_count = split_detector_.get_counts().reachable;
+  if (group_.level == 1) return 3 * node_count < context_.get_capacity(1) || node_count < 2;
+  // Division leaves each level about half full, so this many nodes would have needed a group of this level.
+  return split_detector_.count_reachable_children() < 2 ||
+         node_count <= context_.get_node_capacity(group_.level - 1) >> (group_.level - 1);
+}
+
+}  // namespace vento

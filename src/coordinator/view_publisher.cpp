@@ -1,0 +1,28 @@
+#include "coordinator/view_publisher.hpp"
+
+namespace vento {
+
+bool ViewPublisher::offer_view(GroupView view) {
+  const GroupView& last = group_.view;
+  if (last.version.first > term_) return false;
+  const auto get_flags = [&](const GroupView& other) {
+    return std::tuple(other.is_sparse, other.is_minority, other.is_closed,
+                      group_.level == 1 && other.free_slot_count == 0);
+  };
+  const bool is_urgent = last.version.first < term_ || view.holder != last.holder ||
+                         get_flags(view) != get_flags(last) ||
+                         !std::ranges::equal(view.holder.bindings, last.holder.bindings, std::less_equal(),
+                                             &Binding::deadline, &Binding::deadline);
+  const auto [smaller_count, larger_count] = std::minmax(view.node_count, last.node_count);
+  const bool has_doubled = larger_count > 2 * std::uint64_t{smaller_count};
+  change_timer_.update(context_, view.free_slot_count != last.free_slot_count ||
+                                     larger_count - smaller_count > larger_count / 16);
+  if (!is_urgent && !change_timer_.has_lasted(context_, has_doubled ? kReportInterval : kLazyPublishDelay))
+    return false;
+  change_timer_.reset();
+  view.version = {term_, last.version.second + 1};
+  groups_.accept_view(std::move(view), 0);
+  return true;
+}
+
+}  // namespace vento

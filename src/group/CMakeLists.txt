@@ -1,0 +1,1 @@
+vento_add_module(group vento_routing)

@@ -1,0 +1,115 @@
+#include "group/gossip.hpp"
+
+namespace vento {
+namespace {
+
+constexpr std::uint32_t kGlobalHandle = 0;
+constexpr std::size_t kMaxViewsPerMessage = 16;
+
+}  // namespace
+
+Instant Gossip::NeighborState::estimate_clock(Instant now) const {
+  if (local_time == kNever) return {};
+  const Duration elapsed = now - local_time;
+  return remote_time + elapsed - elapsed / kClockDriftDivisor;
+}
+
+void Gossip::add_neighbor(NeighborId neighbor) {
+  neighbors_[neighbor] = {};
+  groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
+  links_.request_transmission(neighbor);
+}
+
+void Gossip::remove_neighbor(NeighborId neighbor) {
+  neighbors_.erase(neighbor);
+  groups_.remove_neighbor(neighbor);
+  waves_.remove_neighbor(neighbor);
+}
+
+void Gossip::update_link_cost(NeighborId neighbor) {
+  groups_.get_global_routes().update_link_cost(neighbor);
+  for (auto& [id, group] : groups_.get_memberships()) group.routes.update_link_cost(neighbor);
+}
+
+bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
+  auto message = decode_message<GossipMessage>(bytes);
+  if (!message) return false;
+  NeighborState& state = neighbors_.at(neighbor);
+  state.remote_time = std::max(message->clock, state.estimate_clock(context_.now));
+  state.local_time = context_.now;
+  if (!message->views.empty() &&
+      context_.now - state.last_send_time > context_.lease_duration / kRenewalsPerLease / 2) {
+    state.needs_clock = true;
+    links_.request_transmission(neighbor);
+  }
+  if (message->summary) groups_.set_summary(neighbor, std::move(*message->summary));
+  for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
+  for (ScopeUpdate& update : message->updates) {
+    RouteScope* scope = update.handle == kGlobalHandle ? &groups_.get_global_routes() : nullptr;
+    for (auto& [id, group] : groups_.get_memberships()) {
+      if (group.handle == update.handle) scope = &group.routes;
+    }
+    if (scope != nullptr) scope->apply_update(neighbor, std::move(update));
+  }
+  waves_.handle_batch(neighbor, std::move(message->waves));
+  context_.request_pass();
+  return true;
+}
+
+Bytes Gossip::produce_message(NeighborId neighbor) {
+  NeighborState& state = neighbors_.at(neighbor);
+  GossipMessage message{.clock = context_.now};
+  if (std::exchange(state.needs_summary, false)) message.summary = summary_;
+  collect_views(neighbor, state.estimate_clock(context_.now), message.views);
+
+  std::size_t size = 0;
+  bool is_flushed = message.views.size() < kMaxViewsPerMessage &&
+                    groups_.get_global_routes().collect_updates(neighbor, message.updates, size);
+  for (auto& [id, group] : groups_.get_memberships()) {
+    is_flushed = is_flushed && group.routes.collect_updates(neighbor, message.updates, size);
+  }
+  if (is_flushed) message.waves = waves_.take_batch(neighbor);
+
+  if (!std::exchange(state.needs_clock, false) && !message.summary && message.views.empty() &&
+      message.updates.empty() && message.waves.requests.empty() && message.waves.results.empty()) {
+    return {};
+  }
+  state.last_send_time = context_.now;
+  return encode_message(message);
+}
+
+void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views) {
+  for (auto& [id, group] : groups_.get_memberships()) {
+    if (views.size() == kMaxViewsPerMessage || !group.routes.get_peers().contains(neighbor)) continue;
+    ViewVersion& peer_version = group.peer_versions[neighbor];
+    if (peer_version >= group.view.version) continue;
+    peer_version = group.view.version;
+    for (Binding& binding : views.emplace_back(group.view).holder.bindings) {
+      binding.deadline = remote_now + (binding.deadline - context_.now);
+    }
+  }
+}
+
+void Gossip::update_summary(Incarnation founder) {
+  const Ancestry ancestry = groups_.get_ancestry(context_.self);
+  NodeSummary summary{.network = ancestry.network, .founder = founder, .is_leaf = neighbors_.size() == 1};
+  summary.memberships.reserve(groups_.get_memberships().size());
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    const bool is_preferred = contains(ancestry.groups, &group);
+    // A newcomer behind a connectivity identity would keep it from retiring, unless a leaf does so already.
+    const bool is_joinable =
+        ancestry.is_complete() &&
+        (is_preferred || (group.is_ready && !group.is_failed && groups_.has_dependent_leaf(group) &&
+                          groups_.get_ancestry(id).network.id == ancestry.network.id));
+    summary.memberships.push_back({id, static_cast<std::uint8_t>(group.level), group.handle, group.is_ready,
+                                   group.is_failed, is_preferred, is_joinable,
+                                   is_joinable ? group.view.free_slot_count : std::uint16_t{0}});
+  }
+  if (summary == summary_) return;
+  summary_ = std::move(summary);
+  for (auto& [neighbor, state] : neighbors_) {
+    if (!std::exchange(state.needs_summary, true)) links_.request_transmission(neighbor);
+  }
+}
+
+}  // namespace vento

@@ -1,0 +1,61 @@
+// The routing-priority stream between two neighbors: summary, views, routes and waves, in that order.
+//
+// A lease deadline crosses a link on the receiver's clock. The sender converts it with a reading of that
+// clock that it received earlier, so delay in either direction only shortens the lease.
+#pragma once
+
+#include "group/waves.hpp"
+
+namespace vento {
+
+struct GossipMessage {
+  Instant clock{};
+  std::optional<NodeSummary> summary;
+  std::vector<GroupView> views;
+  std::vector<ScopeUpdate> updates;
+  WaveBatch waves;
+
+  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results)
+};
+
+class Gossip {
+ public:
+  Gossip(Context& context, LinkLayer& links, GroupSet& groups)
+      : context_(context), links_(links), groups_(groups), waves_(context, links, groups, summary_) {}
+
+  void add_neighbor(NeighborId neighbor);
+  void remove_neighbor(NeighborId neighbor);
+  void update_link_cost(NeighborId neighbor);
+  /// Returns false if `bytes` is malformed.
+  bool handle_message(NeighborId neighbor, ByteSpan bytes);
+  /// Returns no bytes if `neighbor` is up to date.
+  Bytes produce_message(NeighborId neighbor);
+  /// Call after the last pass and before produce_message. For `founder`, see NodeSummary.
+  void update_summary(Incarnation founder);
+
+  Waves& get_waves() { return waves_; }
+
+ private:
+  struct NeighborState {
+    bool needs_summary = true;
+    bool needs_clock = false;
+    Instant last_send_time{};
+    /// The neighbor's clock showed at least `remote_time` when the local clock showed `local_time`.
+    Instant remote_time{};
+    Instant local_time = kNever;
+
+    /// Returns a lower bound of the neighbor's clock.
+    [[nodiscard]] Instant estimate_clock(Instant now) const;
+  };
+
+  void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);
+
+  Context& context_;
+  LinkLayer& links_;
+  GroupSet& groups_;
+  NodeSummary summary_;
+  Waves waves_;
+  std::map<NeighborId, NeighborState> neighbors_;
+};
+
+}  // namespace vento

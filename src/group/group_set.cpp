@@ -1,0 +1,252 @@
+#include "group/group_set.hpp"
+
+namespace vento {
+
+Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
+  Membership* group = find_group(id);
+  if (group == nullptr) {
+    if (id == 0 || !is_group_level(level) || memberships_.size() >= kMaxMemberships) return nullptr;
+    group =
+        &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
+    for (const auto& [neighbor, summary] : summaries_) {
+      if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
+    }
+    context_.request_pass();
+  }
+  group->pinned_until = std::max(group->pinned_until, context_.now + pin_time);
+  return group->level == level ? group : nullptr;
+}
+
+Membership* GroupSet::found_group(GroupId id, int level) {
+  Membership* group = attach_group(id, level, kGrantPinTime);
+  if (group != nullptr && !std::exchange(group->is_ready, true)) group->routes.enable_export();
+  return group;
+}
+
+void GroupSet::detach_group(GroupId id) {
+  memberships_.erase(id);
+  context_.request_pass();
+}
+
+void GroupSet::accept_view(GroupView view, NeighborId source) {
+  Membership* group = find_group(view.id);
+  if (group == nullptr) return;
+  if (group->routes.get_peers().contains(source)) {
+    group->peer_versions[source] = std::max(group->peer_versions[source], view.version);
+  }
+  if (view.version <= group->view.version) return;
+  view.holder.merge_deadlines(group->view.holder);
+  group->view = std::move(view);
+  for (const auto& [neighbor, peer] : group->routes.get_peers()) {
+    if (neighbor != source) links_.request_transmission(neighbor);
+  }
+  context_.request_pass();
+}
+
+void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
+  for (auto& [id, group] : memberships_) {
+    const MembershipSummary* peer = summary.find_membership(id);
+    if (peer != nullptr ? group.routes.set_peer(neighbor, peer->handle)
+                        : group.routes.remove_peer(neighbor)) {
+      group.peer_versions.erase(neighbor);
+    }
+  }
+  summaries_[neighbor] = std::move(summary);
+}
+
+void GroupSet::remove_neighbor(NeighborId neighbor) {
+  summaries_.erase(neighbor);
+  global_routes_.remove_peer(neighbor);
+  for (auto& [id, group] : memberships_) {
+    group.peer_versions.erase(neighbor);
+    // The neighbor may be restarting, and then needs this node in the group when it returns.
+    if (group.routes.remove_peer(neighbor)) attach_group(id, group.level, kLinkLossPinTime);
+  }
+}
+
+void GroupSet::poll() {
+  global_routes_.poll();
+  revoked_grants_ = own_state_.revoked_grants;
+  for (auto& [id, group] : memberships_) {
+    group.routes.poll();
+    group.is_real = group.is_implied = false;
+    group.has_had_peer |= !group.routes.get_peers().empty();
+    const auto& revoked = group.view.holder.revoked_grants;
+    revoked_grants_.insert(revoked_grants_.end(), revoked.begin(), revoked.end());
+  }
+  attach_parents(own_state_, 0, true);
+  for (int level = 1; level < kTopLevel; ++level) {
+    for (const auto& [id, group] : memberships_) {
+      if (group.level == level) attach_parents(group.view.holder, level, group.is_real);
+    }
+  }
+  for (int level = kTopLevel; level >= 1; --level) {
+    for (auto& [id, group] : memberships_) {
+      if (group.level != level) continue;
+      derive_addresses(group.view.holder, id, level, group.addresses);
+      update_readiness(group);
+      update_failure(group);
+    }
+  }
+  derive_addresses(own_state_, context_.self, 0, own_addresses_);
+  originate_routes();
+}
+
+void GroupSet::attach_parents(const HolderState& holder, int level, bool is_real) {
+  for (const Binding& binding : holder.bindings) {
+    if (Membership* parent = attach_group(binding.parent, level + 1)) {
+      parent->is_implied = true;
+      parent->is_real |= is_real && binding.state != BindingState::kDropped;
+    }
+  }
+}
+
+bool GroupSet::is_usable(const Binding& binding) const {
+  return binding.state != BindingState::kDropped && !context_.has_reached(binding.deadline) &&
+         !contains(revoked_grants_, binding.grant);
+}
+
+void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int level,
+                                std::vector<GroupAddress>& addresses) {
+  addresses.clear();
+  const auto add_address = [&](GroupAddress address) {
+    if (level > 0) address.group_ids[level - 1] = id;
+    // A sealed root binding and position 0 in the new parent give the same prefix.
+    const auto same = std::ranges::find(addresses, address.prefix, &GroupAddress::prefix);
+    if (same != addresses.end()) {
+      same->deadline = std::max(same->deadline, address.deadline);
+    } else if (addresses.size() < kMaxAddressesPerGroup) {
+      addresses.push_back(address);
+    }
+  };
+  for (const Binding& binding : holder.bindings) {
+    if (!is_usable(binding)) continue;
+    if (binding.is_root()) {
+      GroupAddress address{.prefix = Prefix{binding.network_id}.get_ancestor(level),
+                           .deadline = binding.deadline};
+      for (int upper = level + 1; upper <= kTopLevel; ++upper) {
+        address.group_ids[upper - 1] = derive_group_id(binding.network_id, upper);
+      }
+      add_address(address);
+    } else if (const Membership* parent = find_parent(binding, level)) {
+      for (const GroupAddress& base : parent->addresses) {
+        add_address({base.prefix.get_child(binding.position), base.group_ids,
+                     std::min(base.deadline, binding.deadline)});
+      }
+    }
+  }
+}
+
+// A node that forwards in a group must know every prefix that its peers route by.
+void GroupSet::update_readiness(Membership& group) {
+  if (group.is_ready || !group.routes.is_synchronized()) return;
+  for (const Membership* ancestor : list_ancestors(group)) {
+    if (ancestor->has_view()) continue;
+    for (const auto& [neighbor, peer] : ancestor->routes.get_peers()) {
+      if (summaries_.at(neighbor).find_membership(ancestor->id)->is_ready) return;
+    }
+  }
+  group.is_ready = true;
+  group.routes.enable_export();
+}
+
+void GroupSet::update_failure(Membership& group) {
+  group.failure_timer.update(context_, find_coordinator(group.routes) == nullptr);
+  group.is_failed = group.view.is_minority || group.view.is_closed ||
+                    group.failure_timer.has_lasted(context_, kFailureDelay);
+}
+
+void GroupSet::originate_routes() {
+  std::vector<std::pair<GroupId, Route>> origins;
+  const auto add_origins = [&](const HolderState& holder, HolderId id, std::uint32_t cost,
+                               bool exports_network) {
+    for (const Binding& binding : holder.bindings) {
+      if (!is_usable(binding)) continue;
+      if (!binding.is_root()) {
+        origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, cost, id});
+      } else if (exports_network) {
+        origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id}, cost});
+      }
+    }
+  };
+  origins.reserve(memberships_.size() + kMaxBindings);
+  add_origins(own_state_, context_.self, 0, false);
+  for (const auto& [id, group] : memberships_) {
+    // A network of one node is not announced: hundreds appear at once when a hub returns.
+    if (group.is_ready)
+      add_origins(group.view.holder, id, group.is_failed ? kFailedGroupCost : 0, group.has_had_peer);
+  }
+  std::vector<Route> selected;
+  const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
+    selected.clear();
+    for (const auto& [parent, route] : origins) {
+      if (parent == scope) selected.push_back(route);
+    }
+    return selected;
+  };
+  global_routes_.set_origins(DestinationKind::kNetwork, select_origins(0));
+  for (auto& [id, group] : memberships_)
+    group.routes.set_origins(DestinationKind::kChild, select_origins(id));
+}
+
+Membership* GroupSet::find_group(GroupId id) {
+  const auto group = memberships_.find(id);
+  return group == memberships_.end() ? nullptr : &group->second;
+}
+
+const Membership* GroupSet::find_group(GroupId id) const {
+  const auto group = memberships_.find(id);
+  return group == memberships_.end() ? nullptr : &group->second;
+}
+
+const Membership* GroupSet::find_parent(const Binding& binding, int holder_level) const {
+  const Membership* parent = find_group(binding.parent);
+  return parent != nullptr && parent->level == holder_level + 1 ? parent : nullptr;
+}
+
+Ancestry GroupSet::get_ancestry(HolderId holder) const {
+  Ancestry ancestry;
+  ancestry.groups.reserve(kTopLevel);
+  const Membership* group = find_group(holder);
+  if (group == nullptr && holder != context_.self) return ancestry;
+  while (true) {
+    const Binding* binding =
+        (group != nullptr ? group->view.holder : own_state_).find_binding(BindingState::kActive);
+    if (binding == nullptr || !is_usable(*binding)) return ancestry;
+    if (binding->is_root() && group != nullptr) {
+      ancestry.network = {group->view.node_count, binding->network_id};
+      return ancestry;
+    }
+    group = find_parent(*binding, group != nullptr ? group->level : 0);
+    if (group == nullptr || group->is_failed || !group->is_ready) {
+      ancestry.failed_group = group;
+      return ancestry;
+    }
+    ancestry.groups.push_back(group);
+  }
+}
+
+std::vector<const Membership*> GroupSet::list_ancestors(const Membership& group) const {
+  std::vector<const Membership*> ancestors;
+  ancestors.reserve(kTopLevel);
+  ancestors.push_back(&group);
+  for (std::size_t index = 0; index < ancestors.size(); ++index) {
+    const Membership& child = *ancestors[index];
+    for (const Binding& binding : child.view.holder.bindings) {
+      const Membership* parent = find_parent(binding, child.level);
+      if (parent != nullptr && binding.state != BindingState::kDropped && !contains(ancestors, parent)) {
+        ancestors.push_back(parent);
+      }
+    }
+  }
+  return ancestors;
+}
+
+bool GroupSet::has_dependent_leaf(const Membership& group) const {
+  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+    const NodeSummary& summary = summaries_.at(peer.first);
+    return summary.is_leaf && summary.find_membership(group.id)->is_preferred;
+  });
+}
+
+}  // namespace vento

@@ -1,0 +1,115 @@
+// The groups that this node is a member of, and the addresses and originated routes that follow from them.
+//
+// Membership is by group ID and is closed upward: a member of a group is a member of the parent of each of
+// the group's bindings. Prefixes are derived, so a group that moves keeps its internal routes. A membership
+// that no binding implies is a connectivity identity; it lasts until detach is called.
+#pragma once
+
+#include "group/group_view.hpp"
+#include "routing/route_scope.hpp"
+
+namespace vento {
+
+struct GroupAddress {
+  Prefix prefix;
+  /// Zero below the level of `prefix`.
+  GroupIds group_ids{};
+  /// The earliest lease deadline from here to the root.
+  Instant deadline{};
+};
+
+struct Membership {
+  GroupId id = 0;
+  int level = 0;
+  std::uint32_t handle = 0;
+  RouteScope routes;
+  /// Has version zero until one arrives.
+  GroupView view;
+  /// The newest view version that each peer is known to have.
+  std::map<NeighborId, ViewVersion> peer_versions;
+  /// Preferred first.
+  std::vector<GroupAddress> addresses;
+  /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
+  bool is_ready = false;
+  /// The node's own bindings lead to this group.
+  bool is_real = false;
+  /// A binding of this node or of another membership names this group.
+  bool is_implied = false;
+  /// No coordinator is reachable, or it has given up the prefix.
+  bool is_failed = false;
+  bool has_had_peer = false;
+  Instant pinned_until{};
+  ConditionTimer failure_timer;
+
+  [[nodiscard]] bool has_view() const { return view.id != 0; }
+};
+
+/// The groups above a holder along active bindings.
+struct Ancestry {
+  /// The working groups, lowest first, up to the root or the first failure.
+  std::vector<const Membership*> groups;
+  /// Zero unless `groups` reaches the root.
+  NetworkRank network;
+  /// The first group that does not work; null if there is none or a binding is missing instead.
+  const Membership* failed_group = nullptr;
+
+  [[nodiscard]] bool is_complete() const { return network.id != 0; }
+};
+
+class GroupSet {
+ public:
+  GroupSet(Context& context, LinkLayer& links)
+      : context_(context), links_(links), global_routes_(context, links) {}
+
+  /// Makes this node a member for at least `pin_time`. Returns null at the limit or if the level contradicts.
+  Membership* attach_group(GroupId id, int level, Duration pin_time = {});
+  /// Attaches to a new group, which has no routes to learn.
+  Membership* found_group(GroupId id, int level);
+  void detach_group(GroupId id);
+  /// Stores `view` if it is newer and passes it on. `source` is 0 at the coordinator.
+  void accept_view(GroupView view, NeighborId source);
+  void set_summary(NeighborId neighbor, NodeSummary summary);
+  void remove_neighbor(NeighborId neighbor);
+  /// Recomputes everything that is derived from bindings, views and routes.
+  void poll();
+
+  Membership* find_group(GroupId id);
+  [[nodiscard]] const Membership* find_group(GroupId id) const;
+  std::map<GroupId, Membership>& get_memberships() { return memberships_; }
+  [[nodiscard]] const std::map<GroupId, Membership>& get_memberships() const { return memberships_; }
+  /// The scope of all nodes, in which whole networks and gateways are the destinations.
+  RouteScope& get_global_routes() { return global_routes_; }
+  [[nodiscard]] const RouteScope& get_global_routes() const { return global_routes_; }
+  HolderState& get_own_state() { return own_state_; }
+  [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
+  [[nodiscard]] const std::map<NeighborId, NodeSummary>& get_summaries() const { return summaries_; }
+
+  /// `holder` is this node's incarnation or one of its groups.
+  [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
+  /// Returns `group` and the groups above it along all bindings that are not dropped.
+  [[nodiscard]] std::vector<const Membership*> list_ancestors(const Membership& group) const;
+  /// Returns whether a neighbor with no other link has its preferred locator in `group`.
+  [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
+
+ private:
+  [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
+  [[nodiscard]] bool is_usable(const Binding& binding) const;
+  void attach_parents(const HolderState& holder, int level, bool is_real);
+  void derive_addresses(const HolderState& holder, HolderId id, int level,
+                        std::vector<GroupAddress>& addresses);
+  void update_readiness(Membership& group);
+  void update_failure(Membership& group);
+  void originate_routes();
+
+  Context& context_;
+  LinkLayer& links_;
+  RouteScope global_routes_;
+  std::map<GroupId, Membership> memberships_;
+  std::map<NeighborId, NodeSummary> summaries_;
+  HolderState own_state_;
+  std::vector<GroupAddress> own_addresses_;
+  std::vector<GrantId> revoked_grants_;
+  std::uint32_t last_handle_ = 0;
+};
+
+}  // namespace vento

@@ -1,0 +1,40 @@
+#include "group/group_view.hpp"
+
+namespace vento {
+
+const Binding* HolderState::find_binding(BindingState state) const {
+  const auto binding = std::ranges::find(bindings, state, &Binding::state);
+  return binding == bindings.end() ? nullptr : &*binding;
+}
+
+void HolderState::add_binding(const Binding& binding) {
+  bindings.insert(std::ranges::lower_bound(bindings, binding.state, {}, &Binding::state), binding);
+}
+
+void HolderState::change_state(BindingState from, BindingState to) {
+  for (Binding& binding : bindings) {
+    if (binding.state == from) binding.state = to;
+  }
+  std::ranges::stable_sort(bindings, {}, &Binding::state);
+}
+
+void HolderState::merge_deadlines(const HolderState& other) {
+  for (Binding& binding : bindings) {
+    for (const Binding& known : other.bindings) {
+      if (binding.has_same_slot(known)) binding.deadline = std::max(binding.deadline, known.deadline);
+    }
+  }
+}
+
+const MembershipSummary* NodeSummary::find_membership(GroupId id) const {
+  const auto membership = std::ranges::find(memberships, id, &MembershipSummary::id);
+  return membership == memberships.end() ? nullptr : &*membership;
+}
+
+GroupId derive_group_id(NetworkId network_id, int level) {
+  // Multiplication by an odd number is a bijection that keeps an ID non-zero.
+  constexpr std::uint64_t kMultiplier = 0x9e3779b97f4a7c15;
+  return level == kTopLevel ? network_id : derive_group_id(network_id, level + 1) * kMultiplier;
+}
+
+}  // namespace vento

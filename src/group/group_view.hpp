@@ -1,0 +1,133 @@
+// What the members of a group know about it, and what a node tells its neighbors about its groups.
+//
+// A holder (a node or a group) has one binding per slot that it holds: one at rest, several during a move.
+// Its prefixes are those of each binding's parent, extended by the binding's position.
+#pragma once
+
+#include "protocol/context.hpp"
+#include "wire/codec.hpp"
+
+namespace vento {
+
+/// The incarnation of a node or the ID of a group.
+using HolderId = std::uint64_t;
+/// Random, drawn by the holder for one attempt to get one slot.
+using GrantId = std::uint64_t;
+
+/// In order of preference as a source address.
+enum class BindingState : std::uint8_t {
+  kActive,     ///< At most one binding of a holder.
+  kDraining,   ///< Replaced, but still installed and routed.
+  kAnnounced,  ///< Installed; not yet confirmed to be routed.
+  kDropped,    ///< Removed from the kernel; the slot is being released.
+};
+
+struct Binding {
+  /// 0 in a root binding, which makes the holder the top group of the network `network_id`.
+  GroupId parent = 0;
+  NetworkId network_id = 0;
+  Position position = 0;
+  GrantId grant = 0;
+  BindingState state = BindingState::kActive;
+  /// A root binding above which a parent group was founded. It is never renewed.
+  bool is_sealed = false;
+  /// End of the lease on the local clock; on the wire, on the receiver's clock. Not replicated or compared.
+  Instant deadline{};
+
+  [[nodiscard]] bool is_root() const { return parent == 0; }
+  [[nodiscard]] bool has_same_slot(const Binding& other) const {
+    return grant == other.grant && parent == other.parent;
+  }
+  bool operator==(const Binding& other) const { return has_same_slot(other) && state == other.state; }
+  [[nodiscard]] bool is_valid() const { return state <= BindingState::kDropped; }
+  VENTO_FIELDS(parent, network_id, position, grant, state, is_sealed, deadline)
+};
+
+struct HolderState {
+  /// Sorted by state.
+  std::vector<Binding> bindings;
+  /// Grants of this holder and its ancestors under which no locator may be installed, whatever a stale view
+  /// says.
+  std::vector<GrantId> revoked_grants;
+
+  [[nodiscard]] const Binding* find_binding(BindingState state) const;
+  void add_binding(const Binding& binding);
+  /// Gives every binding in the state `from` the state `to`.
+  void change_state(BindingState from, BindingState to);
+  /// Raises each deadline to that of the same slot in `other`.
+  void merge_deadlines(const HolderState& other);
+
+  bool operator==(const HolderState&) const = default;
+  [[nodiscard]] bool is_valid() const { return bindings.size() <= kMaxBindings; }
+  VENTO_FIELDS(bindings, revoked_grants)
+};
+
+/// The coordinator's term and a counter within it.
+using ViewVersion = std::pair<std::uint64_t, std::uint64_t>;
+
+/// Published by the coordinator from committed state, and flooded inside the group.
+struct GroupView {
+  GroupId id = 0;
+  ViewVersion version;
+  HolderState holder;
+  /// Accurate to about a sixteenth.
+  std::uint32_t node_count = 0;
+  std::uint16_t free_slot_count = 0;
+  /// The group enters another network child by child.
+  bool is_sparse = false;
+  /// The coordinator is in the smaller part of a split.
+  bool is_minority = false;
+  /// The group grants and renews nothing any more.
+  bool is_closed = false;
+
+  VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
+               is_closed)
+};
+
+struct MembershipSummary {
+  GroupId id = 0;
+  std::uint8_t level = 0;
+  /// See ScopeUpdate::handle.
+  std::uint32_t handle = 0;
+  bool is_ready = false;
+  bool is_failed = false;
+  /// The sender's preferred locator is in this group.
+  bool is_preferred = false;
+  /// The group works, is in the sender's network, and may be joined through the sender.
+  bool is_joinable = false;
+  std::uint16_t free_slot_count = 0;
+
+  bool operator==(const MembershipSummary&) const = default;
+  [[nodiscard]] bool is_valid() const { return id != 0 && is_group_level(level); }
+  VENTO_FIELDS(id, level, handle, is_ready, is_failed, is_preferred, is_joinable, free_slot_count)
+};
+
+/// Of two networks that meet, the lesser moves into the greater.
+struct NetworkRank {
+  std::uint32_t node_count = 0;
+  /// 0 for a holder that has no address, or a failed group above it.
+  NetworkId id = 0;
+
+  auto operator<=>(const NetworkRank&) const = default;
+  VENTO_FIELDS(node_count, id)
+};
+
+struct NodeSummary {
+  std::vector<MembershipSummary> memberships;
+  NetworkRank network;
+  /// While the sender has no binding, the lowest incarnation that it has heard of among such nodes; otherwise
+  /// 0.
+  Incarnation founder = 0;
+  /// The sender has one neighbor.
+  bool is_leaf = false;
+
+  [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
+  bool operator==(const NodeSummary&) const = default;
+  [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
+  VENTO_FIELDS(memberships, network, founder, is_leaf)
+};
+
+/// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.
+GroupId derive_group_id(NetworkId network_id, int level);
+
+}  // namespace vento

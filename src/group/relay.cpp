@@ -1,0 +1,68 @@
+#include "group/relay.hpp"
+
+namespace vento {
+namespace {
+
+/// Two nodes may briefly each take the other for the coordinator.
+constexpr int kMaxRedirects = 6;
+
+}  // namespace
+
+void Relay::add_neighbor(NeighborId neighbor) {
+  neighbors_.emplace(links_.get_neighbor(neighbor).incarnation, neighbor);
+}
+
+void Relay::remove_neighbor(NeighborId neighbor) {
+  std::erase_if(neighbors_, [&](const auto& entry) { return entry.second == neighbor; });
+}
+
+bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
+  auto envelope = decode_message<Envelope>(bytes);
+  if (!envelope) return false;
+  envelope->return_path =
+      join_paths(context_.self, {links_.get_neighbor(neighbor).incarnation}, envelope->return_path);
+  groups_.attach_group(envelope->options.attach_group, envelope->options.attach_level, kGrantPinTime);
+  forward_envelope(std::move(*envelope));
+  return true;
+}
+
+void Relay::forward_envelope(Envelope envelope) {
+  if (envelope.forward_path.empty()) {
+    if (inbox_.size() < kMaxQueueLength)
+      inbox_.emplace_back(context_.now + kRelayQueueTimeout, std::move(envelope));
+    context_.request_pass();
+    return;
+  }
+  const auto [first, last] = neighbors_.equal_range(envelope.forward_path.front());
+  const auto cheapest = std::ranges::min_element(
+      first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
+  if (cheapest == last) return;
+  envelope.forward_path.erase(envelope.forward_path.begin());
+  links_.send_message(cheapest->second, Priority::kControl, encode_message(envelope));
+}
+
+void Relay::poll() {
+  for (auto& [expiry, envelope] : std::exchange(inbox_, {})) {
+    if (!deliver_envelope(envelope) && !context_.has_reached(expiry))
+      inbox_.emplace_back(expiry, std::move(envelope));
+  }
+}
+
+bool Relay::deliver_envelope(Envelope& envelope) {
+  if (envelope.options.coordinator_of != 0) {
+    const Membership* group = groups_.find_group(envelope.options.coordinator_of);
+    const Route* coordinator = group != nullptr ? find_coordinator(group->routes) : nullptr;
+    if (coordinator == nullptr) return false;
+    if (!coordinator->path.empty()) {
+      envelope.forward_path = coordinator->path;
+      if (envelope.redirect_count++ < kMaxRedirects) forward_envelope(std::move(envelope));
+      return true;
+    }
+  }
+  if (const auto handler = handlers_.find(envelope.type); handler != handlers_.end())
+    handler->second(envelope);
+  context_.request_pass();
+  return true;
+}
+
+}  // namespace vento

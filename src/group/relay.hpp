@@ -1,0 +1,90 @@
+// Control messages between nodes that are not neighbors. The daemons relay them hop by hop along a source
+// route, so they work without addresses and across networks. Delivery is not guaranteed: senders retry.
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "group/group_set.hpp"
+
+namespace vento {
+
+enum class MessageType : std::uint8_t {
+  kConsensus = 1,
+  kSlotRequest,
+  kSlotReply,
+  kMoveOrder,
+  kSurveyRequest,
+  kSurveyReply,
+  kReservationRequest,
+  kReservationReply,
+  kProbe,
+  kProbeReply,
+};
+
+/// How a message travels, besides its path.
+struct RelayOptions {
+  /// If set, the last node of the path passes the message on to the coordinator of this group.
+  GroupId coordinator_of = 0;
+  /// If set, every node of the path attaches to this group, which connects the receiver to it.
+  GroupId attach_group = 0;
+  std::uint8_t attach_level = 0;
+
+  VENTO_FIELDS(coordinator_of, attach_group, attach_level)
+};
+
+struct Envelope {
+  MessageType type{};
+  Bytes payload;
+  /// From the node that holds the envelope to the receiver, and back to the sender.
+  Path forward_path;
+  Path return_path;
+  RelayOptions options;
+  std::uint8_t redirect_count = 0;
+
+  [[nodiscard]] bool is_valid() const {
+    return forward_path.size() + return_path.size() <= 4 * kMaxPathLength;
+  }
+  VENTO_FIELDS(type, payload, forward_path, return_path, options, redirect_count)
+};
+
+class Relay {
+ public:
+  Relay(Context& context, LinkLayer& links, GroupSet& groups)
+      : context_(context), links_(links), groups_(groups) {}
+
+  /// A message to this node itself is delivered in the next pass.
+  template <typename Message>
+  void send_message(const Path& path, const Message& message, const RelayOptions& options = {}) {
+    forward_envelope({Message::kType, encode_message(message), path, {}, options});
+  }
+
+  /// Registers `handler(message, return_path)`, which is called from poll.
+  template <typename Message, typename Handler>
+  void set_handler(Handler handler) {
+    handlers_[Message::kType] = [handler](const Envelope& envelope) {
+      if (auto message = decode_message<Message>(envelope.payload)) handler(*message, envelope.return_path);
+    };
+  }
+
+  void add_neighbor(NeighborId neighbor);
+  void remove_neighbor(NeighborId neighbor);
+  /// Returns false if `bytes` is malformed.
+  bool handle_message(NeighborId neighbor, ByteSpan bytes);
+  void poll();
+
+ private:
+  void forward_envelope(Envelope envelope);
+  /// Returns false if the envelope has to wait for a coordinator.
+  bool deliver_envelope(Envelope& envelope);
+
+  Context& context_;
+  LinkLayer& links_;
+  GroupSet& groups_;
+  std::multimap<Incarnation, NeighborId> neighbors_;
+  std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
+  /// Envelopes at the end of their path, each with its expiry.
+  std::vector<std::pair<Instant, Envelope>> inbox_;
+};
+
+}  // namespace vento

@@ -1,0 +1,16 @@
+// The lower layers of one node, as the placement and migration protocols use them.
+#pragma once
+
+#include "group/relay.hpp"
+#include "group/waves.hpp"
+
+namespace vento {
+
+struct Services {
+  Context& context;
+  GroupSet& groups;
+  Waves& waves;
+  Relay& relay;
+};
+
+}  // namespace vento

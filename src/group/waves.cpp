@@ -1,0 +1,168 @@
+#include "group/waves.hpp"
+
+namespace vento {
+
+WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group) {
+  const WaveId id = context_.random.draw_id();
+  handle_batch(0, {.requests = {{id, group, kind, required_group}}});
+  context_.request_pass();
+  return id;
+}
+
+std::optional<WaveResult> Waves::take_result(WaveId id) {
+  auto result = results_.extract(id);
+  return result ? std::optional(std::move(result.mapped())) : std::nullopt;
+}
+
+void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
+  for (const WaveRequest& request : batch.requests) {
+    const bool is_overloaded = neighbor != 0 && waves_.size() >= kMaxQueueLength;
+    if (!is_overloaded && seen_ids_.insert(request.id).second) {
+      expiries_.emplace_back(context_.now + 2 * kWaveTimeout, request.id);
+      waves_[request.id] = {request, neighbor, context_.now + kWaveTimeout, false, {neighbor}, {request.id}};
+      continue;
+    }
+    get_outbox(neighbor).results.push_back({request.id, is_overloaded});
+    const auto wave = waves_.find(request.id);
+    if (wave != waves_.end() && !wave->second.is_forwarded) wave->second.neighbors.insert(neighbor);
+  }
+  for (WaveResult& result : batch.results) {
+    const auto found = waves_.find(result.id);
+    if (found == waves_.end() || !found->second.is_forwarded || found->second.neighbors.erase(neighbor) == 0)
+      continue;
+    WaveResult& total = found->second.result;
+    total.has_failed |= result.has_failed;
+    for (Contact& contact : result.contacts) {
+      if (contact.path.size() >= kMaxPathLength / 2) continue;
+      contact.path.insert(contact.path.begin(), links_.get_neighbor(neighbor).incarnation);
+      ++contact.child_distance;
+      merge_contact(total.contacts, std::move(contact));
+    }
+  }
+}
+
+WaveBatch Waves::take_batch(NeighborId neighbor) {
+  constexpr std::size_t kMaxRecordCount = 64;
+  WaveBatch batch;
+  const auto outbox = outboxes_.find(neighbor);
+  if (outbox == outboxes_.end()) return batch;
+  auto& [requests, results] = outbox->second;
+  std::size_t record_count = 0;
+  for (; !requests.empty() && record_count++ < kMaxRecordCount; requests.pop_back())
+    batch.requests.push_back(requests.back());
+  for (record_count = 0; !results.empty() && record_count < kMaxContacts; results.pop_back()) {
+    record_count += 1 + results.back().contacts.size();
+    batch.results.push_back(std::move(results.back()));
+  }
+  if (requests.empty() && results.empty()) outboxes_.erase(outbox);
+  return batch;
+}
+
+void Waves::remove_neighbor(NeighborId neighbor) {
+  outboxes_.erase(neighbor);
+  std::erase_if(waves_, [&](const auto& wave) { return wave.second.parent == neighbor; });
+  for (auto& [id, wave] : waves_) {
+    if (wave.neighbors.erase(neighbor) > 0 && wave.is_forwarded) wave.result.has_failed = true;
+  }
+}
+
+void Waves::poll() {
+  for (; !expiries_.empty() && expiries_.front().first <= context_.now; expiries_.pop_front()) {
+    seen_ids_.erase(expiries_.front().second);
+    results_.erase(expiries_.front().second);
+  }
+  for (auto entry = waves_.begin(); entry != waves_.end();) {
+    Wave& wave = entry->second;
+    if (!wave.is_forwarded && can_forward(wave.request)) forward_wave(wave);
+    const bool is_complete = wave.is_forwarded && wave.neighbors.empty();
+    if (is_complete || context_.has_reached(wave.deadline)) {
+      wave.result.has_failed |= !is_complete;
+      finish_wave(wave);
+      entry = waves_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
+bool Waves::can_forward(const WaveRequest& request) const {
+  const Membership* required = groups_.find_group(request.required_group);
+  return required == nullptr ||
+         std::ranges::all_of(groups_.list_ancestors(*required), [&](const Membership* group) {
+           return group->is_ready ||
+                  (group->is_failed && group != required && group->routes.get_peers().empty());
+         });
+}
+
+void Waves::forward_wave(Wave& wave) {
+  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  wave.is_forwarded = true;
+  const Membership* group = groups_.find_group(wave.request.group);
+  if (group == nullptr) return;
+  for (const auto& [neighbor, peer] : group->routes.get_peers()) {
+    if (senders.contains(neighbor)) continue;
+    wave.neighbors.insert(neighbor);
+    get_outbox(neighbor).requests.push_back(wave.request);
+  }
+}
+
+void Waves::finish_wave(Wave& wave) {
+  const Membership* group = groups_.find_group(wave.request.group);
+  if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
+    add_local_contacts(*group, wave.result.contacts);
+  if (wave.parent != 0) {
+    get_outbox(wave.parent).results.push_back(std::move(wave.result));
+  } else {
+    results_[wave.request.id] = std::move(wave.result);
+    context_.request_pass();
+  }
+}
+
+void Waves::add_local_contacts(const Membership& group, std::vector<Contact>& contacts) {
+  const Ancestry ancestry = groups_.get_ancestry(context_.self);
+  HolderId child = 0;
+  if (contains(ancestry.groups, &group))
+    child = group.level == 1 ? context_.self : ancestry.groups[group.level - 2]->id;
+  // A contact behind connectivity identities gets the nearest real child.
+  for (Contact& contact : contacts) {
+    if (contact.child == 0) {
+      contact.child = child;
+      contact.child_distance = 0;
+    }
+  }
+  const bool needs_identity =
+      child == 0 || (group.level == 1 && !group.routes.is_bypassed(kAnchorDestination));
+  const NetworkId network_id = groups_.get_ancestry(group.id).network.id;
+  const auto add_contacts = [&](const NodeSummary& summary, const Path& path) {
+    if (summary.network.id != network_id) return;
+    for (const MembershipSummary& other : summary.memberships) {
+      if (other.level != group.level || other.id == group.id || !other.is_joinable) continue;
+      merge_contact(contacts, {other.id, other.free_slot_count, path, child, 0, needs_identity});
+    }
+  };
+  add_contacts(own_summary_, {});
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    add_contacts(summary, {links_.get_neighbor(neighbor).incarnation});
+  }
+}
+
+// Ties are broken at random, so that a search that is repeated after a conflict finds other children.
+void Waves::merge_contact(std::vector<Contact>& contacts, Contact contact) {
+  const auto known = std::ranges::find(contacts, contact.group, &Contact::group);
+  if (known != contacts.end()) {
+    const bool is_tie = contact.needs_identity == known->needs_identity;
+    if (is_tie ? context_.random.draw_below(2) == 0 : known->needs_identity) *known = std::move(contact);
+  } else if (contacts.size() < kMaxContacts) {
+    contacts.push_back(std::move(contact));
+  } else if (Contact& victim = contacts[context_.random.draw_below(kMaxContacts)];
+             victim.free_slot_count <= contact.free_slot_count) {
+    victim = std::move(contact);
+  }
+}
+
+WaveBatch& Waves::get_outbox(NeighborId neighbor) {
+  links_.request_transmission(neighbor);
+  return outboxes_[neighbor];
+}
+
+}  // namespace vento

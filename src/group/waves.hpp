@@ -1,0 +1,108 @@
+// Acknowledged floods inside a group (the echo algorithm).
+//
+// A wave leaves a node only after all its pending views and routes for that neighbor, and a host sends
+// packets only after updating the kernel. A completed wave therefore proves that every connected member has
+// applied what the initiator knew when it started the wave.
+#pragma once
+
+#include <deque>
+#include <set>
+
+#include "group/group_set.hpp"
+
+namespace vento {
+
+using WaveId = std::uint64_t;
+
+enum class WaveKind : std::uint8_t {
+  kBarrier,  ///< Each member first becomes ready in `required_group` and the groups above it.
+  kSurvey,   ///< Collects the adjacent groups of the same level and network.
+};
+
+/// An adjacent group, and a child of the surveyed group that could move there.
+struct Contact {
+  GroupId group = 0;
+  std::uint16_t free_slot_count = 0;
+  /// Leads to a member of `group`.
+  Path path;
+  HolderId child = 0;
+  /// The first `child_distance` nodes of `path` lead to a member of `child`.
+  std::uint8_t child_distance = 0;
+  /// The move would probably leave a connectivity identity.
+  bool needs_identity = false;
+
+  [[nodiscard]] bool is_valid() const { return child_distance <= path.size(); }
+  VENTO_FIELDS(group, free_slot_count, path, child, child_distance, needs_identity)
+};
+
+struct WaveRequest {
+  WaveId id = 0;
+  GroupId group = 0;
+  WaveKind kind{};
+  GroupId required_group = 0;
+
+  VENTO_FIELDS(id, group, kind, required_group)
+};
+
+struct WaveResult {
+  WaveId id = 0;
+  /// A link failed or the wave timed out, so some members may have been missed.
+  bool has_failed = false;
+  std::vector<Contact> contacts;
+
+  VENTO_FIELDS(id, has_failed, contacts)
+};
+
+struct WaveBatch {
+  std::vector<WaveRequest> requests;
+  std::vector<WaveResult> results;
+};
+
+class Waves {
+ public:
+  /// `own_summary` is what this node currently tells its neighbors.
+  Waves(Context& context, LinkLayer& links, const GroupSet& groups, const NodeSummary& own_summary)
+      : context_(context), links_(links), groups_(groups), own_summary_(own_summary) {}
+
+  WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0);
+  /// Every wave has a result within kWaveTimeout.
+  std::optional<WaveResult> take_result(WaveId id);
+
+  void handle_batch(NeighborId neighbor, WaveBatch batch);
+  /// Returns at most one message's worth.
+  WaveBatch take_batch(NeighborId neighbor);
+  void remove_neighbor(NeighborId neighbor);
+  void poll();
+
+ private:
+  struct Wave {
+    WaveRequest request;
+    /// 0 at the initiator.
+    NeighborId parent = 0;
+    Instant deadline;
+    bool is_forwarded = false;
+    /// Before forwarding, the neighbors that have the wave already; afterwards, those yet to answer.
+    std::set<NeighborId> neighbors;
+    WaveResult result;
+  };
+
+  [[nodiscard]] bool can_forward(const WaveRequest& request) const;
+  void forward_wave(Wave& wave);
+  void finish_wave(Wave& wave);
+  void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
+  void merge_contact(std::vector<Contact>& contacts, Contact contact);
+  WaveBatch& get_outbox(NeighborId neighbor);
+
+  Context& context_;
+  LinkLayer& links_;
+  const GroupSet& groups_;
+  const NodeSummary& own_summary_;
+  std::map<WaveId, Wave> waves_;
+  std::map<WaveId, WaveResult> results_;
+  /// Waves seen recently, and the same in order of expiry.
+  std::set<WaveId> seen_ids_;
+  std::deque<std::pair<Instant, WaveId>> expiries_;
+  std::map<NeighborId, WaveBatch> outboxes_;
+};
+
+}  // namespace vento

@@ -1,0 +1,115 @@
+#include "migration/border_watch.hpp"
+
+namespace vento {
+namespace {
+
+/// Returns the neighbor's own group of `level`, or its root if that is lower.
+const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int level) {
+  const MembershipSummary* found = nullptr;
+  for (const MembershipSummary& group : neighbor.memberships) {
+    if (group.is_preferred && group.level <= level && (found == nullptr || group.level > found->level))
+      found = &group;
+  }
+  return found;
+}
+
+}  // namespace
+
+std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
+                                             NetworkId excluded_network, GroupId preferred_group,
+                                             GroupId avoided_group) {
+  std::optional<JoinTarget> best;
+  std::tuple<NetworkRank, bool, bool, bool, std::int64_t, bool, int> best_rank;
+  for (const auto& [neighbor, summary] : groups.get_summaries()) {
+    if (summary.network.id == 0 || summary.network.id == excluded_network) continue;
+    const NeighborInfo& info = links.get_neighbor(neighbor);
+    for (const MembershipSummary& group : summary.memberships) {
+      if (group.level != 1 || !group.is_joinable) continue;
+      // Two members of one network may have different node counts for a moment.
+      const NetworkRank network =
+          summary.network.id == std::get<0>(best_rank).id ? std::get<0>(best_rank) : summary.network;
+      const decltype(best_rank) rank{network,
+                                     group.id == preferred_group,
+                                     group.free_slot_count > 0,
+                                     group.id != avoided_group,
+                                     -std::int64_t{info.cost},
+                                     group.is_preferred,
+                                     group.free_slot_count};
+      if (best && rank <= best_rank) continue;
+      best = {info.incarnation, &summary, &group};
+      best_rank = rank;
+    }
+  }
+  return best;
+}
+
+void BorderWatch::poll() {
+  announce_urgency();
+  const Ancestry ancestry = groups_.get_ancestry(context_.self);
+  const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
+  failure_timer_.update(context_, has_binding && !ancestry.is_complete());
+  if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, kRejoinDelay))) return;
+
+  const auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
+  if (!target || target->summary->network < ancestry.network) {
+    last_order_ = {};
+    return;
+  }
+  // If the failed group works at the neighbor, its routes are about to arrive.
+  const MembershipSummary* shared = ancestry.failed_group != nullptr
+                                        ? target->summary->find_membership(ancestry.failed_group->id)
+                                        : nullptr;
+  const bool is_moving = std::ranges::any_of(ancestry.groups, [](const Membership* group) {
+    return group->view.holder.find_binding(BindingState::kAnnounced) != nullptr;
+  });
+  if (!is_moving && (shared == nullptr || !shared->is_preferred)) order_move(ancestry, *target);
+}
+
+const Membership* BorderWatch::select_block(const Ancestry& ancestry, const NodeSummary& neighbor) const {
+  // A merge may make a network one level taller than its size requires, but no more.
+  const std::uint64_t node_count = std::uint64_t{ancestry.network.node_count} + neighbor.network.node_count;
+  int max_root_level = 2;
+  while (max_root_level < kTopLevel && context_.get_node_capacity(max_root_level - 1) < node_count)
+    ++max_root_level;
+  if (const MembershipSummary* root = find_preferred_group(neighbor, kTopLevel))
+    max_root_level = std::max<int>(max_root_level, root->level);
+
+  const auto block =
+      std::find_if(ancestry.groups.rbegin(), ancestry.groups.rend(), [&](const Membership* group) {
+        return !group->view.is_sparse && group->level < max_root_level &&
+               context_.has_parent_level(group->level);
+      });
+  return block == ancestry.groups.rend() ? nullptr : *block;
+}
+
+void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target) {
+  const Membership* block = select_block(ancestry, *target.summary);
+  const HolderId holder = block != nullptr ? block->id : context_.self;
+  const int level = block != nullptr ? block->level : 0;
+  const MembershipSummary* destination =
+      block != nullptr ? find_preferred_group(*target.summary, level + 1) : target.group;
+  const std::pair order(holder, target.summary->network.id);
+  if (std::exchange(last_order_, order) != order) retry_timer_ = {};
+  if (destination == nullptr || (block == nullptr && !mover_.is_idle()) ||
+      !retry_timer_.take_attempt(context_))
+    return;
+  send_order(relay_, {}, level,
+             {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
+}
+
+// A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.
+void BorderWatch::announce_urgency() {
+  std::map<GroupId, ConditionTimer> timers;
+  for (auto& [id, group] : groups_.get_memberships()) {
+    bool is_urgent = false;
+    if (group.is_failed && group.routes.get_peers().size() < groups_.get_summaries().size()) {
+      ConditionTimer& timer = timers[id] = urgency_timers_[id];
+      timer.update(context_, true);
+      is_urgent = timer.has_lasted(context_, kRejoinDelay);
+    }
+    group.routes.set_origin({kUrgentDestination}, is_urgent);
+  }
+  urgency_timers_ = std::move(timers);
+}
+
+}  // namespace vento

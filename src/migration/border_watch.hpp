@@ -1,0 +1,56 @@
+// Starts merges and split repairs at a node that has a neighbor in a greater network.
+//
+// The node picks the largest of its groups that still works and is dense enough to keep, and orders that
+// group's coordinator to move it next to the neighbor. The rule keeps no state: once a block has moved, the
+// nodes behind it have a neighbor in a greater network in turn. Below a failed group, every network is
+// greater.
+#pragma once
+
+#include "migration/mover.hpp"
+
+namespace vento {
+
+/// A neighbor, and a group that can be joined through it.
+struct JoinTarget {
+  Incarnation neighbor = 0;
+  const NodeSummary* summary = nullptr;
+  const MembershipSummary* group = nullptr;
+};
+
+/// Returns the best level-1 group in the greatest adjacent network other than `excluded_network`.
+/// `preferred_group` wins within its network, and `avoided_group` loses.
+std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
+                                             NetworkId excluded_network, GroupId preferred_group,
+                                             GroupId avoided_group);
+
+class BorderWatch {
+ public:
+  /// `mover` is the node's own.
+  BorderWatch(const Services& services, const LinkLayer& links, const Mover& mover)
+      : context_(services.context),
+        groups_(services.groups),
+        relay_(services.relay),
+        links_(links),
+        mover_(mover) {}
+
+  void poll();
+
+ private:
+  void announce_urgency();
+  /// Returns null if the node has to move alone.
+  [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const NodeSummary& neighbor) const;
+  void order_move(const Ancestry& ancestry, const JoinTarget& target);
+
+  Context& context_;
+  GroupSet& groups_;
+  Relay& relay_;
+  const LinkLayer& links_;
+  const Mover& mover_;
+  ConditionTimer failure_timer_;
+  std::map<GroupId, ConditionTimer> urgency_timers_;
+  /// The holder and the network of the last order.
+  std::pair<HolderId, NetworkId> last_order_;
+  RetryTimer retry_timer_;
+};
+
+}  // namespace vento

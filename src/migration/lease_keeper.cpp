@@ -1,0 +1,158 @@
+#include "migration/lease_keeper.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+using Operation = SlotRequest::Operation;
+
+void LeaseKeeper::handle_reply(const SlotReply& reply) {
+  auto& bindings = holder_.state.bindings;
+  const auto binding = std::ranges::find_if(
+      bindings, [&](const Binding& other) { return other.grant == reply.grant && !other.is_root(); });
+  const auto lease = leases_.find(reply.grant);
+  if (binding == bindings.end() || lease == leases_.end()) return;
+  if (reply.result == SlotReply::Result::kNotHeld) {
+    bindings.erase(binding);
+  } else if (reply.result == SlotReply::Result::kRenewed) {
+    // A group floods every new deadline, so the small gain from a report is not worth taking.
+    const Instant deadline = reply.send_time + reply.lease_duration;
+    if (deadline - binding->deadline > reply.lease_duration / kRenewalsPerLease / 2)
+      binding->deadline = deadline;
+    lease->second.duration = reply.lease_duration;
+    if (reply.send_time >= lease->second.report_time) {
+      lease->second.acknowledged_report = lease->second.sent_report;
+      lease->second.retry_timer = {};
+    }
+  }
+}
+
+void LeaseKeeper::poll(NodeCounts counts) {
+  // A revocation is confirmed only once it is committed.
+  if (update_revocations()) {
+    context_.request_pass();
+    return;
+  }
+  const auto removed_count = std::erase_if(holder_.state.bindings, [&](const Binding& binding) {
+    // A new coordinator may not know the latest deadline, so it first tries to renew.
+    const bool has_expired =
+        context_.has_reached(binding.deadline) && context_.has_reached(start_time_ + kRequestTimeout);
+    if (binding.is_root()) return binding.is_sealed && has_expired;
+    Lease& lease = leases_
+                       .try_emplace(binding.grant,
+                                    Lease{.duration = context_.lease_duration,
+                                          .acknowledged_report = {.counts = {holder_.level == 0 ? 1U : 0U}}})
+                       .first->second;
+    if (binding.state == BindingState::kDropped) return poll_release(binding, lease);
+    if (has_expired) {
+      context_.log_event("lease_expired",
+                         fmt::format("level {} holder {:016x} lost its slot in group {:016x}", holder_.level,
+                                     holder_.id, binding.parent));
+    } else {
+      poll_renewal(binding, lease, counts);
+    }
+    return has_expired;
+  });
+  if (removed_count > 0) context_.request_pass();
+  std::erase_if(leases_, [&](const auto& lease) {
+    return std::ranges::find(holder_.state.bindings, lease.first, &Binding::grant) ==
+           holder_.state.bindings.end();
+  });
+}
+
+std::vector<const Binding*> LeaseKeeper::list_pending_revocations(const Binding& binding) const {
+  std::vector<const Binding*> revoked;
+  const Membership* parent = groups_.find_group(binding.parent);
+  if (parent == nullptr) return revoked;
+  for (const Membership* ancestor : groups_.list_ancestors(*parent)) {
+    for (const Binding& upper : ancestor->view.holder.bindings) {
+      if (upper.state == BindingState::kDropped) revoked.push_back(&upper);
+    }
+  }
+  return revoked;
+}
+
+bool LeaseKeeper::update_revocations() {
+  auto& revoked_grants = holder_.state.revoked_grants;
+  // Once the last lease under a grant has ended, no view can make it usable.
+  const auto expired_count = std::erase_if(revoked_grants, [&](GrantId grant) {
+    const auto entry =
+        revocation_expiries_.try_emplace(grant, context_.now + get_reuse_delay(context_.lease_duration))
+            .first;
+    return context_.has_reached(entry->second) && revocation_expiries_.erase(grant) > 0;
+  });
+  const std::size_t known_count = revoked_grants.size();
+  for (const Binding& binding : holder_.state.bindings) {
+    for (const Binding* revoked : list_pending_revocations(binding)) {
+      if (contains(revoked_grants, revoked->grant)) continue;
+      revoked_grants.push_back(revoked->grant);
+      revocation_expiries_[revoked->grant] =
+          context_.now + get_reuse_delay(std::max(context_.lease_duration, revoked->deadline - context_.now));
+    }
+  }
+  return expired_count > 0 || revoked_grants.size() > known_count;
+}
+
+void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts) {
+  const Membership* parent = groups_.find_group(binding.parent);
+  const Route* coordinator = parent != nullptr ? find_coordinator(parent->routes) : nullptr;
+  if (coordinator == nullptr) {
+    lease.retry_timer = {};
+    return;
+  }
+  Report report{counts};
+  for (const Binding* revoked : list_pending_revocations(binding)) {
+    if (!is_confirmed_(revoked->grant)) continue;
+    report.confirmed_revocations.push_back(revoked->grant);
+    report.coordinator_term = VoterState::from_value(coordinator->value).coordinator_term;
+  }
+  const bool has_confirmation = !report.confirmed_revocations.empty() && report != lease.acknowledged_report;
+  const bool has_new_counts =
+      counts != lease.acknowledged_report.counts || counts != lease.sent_report.counts;
+  const Duration renewal_interval = lease.duration / kRenewalsPerLease;
+  const Instant renewal_time = binding.deadline - lease.duration + renewal_interval;
+
+  if (report != lease.sent_report &&
+      (has_confirmation || !has_new_counts || context_.has_reached(lease.report_time + kReportInterval))) {
+    lease.sent_report = report;
+    lease.report_time = context_.now;
+    lease.retry_timer = {};
+  }
+  if (has_confirmation || lease.sent_report.counts != lease.acknowledged_report.counts ||
+      context_.has_reached(renewal_time + renewal_interval)) {
+    if (lease.retry_timer.take_attempt(context_)) send_request(binding, lease, Operation::kRenewNow);
+  } else if (context_.has_reached(renewal_time) &&
+             context_.has_reached(lease.send_time + renewal_interval / 2)) {
+    send_request(binding, lease, Operation::kRenew);
+  }
+}
+
+bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
+  const bool is_new = lease.release_deadline == kNever;
+  if (is_new) lease.release_deadline = context_.now + kReleaseTimeout;
+  const bool is_confirmed = is_confirmed_(binding.grant);
+  if (std::exchange(lease.is_release_sent, is_confirmed) != is_confirmed || is_new) lease.retry_timer = {};
+  if (lease.retry_timer.take_attempt(context_))
+    send_request(binding, lease, is_confirmed ? Operation::kRelease : Operation::kLeave);
+  const Membership* parent = groups_.find_group(binding.parent);
+  return parent == nullptr || parent->is_failed || context_.has_reached(lease.release_deadline);
+}
+
+void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation operation) {
+  lease.send_time = context_.now;
+  const Membership* parent = groups_.find_group(binding.parent);
+  const Route* coordinator = parent != nullptr ? find_coordinator(parent->routes) : nullptr;
+  relay_.send_message(coordinator != nullptr ? coordinator->path : Path(),
+                      SlotRequest{operation,
+                                  binding.parent,
+                                  holder_.id,
+                                  static_cast<std::uint8_t>(holder_.level),
+                                  binding.grant,
+                                  context_.now,
+                                  {},
+                                  lease.sent_report.counts,
+                                  lease.sent_report.confirmed_revocations},
+                      {.coordinator_of = binding.parent});
+}
+
+}  // namespace vento

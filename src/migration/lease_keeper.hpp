@@ -1,0 +1,72 @@
+// The holder's side of its slots: renewal, reports to the parent, revocation and release.
+//
+// A group's slot may be reused at once only if no kernel below it has a locator under it. The group therefore
+// revokes the grant; every holder below records that and confirms it to its own coordinator, a group only
+// after all its slots have. If one confirmation is missing, the slot is not released and expires instead.
+#pragma once
+
+#include <functional>
+
+#include "migration/mover.hpp"
+
+namespace vento {
+
+class LeaseKeeper {
+ public:
+  /// Returns whether no kernel below the holder has a locator under a revoked grant.
+  using ConfirmationFunction = std::function<bool(GrantId)>;
+
+  LeaseKeeper(const Services& services, const Holder& holder, ConfirmationFunction is_confirmed)
+      : context_(services.context),
+        groups_(services.groups),
+        relay_(services.relay),
+        holder_(holder),
+        is_confirmed_(std::move(is_confirmed)),
+        start_time_(context_.now) {}
+
+  void handle_reply(const SlotReply& reply);
+  /// For a group, call only while its bindings and revoked grants are committed and published.
+  void poll(NodeCounts counts);
+
+ private:
+  /// What a parent's coordinator knows about the holder.
+  struct Report {
+    NodeCounts counts;
+    std::vector<GrantId> confirmed_revocations;
+    /// Confirmations are not replicated, so a new coordinator needs them again.
+    std::uint64_t coordinator_term = 0;
+
+    bool operator==(const Report&) const = default;
+  };
+
+  struct Lease {
+    Duration duration{};
+    Report acknowledged_report;
+    Report sent_report;
+    /// When sent_report was first sent, and when any request was last sent.
+    Instant report_time{};
+    Instant send_time{};
+    RetryTimer retry_timer;
+    Instant release_deadline = kNever;
+    bool is_release_sent = false;
+  };
+
+  /// Returns whether the set of revoked grants changed.
+  bool update_revocations();
+  [[nodiscard]] std::vector<const Binding*> list_pending_revocations(const Binding& binding) const;
+  void poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts);
+  /// Returns whether the holder has stopped trying.
+  bool poll_release(const Binding& binding, Lease& lease);
+  void send_request(const Binding& binding, Lease& lease, SlotRequest::Operation operation);
+
+  Context& context_;
+  GroupSet& groups_;
+  Relay& relay_;
+  Holder holder_;
+  ConfirmationFunction is_confirmed_;
+  Instant start_time_;
+  std::map<GrantId, Lease> leases_;
+  std::map<GrantId, Instant> revocation_expiries_;
+};
+
+}  // namespace vento

@@ -1,0 +1,275 @@
+#include "migration/mover.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+using Operation = SlotRequest::Operation;
+using Result = SlotReply::Result;
+
+void Mover::handle_order(MoveOrder order, const Path& return_path) {
+  order.path = join_paths(context_.self, return_path, order.path);
+  pending_order_ = std::move(order);
+  pending_order_expiry_ = context_.now + kRequestTimeout;
+  context_.request_pass();
+}
+
+bool Mover::can_start() const {
+  return state_ == State::kIdle && holder_.state.bindings.size() < kMaxBindings &&
+         holder_.state.find_binding(BindingState::kAnnounced) == nullptr;
+}
+
+void Mover::poll(NodeCounts counts) {
+  if (state_ == State::kIdle && holder_.state.find_binding(BindingState::kAnnounced) != nullptr) {
+    enter_state(State::kAttach);
+  } else if (state_ == State::kIdle && drain_end_ == kNever &&
+             holder_.state.find_binding(BindingState::kDraining) != nullptr) {
+    enter_state(State::kSwitch);
+  }
+  poll_order();
+  switch (state_) {
+    case State::kIdle:
+      break;
+    case State::kCommit:
+      poll_commit(counts);
+      break;
+    case State::kAttach:
+    case State::kAnnounce:
+    case State::kConfirm:
+      poll_announcement();
+      break;
+    case State::kSwitch:
+      poll_switch();
+      break;
+  }
+  poll_drain();
+}
+
+void Mover::poll_order() {
+  if (!pending_order_) return;
+  const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
+  if (!redirects_request && !(can_start() && context_.has_reached(next_request_))) {
+    if (context_.has_reached(pending_order_expiry_)) pending_order_.reset();
+    return;
+  }
+  MoveOrder order = *std::exchange(pending_order_, std::nullopt);
+  if (redirects_request) {
+    withdraw_request();
+    order.reason = order_.reason;
+  } else if (!is_applicable(order)) {
+    return;
+  }
+  order_ = std::move(order);
+
+  const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge;
+  request_ = {must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
+              static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
+  if (const auto previous = std::exchange(next_previous_locator_, std::nullopt)) {
+    request_.previous_locator = previous->address;
+    reclaim_deadline_ = previous->kernel_deadline;
+    if (context_.now < reclaim_deadline_) request_.operation = Operation::kReclaim;
+  }
+  enter_state(State::kCommit);
+}
+
+bool Mover::is_applicable(const MoveOrder& order) const {
+  const Binding* active = holder_.state.find_binding(BindingState::kActive);
+  if (active != nullptr && active->parent == order.destination) return false;
+  switch (order.reason) {
+    case MoveReason::kJoin:
+      return !groups_.get_ancestry(holder_.id).is_complete();
+    case MoveReason::kMerge: {
+      const NetworkRank network = groups_.get_ancestry(holder_.id).network;
+      return network.id != order.network.id && network < order.network;
+    }
+    case MoveReason::kMigrationPath:
+    case MoveReason::kDivision:
+    case MoveReason::kCoalescing:
+      return active != nullptr && active->parent == order.source;
+    default:
+      return false;
+  }
+}
+
+void Mover::poll_commit(NodeCounts counts) {
+  if (context_.has_reached(deadline_)) {
+    withdraw_request();
+    enter_state(State::kIdle);
+  } else if (retry_timer_.take_attempt(context_)) {
+    request_.send_time = context_.now;
+    request_.lease_duration = context_.lease_duration;
+    request_.counts = {counts.reachable};
+    request_.network = groups_.get_ancestry(holder_.id).network;
+    relay_.send_message(order_.path, request_, {.coordinator_of = request_.group});
+  }
+}
+
+void Mover::withdraw_request() {
+  // A reclaimed slot covers a locator that is in the kernel already, so it has to expire instead.
+  if (request_.replaced_grant != 0) return;
+  relay_.send_message(
+      order_.path,
+      SlotRequest{Operation::kRelease, request_.group, holder_.id, request_.holder_level, request_.grant},
+      {.coordinator_of = request_.group});
+}
+
+void Mover::handle_reply(const SlotReply& reply) {
+  if (state_ != State::kCommit || reply.grant != request_.grant) return;
+  if (reply.result == Result::kGranted) {
+    accept_grant(reply);
+  } else if (reply.result == Result::kWaiting) {
+    deadline_ = std::min(context_.now + kRequestTimeout, state_time_ + 2 * kMoveTimeout);
+  } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
+    request_.replaced_grant = reply.current_grant;
+    retry_timer_ = {};
+  } else {
+    if (reply.result == Result::kExhausted) {
+      if (!refusal_time_) context_.log_event("join_refused", "the address space is exhausted");
+      refusal_time_ = context_.now;
+    }
+    withdraw_request();
+    next_request_ =
+        context_.now + context_.random.add_jitter(reply.result == Result::kExhausted ? kRefusalLifetime
+                                                                                     : kRetryInterval / 4);
+    enter_state(State::kIdle);
+  }
+}
+
+void Mover::accept_grant(const SlotReply& reply) {
+  for (const GrantId grant : reply.revoked_grants) {
+    if (!contains(holder_.state.revoked_grants, grant)) holder_.state.revoked_grants.push_back(grant);
+  }
+  // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
+  const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
+  holder_.state.add_binding({.parent = request_.group,
+                             .position = reply.position,
+                             .grant = reply.grant,
+                             .state = is_first ? BindingState::kActive : BindingState::kAnnounced,
+                             .deadline = reply.send_time + reply.lease_duration});
+  refusal_time_.reset();
+  enter_state(is_first ? State::kIdle : State::kAttach);
+}
+
+void Mover::found_network() {
+  order_ = {MoveReason::kSplit};
+  holder_.state.add_binding({.network_id = context_.random.draw_id(),
+                             .grant = context_.random.draw_id(),
+                             .state = BindingState::kAnnounced});
+  enter_state(State::kAttach);
+}
+
+void Mover::replace_active_binding(const Binding& binding) {
+  order_ = {.reason = MoveReason::kRedirect, .destination = binding.parent};
+  holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
+  holder_.state.add_binding(binding);
+  enter_state(State::kSwitch);
+}
+
+void Mover::drop_all_bindings() {
+  for (const BindingState state :
+       {BindingState::kActive, BindingState::kDraining, BindingState::kAnnounced}) {
+    if (holder_.state.find_binding(state) != nullptr) drop_bindings(state);
+  }
+}
+
+void Mover::poll_announcement() {
+  const Binding* binding = holder_.state.find_binding(BindingState::kAnnounced);
+  const Membership* destination = binding != nullptr ? groups_.find_group(binding->parent) : nullptr;
+  failure_timer_.update(context_, destination != nullptr && destination->is_failed &&
+                                      (destination->is_ready || destination->routes.get_peers().empty()));
+  if (binding == nullptr || context_.has_reached(deadline_) ||
+      failure_timer_.has_lasted(context_, kRejoinDelay)) {
+    context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
+                                                     holder_.id, get_step_name()));
+    drop_bindings(BindingState::kAnnounced);
+    enter_state(State::kIdle);
+    return;
+  }
+  order_.destination = binding->parent;
+  if (state_ == State::kAttach && (destination == nullptr || destination->is_ready))
+    enter_state(State::kAnnounce);
+  if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
+  if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) {
+    holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
+    holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
+    enter_state(State::kSwitch);
+  }
+}
+
+void Mover::poll_switch() {
+  const Binding* active = holder_.state.find_binding(BindingState::kActive);
+  if (active == nullptr || run_wave(holder_.id, active->parent) || context_.has_reached(deadline_)) {
+    drain_end_ = context_.now + get_drain_time();
+    enter_state(State::kIdle);
+  }
+}
+
+Duration Mover::get_drain_time() const {
+  // The waves of this move measured how long packets take to cross the groups involved.
+  const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
+  if (context_.now - context_.start_time < kStartupPeriod) return kStartupDrainTime + transit_time;
+  return (order_.reason == MoveReason::kMerge ? kMergeDrainTime : kDrainTime) + transit_time;
+}
+
+void Mover::poll_drain() {
+  if (!context_.has_reached(drain_end_)) return;
+  // If the new binding has failed meanwhile, an old locator may be the only one that works.
+  if (!groups_.get_ancestry(holder_.id).is_complete() && holder_.state.bindings.size() < kMaxBindings) return;
+  drain_end_ = kNever;
+  drop_bindings(BindingState::kDraining);
+}
+
+void Mover::drop_bindings(BindingState state) {
+  std::erase_if(holder_.state.bindings,
+                [&](const Binding& binding) { return binding.state == state && binding.is_root(); });
+  for (const Binding& binding : holder_.state.bindings) {
+    if (binding.state == state && holder_.level > 0) holder_.state.revoked_grants.push_back(binding.grant);
+  }
+  holder_.state.change_state(state, BindingState::kDropped);
+  context_.request_pass();
+}
+
+bool Mover::run_wave(GroupId group, GroupId required_group) {
+  if (wave_ != 0) {
+    const auto result = waves_.take_result(wave_);
+    if (!result || !result->has_failed) return result.has_value();
+  }
+  wave_ = waves_.start_wave(group, WaveKind::kBarrier, required_group);
+  return false;
+}
+
+void Mover::enter_state(State state) {
+  state_ = state;
+  state_time_ = context_.now;
+  wave_ = 0;
+  retry_timer_ = {};
+  deadline_ = context_.now + (state == State::kCommit ? kRequestTimeout : kMoveTimeout);
+  if (state == State::kAttach) {
+    grant_time_ = context_.now;
+    failure_timer_.reset();
+  }
+  if (state == State::kSwitch) drain_end_ = kNever;
+  context_.request_pass();
+  if (state == State::kIdle) return;
+  context_.log_event("move_step",
+                     fmt::format("{}: level {} holder {:016x} to group {:016x} ({})", get_step_name(),
+                                 holder_.level, holder_.id, order_.destination, get_reason_name()),
+                     holder_.level);
+}
+
+bool Mover::was_refused_within(Duration interval) const {
+  return refusal_time_ && !context_.has_reached(*refusal_time_ + interval);
+}
+
+std::string_view Mover::get_step_name() const {
+  constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "drain"};
+  return kNames.at(static_cast<std::size_t>(state_));
+}
+
+std::string_view Mover::get_reason_name() const {
+  constexpr std::array kNames{"join",  "migration path", "division", "coalescing",
+                              "merge", "new top level",  "split"};
+  return kNames.at(static_cast<std::size_t>(order_.reason));
+}
+
+}  // namespace vento

@@ -1,0 +1,107 @@
+// The one move operation, for a node or, at its coordinator, for a group. Join, migration, division, merge
+// and split repair differ only in who gives the order.
+//
+//   kCommit    Ask the destination for a slot. The grant attaches the nodes that relay it.
+//   kAttach    Publish the binding. The members join the destination's scope and learn its routes.
+//   kAnnounce  A wave through the mover: every member has the new locator and originates the new prefix.
+//   kConfirm   A wave through the destination: every member routes the new prefix.
+//   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
+//   kIdle      Older bindings drain and are dropped. LeaseKeeper releases them.
+//
+// After kCommit the bindings hold the whole state, so a successor coordinator finishes the move from the
+// table.
+#pragma once
+
+#include "placement/messages.hpp"
+
+namespace vento {
+
+struct Holder {
+  HolderId id = 0;
+  int level = 0;
+  /// For a group, the working copy in its slot table.
+  HolderState& state;
+};
+
+/// The locator that a restarted node would like back.
+struct PreviousLocator {
+  Ipv6Address address{};
+  /// Until this time the locator is in the node's own kernel.
+  Instant kernel_deadline{};
+};
+
+class Mover {
+ public:
+  enum class State : std::uint8_t { kIdle, kCommit, kAttach, kAnnounce, kConfirm, kSwitch };
+
+  Mover(const Services& services, const Holder& holder)
+      : context_(services.context),
+        groups_(services.groups),
+        waves_(services.waves),
+        relay_(services.relay),
+        holder_(holder) {}
+
+  /// Keeps `order` briefly, and obeys it if it still applies when the holder is free.
+  void handle_order(MoveOrder order, const Path& return_path);
+  void handle_reply(const SlotReply& reply);
+  /// Applies to the next request only.
+  void set_previous_locator(const PreviousLocator& locator) { next_previous_locator_ = locator; }
+  /// Moves the group to a new network ID, which needs no grant. Requires can_start().
+  void found_network();
+  /// Switches at once to a binding that gives the same prefix as the active one. Requires can_start().
+  void replace_active_binding(const Binding& binding);
+  /// Gives up the slots of a group that has no holders.
+  void drop_all_bindings();
+  /// For a group, call only while its bindings are committed and published.
+  void poll(NodeCounts counts);
+
+  [[nodiscard]] bool can_start() const;
+  [[nodiscard]] bool is_idle() const { return state_ == State::kIdle && !pending_order_; }
+  [[nodiscard]] State get_state() const { return state_; }
+  [[nodiscard]] GroupId get_destination() const { return order_.destination; }
+  [[nodiscard]] std::string_view get_step_name() const;
+  [[nodiscard]] std::string_view get_reason_name() const;
+  /// Returns whether the last request ended with an exhausted address space, less than `interval` ago.
+  [[nodiscard]] bool was_refused_within(Duration interval) const;
+  [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
+
+ private:
+  void poll_order();
+  [[nodiscard]] bool is_applicable(const MoveOrder& order) const;
+  void poll_commit(NodeCounts counts);
+  void accept_grant(const SlotReply& reply);
+  void withdraw_request();
+  void poll_announcement();
+  void poll_switch();
+  void poll_drain();
+  /// Returns whether the wave of the current state has completed. Starts or repeats it as needed.
+  bool run_wave(GroupId group, GroupId required_group);
+  void drop_bindings(BindingState state);
+  [[nodiscard]] Duration get_drain_time() const;
+  void enter_state(State state);
+
+  Context& context_;
+  GroupSet& groups_;
+  Waves& waves_;
+  Relay& relay_;
+  Holder holder_;
+  State state_ = State::kIdle;
+  MoveOrder order_;
+  std::optional<MoveOrder> pending_order_;
+  Instant pending_order_expiry_{};
+  SlotRequest request_;
+  std::optional<PreviousLocator> next_previous_locator_;
+  Instant reclaim_deadline_{};
+  RetryTimer retry_timer_;
+  ConditionTimer failure_timer_;
+  WaveId wave_ = 0;
+  Instant grant_time_{};
+  Instant state_time_{};
+  /// The timeout of the current state.
+  Instant deadline_{};
+  Instant drain_end_ = kNever;
+  Instant next_request_{};
+  std::optional<Instant> refusal_time_;
+};
+
+}  // namespace vento

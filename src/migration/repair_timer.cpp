@@ -1,0 +1,48 @@
+#include "migration/repair_timer.hpp"
+
+namespace vento {
+
+bool RepairTimer::poll() {
+  const Ancestry ancestry = groups_.get_ancestry(holder_.id);
+  const bool has_failed = !ancestry.is_complete() && ancestry.groups.empty();
+  failure_timer_.update(context_, has_failed);
+  if (!has_failed) {
+    founding_time_ = kNever;
+    return false;
+  }
+  // There is no point in waiting for a link to return if the binding will not last until then.
+  const Membership* parent = ancestry.failed_group;
+  const Binding* binding = holder_.state.find_binding(BindingState::kActive);
+  const bool is_urgent = parent == nullptr || binding == nullptr || parent->view.is_closed ||
+                         parent->routes.find_route(kUrgentDestination) != nullptr ||
+                         context_.has_reached(binding->deadline - 3 * kRepairRankDelay);
+  if (founding_time_ == kNever &&
+      failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
+    founding_time_ = context_.now + get_rank_delay(parent);
+  }
+  // A node that was refused has a network next to it, and a second one would only be refused as well.
+  if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
+      (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {
+    return false;
+  }
+  failure_timer_.reset();
+  founding_time_ = kNever;
+  return true;
+}
+
+Duration RepairTimer::get_rank_delay(const Membership* parent) const {
+  const Duration random_delay = context_.random.add_jitter(kRepairRankDelay);
+  if (parent == nullptr) return random_delay;
+  const bool is_lowest = std::ranges::none_of(
+      parent->routes.list_routes(DestinationKind::kChild),
+      [&](const Route* route) { return route->cost < kFailedGroupCost && route->value < holder_.id; });
+  const bool has_larger_founder =
+      std::ranges::any_of(groups_.list_ancestors(*parent), [&](const Membership* ancestor) {
+        return ancestor != parent &&
+               std::ranges::any_of(ancestor->routes.list_routes(DestinationKind::kChild),
+                                   [](const Route* route) { return route->cost < kFailedGroupCost; });
+      });
+  return is_lowest && !has_larger_founder ? Duration{} : random_delay;
+}
+
+}  // namespace vento

@@ -1,0 +1,31 @@
+// Decides when a holder whose parent has failed founds a network, the way out that needs no permission.
+//
+// Most such holders never do: they move to an adjacent working group first (see BorderWatch). Upper levels
+// found before lower ones, and the lowest ID before its siblings, so that the others can join the new
+// network.
+#pragma once
+
+#include "migration/mover.hpp"
+
+namespace vento {
+
+class RepairTimer {
+ public:
+  RepairTimer(const Services& services, const Holder& holder, const Mover& mover)
+      : context_(services.context), groups_(services.groups), holder_(holder), mover_(mover) {}
+
+  /// Returns whether the holder should found a network now. Call in every pass.
+  bool poll();
+
+ private:
+  [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;
+
+  Context& context_;
+  const GroupSet& groups_;
+  Holder holder_;
+  const Mover& mover_;
+  ConditionTimer failure_timer_;
+  Instant founding_time_ = kNever;
+};
+
+}  // namespace vento

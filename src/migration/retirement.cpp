@@ -1,0 +1,146 @@
+#include "migration/retirement.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+Retirement::Retirement(const Services& services, std::function<bool(GroupId)> has_seat)
+    : context_(services.context),
+      groups_(services.groups),
+      relay_(services.relay),
+      has_seat_(std::move(has_seat)) {
+  relay_.set_handler<Probe>([this](const Probe& probe, const Path&) { handle_probe(probe); });
+  relay_.set_handler<ProbeReply>([this](const ProbeReply& reply, const Path&) { handle_reply(reply); });
+}
+
+void Retirement::handle_probe(Probe probe) {
+  if (get_state(probe.group) == State::kRetiring && probe.return_path.back() < context_.self)
+    cancel_attempt(identities_.at(probe.group));
+  const Membership* group = groups_.find_group(probe.group);
+  const auto is_peer = [&](Incarnation node) {
+    return std::ranges::any_of(group->routes.get_peers(),
+                               [&](const auto& peer) { return peer.second.incarnation == node; });
+  };
+  const bool is_accepted = group != nullptr && get_state(probe.group) == State::kNeeded &&
+                           is_peer(probe.return_path.front()) &&
+                           (probe.remaining_path.empty() || is_peer(probe.remaining_path.front()));
+  if (!is_accepted || probe.remaining_path.empty()) {
+    relay_.send_message(probe.return_path, ProbeReply{probe.group, probe.nonce, is_accepted});
+    return;
+  }
+  const Incarnation next_hop = probe.remaining_path.front();
+  probe.remaining_path.erase(probe.remaining_path.begin());
+  probe.return_path.insert(probe.return_path.begin(), context_.self);
+  relay_.send_message({next_hop}, probe);
+}
+
+void Retirement::handle_reply(const ProbeReply& reply) {
+  const auto identity = identities_.find(reply.group);
+  if (identity != identities_.end() && identity->second.pending_nonces.erase(reply.nonce) > 0 &&
+      !reply.has_arrived) {
+    cancel_attempt(identity->second);
+  }
+}
+
+void Retirement::poll() {
+  std::vector<GroupId> retired;
+  for (auto& [id, group] : groups_.get_memberships()) {
+    if (group.is_implied) {
+      identities_.erase(id);
+      group.routes.set_penalties(0, 0);
+      continue;
+    }
+    Identity& identity = identities_[id];
+    if (identity.anchor_penalty == 0) {
+      identity.anchor_penalty =
+          kIdentityPenalty + static_cast<std::uint32_t>(context_.random.draw_below(kIdentityPenalty));
+      identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
+    }
+    if (poll_identity(group, identity)) {
+      context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
+      retired.push_back(id);
+    } else {
+      group.routes.set_penalties(get_anchor_penalty(group, identity),
+                                 identity.state == State::kDraining ? kDrainPenalty : 0);
+    }
+  }
+  for (const GroupId id : retired) {
+    identities_.erase(id);
+    groups_.detach_group(id);
+  }
+}
+
+bool Retirement::poll_identity(Membership& group, Identity& identity) {
+  const RouteScope& routes = group.routes;
+  // A failed group without holders has nobody left to connect.
+  identity.empty_timer.update(context_,
+                              group.is_failed && routes.list_routes(DestinationKind::kChild).empty());
+  const bool is_pinned = !context_.has_reached(group.pinned_until);
+  if (!is_pinned && identity.empty_timer.has_lasted(
+                        context_, group.view.is_closed ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+    return true;
+
+  const bool must_stay = is_pinned || has_seat_(group.id);
+  if (identity.state != State::kNeeded) {
+    const bool has_new_peer = std::ranges::any_of(routes.get_peers(), [&](const auto& peer) {
+      const auto known = identity.peers.find(peer.first);
+      return known == identity.peers.end() || known->second != peer.second.handle;
+    });
+    if (must_stay || has_new_peer || context_.has_reached(identity.deadline)) cancel_attempt(identity);
+  }
+  if (must_stay) return false;
+  if (routes.get_peers().size() <= 1) return true;
+
+  if (identity.state == State::kNeeded && routes.is_bypassed(kAnchorDestination) &&
+      context_.has_reached(identity.deadline)) {
+    start_probes(group, identity);
+  } else if (identity.state == State::kRetiring && identity.pending_nonces.empty()) {
+    identity.state = State::kDraining;
+    identity.deadline = context_.schedule_pass(kRerouteTimeout);
+  }
+  return identity.state == State::kDraining &&
+         std::ranges::all_of(std::array{DestinationKind::kChild, DestinationKind::kVoter},
+                             [&](DestinationKind kind) {
+                               return std::ranges::all_of(routes.list_routes(kind), [&](const Route* route) {
+                                 return routes.is_bypassed(route->destination);
+                               });
+                             });
+}
+
+void Retirement::start_probes(const Membership& group, Identity& identity) {
+  const auto candidates = group.routes.get_candidates(kAnchorDestination);
+  const Incarnation anchor = candidates.front().path.back();
+  if (std::ranges::any_of(candidates, [&](const Route& route) { return route.path.back() != anchor; }))
+    return;
+  identity.state = State::kRetiring;
+  identity.deadline = context_.schedule_pass(kProbeTimeout);
+  identity.peers.clear();
+  for (const auto& [neighbor, peer] : group.routes.get_peers()) identity.peers[neighbor] = peer.handle;
+  for (const Route& route : candidates) {
+    const std::uint64_t nonce = *identity.pending_nonces.insert(context_.random.draw_id()).first;
+    relay_.send_message({route.path.front()},
+                        Probe{group.id, nonce, {route.path.begin() + 1, route.path.end()}, {context_.self}});
+  }
+}
+
+std::uint32_t Retirement::get_anchor_penalty(const Membership& group, Identity& identity) {
+  if (groups_.has_dependent_leaf(group)) return 0;
+  if (identity.state == State::kNeeded && context_.has_reached(identity.solicit_time + kSolicitDuration)) {
+    identity.solicit_interval = std::min(2 * identity.solicit_interval, kMaxSolicitInterval);
+    identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
+  }
+  return identity.anchor_penalty + (context_.has_reached(identity.solicit_time) ? kSolicitPenalty : 0);
+}
+
+void Retirement::cancel_attempt(Identity& identity) {
+  identity.state = State::kNeeded;
+  identity.pending_nonces.clear();
+  identity.deadline = context_.schedule_pass(context_.random.add_jitter(kRetryInterval / 2));
+}
+
+Retirement::State Retirement::get_state(GroupId group) const {
+  const auto identity = identities_.find(group);
+  return identity == identities_.end() ? State::kNeeded : identity->second.state;
+}
+
+}  // namespace vento

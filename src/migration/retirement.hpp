@@ -1,0 +1,86 @@
+// Ends the memberships that a node keeps only for the connectivity of a group, on fresh evidence.
+//
+//   kNeeded    The node adds a penalty to the anchor route, so its peers avoid it wherever they can. When all
+//   of
+//              them do, the map suggests that the identity is redundant.
+//   kRetiring  The node is marked and relays no probe. Its own probe goes through each peer to the anchor,
+//   inside
+//              the group. A new peer voids the attempt, and so does the probe of a node with a lower ID.
+//   kDraining  All probes returned. The node advertises a high cost and leaves once no peer routes through
+//   it.
+//
+// Marking precedes probing, so of two identities that are each other's only bypass at most one retires.
+#pragma once
+
+#include <functional>
+
+#include "group/services.hpp"
+
+namespace vento {
+
+/// Travels one hop at a time, because every node on the path has to accept it.
+struct Probe {
+  static constexpr MessageType kType = MessageType::kProbe;
+  GroupId group = 0;
+  std::uint64_t nonce = 0;
+  Path remaining_path;
+  /// From the sender of this hop, inclusive, back to the prober.
+  Path return_path;
+
+  [[nodiscard]] bool is_valid() const {
+    return !return_path.empty() && return_path.size() <= kMaxPathLength + 1;
+  }
+  VENTO_FIELDS(group, nonce, remaining_path, return_path)
+};
+
+struct ProbeReply {
+  static constexpr MessageType kType = MessageType::kProbeReply;
+  GroupId group = 0;
+  std::uint64_t nonce = 0;
+  bool has_arrived = false;
+
+  VENTO_FIELDS(group, nonce, has_arrived)
+};
+
+class Retirement {
+ public:
+  enum class State : std::uint8_t { kNeeded, kRetiring, kDraining };
+
+  /// `has_seat` returns whether the node is on the committee of a group, which it cannot leave then.
+  Retirement(const Services& services, std::function<bool(GroupId)> has_seat);
+
+  void poll();
+  [[nodiscard]] State get_state(GroupId group) const;
+
+ private:
+  struct Identity {
+    State state = State::kNeeded;
+    /// Random, so that the peers of two parallel identities all choose the same one.
+    std::uint32_t anchor_penalty = 0;
+    /// The peers, with their handles, when the attempt began.
+    std::map<NeighborId, std::uint32_t> peers;
+    std::set<std::uint64_t> pending_nonces;
+    /// In kNeeded, the end of a backoff; otherwise the timeout.
+    Instant deadline{};
+    /// From this time the penalty is raised briefly, to reveal bypasses through other identities.
+    Instant solicit_time{};
+    Duration solicit_interval = kMinSolicitInterval;
+    ConditionTimer empty_timer;
+  };
+
+  void handle_probe(Probe probe);
+  void handle_reply(const ProbeReply& reply);
+  /// Returns whether the node may leave `group` now.
+  bool poll_identity(Membership& group, Identity& identity);
+  void start_probes(const Membership& group, Identity& identity);
+  [[nodiscard]] std::uint32_t get_anchor_penalty(const Membership& group, Identity& identity);
+  void cancel_attempt(Identity& identity);
+
+  Context& context_;
+  GroupSet& groups_;
+  Relay& relay_;
+  std::function<bool(GroupId)> has_seat_;
+  std::map<GroupId, Identity> identities_;
+};
+
+}  // namespace vento

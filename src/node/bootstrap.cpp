@@ -1,0 +1,100 @@
+#include "node/bootstrap.hpp"
+
+#include "migration/border_watch.hpp"
+
+namespace vento {
+
+void Bootstrap::poll() {
+  if (!groups_.get_summaries().empty()) contact_time_ = std::min(contact_time_, context_.now);
+  const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
+  // Once this incarnation holds the old slot, it answers for every locator under it.
+  const bool is_replaced = !groups_.get_own_addresses().empty() || (has_binding && has_tried_reclaim_);
+  std::erase_if(inherited_locators_, [&](const Locator& locator) {
+    return is_replaced || context_.has_reached(locator.deadline);
+  });
+  restore_memberships();
+  if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
+    mover_.handle_order({MoveReason::kJoin, context_.self, 0, std::exchange(founded_group_, 0)}, {});
+  }
+  if (has_binding) {
+    founder_ = 0;
+    hint_.reset();
+    quiet_timer_.reset();
+    return;
+  }
+  if (!mover_.is_idle() || try_reclaim()) return;
+
+  const auto target =
+      select_join_target(groups_, links_, 0, hint_ ? hint_->group : 0, mover_.get_destination());
+  if (!target) {
+    poll_founding();
+    return;
+  }
+  quiet_timer_.reset();
+  if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
+  mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
+}
+
+// A group that lost its coordinator at one neighbor and also has another may have been connected by this
+// node. Memberships that turn out to be unnecessary retire like any other.
+void Bootstrap::restore_memberships() {
+  if (contact_time_ == kNever || context_.now > contact_time_ + kStartupPeriod) {
+    restored_groups_.clear();
+    return;
+  }
+  const auto& summaries = groups_.get_summaries();
+  for (const auto& [neighbor, summary] : summaries) {
+    for (const MembershipSummary& group : summary.memberships) {
+      if ((!group.is_failed && inherited_locators_.empty()) || restored_groups_.contains(group.id)) continue;
+      const bool is_needed = !inherited_locators_.empty() ||
+                             (group.is_ready && std::ranges::count_if(summaries, [&](const auto& other) {
+                                                  return other.second.find_membership(group.id) != nullptr;
+                                                }) > 1);
+      if (!is_needed) continue;
+      restored_groups_.insert(group.id);
+      groups_.attach_group(group.id, group.level, kReclaimTimeout);
+    }
+  }
+}
+
+bool Bootstrap::try_reclaim() {
+  if (inherited_locators_.empty() || has_tried_reclaim_) return false;
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (group.level != 1 || group.is_failed || find_coordinator(group.routes) == nullptr ||
+        !groups_.get_ancestry(id).is_complete())
+      continue;
+    for (const Locator& locator : inherited_locators_) {
+      const bool is_inside = std::ranges::any_of(group.addresses, [&](const GroupAddress& address) {
+        return address.prefix.to_ipv6().contains({locator.address, 128});
+      });
+      if (!is_inside) continue;
+      has_tried_reclaim_ = true;
+      mover_.set_previous_locator({locator.address, locator.deadline});
+      mover_.handle_order({MoveReason::kJoin, context_.self, 0, id}, {});
+      return true;
+    }
+  }
+  return contact_time_ != kNever && !context_.has_reached(contact_time_ + kReclaimTimeout);
+}
+
+void Bootstrap::poll_founding() {
+  const auto& summaries = groups_.get_summaries();
+  Incarnation founder = founder_ != 0 ? founder_ : context_.self;
+  bool hears_network = !groups_.get_global_routes().list_routes(DestinationKind::kNetwork).empty();
+  for (const auto& [neighbor, summary] : summaries) {
+    if (summary.founder != 0) founder = std::min(founder, summary.founder);
+  }
+  const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
+  if (std::exchange(founder_, founder) != founder || has_new_neighbor) quiet_timer_.reset();
+  quiet_timer_.update(context_, !hears_network);
+
+  // The lowest node may have died, so every node has a timeout, spread by its ID.
+  Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
+  if (founder == context_.self) delay = summaries.empty() ? kLoneFounderDelay : kFounderDelay;
+  if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;
+  if (!quiet_timer_.has_lasted(context_, delay)) return;
+  quiet_timer_.reset();
+  found_network();
+}
+
+}  // namespace vento

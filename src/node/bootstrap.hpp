@@ -1,0 +1,67 @@
+// Gets a node without a binding its first one. In order of preference, the node
+//
+//   - reclaims the slot of a locator that a previous daemon left in its kernel;
+//   - joins a neighbor's group;
+//   - founds a network, if it hears of none and has the lowest ID among the booting nodes around it.
+#pragma once
+
+#include "address/kernel_state.hpp"
+#include "coordinator/committee_set.hpp"
+
+namespace vento {
+
+struct RestartHint {
+  Ipv6Address locator{};
+  GroupId group = 0;
+
+  bool operator==(const RestartHint&) const = default;
+  VENTO_FIELDS(locator, group)
+};
+
+class Bootstrap {
+ public:
+  Bootstrap(const Services& services, const LinkLayer& links, CommitteeSet& committees, Mover& mover,
+            std::optional<RestartHint> hint, std::vector<Locator> inherited_locators)
+      : context_(services.context),
+        groups_(services.groups),
+        links_(links),
+        committees_(committees),
+        mover_(mover),
+        hint_(hint),
+        inherited_locators_(std::move(inherited_locators)) {}
+
+  /// Founds a network and moves the node into it.
+  void found_network() { founded_group_ = committees_.found_network(); }
+  void poll();
+
+  /// See NodeSummary::founder.
+  [[nodiscard]] Incarnation get_founder() const { return founder_; }
+  /// Returns the locators of the previous daemon that stay in the kernel for now.
+  [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
+
+ private:
+  void restore_memberships();
+  /// Returns whether a reclaim has started or may still become possible.
+  bool try_reclaim();
+  void poll_founding();
+
+  Context& context_;
+  GroupSet& groups_;
+  const LinkLayer& links_;
+  CommitteeSet& committees_;
+  Mover& mover_;
+  std::optional<RestartHint> hint_;
+  std::vector<Locator> inherited_locators_;
+  std::set<GroupId> restored_groups_;
+  /// When the first neighbor appeared.
+  Instant contact_time_ = kNever;
+  bool has_tried_reclaim_ = false;
+  Incarnation founder_ = 0;
+  /// The group to join once its first quorum round has given it a lease.
+  GroupId founded_group_ = 0;
+  std::size_t neighbor_count_ = 0;
+  /// For how long the node has heard of no network, no new neighbor and no lower founder.
+  ConditionTimer quiet_timer_;
+};
+
+}  // namespace vento

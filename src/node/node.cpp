@@ -1,0 +1,195 @@
+#include "node/node.hpp"
+
+#include <fmt/core.h>
+
+#include "group/gossip.hpp"
+#include "group/kernel_table.hpp"
+#include "migration/border_watch.hpp"
+#include "node/bootstrap.hpp"
+#include "node/status_builder.hpp"
+
+namespace vento {
+namespace {
+
+/// Bounds the work of one poll. Remaining passes run in the next, which is due at once.
+constexpr int kMaxPassesPerPoll = 200;
+
+}  // namespace
+
+/// Constructs the state machines, connects them to the link layer and polls them, lowest first.
+class Node::Components final : public LinkListener {
+ public:
+  Components(Instant now, NodeConfig config, const Random::Seed& seed)
+      : node_id(config.node_id),
+        context(now, config.link.group_sizes, config.lease_duration, seed),
+        links(std::move(config.link), node_id, context.self, context.random, *this),
+        stored_hint(config.restart_hint.empty() ? std::nullopt
+                                                : decode_message<RestartHint>(config.restart_hint)),
+        bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
+        kernel_table(context, links, groups, config.inherited_routes),
+        locators(bootstrap.get_inherited_locators()) {
+    relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path&) {
+      if (reply.holder == context.self) {
+        mover.handle_reply(reply);
+        lease_keeper.handle_reply(reply);
+      } else if (Coordinator* coordinator = committees.find_coordinator(reply.holder)) {
+        coordinator->handle_reply(reply);
+      }
+    });
+    relay.set_handler<MoveOrder>([this](const MoveOrder& order, const Path& return_path) {
+      if (order.holder == context.self) {
+        mover.handle_order(order, return_path);
+      } else if (Coordinator* coordinator = committees.find_coordinator(order.holder)) {
+        coordinator->get_mover().handle_order(order, return_path);
+      }
+    });
+  }
+
+  void handle_neighbor_up(NeighborId neighbor) override {
+    begin_link_event();
+    gossip.add_neighbor(neighbor);
+    relay.add_neighbor(neighbor);
+  }
+
+  void handle_neighbor_down(NeighborId neighbor) override {
+    begin_link_event();
+    gossip.remove_neighbor(neighbor);
+    relay.remove_neighbor(neighbor);
+  }
+
+  void handle_cost_change(NeighborId neighbor) override {
+    begin_link_event();
+    gossip.update_link_cost(neighbor);
+  }
+
+  bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) override {
+    context.now = links.get_current_time();
+    return priority == Priority::kRouting ? gossip.handle_message(neighbor, message)
+                                          : relay.handle_message(neighbor, message);
+  }
+
+  Bytes produce_message(NeighborId neighbor) override { return gossip.produce_message(neighbor); }
+
+  void begin_link_event() {
+    context.now = links.get_current_time();
+    context.request_pass();
+  }
+
+  void run_pass() {
+    groups.poll();
+    relay.poll();
+    services.waves.poll();
+    survey_responder.poll();
+    committees.poll();
+    bootstrap.poll();
+    border_watch.poll();
+    if (groups.get_own_state().find_binding(BindingState::kActive) != nullptr && repair_timer.poll()) {
+      bootstrap.found_network();
+    }
+    mover.poll({1});
+    lease_keeper.poll({1});
+    // Retirement must see every membership that the bindings imply, so it runs only on a settled state.
+    if (context.get_next_pass() > context.now) retirement.poll();
+  }
+
+  void collect_state(Output& output) {
+    gossip.update_summary(bootstrap.get_founder());
+    kernel_table.collect_changes(output.replaced_routes, output.removed_routes);
+    auto identities = list_identity_groups(groups);
+    output.identities_changed = identities != identity_groups;
+    identity_groups = std::move(identities);
+
+    std::vector<Locator> current;
+    for (const GroupAddress& address : groups.get_own_addresses()) {
+      current.push_back(
+          {address.prefix.to_ipv6().address, address.group_ids, address.deadline, current.empty()});
+    }
+    if (current.empty()) {
+      current = bootstrap.get_inherited_locators();
+    } else if (const RestartHint hint{current.front().address, current.front().group_ids.front()};
+               hint != stored_hint) {
+      stored_hint = hint;
+      output.restart_hint = encode_message(hint);
+    }
+    if (current != locators) output.locators = locators = std::move(current);
+  }
+
+  NodeId node_id;
+  Context context;
+  LinkLayer links;
+  GroupSet groups{context, links};
+  Gossip gossip{context, links, groups};
+  Relay relay{context, links, groups};
+  Services services{context, groups, gossip.get_waves(), relay};
+  SurveyResponder survey_responder{services};
+  CommitteeSet committees{services};
+  Holder holder{context.self, 0, groups.get_own_state()};
+  Mover mover{services, holder};
+  // The host removes locators from the kernel before it sends the packets of the same poll.
+  LeaseKeeper lease_keeper{services, holder, [](GrantId) { return true; }};
+  RepairTimer repair_timer{services, holder, mover};
+  BorderWatch border_watch{services, links, mover};
+  Retirement retirement{services, [this](GroupId group) { return committees.has_seat(group); }};
+  std::optional<RestartHint> stored_hint;
+  Bootstrap bootstrap;
+  KernelTable kernel_table;
+  std::vector<Locator> locators;
+  std::vector<std::vector<GroupId>> identity_groups;
+};
+
+Node::Node(Instant now, NodeConfig config, const Random::Seed& seed)
+    : components_(std::make_unique<Components>(now, std::move(config), seed)) {}
+
+Node::~Node() = default;
+
+LinkLayer& Node::get_link_layer() { return components_->links; }
+
+Output Node::poll(Instant now) {
+  Context& context = components_->context;
+  context.now = now;
+  Output output;
+  int pass_count = 0;
+  for (; pass_count < kMaxPassesPerPoll && context.begin_pass(); ++pass_count) components_->run_pass();
+  // The locators must reflect every binding that a queued message declares dropped.
+  if (pass_count == kMaxPassesPerPoll) components_->groups.poll();
+  if (pass_count > 0) components_->collect_state(output);
+  components_->links.poll(now, output.packets);
+  output.events = context.take_events();
+  return output;
+}
+
+Instant Node::get_next_deadline() const {
+  return std::min(components_->context.get_next_pass(), components_->links.get_next_deadline());
+}
+
+void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
+  std::vector<Route> routes(prefixes.size());
+  std::ranges::transform(prefixes, routes.begin(), make_gateway_route);
+  components_->groups.get_global_routes().set_origins(DestinationKind::kGateway, routes);
+}
+
+void Node::begin_shutdown() {
+  components_->committees.begin_shutdown();
+  components_->context.request_pass();
+}
+
+bool Node::is_shutdown_complete() const { return components_->committees.has_handed_over(); }
+
+NodeStatus Node::get_status() const {
+  const Components& parts = *components_;
+  NodeStatus status{parts.node_id, parts.context.self, parts.locators,
+                    describe_join_delay(parts.mover, parts.groups),
+                    describe_identities(parts.groups, parts.retirement, parts.links)};
+  describe_move(parts.mover, parts.holder.id, 0, parts.holder.state, status.migrations);
+  describe_committees(parts.committees, parts.groups, status);
+  return status;
+}
+
+std::vector<RouteStatus> Node::get_routes() const {
+  std::vector<RouteStatus> routes;
+  for (const auto& [route, cost] : components_->kernel_table.compute_routes())
+    routes.push_back({route, cost});
+  return routes;
+}
+
+}  // namespace vento

@@ -1,0 +1,78 @@
+#include "node/status_builder.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+std::vector<std::vector<GroupId>> list_identity_groups(const GroupSet& groups) {
+  std::vector<std::vector<GroupId>> identities;
+  const auto has_locator = [&](GroupId id) {
+    return std::ranges::any_of(groups.get_own_addresses(),
+                               [&](const GroupAddress& address) { return contains(address.group_ids, id); });
+  };
+  for (int level = 1; level <= kTopLevel; ++level) {
+    for (const auto& [id, group] : groups.get_memberships()) {
+      const auto lists_group = [&, id = id](const std::vector<GroupId>& identity) {
+        return contains(identity, id);
+      };
+      if (group.level != level || has_locator(id) || std::ranges::any_of(identities, lists_group)) continue;
+      std::vector<GroupId>& identity = identities.emplace_back();
+      const auto add_group = [&](GroupId supported) {
+        if (supported != 0 && !has_locator(supported) && !contains(identity, supported))
+          identity.push_back(supported);
+      };
+      for (const Membership* ancestor : groups.list_ancestors(group)) add_group(ancestor->id);
+      for (const GroupAddress& address : group.addresses) std::ranges::for_each(address.group_ids, add_group);
+    }
+  }
+  return identities;
+}
+
+std::vector<IdentityStatus> describe_identities(const GroupSet& groups, const Retirement& retirement,
+                                                const LinkLayer& links) {
+  constexpr std::array kStateNames{"needed", "retiring", "draining"};
+  std::vector<IdentityStatus> identities;
+  for (auto& group_ids : list_identity_groups(groups)) {
+    const Membership& group = *groups.find_group(group_ids.front());
+    IdentityStatus& identity = identities.emplace_back(IdentityStatus{group.level, std::move(group_ids)});
+    identity.state = group.is_ready ? kStateNames.at(static_cast<std::size_t>(retirement.get_state(group.id)))
+                                    : "attaching";
+    for (const auto& [neighbor, peer] : group.routes.get_peers())
+      identity.connected_nodes.push_back(links.get_neighbor(neighbor).node_id);
+  }
+  return identities;
+}
+
+void describe_move(const Mover& mover, HolderId holder, int level, const HolderState& state,
+                   std::vector<MigrationStatus>& migrations) {
+  if (mover.get_state() == Mover::State::kIdle && state.bindings.size() <= 1) return;
+  migrations.push_back({level, holder, mover.get_destination(), std::string(mover.get_step_name()),
+                        std::string(mover.get_reason_name())});
+}
+
+void describe_committees(const CommitteeSet& committees, const GroupSet& groups, NodeStatus& status) {
+  for (const auto& [id, entry] : committees.get_entries()) {
+    const Membership* group = groups.find_group(id);
+    if (group == nullptr || !entry.seat.is_active()) continue;
+    const Replica& replica = entry.seat.get_replica();
+    const auto table = decode_message<SlotTable>(replica.get_value());
+    status.committees.push_back({id, group->level, entry.seat.is_coordinator(), replica.get_voters().size(),
+                                 table ? table->slots.size() : 0});
+    if (entry.coordinator) {
+      describe_move(entry.coordinator->get_mover(), id, group->level, entry.coordinator->get_table().holder,
+                    status.migrations);
+    }
+  }
+}
+
+std::string describe_join_delay(const Mover& mover, const GroupSet& groups) {
+  if (!groups.get_own_addresses().empty()) return {};
+  if (mover.was_refused()) return "refused: the address space is exhausted";
+  if (mover.get_state() == Mover::State::kCommit) {
+    return fmt::format("waiting for a slot in group {:016x}", mover.get_destination());
+  }
+  return groups.get_summaries().empty() ? "listening for neighbors"
+                                        : "waiting for a neighbor with a working group";
+}
+
+}  // namespace vento

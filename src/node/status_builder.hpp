@@ -1,0 +1,23 @@
+// Describes the state of the protocol components in the terms of NodeStatus.
+#pragma once
+
+#include "coordinator/committee_set.hpp"
+#include "migration/retirement.hpp"
+#include "node/status.hpp"
+
+namespace vento {
+
+/// Returns, for each connectivity identity, the groups that the node belongs to without a locator, lowest
+/// first.
+std::vector<std::vector<GroupId>> list_identity_groups(const GroupSet& groups);
+
+std::vector<IdentityStatus> describe_identities(const GroupSet& groups, const Retirement& retirement,
+                                                const LinkLayer& links);
+/// Appends the move of `holder`, if it has one.
+void describe_move(const Mover& mover, HolderId holder, int level, const HolderState& state,
+                   std::vector<MigrationStatus>& migrations);
+/// Fills NodeStatus::committees and appends the moves of the coordinated groups.
+void describe_committees(const CommitteeSet& committees, const GroupSet& groups, NodeStatus& status);
+std::string describe_join_delay(const Mover& mover, const GroupSet& groups);
+
+}  // namespace vento

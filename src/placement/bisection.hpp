@@ -1,0 +1,22 @@
+// Chooses which children of a full group move to a new sibling.
+#pragma once
+
+#include "group/group_view.hpp"
+#include "routing/path.hpp"
+
+namespace vento {
+
+/// A holder or newcomer, at the end of a path from the coordinator.
+struct DivisionItem {
+  HolderId holder = 0;
+  Path path;
+  bool is_newcomer = false;
+};
+
+/// Returns whole branches of the tree of `items`, all below one vertex: a third to two thirds of the items,
+/// at least one and at most `capacity`. Both halves stay connected with at most one connectivity identity, at
+/// that vertex. Newcomers are preferred, because they have no address to give up.
+std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std::vector<DivisionItem>& items,
+                                             std::size_t capacity);
+
+}  // namespace vento

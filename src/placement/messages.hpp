@@ -1,0 +1,161 @@
+// Messages between holders and coordinators, and between the coordinators of a migration path.
+#pragma once
+
+#include "address/ipv6.hpp"
+#include "group/services.hpp"
+
+namespace vento {
+
+/// The nodes below a holder.
+struct NodeCounts {
+  std::uint32_t reachable = 0;
+  /// Cut off recently, without having left.
+  std::uint32_t lost = 0;
+
+  bool operator==(const NodeCounts&) const = default;
+  VENTO_FIELDS(reachable, lost)
+};
+
+struct SlotRequest {
+  static constexpr MessageType kType = MessageType::kSlotRequest;
+  enum class Operation : std::uint8_t {
+    kJoin,        ///< Wait for a slot if the group is full.
+    kJoinIfFree,  ///< Take a reserved or free slot, or be refused.
+    kReclaim,     ///< As kJoin, and `previous_locator` is still in the sender's kernel.
+    kRenew,       ///< May wait to share a quorum round.
+    kRenewNow,
+    kLeave,    ///< The holder has moved away, but some kernel may still have a locator under the slot.
+    kRelease,  ///< No kernel has or will get a locator under the slot.
+  };
+
+  Operation operation{};
+  GroupId group = 0;
+  HolderId holder = 0;
+  std::uint8_t holder_level = 0;
+  GrantId grant = 0;
+  /// On the sender's clock. The reply returns it, and the lease counts from it.
+  Instant send_time{};
+  Duration lease_duration{};
+  NodeCounts counts;
+  /// Revoked grants under which no kernel below the holder has a locator any more.
+  std::vector<GrantId> confirmed_revocations;
+  /// The network that the holder is leaving.
+  NetworkRank network;
+  std::optional<Ipv6Address> previous_locator;
+  /// For kReclaim, the grant to replace, from a kOccupied reply.
+  GrantId replaced_grant = 0;
+
+  VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
+               confirmed_revocations, network, previous_locator, replaced_grant)
+};
+
+struct SlotReply {
+  static constexpr MessageType kType = MessageType::kSlotReply;
+  enum class Result : std::uint8_t {
+    kGranted,
+    kRenewed,
+    kNotHeld,      ///< The grant has expired or was released.
+    kOccupied,     ///< The slot to reclaim has the grant `current_grant`.
+    kWaiting,      ///< The group is full and is making room.
+    kExhausted,    ///< Neither a migration path nor a division can make room.
+    kUnavailable,  ///< The group takes no such holder at the moment.
+  };
+
+  Result result{};
+  HolderId holder = 0;
+  GrantId grant = 0;
+  Instant send_time{};
+  Duration lease_duration{};
+  Position position = 0;
+  std::vector<GrantId> revoked_grants;
+  GrantId current_grant = 0;
+
+  VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant)
+};
+
+enum class MoveReason : std::uint8_t {
+  kJoin,
+  kMigrationPath,
+  kDivision,
+  kCoalescing,
+  kMerge,  ///< Also the repair of a split, where the holder's network has rank zero.
+  kRedirect,
+  kSplit,
+};
+
+/// Asks a holder to move to `destination`.
+struct MoveOrder {
+  static constexpr MessageType kType = MessageType::kMoveOrder;
+
+  MoveReason reason{};
+  HolderId holder = 0;
+  /// The group that the holder is in or is waiting for. Unused for kMerge.
+  GroupId source = 0;
+  GroupId destination = 0;
+  /// From the sender of the order to a member of `destination`.
+  Path path;
+  /// For kMerge, the network of `destination`.
+  NetworkRank network;
+
+  VENTO_FIELDS(reason, holder, source, destination, path, network)
+};
+
+/// Sends `order` along `path`, which leads to the holder or, if that is a group, to one of its members.
+inline void send_order(Relay& relay, const Path& path, int holder_level, const MoveOrder& order) {
+  relay.send_message(path, order, {.coordinator_of = holder_level > 0 ? order.holder : 0});
+}
+
+/// Names one search for a migration path and the group whose coordinator runs it.
+struct SearchId {
+  GroupId origin = 0;
+  std::uint64_t nonce = 0;
+
+  bool operator==(const SearchId&) const = default;
+  VENTO_FIELDS(origin, nonce)
+};
+
+struct SurveyRequest {
+  static constexpr MessageType kType = MessageType::kSurveyRequest;
+  SearchId search;
+  GroupId group = 0;
+
+  VENTO_FIELDS(search, group)
+};
+
+struct SurveyReply {
+  static constexpr MessageType kType = MessageType::kSurveyReply;
+  SearchId search;
+  GroupId group = 0;
+  std::vector<Contact> contacts;
+
+  VENTO_FIELDS(search, group, contacts)
+};
+
+/// Reserves one step of a migration path: the slot of `outgoing`, or a free one if that is 0, for
+/// `beneficiary`.
+struct ReservationRequest {
+  static constexpr MessageType kType = MessageType::kReservationRequest;
+  SearchId search;
+  GroupId group = 0;
+  HolderId beneficiary = 0;
+  HolderId outgoing = 0;
+  /// For how long the newcomer has waited.
+  Duration age{};
+  /// Zero cancels the reservation.
+  Duration lifetime{};
+
+  VENTO_FIELDS(search, group, beneficiary, outgoing, age, lifetime)
+};
+
+struct ReservationReply {
+  static constexpr MessageType kType = MessageType::kReservationReply;
+  enum class Result : std::uint8_t { kReserved, kHeldByYounger, kHeldByOlder, kOutdated };
+
+  SearchId search;
+  GroupId group = 0;
+  Result result{};
+
+  VENTO_FIELDS(search, group, result)
+};
+
+}  // namespace vento

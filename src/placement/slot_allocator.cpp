@@ -1,0 +1,273 @@
+#include "placement/slot_allocator.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+namespace {
+
+using Operation = SlotRequest::Operation;
+using Result = SlotReply::Result;
+
+/// A group fills fast if it made this many unreserved grants within kStartupPeriod.
+constexpr std::size_t kFastGrantCount = 6;
+
+}  // namespace
+
+void SlotAllocator::handle_request(const SlotRequest& request, const Path& return_path) {
+  if (deferred_replies_.size() >= kMaxQueueLength) return;
+  Slot* slot = table_.find_slot(&Slot::grant, request.grant);
+  const SlotReply not_held{Result::kNotHeld, request.holder, request.grant, request.send_time};
+  switch (request.operation) {
+    case Operation::kJoin:
+    case Operation::kJoinIfFree:
+    case Operation::kReclaim:
+      if (slot != nullptr) {
+        renew_lease(*slot, request, return_path, Result::kGranted);
+      } else if (request.operation != Operation::kReclaim || !reclaim_slot(request, return_path)) {
+        handle_join(request, return_path);
+      }
+      break;
+    case Operation::kRenew:
+    case Operation::kRenewNow:
+      if (slot == nullptr) {
+        defer_reply(return_path, not_held);
+      } else if (!has_left(request.grant)) {
+        if (find_holder_route(group_, *slot) != nullptr || slot->counts.reachable > 0)
+          slot->counts = request.counts;
+        renew_lease(*slot, request, return_path, Result::kRenewed);
+      }
+      break;
+    case Operation::kLeave:
+      if (slot != nullptr) {
+        slot->counts = {};
+        leases_.try_emplace(request.grant, Lease{context_.now}).first->second.has_left = true;
+      }
+      break;
+    case Operation::kRelease:
+      std::erase_if(newcomers_,
+                    [&](const Newcomer& newcomer) { return newcomer.request.grant == request.grant; });
+      std::erase_if(table_.slots, [&](const Slot& held) { return held.grant == request.grant; });
+      leases_.erase(request.grant);
+      // A holder that withdraws a join expects no reply.
+      if (request.send_time != Instant{}) defer_reply(return_path, not_held);
+      break;
+  }
+}
+
+void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_path) {
+  const Newcomer newcomer{request, return_path, context_.now, context_.now + kRequestTimeout};
+  const auto queued = std::ranges::find(newcomers_, request.holder,
+                                        [](const Newcomer& other) { return other.request.holder; });
+  if (queued != newcomers_.end()) {
+    *queued = {request, return_path, queued->arrival_time, newcomer.expiry};
+    send_result(request, return_path, Result::kWaiting);
+  } else if (can_grant(request.holder) && (newcomers_.empty() || is_reserved(request.holder))) {
+    grant_slot(newcomer);
+  } else if (newcomers_.size() < kMaxQueueLength &&
+             (request.operation != Operation::kJoinIfFree || is_reserved(request.holder))) {
+    newcomers_.push_back(newcomer);
+  } else {
+    send_result(request, return_path, Result::kUnavailable);
+  }
+}
+
+// A locator in the requester's kernel proves that no other node has it, but only at the time of sending.
+// The request therefore names the grant to replace, and fails if the slot has changed hands since.
+bool SlotAllocator::reclaim_slot(const SlotRequest& request, const Path& return_path) {
+  const auto position = get_previous_position(request);
+  Slot* slot = position ? table_.find_slot(&Slot::position, *position) : nullptr;
+  if (slot == nullptr) return false;
+  if (slot->grant != request.replaced_grant) {
+    relay_.send_message(return_path, SlotReply{.result = Result::kOccupied,
+                                               .holder = request.holder,
+                                               .grant = request.grant,
+                                               .current_grant = slot->grant});
+    return true;
+  }
+  leases_.erase(slot->grant);
+  *slot = {*position, request.holder, request.grant,
+           std::max(slot->lease_seconds, to_lease_seconds(request.lease_duration))};
+  renew_lease(*slot, request, return_path, Result::kGranted);
+  return true;
+}
+
+std::optional<Position> SlotAllocator::get_previous_position(const SlotRequest& request) const {
+  const auto locator =
+      request.previous_locator ? Prefix::from_ipv6({*request.previous_locator, 128}) : std::nullopt;
+  const bool is_inside =
+      locator && group_.level == 1 && locator->get_position(0) < context_.get_capacity(1) &&
+      std::ranges::any_of(group_.addresses,
+                          [&](const GroupAddress& address) { return address.prefix.contains(*locator); });
+  return is_inside ? std::optional(locator->get_position(0)) : std::nullopt;
+}
+
+void SlotAllocator::grant_slot(const Newcomer& newcomer) {
+  const SlotRequest& request = newcomer.request;
+  std::optional<Position> position = get_previous_position(request);
+  while (!position || table_.find_slot(&Slot::position, *position) != nullptr) {
+    position = table_.next_position;
+    table_.next_position =
+        static_cast<Position>((table_.next_position + 1) % context_.get_capacity(group_.level));
+  }
+  table_.slots.push_back(
+      {*position, request.holder, request.grant, to_lease_seconds(request.lease_duration)});
+  renew_lease(table_.slots.back(), request, newcomer.path, Result::kGranted);
+
+  const auto reservation = std::ranges::find(reservations_, request.holder, &Reservation::beneficiary);
+  if (reservation == reservations_.end()) {
+    grant_times_.push_back(context_.now);
+    if (grant_times_.size() > kFastGrantCount) grant_times_.pop_front();
+    return;
+  }
+  if (reservation->path_length > 0 && has_free_slot(*reservation)) {
+    context_.log_event("migration_path",
+                       fmt::format("freed a slot in level {} group {:016x}", group_.level, group_.id),
+                       static_cast<std::int64_t>(reservation->path_length));
+  }
+  reservation->beneficiary = 0;
+}
+
+void SlotAllocator::renew_lease(const Slot& slot, const SlotRequest& request, const Path& path,
+                                Result result) {
+  leases_[slot.grant] = {context_.now, request.confirmed_revocations, request.counts};
+  const Duration lease = std::chrono::seconds(slot.lease_seconds);
+  next_expiry_ = std::min(next_expiry_, context_.now + get_reuse_delay(lease));
+  SlotReply reply{result, request.holder, request.grant, request.send_time, lease, slot.position};
+  if (result == Result::kGranted) reply.revoked_grants = table_.holder.revoked_grants;
+  defer_reply(path, std::move(reply),
+              request.operation == Operation::kRenew ? lease / kRenewalBatchDivisor : Duration{});
+}
+
+void SlotAllocator::defer_reply(const Path& path, SlotReply reply, Duration max_delay) {
+  deferred_replies_.push_back({path, std::move(reply)});
+  round_deadline_ = std::min(round_deadline_, context_.schedule_pass(max_delay));
+}
+
+std::vector<DeferredReply> SlotAllocator::take_deferred_replies() {
+  round_deadline_ = kNever;
+  return std::exchange(deferred_replies_, {});
+}
+
+void SlotAllocator::send_result(const SlotRequest& request, const Path& path, Result result) {
+  relay_.send_message(path, SlotReply{result, request.holder, request.grant});
+}
+
+ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequest& request,
+                                                           std::size_t path_length) {
+  using enum ReservationReply::Result;
+  std::erase_if(reservations_,
+                [&](const Reservation& reservation) { return reservation.search == request.search; });
+  if (request.lifetime == Duration{} || reservations_.size() >= kMaxQueueLength) return kOutdated;
+  const Instant arrival_time = context_.now - request.age;
+  if (request.outgoing != 0 || count_free_slots() == 0) {
+    const auto rival = std::ranges::find_if(reservations_, [&](const Reservation& reservation) {
+      return request.outgoing != 0 ? reservation.outgoing == request.outgoing : has_free_slot(reservation);
+    });
+    if (rival != reservations_.end())
+      return rival->arrival_time > arrival_time ? kHeldByYounger : kHeldByOlder;
+    if (table_.find_slot(&Slot::holder, request.outgoing) == nullptr) return kOutdated;
+  }
+  reservations_.push_back({request.beneficiary, request.outgoing, context_.schedule_pass(request.lifetime),
+                           request.search, arrival_time, path_length});
+  return kReserved;
+}
+
+void SlotAllocator::refuse_newcomers() {
+  std::vector<GrantId> refused;
+  for (const Newcomer* newcomer : list_unserved_newcomers()) {
+    send_result(newcomer->request, newcomer->path, Result::kExhausted);
+    refused.push_back(newcomer->request.grant);
+  }
+  std::erase_if(newcomers_,
+                [&](const Newcomer& newcomer) { return contains(refused, newcomer.request.grant); });
+}
+
+void SlotAllocator::poll() {
+  if (context_.has_reached(next_expiry_)) {
+    next_expiry_ = kNever;
+    std::erase_if(table_.slots, [&](const Slot& slot) {
+      const Lease& lease = leases_.try_emplace(slot.grant, Lease{context_.now}).first->second;
+      const Instant expiry = lease.renewal_time + get_reuse_delay(std::chrono::seconds(slot.lease_seconds));
+      if (context_.has_reached(expiry)) return leases_.erase(slot.grant) > 0;
+      next_expiry_ = std::min(next_expiry_, expiry);
+      return false;
+    });
+  }
+  std::erase_if(newcomers_, [&](const Newcomer& newcomer) { return context_.has_reached(newcomer.expiry); });
+  std::erase_if(reservations_, [&](const Reservation& reservation) {
+    return context_.has_reached(reservation.expiry) ||
+           (reservation.beneficiary == 0 &&
+            table_.find_slot(&Slot::holder, reservation.outgoing) == nullptr &&
+            std::ranges::none_of(newcomers_, [&](const Newcomer& newcomer) {
+              return newcomer.request.holder == reservation.outgoing;
+            }));
+  });
+  std::erase_if(newcomers_, [&](const Newcomer& newcomer) {
+    const bool is_granted = can_grant(newcomer.request.holder);
+    if (is_granted) grant_slot(newcomer);
+    return is_granted;
+  });
+}
+
+bool SlotAllocator::has_free_slot(const Reservation& reservation) const {
+  return reservation.beneficiary != 0 &&
+         (reservation.outgoing == 0 || table_.find_slot(&Slot::holder, reservation.outgoing) == nullptr);
+}
+
+bool SlotAllocator::can_grant(HolderId holder) const {
+  if (table_.slots.size() >= context_.get_capacity(group_.level)) return false;
+  for (const Reservation& reservation : reservations_) {
+    if (reservation.outgoing == holder) return false;
+    if (reservation.beneficiary == holder && has_free_slot(reservation)) return true;
+  }
+  return count_free_slots() > 0;
+}
+
+std::size_t SlotAllocator::count_free_slots() const {
+  const std::size_t used_count =
+      table_.slots.size() + std::ranges::count_if(reservations_, [&](const Reservation& reservation) {
+        return has_free_slot(reservation);
+      });
+  return context_.get_capacity(group_.level) - std::min(used_count, context_.get_capacity(group_.level));
+}
+
+std::vector<const Newcomer*> SlotAllocator::list_unserved_newcomers() const {
+  std::vector<const Newcomer*> unserved;
+  if (newcomers_.empty()) return unserved;
+  auto freed_count = std::ranges::count_if(reservations_, [&](const Reservation& reservation) {
+    return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) != nullptr;
+  });
+  for (const Newcomer& newcomer : newcomers_) {
+    if (!is_reserved(newcomer.request.holder) && freed_count-- <= 0) unserved.push_back(&newcomer);
+  }
+  return unserved;
+}
+
+bool SlotAllocator::is_reserved(HolderId holder) const {
+  return std::ranges::any_of(reservations_, [&](const Reservation& reservation) {
+    return reservation.outgoing == holder || reservation.beneficiary == holder;
+  });
+}
+
+bool SlotAllocator::is_confirmed(GrantId grant) const {
+  return std::ranges::all_of(table_.slots, [&](const Slot& slot) {
+    const auto lease = leases_.find(slot.grant);
+    return lease != leases_.end() && contains(lease->second.confirmed_revocations, grant);
+  });
+}
+
+bool SlotAllocator::is_filling_fast() const {
+  return grant_times_.size() == kFastGrantCount && context_.now - grant_times_.front() < kStartupPeriod;
+}
+
+bool SlotAllocator::has_left(GrantId grant) const {
+  const auto lease = leases_.find(grant);
+  return lease != leases_.end() && lease->second.has_left;
+}
+
+NodeCounts SlotAllocator::get_reported_counts(GrantId grant) const {
+  const auto lease = leases_.find(grant);
+  return lease != leases_.end() && lease->second.counts.reachable > 0 ? lease->second.counts : NodeCounts{1};
+}
+
+}  // namespace vento

@@ -1,0 +1,103 @@
+// The coordinator's side of slots: grants, renewals, releases, expiry, the queue of newcomers and
+// reservations.
+//
+// It edits the working copy of the slot table. A reply that depends on the table is sent only after a quorum
+// round that began after the request arrived. Timers, the queue and reservations are in memory only: a new
+// coordinator restarts every lease, and newcomers ask again.
+#pragma once
+
+#include "placement/slot_table.hpp"
+
+namespace vento {
+
+struct Newcomer {
+  SlotRequest request;
+  Path path;
+  Instant arrival_time;
+  Instant expiry;
+};
+
+struct Reservation {
+  /// 0 if the slot of `outgoing` goes to the oldest newcomer.
+  HolderId beneficiary = 0;
+  /// The holder or newcomer that is to move away. While it has no slot here, a beneficiary has a free one.
+  HolderId outgoing = 0;
+  Instant expiry;
+  SearchId search;
+  /// When the newcomer of the search arrived. The older of two conflicting searches wins.
+  Instant arrival_time{};
+  /// At the first group of a migration path, the number of its moves.
+  std::size_t path_length = 0;
+};
+
+struct DeferredReply {
+  Path path;
+  SlotReply reply;
+};
+
+class SlotAllocator {
+ public:
+  SlotAllocator(const Services& services, const Membership& group, SlotTable& table)
+      : context_(services.context), relay_(services.relay), group_(group), table_(table) {}
+
+  void handle_request(const SlotRequest& request, const Path& return_path);
+  ReservationReply::Result handle_reservation(const ReservationRequest& request, std::size_t path_length = 0);
+  void add_reservation(const Reservation& reservation) { reservations_.push_back(reservation); }
+  /// Tells the newcomers for which no slot is in sight that the address space is exhausted.
+  void refuse_newcomers();
+  /// Answers at once, without a quorum round.
+  void send_result(const SlotRequest& request, const Path& path, SlotReply::Result result);
+  void poll();
+
+  /// Returns when the next quorum round has to begin for the deferred replies.
+  [[nodiscard]] Instant get_round_deadline() const { return round_deadline_; }
+  std::vector<DeferredReply> take_deferred_replies();
+
+  /// Returns the number of slots that are neither held nor reserved.
+  [[nodiscard]] std::size_t count_free_slots() const;
+  /// Returns the newcomers that no move in progress will serve, oldest first.
+  [[nodiscard]] std::vector<const Newcomer*> list_unserved_newcomers() const;
+  /// Returns whether `holder` has been told to move away or has a slot reserved.
+  [[nodiscard]] bool is_reserved(HolderId holder) const;
+  /// Returns whether every holder has confirmed the revocation of `grant`.
+  [[nodiscard]] bool is_confirmed(GrantId grant) const;
+  [[nodiscard]] bool is_idle() const { return newcomers_.empty() && reservations_.empty(); }
+  /// Returns whether slots are being granted faster than migration paths could free them.
+  [[nodiscard]] bool is_filling_fast() const;
+  /// Returns whether the holder of `grant` has announced that it moved away.
+  [[nodiscard]] bool has_left(GrantId grant) const;
+  /// Returns what the holder of `grant` last reported to this coordinator, or one node.
+  [[nodiscard]] NodeCounts get_reported_counts(GrantId grant) const;
+
+ private:
+  struct Lease {
+    Instant renewal_time;
+    std::vector<GrantId> confirmed_revocations;
+    NodeCounts counts;
+    bool has_left = false;
+  };
+
+  void handle_join(const SlotRequest& request, const Path& return_path);
+  bool reclaim_slot(const SlotRequest& request, const Path& return_path);
+  void grant_slot(const Newcomer& newcomer);
+  void renew_lease(const Slot& slot, const SlotRequest& request, const Path& path, SlotReply::Result result);
+  void defer_reply(const Path& path, SlotReply reply, Duration max_delay = {});
+  [[nodiscard]] std::optional<Position> get_previous_position(const SlotRequest& request) const;
+  [[nodiscard]] bool has_free_slot(const Reservation& reservation) const;
+  [[nodiscard]] bool can_grant(HolderId holder) const;
+
+  Context& context_;
+  Relay& relay_;
+  const Membership& group_;
+  SlotTable& table_;
+  std::map<GrantId, Lease> leases_;
+  Instant next_expiry_{};
+  std::vector<Newcomer> newcomers_;
+  std::vector<Reservation> reservations_;
+  std::vector<DeferredReply> deferred_replies_;
+  Instant round_deadline_ = kNever;
+  /// Times of the latest grants that had no reservation.
+  std::deque<Instant> grant_times_;
+};
+
+}  // namespace vento

@@ -1,0 +1,121 @@
+// Every timer and limit of the protocol above the link layer. Only kReuseMargin and kClockDriftDivisor
+// bear on address uniqueness; the others affect speed and traffic.
+#pragma once
+
+#include "base/types.hpp"
+
+namespace vento {
+
+// Leases.
+/// Time between the end of a lease and the reuse of its slot, for the kernel to expire the address.
+inline constexpr Duration kReuseMargin = 30s;
+/// Any two elapsed-time clocks run within 1 / kClockDriftDivisor of each other.
+inline constexpr int kClockDriftDivisor = 100;
+inline constexpr int kRenewalsPerLease = 5;
+/// Routine renewals wait up to lease / kRenewalBatchDivisor to share one quorum round.
+inline constexpr int kRenewalBatchDivisor = 20;
+/// Least interval between two reports of a changed node count to the parent group.
+inline constexpr Duration kReportInterval = 100ms;
+/// How long a holder waits for its members to confirm a revocation and for the release to be acknowledged.
+inline constexpr Duration kReleaseTimeout = 4s;
+
+// Routing.
+/// How long a worsened route ignores alternatives that may depend on the same failure.
+inline constexpr Duration kRouteHoldTime = 150ms;
+/// How long the kernel keeps a route without a replacement, so that a daemon restart loses no traffic.
+inline constexpr Duration kStaleRouteLifetime = 4s;
+inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
+/// Cost at which the part of a group without a coordinator advertises the group's prefix.
+inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
+inline constexpr std::uint32_t kMaxCost = 1U << 30;
+inline constexpr std::size_t kMaxPathLength = 255;
+inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
+/// Route updates are added to a message until it has about this size.
+inline constexpr std::size_t kRouteBatchSize = 1000;
+
+// Relayed requests.
+inline constexpr Duration kRetryInterval = 400ms;
+inline constexpr Duration kMaxRetryInterval = 2s;
+/// How long a relay keeps a message for a group that has no coordinator at the moment.
+inline constexpr Duration kRelayQueueTimeout = 500ms;
+inline constexpr std::size_t kMaxQueueLength = 2048;
+
+// Groups.
+inline constexpr std::size_t kMaxMemberships = 1024;
+inline constexpr std::size_t kMaxBindings = 4;
+inline constexpr std::size_t kMaxAddressesPerGroup = 16;
+/// A group counts as failed after this long without a reachable coordinator.
+inline constexpr Duration kFailureDelay = 700ms;
+/// Delay before a coordinator publishes a change of counts that no decision is waiting for.
+inline constexpr Duration kLazyPublishDelay = 1s;
+inline constexpr Duration kWaveTimeout = 10s;
+inline constexpr std::size_t kMaxContacts = 32;
+/// How long a group without slots, and one whose holders are all unreachable, stay open.
+inline constexpr Duration kEmptyGroupTimeout = 300ms;
+inline constexpr Duration kUnreachableGroupTimeout = 5s;
+
+// Committees.
+inline constexpr std::size_t kMaxVoters = 7;
+inline constexpr Duration kElectionDelay = 250ms;
+inline constexpr Duration kElectionRankDelay = 100ms;
+inline constexpr Duration kVoterTimeout = 1s;
+inline constexpr Duration kVoterSelectionInterval = 200ms;
+/// Voters are moved towards the center of a group once its routes have been unchanged for this long.
+inline constexpr Duration kRebalanceDelay = 1500ms;
+/// How long a former voter remembers its votes; far longer than any message stays in transit.
+inline constexpr Duration kReplicaRetention = 600s;
+
+// Moves and placement.
+inline constexpr Duration kRequestTimeout = 3s;
+inline constexpr Duration kMoveTimeout = 15s;
+inline constexpr Duration kDrainTime = 500ms;
+/// Drain time of a node that got its first locator less than kStartupPeriod ago.
+inline constexpr Duration kStartupDrainTime = 50ms;
+/// Drain time after a change of network, where no newcomer waits for the slot.
+inline constexpr Duration kMergeDrainTime = 2s;
+/// Lifetime of a reservation, for each move that has to finish before it can be used.
+inline constexpr Duration kReservationTime = 3s;
+inline constexpr Duration kSearchTimeout = 5s;
+/// Longest migration path that is preferred to a division, and longest when division is impossible.
+inline constexpr std::size_t kShortPathLength = 3;
+inline constexpr std::size_t kLongPathLength = 32;
+inline constexpr std::size_t kMaxSearchedGroups = 1024;
+/// How long a coordinator assumes that a refusal still holds.
+inline constexpr Duration kRefusalLifetime = 3s;
+inline constexpr Duration kCoalesceDelay = 15s;
+inline constexpr Duration kCoalesceInterval = 1800s;
+
+// Start, merge and split.
+inline constexpr Duration kStartupPeriod = 5s;
+/// The lowest booting node founds a network once no new neighbor or lower ID has appeared for this long.
+inline constexpr Duration kFounderDelay = 700ms;
+inline constexpr Duration kLoneFounderDelay = 3s;
+inline constexpr Duration kFounderTimeout = 8s;
+inline constexpr Duration kReclaimTimeout = 3s;
+/// Time from the failure of a group until its children move to an adjacent group.
+inline constexpr Duration kRejoinDelay = 1500ms;
+/// Time from the failure of a group until a child founds a network, if the failure blocks traffic or a join.
+inline constexpr Duration kUrgentRepairDelay = 3s;
+/// The same for a part that is only cut off, which may be a flapping link.
+inline constexpr Duration kRepairDelay = 14s;
+inline constexpr Duration kRepairRankDelay = 3s;
+/// How long a coordinator must miss most of its nodes before it gives up the prefix: if whole children are
+/// unreachable, and if the loss is inside children, whose nodes may yet rejoin through a sibling.
+inline constexpr Duration kMinorityDelay = 1s;
+inline constexpr Duration kIndirectMinorityDelay = 6s;
+/// How long unreachable nodes count as the other part of a split.
+inline constexpr Duration kLostNodeLifetime = 20s;
+
+// Connectivity identities.
+/// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.
+inline constexpr Duration kGrantPinTime = 1s;
+inline constexpr Duration kLinkLossPinTime = 6s;
+inline constexpr Duration kProbeTimeout = 2s;
+inline constexpr Duration kRerouteTimeout = 3s;
+inline constexpr Duration kMinSolicitInterval = 3s;
+inline constexpr Duration kMaxSolicitInterval = 30s;
+inline constexpr Duration kSolicitDuration = 1s;
+inline constexpr std::uint32_t kIdentityPenalty = 1U << 16;
+inline constexpr std::uint32_t kSolicitPenalty = 1U << 25;
+
+}  // namespace vento

@@ -1,0 +1,35 @@
+#include "protocol/context.hpp"
+
+namespace vento {
+
+Context::Context(Instant start, const GroupSizes& sizes, Duration lease, const Random::Seed& seed)
+    : random(seed),
+      self(random.draw_id()),
+      lease_duration(lease),
+      start_time(start),
+      now(start),
+      group_sizes_(sizes),
+      next_pass_(start) {}
+
+bool Context::begin_pass() {
+  if (next_pass_ > now) return false;
+  next_pass_ = kNever;
+  return true;
+}
+
+std::uint64_t Context::get_node_capacity(int level) const {
+  return level == 0 ? 1 : get_capacity(level) * get_node_capacity(level - 1);
+}
+
+void Context::log_event(std::string_view kind, std::string detail, std::int64_t value) {
+  events_.push_back({kind, std::move(detail), value});
+}
+
+bool RetryTimer::take_attempt(Context& context) {
+  if (!context.has_reached(next_attempt_)) return false;
+  next_attempt_ = context.schedule_pass(interval_);
+  interval_ = std::min(interval_ * 3 / 2, kMaxRetryInterval);
+  return true;
+}
+
+}  // namespace vento

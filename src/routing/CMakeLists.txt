@@ -1,0 +1,1 @@
+vento_add_module(routing vento_protocol vento_link)

@@ -1,0 +1,221 @@
+#include "routing/route_scope.hpp"
+
+namespace vento {
+namespace {
+
+std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
+  return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
+}
+
+bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& peer) {
+  return route && route->path.size() < kMaxPathLength && !contains(route->path, peer.incarnation);
+}
+
+}  // namespace
+
+bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
+  if (const auto peer = peers_.find(neighbor); peer != peers_.end() && peer->second.handle == handle)
+    return false;
+  remove_peer(neighbor);
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  Peer& peer = peers_[neighbor] = {.handle = handle, .incarnation = info.incarnation, .link_cost = info.cost};
+  if (is_exporting_) start_export(neighbor, peer);
+  return true;
+}
+
+bool RouteScope::remove_peer(NeighborId neighbor) {
+  if (peers_.erase(neighbor) == 0) return false;
+  for (auto& [destination, entry] : entries_) {
+    if (std::erase_if(entry.candidates, [&](const Route& route) { return route.next_hop == neighbor; }) > 0) {
+      select_route(destination);
+    }
+  }
+  return true;
+}
+
+void RouteScope::update_link_cost(NeighborId neighbor) {
+  const auto peer = peers_.find(neighbor);
+  if (peer == peers_.end()) return;
+  peer->second.link_cost = links_.get_neighbor(neighbor).cost;
+  for (const auto& [destination, entry] : entries_) select_route(destination);
+}
+
+void RouteScope::enable_export() {
+  is_exporting_ = true;
+  for (auto& [neighbor, peer] : peers_) start_export(neighbor, peer);
+}
+
+void RouteScope::start_export(NeighborId neighbor, Peer& peer) {
+  for (const auto& [destination, entry] : entries_) {
+    if (is_exportable(entry.best, peer)) peer.dirty.push_back(destination);
+  }
+  links_.request_transmission(neighbor);
+}
+
+void RouteScope::set_origins(DestinationKind kind, std::span<const Route> origins) {
+  std::vector<Destination> changed;
+  std::erase_if(origins_, [&](const Route& origin) {
+    if (origin.destination.kind != kind || contains(origins, origin)) return false;
+    changed.push_back(origin.destination);
+    return true;
+  });
+  for (const Route& origin : origins) {
+    if (contains(origins_, origin)) continue;
+    origins_.push_back(origin);
+    changed.push_back(origin.destination);
+  }
+  for (const Destination destination : changed) select_route(destination);
+}
+
+void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t transit_penalty) {
+  const bool anchor_changed = std::exchange(anchor_penalty_, anchor_penalty) != anchor_penalty;
+  const bool transit_changed = std::exchange(transit_penalty_, transit_penalty) != transit_penalty;
+  if (!anchor_changed && !transit_changed) return;
+  for (const auto& [destination, entry] : entries_) {
+    if (!(destination == kAnchorDestination ? anchor_changed : transit_changed)) continue;
+    for (auto& [neighbor, peer] : peers_) {
+      if (is_exportable(entry.best, peer)) mark_dirty(neighbor, peer, destination);
+    }
+  }
+}
+
+void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
+  const auto peer = peers_.find(neighbor);
+  if (peer == peers_.end()) return;
+  is_synchronized_ |= update.is_complete;
+  for (Route& route : update.routes) {
+    const Destination destination = route.destination;
+    const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
+    if (!entries_.contains(destination) && (!is_usable || entries_.size() >= kMaxDestinationsPerScope))
+      continue;
+    auto& candidates = entries_[destination].candidates;
+    std::erase_if(candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
+    if (is_usable) {
+      route.next_hop = neighbor;
+      route.path.reserve(route.path.size() + 1);
+      route.path.insert(route.path.begin(), peer->second.incarnation);
+      candidates.push_back(std::move(route));
+    }
+    select_route(destination);
+  }
+}
+
+void RouteScope::select_route(Destination destination) {
+  Entry& entry = entries_[destination];
+  const std::uint32_t previous_cost = entry.best ? entry.best->cost : kMaxCost;
+  const NeighborId previous_hop = entry.best ? entry.best->next_hop : 0;
+  if (context_.now >= entry.hold_end) entry.feasible_cost = previous_cost;
+
+  const auto origin = std::ranges::find(origins_, destination, &Route::destination);
+  const Route* selected = origin == origins_.end() ? nullptr : &*origin;
+  std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
+  std::uint32_t infeasible_cost = kMaxCost;
+  for (const Route& candidate : entry.candidates) {
+    if (selected_cost == 0) break;
+    const std::uint32_t cost = add_costs(candidate.cost, peers_.at(candidate.next_hop).link_cost);
+    const bool is_current = candidate.next_hop == previous_hop;
+    const bool has_new_holder =
+        destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
+    if (!is_current && !has_new_holder && candidate.cost >= entry.feasible_cost &&
+        candidate.path.size() > 1) {
+      infeasible_cost = std::min(infeasible_cost, cost);
+    } else if (cost < selected_cost || (cost == selected_cost && is_current)) {
+      selected = &candidate;
+      selected_cost = cost;
+    }
+  }
+
+  if (selected_cost > previous_cost) entry.hold_end = context_.now + kRouteHoldTime;
+  if (infeasible_cost < selected_cost || selected == nullptr) held_[destination] = entry.hold_end;
+  std::optional<Route> best;
+  if (selected != nullptr) {
+    best = *selected;
+    best->cost = selected_cost;
+    entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
+    entry.feasible_value = selected->value;
+  }
+  if (best != entry.best) replace_best(destination, entry, std::move(best));
+}
+
+void RouteScope::replace_best(Destination destination, Entry& entry, std::optional<Route> best) {
+  for (auto& [neighbor, peer] : peers_) {
+    if (is_exportable(entry.best, peer) || is_exportable(best, peer)) mark_dirty(neighbor, peer, destination);
+  }
+  const bool has_same_hop = best && entry.best && best->next_hop == entry.best->next_hop;
+  if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
+  entry.best = std::move(best);
+  context_.request_pass();
+}
+
+void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination) {
+  if (!is_exporting_) return;
+  if (peer.dirty.empty()) links_.request_transmission(neighbor);
+  const auto next = std::ranges::lower_bound(peer.dirty, destination);
+  if (next == peer.dirty.end() || *next != destination) peer.dirty.insert(next, destination);
+}
+
+bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size) {
+  constexpr std::size_t kRouteOverhead = 22;
+  const auto found = peers_.find(neighbor);
+  if (!is_exporting_ || found == peers_.end()) return true;
+  Peer& peer = found->second;
+  ScopeUpdate update{.handle = peer.handle};
+  for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
+    const auto entry = entries_.find(peer.dirty.back());
+    if (entry != entries_.end() && is_exportable(entry->second.best, peer)) {
+      update.routes.push_back(*entry->second.best);
+    } else {
+      update.routes.push_back({.destination = peer.dirty.back(), .is_withdrawn = true});
+    }
+    size += kRouteOverhead + update.routes.back().path.size() * sizeof(Incarnation);
+  }
+  if (peer.dirty.empty()) {
+    peer.dirty.shrink_to_fit();
+    update.is_complete = !std::exchange(peer.is_complete, true);
+  }
+  if (update.is_complete || !update.routes.empty()) updates.push_back(std::move(update));
+  return peer.dirty.empty();
+}
+
+void RouteScope::poll() {
+  std::vector<Destination> expired;
+  for (const auto& [destination, hold_end] : held_) {
+    if (context_.has_reached(hold_end)) expired.push_back(destination);
+  }
+  for (const Destination destination : expired) {
+    select_route(destination);
+    const Entry& entry = entries_.at(destination);
+    if (!context_.has_reached(entry.hold_end)) continue;
+    held_.erase(destination);
+    if (!entry.best && entry.candidates.empty()) entries_.erase(destination);
+  }
+}
+
+const Route* RouteScope::find_route(Destination destination) const {
+  const auto entry = entries_.find(destination);
+  return entry != entries_.end() && entry->second.best ? &*entry->second.best : nullptr;
+}
+
+std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
+  std::vector<const Route*> routes;
+  routes.reserve(kMaxVoters + 1);
+  for (auto entry = entries_.lower_bound({kind}); entry != entries_.end() && entry->first.kind == kind;
+       ++entry) {
+    if (entry->second.best) routes.push_back(&*entry->second.best);
+  }
+  return routes;
+}
+
+std::span<const Route> RouteScope::get_candidates(Destination destination) const {
+  const auto entry = entries_.find(destination);
+  return entry == entries_.end() ? std::span<const Route>() : entry->second.candidates;
+}
+
+const Route* find_coordinator(const RouteScope& scope) {
+  const auto voters = scope.list_routes(DestinationKind::kVoter);
+  const auto highest = std::ranges::max_element(voters, {}, &Route::value);
+  return highest != voters.end() && VoterState::from_value((*highest)->value).coordinator_term != 0 ? *highest
+                                                                                                    : nullptr;
+}
+
+}  // namespace vento

@@ -1,0 +1,159 @@
+// Tracer-packet exploration inside one group.
+//
+// A scope exchanges routes with its peers: the neighbors that are members of the same group. It keeps every
+// peer's path to every destination and advertises the best. Each peer has a dirty set, so a slow link sends
+// the newest state once. A path is never sent to a peer that is on it.
+//
+// When a route gets worse, only alternatives that were already closer to the destination are used during
+// kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "address/ipv6.hpp"
+#include "link/link_layer.hpp"
+#include "protocol/context.hpp"
+#include "routing/path.hpp"
+#include "wire/codec.hpp"
+
+namespace vento {
+
+enum class DestinationKind : std::uint8_t {
+  kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
+  kNetwork,  ///< `id` is a network ID. Global scope only.
+  kGateway,  ///< `id` is a hash of the external prefix in `detail`. Global scope only.
+  kVoter,    ///< `id` is an incarnation and `value` a VoterState.
+  kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
+  kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
+};
+
+struct Destination {
+  DestinationKind kind{};
+  std::uint64_t id = 0;
+
+  auto operator<=>(const Destination&) const = default;
+};
+
+struct Route {
+  Destination destination;
+  std::uint32_t cost = 0;
+  std::uint64_t value = 0;
+  Path path;
+  Bytes detail;
+  /// Only on the wire.
+  bool is_withdrawn = false;
+  /// Not on the wire. 0 if this node originates the route.
+  NeighborId next_hop = 0;
+
+  bool operator==(const Route&) const = default;
+  [[nodiscard]] bool is_valid() const {
+    return cost <= kMaxCost && path.size() <= kMaxPathLength && detail.size() <= 64;
+  }
+  VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn)
+};
+
+struct ScopeUpdate {
+  /// The receiver's handle for the scope. A node that leaves a group and returns has a new one.
+  std::uint32_t handle = 0;
+  std::vector<Route> routes;
+  /// The receiver now has all routes of the sender.
+  bool is_complete = false;
+
+  VENTO_FIELDS(handle, routes, is_complete)
+};
+
+class RouteScope {
+ public:
+  struct Peer {
+    std::uint32_t handle = 0;
+    Incarnation incarnation = 0;
+    std::uint32_t link_cost = 0;
+    /// Sorted.
+    std::vector<Destination> dirty;
+    bool is_complete = false;
+  };
+
+  RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
+
+  /// Adds a peer, or restarts the exchange if its `handle` changed. Returns whether it did either.
+  bool set_peer(NeighborId neighbor, std::uint32_t handle);
+  /// Returns whether `neighbor` was a peer.
+  bool remove_peer(NeighborId neighbor);
+  void update_link_cost(NeighborId neighbor);
+  /// Nothing is advertised before this call.
+  void enable_export();
+  /// Replaces the routes of `kind` that this node originates.
+  void set_origins(DestinationKind kind, std::span<const Route> origins);
+  void set_origin(const Route& origin, bool is_present) {
+    set_origins(origin.destination.kind, {&origin, is_present ? 1U : 0U});
+  }
+  /// Sets what is added to the advertised cost of the anchor and of all other destinations.
+  void set_penalties(std::uint32_t anchor_penalty, std::uint32_t transit_penalty);
+
+  void apply_update(NeighborId neighbor, ScopeUpdate update);
+  /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
+  bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
+  void poll();
+
+  [[nodiscard]] const Route* find_route(Destination destination) const;
+  [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
+  /// Returns the paths that peers advertise. A peer has none if its own path leads through this node.
+  [[nodiscard]] std::span<const Route> get_candidates(Destination destination) const;
+  /// Returns whether every peer has a path to `destination` that avoids this node.
+  [[nodiscard]] bool is_bypassed(Destination destination) const {
+    return get_candidates(destination).size() == peers_.size();
+  }
+  [[nodiscard]] const std::map<NeighborId, Peer>& get_peers() const { return peers_; }
+  [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
+  /// Changes whenever the next hop of a child, network or gateway does.
+  [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
+
+ private:
+  struct Entry {
+    /// With the cost that the peer advertised, and the peer as the first node of the path.
+    std::vector<Route> candidates;
+    std::optional<Route> best;
+    /// The lowest own cost since the last hold time ended, and the `value` of that route.
+    std::uint32_t feasible_cost = kMaxCost;
+    std::uint64_t feasible_value = 0;
+    Instant hold_end{};
+  };
+
+  void select_route(Destination destination);
+  void replace_best(Destination destination, Entry& entry, std::optional<Route> best);
+  void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
+  void start_export(NeighborId neighbor, Peer& peer);
+
+  Context& context_;
+  LinkLayer& links_;
+  std::map<Destination, Entry> entries_;
+  std::vector<Route> origins_;
+  /// Destinations to select again when their hold time ends.
+  std::map<Destination, Instant> held_;
+  std::map<NeighborId, Peer> peers_;
+  std::uint32_t anchor_penalty_ = 0;
+  std::uint32_t transit_penalty_ = 0;
+  std::uint64_t forwarding_version_ = 0;
+  bool is_exporting_ = false;
+  bool is_synchronized_ = false;
+};
+
+inline constexpr Destination kAnchorDestination{DestinationKind::kAnchor};
+inline constexpr Destination kUrgentDestination{DestinationKind::kUrgent};
+
+/// The `value` of a kVoter route.
+struct VoterState {
+  /// The voter's term if it is the coordinator, otherwise 0.
+  std::uint64_t coordinator_term = 0;
+  /// The voter asks to be replaced.
+  bool is_departing = false;
+
+  [[nodiscard]] std::uint64_t to_value() const { return coordinator_term << 1 | (is_departing ? 1 : 0); }
+  static VoterState from_value(std::uint64_t value) { return {value >> 1, (value & 1) != 0}; }
+};
+
+/// Returns the route to the reachable coordinator with the highest term, or null.
+const Route* find_coordinator(const RouteScope& scope);
+
+}  // namespace vento
