@@ -1,0 +1,5 @@
+vento_add_module(lab_recorder vento_lab_support mnl)
+add_executable(vento-lab-recorder main.cpp)
+target_link_libraries(vento-lab-recorder PRIVATE vento_lab_recorder)
+set_target_properties(vento-lab-recorder PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/vento)
+install(TARGETS vento-lab-recorder DESTINATION libexec/vento)

@@ -1,0 +1,21 @@
+// Translation of rtnetlink notifications into `address` and `route` lines of the record.
+#pragma once
+
+#include <linux/netlink.h>
+
+#include "address/ipv6.hpp"
+
+namespace vento::lab {
+
+struct EventContext {
+  std::int64_t node = 0;
+  double time_s = 0;
+  /// Addresses and routes outside it are not recorded.
+  Ipv6Prefix address_space;
+};
+
+/// Each returns no value if `message` is of another type or is not recorded.
+std::optional<std::string> format_address_event(const nlmsghdr& message, const EventContext& context);
+std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context);
+
+}  // namespace vento::lab

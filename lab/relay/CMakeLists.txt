@@ -1,0 +1,5 @@
+vento_add_module(lab_relay vento_lab_support)
+add_executable(vento-lab-relay main.cpp)
+target_link_libraries(vento-lab-relay PRIVATE vento_lab_relay)
+set_target_properties(vento-lab-relay PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/vento)
+install(TARGETS vento-lab-relay DESTINATION libexec/vento)

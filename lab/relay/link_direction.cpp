@@ -1,0 +1,32 @@
+#include "relay/link_direction.hpp"
+
+#include <utility>
+
+namespace vento::lab {
+
+Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator) {
+  Delivery delivery{.copy_count = 1, .delay_s = attributes_.delay_ms / 1000};
+  if (attributes_.rate_kbit > 0 && frame.kind != FrameKind::kProbe) {
+    const double bytes_per_s = attributes_.rate_kbit * 1000 / 8;
+    const double end_s = std::max(now_s, busy_until_s_) + static_cast<double>(frame.size) / bytes_per_s;
+    if ((end_s - now_s) * bytes_per_s > kQueueByteCount) return {};
+    busy_until_s_ = end_s;
+    delivery.delay_s += busy_until_s_ - now_s;
+    if (frame.kind == FrameKind::kControl) control_byte_count_ += frame.size;
+  }
+  if (is_blocked_) return {};
+  if (frame.kind == FrameKind::kFlow || frame.kind == FrameKind::kProbe) return delivery;
+
+  const auto draw_outcome = [&](double percent) {
+    return std::bernoulli_distribution(percent / 100)(generator);
+  };
+  if (draw_outcome(attributes_.loss_percent)) return {};
+  if (frame.is_multicast && draw_outcome(attributes_.multicast_loss_percent)) return {};
+  if (draw_outcome(attributes_.reorder_percent)) delivery.delay_s += kReorderDelayS;
+  if (draw_outcome(attributes_.duplicate_percent)) delivery.copy_count = 2;
+  return delivery;
+}
+
+std::size_t LinkDirection::take_control_byte_count() { return std::exchange(control_byte_count_, 0); }
+
+}  // namespace vento::lab

@@ -1,0 +1,47 @@
+// The attributes of one direction of a link. No I/O: frames and the time go in, delays come out.
+#pragma once
+
+#include <random>
+
+#include "relay/frame.hpp"
+
+namespace vento::lab {
+
+/// The transmit queue of a rate-limited link, as in the simulator. Further frames are dropped.
+inline constexpr double kQueueByteCount = 16384;
+/// The additional delay of a reordered frame.
+inline constexpr double kReorderDelayS = 0.01;
+
+struct LinkAttributes {
+  /// 0 for an unlimited rate.
+  double rate_kbit = 0;
+  double delay_ms = 0;
+  double loss_percent = 0;
+  double multicast_loss_percent = 0;
+  double reorder_percent = 0;
+  double duplicate_percent = 0;
+};
+
+struct Delivery {
+  /// 0 if the frame is dropped.
+  int copy_count = 0;
+  double delay_s = 0;
+};
+
+class LinkDirection {
+ public:
+  explicit LinkDirection(const LinkAttributes& attributes) : attributes_(attributes) {}
+
+  void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
+  Delivery transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator);
+  /// Returns the control bytes that used the limited rate since the previous call, lost frames included.
+  std::size_t take_control_byte_count();
+
+ private:
+  LinkAttributes attributes_;
+  bool is_blocked_ = false;
+  double busy_until_s_ = std::numeric_limits<double>::lowest();
+  std::size_t control_byte_count_ = 0;
+};
+
+}  // namespace vento::lab

@@ -1,0 +1,65 @@
+#include "relay/link_direction.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vento::lab {
+namespace {
+
+class LinkDirectionTest : public testing::Test {
+ protected:
+  static constexpr int kFrameCount = 10000;
+
+  int count_deliveries(const LinkAttributes& attributes, const FrameInfo& frame) {
+    LinkDirection direction(attributes);
+    int count = 0;
+    for (int index = 0; index < kFrameCount; ++index) count += transmit_frame(direction, frame, 0).copy_count;
+    return count;
+  }
+
+  Delivery transmit_frame(LinkDirection& direction, const FrameInfo& frame, double now_s) {
+    return direction.transmit_frame(frame, now_s, generator_);
+  }
+
+ private:
+  std::mt19937_64 generator_{1};
+};
+
+TEST_F(LinkDirectionTest, FramesQueueBehindEachOtherAtTheRate) {
+  LinkDirection direction({.rate_kbit = 80, .delay_ms = 25});
+  const FrameInfo frame{FrameKind::kControl, false, 1000};
+  EXPECT_NEAR(transmit_frame(direction, frame, 0).delay_s, 0.125, 1e-9);
+  EXPECT_NEAR(transmit_frame(direction, frame, 0).delay_s, 0.225, 1e-9);
+  EXPECT_NEAR(transmit_frame(direction, frame, 1).delay_s, 0.125, 1e-9);
+}
+
+TEST_F(LinkDirectionTest, FullQueueDropsFlowsButNotProbes) {
+  const LinkAttributes attributes{.rate_kbit = 800};
+  EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kFlow, false, 100}), kQueueByteCount / 100, 1);
+  EXPECT_EQ(count_deliveries(attributes, {FrameKind::kProbe, false, 100}), kFrameCount);
+}
+
+TEST_F(LinkDirectionTest, ConfiguredLossSparesFlowsAndProbes) {
+  const LinkAttributes attributes{.loss_percent = 30};
+  EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kControl}), 7000, 200);
+  EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kOther}), 7000, 200);
+  EXPECT_EQ(count_deliveries(attributes, {FrameKind::kFlow}), kFrameCount);
+  EXPECT_EQ(count_deliveries(attributes, {FrameKind::kProbe}), kFrameCount);
+}
+
+TEST_F(LinkDirectionTest, MulticastLossSparesUnicast) {
+  const LinkAttributes attributes{.multicast_loss_percent = 100};
+  EXPECT_EQ(count_deliveries(attributes, {FrameKind::kControl, true}), 0);
+  EXPECT_EQ(count_deliveries(attributes, {FrameKind::kControl, false}), kFrameCount);
+}
+
+TEST_F(LinkDirectionTest, CountsOnlyControlBytesIncludingLostOnes) {
+  LinkDirection direction({.rate_kbit = 1000, .loss_percent = 100});
+  for (const auto kind : {FrameKind::kControl, FrameKind::kFlow, FrameKind::kProbe, FrameKind::kOther}) {
+    transmit_frame(direction, {kind, false, 90}, 0);
+  }
+  EXPECT_EQ(direction.take_control_byte_count(), 90U);
+  EXPECT_EQ(direction.take_control_byte_count(), 0U);
+}
+
+}  // namespace
+}  // namespace vento::lab

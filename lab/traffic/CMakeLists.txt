@@ -1,0 +1,5 @@
+vento_add_module(lab_traffic vento_lab_support)
+add_executable(vento-lab-traffic main.cpp)
+target_link_libraries(vento-lab-traffic PRIVATE vento_lab_traffic)
+set_target_properties(vento-lab-traffic PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/vento)
+install(TARGETS vento-lab-traffic DESTINATION libexec/vento)

@@ -1,0 +1,45 @@
+// The scenario's flows. Each packet goes to the locator that its target prefers at that moment.
+//
+// Source and target may be on different hosts, so each side logs its own packet count per batch (100 ms of
+// one flow). vento_lab/verdict.py joins the counts into the record's `flow` lines.
+#pragma once
+
+#include "support/line_writer.hpp"
+#include "traffic/locator_table.hpp"
+#include "traffic/node_sockets.hpp"
+
+namespace vento::lab {
+
+class FlowGenerator {
+ public:
+  FlowGenerator(Worker& worker, const LocatorTable& locators);
+
+  void start_flows(double now_s);
+  void send_due_packets(double now_s);
+  void write_counts();
+
+ private:
+  struct Flow {
+    std::uint32_t index;
+    ScenarioNodeId source;
+    ScenarioNodeId target;
+    double interval_s;
+    double next_send_s = std::numeric_limits<double>::infinity();
+    std::uint64_t sent_count = 0;
+  };
+
+  struct BatchCounts {
+    double first_send_s = 0;
+    int sent_count = 0;
+    int received_count = 0;
+  };
+
+  const LocatorTable& locators_;
+  LineWriter output_;
+  NodeSockets sockets_;
+  std::vector<Flow> flows_;
+  /// By flow and batch, since the previous call of write_counts.
+  std::map<std::pair<std::uint32_t, std::uint32_t>, BatchCounts> counts_;
+};
+
+}  // namespace vento::lab

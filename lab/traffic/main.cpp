@@ -1,0 +1,62 @@
+// vento-lab-traffic sends and receives the flows and probes of all nodes on this host. Its input carries the
+// recorder's `address` lines and the lab's `running`, `time_zero` and `end` commands.
+#include "traffic/flow_generator.hpp"
+#include "traffic/locator_exchange.hpp"
+#include "traffic/prober.hpp"
+
+namespace vento::lab {
+namespace {
+
+using namespace std::chrono_literals;
+
+enum class Phase : std::uint8_t { kColdStart, kScenario, kEnded };
+
+void run_traffic(Worker& worker) {
+  LocatorTable locators;
+  // First, because the other two leave the host's namespace.
+  LocatorExchange exchange(worker, locators);
+  FlowGenerator flows(worker, locators);
+  Prober prober(worker, locators);
+  Phase phase = Phase::kColdStart;
+  worker.wait_for_origin();
+
+  if (!worker.get_config().at("flows").empty()) {
+    worker.schedule_periodic(1ms, [&] {
+      if (phase == Phase::kScenario) flows.send_due_packets(worker.get_time());
+    });
+  }
+  worker.schedule_periodic(1ms * worker.get_config().at("probe_interval_ms").get<int>(), [&] {
+    if (phase != Phase::kEnded) prober.probe_next_pair();
+  });
+  worker.schedule_periodic(50ms, [&] {
+    if (phase == Phase::kScenario) prober.probe_movers();
+  });
+  worker.schedule_periodic(200ms, [&] {
+    flows.write_counts();
+    prober.write_results();
+  });
+  worker.schedule_periodic(1s, [&] { exchange.publish_all_locators(); });
+
+  worker.run_event_loop([&](const Json& command) {
+    const std::string type = command.at("type");
+    if (type == "address") {
+      locators.update_address(command.at("node"), parse_address(command.at("address")).value(),
+                              command.at("present"), command.at("preferred"), command.at("t"));
+      exchange.publish_locator(command.at("node"));
+    } else if (type == "running") {
+      prober.set_running(command.at("node"), command.at("running"));
+    } else if (type == "time_zero") {
+      phase = Phase::kScenario;
+      flows.start_flows(worker.get_time());
+    } else if (type == "end") {
+      phase = Phase::kEnded;
+    }
+  });
+  flows.write_counts();
+  prober.write_results();
+}
+
+}  // namespace
+}  // namespace vento::lab
+
+int main() { return vento::lab::run_worker(vento::lab::run_traffic); }

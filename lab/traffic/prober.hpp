@@ -1,0 +1,54 @@
+// Round-trip probes: between sampled pairs throughout the run, and to every mover after time 0.
+#pragma once
+
+#include <random>
+#include <set>
+
+#include "support/line_writer.hpp"
+#include "traffic/locator_table.hpp"
+#include "traffic/node_sockets.hpp"
+
+namespace vento::lab {
+
+class Prober {
+ public:
+  Prober(Worker& worker, const LocatorTable& locators);
+
+  /// Only running nodes send probes and count as movers.
+  void set_running(ScenarioNodeId node, bool is_running);
+  void probe_next_pair();
+  /// Sends one round to each mover; if there are very many, successive calls share them out.
+  void probe_movers();
+  /// Records the rounds that were answered or have timed out.
+  void write_results();
+
+ private:
+  struct Round {
+    const char* type;
+    double sent_s;
+    ScenarioNodeId source;
+    ScenarioNodeId target;
+    bool is_answered = false;
+  };
+
+  std::optional<ScenarioNodeId> choose_source(ScenarioNodeId mover);
+  void send_round(const char* type, ScenarioNodeId source, ScenarioNodeId target,
+                  const std::vector<Ipv6Address>& destinations);
+  void handle_payload(const Payload& payload);
+
+  const Worker& worker_;
+  const LocatorTable& locators_;
+  LineWriter record_;
+  NodeSockets sockets_;
+  double timeout_s_;
+  std::vector<std::pair<ScenarioNodeId, ScenarioNodeId>> pairs_;
+  std::vector<ScenarioNodeId> nodes_;
+  std::set<ScenarioNodeId> running_nodes_;
+  std::map<std::uint64_t, Round> pending_rounds_;
+  std::uint64_t round_count_ = 0;
+  std::size_t pair_cursor_ = 0;
+  std::size_t mover_cursor_ = 0;
+  std::mt19937_64 generator_{std::random_device{}()};
+};
+
+}  // namespace vento::lab

@@ -1,0 +1,128 @@
+"""How to run each routing daemon."""
+
+import base64
+import json
+import secrets
+import subprocess
+from abc import ABC, abstractmethod
+from collections.abc import Sequence
+from dataclasses import dataclass
+from ipaddress import IPv6Address, IPv6Network
+from pathlib import Path
+
+from .errors import LabError
+from .network import INTERFACE_PREFIX
+from .programs import find_system_program, get_program_path
+from .sandbox import Command
+
+
+@dataclass(frozen=True)
+class NodeFiles:
+    """`directory` is private to one node and survives restarts."""
+
+    directory: Path
+
+    @property
+    def state_directory(self) -> Path:
+        return self.directory / "state"
+
+    @property
+    def socket_path(self) -> Path:
+        return self.directory / "control.sock"
+
+
+class Daemon(ABC):
+    name: str
+    # The recorder ignores other addresses and routes.
+    address_space = IPv6Network("fd76::/16")
+    # The size of the sample of pairs, and the probes per second that all hosts together send to it.
+    probe_pair_count = 5000
+    probe_rate_pps = 100
+    # For how long the checker must report a settled mesh before the lab accepts that.
+    settle_hold_s = 1.0
+
+    @abstractmethod
+    def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
+        """Writes any configuration files and returns a command that runs in the foreground."""
+
+    def get_static_address(self, node_index: int) -> IPv6Address | None:
+        """Returns the address to configure for a daemon that does not assign its own."""
+        return None
+
+
+class Ventod(Daemon):
+    name = "vento"
+
+    def __init__(self, arguments: Sequence[str] = (), program: Path | None = None) -> None:
+        self._command: Command = [program or get_program_path("ventod"), *arguments]
+        self._key = base64.b64encode(secrets.token_bytes(32))
+
+    def check_arguments(self) -> None:
+        """Has ventod validate its arguments, before any namespace is created."""
+        command: Command = [*self._command, "--check-config", "--open", f"{INTERFACE_PREFIX}*"]
+        result = subprocess.run(command, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise LabError(result.stderr.strip())
+
+    def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
+        key_path = files.directory / "mesh.key"
+        key_path.touch(0o600)
+        key_path.write_bytes(self._key + b"\n")
+        return [
+            *self._command,
+            f"--key-file={key_path}",
+            f"--state-dir={files.state_directory}",
+            f"--socket={files.socket_path}",
+            "--log-format=json",
+            f"{INTERFACE_PREFIX}*",
+        ]
+
+
+class Babeld(Daemon):
+    name = "babeld"
+
+    def __init__(self, hello_interval_s: float | None = None) -> None:
+        self._program = find_system_program("babeld", "babeld")
+        self._timers = [] if hello_interval_s is None else [f"-h{hello_interval_s}", f"-H{hello_interval_s}"]
+
+    def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
+        config_path = files.directory / "babeld.conf"
+        # babeld refuses to start without an interface.
+        statements = [f"interface {name}" for name in interfaces or ["lo"]]
+        statements += [f"redistribute local ip {self.address_space} allow", "redistribute local deny"]
+        config_path.write_text("\n".join(["skip-kernel-setup true", "random-id true", *statements, ""]))
+        return [
+            self._program,
+            "-I",
+            "",
+            "-S",
+            files.state_directory / "state",
+            "-c",
+            config_path,
+            *self._timers,
+        ]
+
+    def get_static_address(self, node_index: int) -> IPv6Address:
+        return self.address_space[node_index + 1]
+
+
+class Yggdrasil(Daemon):
+    name = "yggdrasil"
+    address_space = IPv6Network("200::/7")
+    # Each pair costs a session, and the relay cannot exempt encrypted probes from a link's rate.
+    probe_pair_count = 100
+    probe_rate_pps = 50
+    settle_hold_s = 5.0
+
+    def __init__(self) -> None:
+        self._program = find_system_program("yggdrasil", "yggdrasil")
+
+    def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
+        config_path = files.directory / "yggdrasil.json"
+        if not config_path.exists():
+            config = json.loads(subprocess.check_output([self._program, "-genconf", "-json"]))
+            config["AdminListen"] = "none"
+            config["MulticastInterfaces"][0]["Regex"] = f"^{INTERFACE_PREFIX}"
+            config_path.write_text(json.dumps(config))
+        # Go would otherwise start a thread per host core in every daemon.
+        return ["env", "GOMAXPROCS=4", self._program, "-useconffile", config_path]

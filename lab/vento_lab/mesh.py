@@ -1,0 +1,178 @@
+"""A running mesh: the lab's interface for the scenario runner and for tests."""
+
+import json
+import subprocess
+import time
+from collections.abc import Callable, Iterable, Sequence
+from contextlib import ExitStack, closing
+from dataclasses import replace
+from pathlib import Path
+from typing import Any, Self
+
+from .background import BackgroundLoop
+from .daemons import Daemon, Ventod
+from .errors import LabError
+from .logs import LogCollector
+from .namespaces import enter_user_namespace, raise_descriptor_limit
+from .network import Network
+from .nodes import NodeSet, NodeState
+from .observer import Observer
+from .programs import get_program_path
+from .progress import Progress, ProgressFollower
+from .record import Record, get_boottime
+from .resources import ResourceMonitor
+from .sandbox import Command, Sandbox
+from .scenario import NodePair, Operation, Scenario
+from .shard import Shard
+
+_POLL_INTERVAL_S = 0.05
+_PROGRESS_INTERVAL_S = 0.2
+_RESOURCE_INTERVAL_S = 1.0
+
+
+class Mesh:
+    """A context manager that builds the topology and starts the daemons. It does not play the events.
+
+    Link operations work on the links that have attributes, start down, appear in an event or are listed in
+    `relayed_links`. The record is temporary unless `record_directory` is given.
+    """
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        daemon: Daemon | None = None,
+        *,
+        record_directory: Path | None = None,
+        relayed_links: Iterable[NodePair] = (),
+        shard: Shard | None = None,
+    ) -> None:
+        self.scenario = scenario
+        self.daemon = daemon or Ventod()
+        enter_user_namespace()
+        with ExitStack() as stack:
+            self._sandbox = stack.enter_context(closing(Sandbox()))
+            self.record = stack.enter_context(
+                closing(Record(record_directory or self._sandbox.disk_directory, scenario))
+            )
+            self.network = stack.enter_context(closing(Network(scenario, self._sandbox, self.record, shard)))
+            self.record.write_line("host", t=0, nodes=self.network.nodes)
+            raise_descriptor_limit(len(self.network.nodes))
+            self.network.create_topology(relayed_links)
+            self._logs = stack.enter_context(closing(LogCollector(self.record)))
+            self.nodes = NodeSet(scenario, self.daemon, self._sandbox, self.network, self._logs)
+            self.observer = stack.enter_context(
+                closing(Observer(scenario, self.daemon, self._sandbox, self.network, self.record, shard))
+            )
+            self._follower = stack.enter_context(closing(ProgressFollower(self._sandbox, self.record)))
+            self._start_initial_nodes(shard)
+            self._monitor = ResourceMonitor(self.record, self.nodes.get_process_ids)
+            steps = [
+                (self._logs.collect_output, _POLL_INTERVAL_S),
+                (self._monitor.record_sample, _RESOURCE_INTERVAL_S),
+            ]
+            # A shard's record alone does not show whether the mesh has settled.
+            if shard is None:
+                steps.append((self._follower.update_progress, _PROGRESS_INTERVAL_S))
+            self._loops = [stack.enter_context(closing(BackgroundLoop(*step))) for step in steps]
+            stack.callback(self._sandbox.kill_processes)
+            self._resources = stack.pop_all()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self._resources.close()
+
+    def apply_operation(self, operation: Operation) -> None:
+        """Records and applies the part of `operation` that concerns this host."""
+        nodes = [node for node in operation.nodes if node not in self.network.remote_hosts]
+        links = [pair for pair in operation.links if self.network.get_local_ends(pair)]
+        if links:
+            self.record.write_line("operation", op=operation.name, links=links, one_way=operation.one_way)
+            self.network.apply_link_operation(replace(operation, links=links))
+        elif nodes and operation.name == "start":
+            with self.nodes.prepare_start(nodes):
+                self.record.write_line("operation", op=operation.name, nodes=nodes)
+        elif nodes:
+            self.record.write_line("operation", op=operation.name, nodes=nodes)
+            self.nodes.apply_operation(replace(operation, nodes=nodes))
+        self._report_node_states(nodes)
+
+    def start_process(self, node: int, command: Command, **options: Any) -> subprocess.Popen[Any]:
+        """Starts `command` in the namespace of `node`; it ends with the mesh. `options` go to Popen."""
+        with self.network.namespaces[node].enter():
+            return self._sandbox.start_process(command, **options)
+
+    def run_process(
+        self, node: int, command: Command, timeout_s: float = 60
+    ) -> subprocess.CompletedProcess[str]:
+        """Runs `command` in the namespace of `node` and captures its output."""
+        with self.network.namespaces[node].enter():
+            return self._sandbox.run_process(command, timeout_s=timeout_s)
+
+    def run_ventoctl(self, node: int, *arguments: str) -> Any:
+        """Returns the parsed output of `ventoctl ARGUMENTS --json`."""
+        socket_option = f"--socket={self.nodes[node].files.socket_path}"
+        result = self.run_process(node, [get_program_path("ventoctl"), socket_option, *arguments, "--json"])
+        if result.returncode != 0:
+            raise LabError(f"ventoctl {' '.join(arguments)} failed on node {node}: {result.stderr.strip()}")
+        return json.loads(result.stdout)
+
+    def get_progress(self) -> Progress:
+        return self._follower.progress
+
+    def wait_until(self, condition: Callable[[], object], timeout_s: float) -> bool:
+        """Returns whether `condition` became true. Raises LabError if a daemon or a worker fails."""
+        deadline_s = self.record.get_time() + timeout_s
+        while not condition():
+            if self.record.get_time() >= deadline_s:
+                return False
+            self.nodes.check_health()
+            self.observer.check_health()
+            for loop in self._loops:
+                loop.check_health()
+            time.sleep(max(0, min(_POLL_INTERVAL_S, deadline_s - self.record.get_time())))
+        return True
+
+    def wait_until_settled(self, timeout_s: float = 60) -> bool:
+        """Returns whether the mesh settled, and stayed so for the daemon's `settle_hold_s`."""
+        unsettled_s = self.record.get_time()
+
+        def has_settled() -> bool:
+            nonlocal unsettled_s
+            progress = self.get_progress()
+            if not progress.settled:
+                unsettled_s = self.record.get_time()
+            return progress.t >= unsettled_s + self.daemon.settle_hold_s
+
+        return self.wait_until(has_settled, timeout_s)
+
+    def finish_record(self, idle_duration_s: float = 0) -> None:
+        """Ends the run, measures idle control traffic for `idle_duration_s` and completes the record."""
+        self.observer.end_run()
+        if idle_duration_s > 0:
+            running_nodes = {
+                node for node in self.network.nodes if self.nodes[node].state is NodeState.RUNNING
+            }
+            self.observer.measure_idle_control(running_nodes, idle_duration_s)
+        for loop in self._loops:
+            loop.close()
+            loop.check_health()
+        self._logs.collect_output()
+        self._monitor.record_summary()
+        self._sandbox.kill_processes()
+
+    def _start_initial_nodes(self, shard: Shard | None) -> None:
+        nodes = [node for node in self.scenario.initial_nodes if node not in self.network.remote_hosts]
+        with self.nodes.prepare_start(nodes):
+            delay_s = shard.start_time - time.time() if shard else 0
+            self.record.origin_s = get_boottime() + delay_s
+            self.observer.start_workers()
+            time.sleep(max(0, delay_s))
+            if delay_s < 0 and nodes:
+                self.record.write_line("operation", op="start", nodes=nodes)
+        self._report_node_states(nodes)
+
+    def _report_node_states(self, nodes: Sequence[int]) -> None:
+        for node in nodes:
+            self.observer.set_node_running(node, self.nodes[node].state is NodeState.RUNNING)

@@ -1,0 +1,228 @@
+"""The namespaces and links of the nodes on this host.
+
+A link that has no attributes and never changes is one veth pair. Every other link passes through a relay:
+
+    node A              relay namespace                node B
+    mesh7 ---veth--- port  (vento-lab-relay)  port ---veth--- mesh7
+
+Setting a port down takes the carrier from the node's interface. If node B is on another host, its port is a
+VXLAN device, and each host applies the attributes to the frames that its own node sends.
+"""
+
+import math
+import os
+import socket
+import time
+from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, closing
+from pathlib import Path
+
+from .errors import LabError
+from .namespaces import Namespace
+from .programs import find_system_program
+from .record import Record
+from .sandbox import Sandbox
+from .scenario import Link, NodePair, Operation, Scenario
+from .shard import Shard, get_remote_hosts
+from .workers import Worker
+
+INTERFACE_PREFIX = "mesh"
+
+_LINKS_PER_RELAY = 250
+_CORES_PER_RELAY = 4
+_THREAD_COUNT = 8
+_LINK_LOCAL_TIMEOUT_S = 60
+_NODE_SETTINGS = {
+    "all/forwarding": 1,
+    "all/accept_dad": 0,
+    "default/accept_dad": 0,
+    "default/hop_limit": 255,
+}
+
+
+def get_interface_index(link: Link, node: int) -> int:
+    """Indexes are unique in the mesh: the kernel delays the carrier event of a veth with its peer's index."""
+    return 100 + 4 * link.index + link.ends.index(node)
+
+
+def _get_port_index(link: Link, node: int) -> int:
+    return get_interface_index(link, node) + 2
+
+
+def _describe_device(name: str, index: int, namespace: Namespace) -> str:
+    return f"name {name} index {index} netns {namespace.path} numtxqueues 1 numrxqueues 1"
+
+
+def _run_concurrently(function: Callable[[int], object], nodes: Iterable[int]) -> None:
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        list(executor.map(function, nodes))
+
+
+class Network:
+    def __init__(self, scenario: Scenario, sandbox: Sandbox, record: Record, shard: Shard | None) -> None:
+        self.remote_hosts = get_remote_hosts(scenario, shard)
+        self.nodes = [node for node in scenario.nodes if node not in self.remote_hosts]
+        self.namespaces: dict[int, Namespace] = {}
+        self.relays: list[Worker] = []
+        # The indexes of the links that are down or cut.
+        self.broken_links = {link.index for link in scenario.links if not link.is_up}
+        self._scenario, self._sandbox, self._record, self._shard = scenario, sandbox, record, shard
+        self.ip_program = find_system_program("ip", "iproute2")
+        self._resources = ExitStack()
+        self._node_links: dict[int, list[Link]] = {node: [] for node in self.nodes}
+        # By link index.
+        self._link_relays: dict[int, tuple[Namespace, Worker]] = {}
+
+    def create_topology(self, relayed_links: Iterable[NodePair]) -> None:
+        for node in self.nodes:
+            self.namespaces[node] = self.create_namespace(_NODE_SETTINGS)
+        pairs = [*relayed_links, *(pair for event in self._scenario.events for pair in event.operation.links)]
+        changing_links = {self._scenario.get_link(pair).index for pair in pairs}
+        commands: list[str] = []
+        relayed: list[Link] = []
+        for link in self._scenario.links:
+            local_ends = self.get_local_ends(link.ends)
+            for node in local_ends:
+                self._node_links[node].append(link)
+                index = get_interface_index(link, node)
+                self._record.write_line("interface", t=0, node=node, index=index, link=link.index)
+            if (
+                len(local_ends) == 2
+                and link.is_up
+                and not link.attributes
+                and link.index not in changing_links
+            ):
+                first, second = (self._describe_interface(link, node) for node in link.ends)
+                commands.append(f"link add {first} type veth peer {second}")
+            elif local_ends:
+                relayed.append(link)
+        self._run_ip(commands)
+        relay_limit = math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_RELAY)
+        relay_count = min(math.ceil(len(relayed) / _LINKS_PER_RELAY), relay_limit)
+        for offset in range(relay_count):
+            self._create_relay(relayed[offset::relay_count])
+        _run_concurrently(self._set_interfaces_up, self.nodes)
+        deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
+        for node in self.nodes:
+            self._wait_for_link_local_addresses(node, deadline)
+
+    def get_local_ends(self, pair: NodePair) -> list[int]:
+        return [node for node in pair if node not in self.remote_hosts]
+
+    def get_interface_names(self, node: int) -> list[str]:
+        return [f"{INTERFACE_PREFIX}{link.index}" for link in self._node_links[node]]
+
+    def run_ip_commands(self, node: int, commands: Iterable[str]) -> None:
+        with self.namespaces[node].enter():
+            self._run_ip(commands)
+
+    def apply_link_operation(self, operation: Operation) -> None:
+        carrier_commands: dict[Namespace, list[str]] = {}
+        state = {"link_up": "up", "link_down": "down", "link_cut": None}[operation.name]
+        for pair in operation.links:
+            link = self._scenario.get_link(pair)
+            if link.index not in self._link_relays:
+                raise LabError(f"{operation.name}: link {pair} is in no event and not in relayed_links")
+            if state == "up":
+                self.broken_links.discard(link.index)
+            else:
+                self.broken_links.add(link.index)
+            namespace, relay = self._link_relays[link.index]
+            for sender in pair[:1] if operation.one_way and state is None else pair:
+                relay.send_command({"index": _get_port_index(link, sender), "blocked": state != "up"})
+            if state is not None:
+                carrier_commands.setdefault(namespace, []).extend(
+                    f"link set port{_get_port_index(link, node)} {state}"
+                    for node in self.get_local_ends(pair)
+                )
+        for namespace, commands in carrier_commands.items():
+            with namespace.enter():
+                self._run_ip(commands)
+
+    def power_off_nodes(self, nodes: Iterable[int]) -> None:
+        """Neighbors keep their carrier, as they do behind a radio or a switch."""
+        _run_concurrently(self._clear_kernel_state, nodes)
+
+    def power_on_node(self, node: int) -> None:
+        self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 0})
+
+    def read_sent_byte_counts(self) -> dict[tuple[int, int], int]:
+        """Returns the bytes sent so far, Ethernet headers included, by node and link index."""
+        byte_counts = {}
+        for node, namespace in self.namespaces.items():
+            with namespace.enter():
+                lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
+            for line in lines:
+                name, _, counters = line.strip().partition(":")
+                if name.startswith(INTERFACE_PREFIX):
+                    byte_counts[node, int(name.removeprefix(INTERFACE_PREFIX))] = int(counters.split()[8])
+        return byte_counts
+
+    def close(self) -> None:
+        self._resources.close()
+
+    def create_namespace(self, settings: dict[str, int]) -> Namespace:
+        namespace = self._resources.enter_context(closing(Namespace()))
+        namespace.write_ipv6_settings(settings)
+        return namespace
+
+    def _run_ip(self, commands: Iterable[str]) -> None:
+        result = self._sandbox.run_process([self.ip_program, "-batch", "-"], "\n".join(commands))
+        if result.returncode != 0:
+            raise LabError(f"ip exited with status {result.returncode}: {result.stderr.strip()}")
+
+    def _describe_interface(self, link: Link, node: int) -> str:
+        name = f"{INTERFACE_PREFIX}{link.index}"
+        return _describe_device(name, get_interface_index(link, node), self.namespaces[node])
+
+    def _get_port_command(self, link: Link, node: int, namespace: Namespace) -> str:
+        index = _get_port_index(link, node)
+        port = _describe_device(f"port{index}", index, namespace)
+        if self._shard and node in self.remote_hosts:
+            tunnel = f"id {link.index + 1} remote {self.remote_hosts[node]} dstport {self._shard.port}"
+            source_ports = f"srcport {self._shard.port} {self._shard.port + 1}"
+            return f"link add {port} up mtu 1500 type vxlan {tunnel} {source_ports} nolearning"
+        state = "up" if link.is_up else "down"
+        # Without segmentation offload, the relay sees the frames that a wire would carry.
+        return f"link add {port} {state} type veth peer {self._describe_interface(link, node)} gso_max_segs 1"
+
+    def _create_relay(self, links: list[Link]) -> None:
+        namespace = self.create_namespace({"default/disable_ipv6": 1})
+        self._run_ip(self._get_port_command(link, node, namespace) for link in links for node in link.ends)
+        ports = [
+            {
+                "index": _get_port_index(link, sender),
+                "peer_index": _get_port_index(link, receiver),
+                "node": sender,
+                "link": link.index,
+                "attributes": {} if sender in self.remote_hosts else link.attributes,
+            }
+            for link in links
+            for sender, receiver in (link.ends, link.ends[::-1])
+        ]
+        with namespace.enter():
+            relay = Worker(self._sandbox, "relay", {"record": str(self._record.path), "ports": ports})
+        self.relays.append(self._resources.enter_context(closing(relay)))
+        self._link_relays.update((link.index, (namespace, relay)) for link in links)
+
+    def _set_interfaces_up(self, node: int) -> None:
+        self.run_ip_commands(
+            node, (f"link set {name} up" for name in ["lo", *self.get_interface_names(node)])
+        )
+
+    def _wait_for_link_local_addresses(self, node: int, deadline: float) -> None:
+        expected_count = sum(link.is_up for link in self._node_links[node])
+        with self.namespaces[node].enter():
+            while Path("/proc/thread-self/net/if_inet6").read_text().count(INTERFACE_PREFIX) < expected_count:
+                if time.monotonic() > deadline:
+                    raise LabError(f"node {node} lacks link-local addresses after {_LINK_LOCAL_TIMEOUT_S} s")
+                time.sleep(0.01)
+
+    def _clear_kernel_state(self, node: int) -> None:
+        # This removes all addresses, routes and neighbor entries, and discards every packet.
+        self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 1})
+        with self.namespaces[node].enter():
+            devices = {name for _, name in socket.if_nameindex()} - {"lo", *self.get_interface_names(node)}
+            if devices:
+                self._run_ip(f"link delete {name}" for name in devices)

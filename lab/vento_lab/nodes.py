@@ -1,0 +1,153 @@
+"""The daemon processes of the nodes on this host, and the scenario operations on them."""
+
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from dataclasses import dataclass
+from enum import Enum, auto
+
+from .daemons import Daemon, NodeFiles
+from .errors import LabError
+from .logs import LogCollector
+from .network import Network
+from .sandbox import Sandbox
+from .scenario import Operation, Scenario
+from .storage import apply_state_operation
+
+_STOP_TIMEOUT_S = 10
+# Daemons yield the processors to the lab, so that operations and timestamps stay punctual.
+_DAEMON_NICE_INCREMENT = 10
+# Blocks until standard input ends, so that many daemons start at the same instant.
+_BARRIER_COMMAND = ("/bin/sh", "-c", 'read -r _; exec "$@"', "sh")
+
+
+class DaemonExitError(LabError):
+    """A daemon exited although no operation told it to."""
+
+
+class NodeState(Enum):
+    STOPPED = auto()
+    RUNNING = auto()
+    PAUSED = auto()
+    POWERED_OFF = auto()
+
+
+# The signals that an operation sends to a running or paused daemon, and the resulting state.
+_TRANSITIONS = {
+    "stop": ([signal.SIGTERM, signal.SIGCONT], NodeState.STOPPED),
+    "kill": ([signal.SIGKILL], NodeState.STOPPED),
+    "pause": ([signal.SIGSTOP], NodeState.PAUSED),
+    "resume": ([signal.SIGCONT], NodeState.RUNNING),
+}
+
+
+@dataclass
+class Node:
+    id: int
+    index: int
+    files: NodeFiles
+    state: NodeState = NodeState.STOPPED
+    process: subprocess.Popen[bytes] | None = None
+
+    def get_live_process(self) -> subprocess.Popen[bytes] | None:
+        return self.process if self.state in (NodeState.RUNNING, NodeState.PAUSED) else None
+
+    def signal_daemon(self, operation_name: str) -> None:
+        if process := self.get_live_process():
+            signal_numbers, self.state = _TRANSITIONS[operation_name]
+            for signal_number in signal_numbers:
+                process.send_signal(signal_number)
+
+
+class NodeSet:
+    def __init__(
+        self, scenario: Scenario, daemon: Daemon, sandbox: Sandbox, network: Network, logs: LogCollector
+    ) -> None:
+        self._daemon, self._sandbox, self._network, self._logs = daemon, sandbox, network, logs
+        self._nodes: dict[int, Node] = {}
+        for index, node_id in enumerate(scenario.nodes):
+            if node_id in network.namespaces:
+                files = NodeFiles(sandbox.memory_directory / str(node_id))
+                files.state_directory.mkdir(0o700, parents=True)
+                self._nodes[node_id] = Node(node_id, index, files)
+
+    def __getitem__(self, node_id: int) -> Node:
+        return self._nodes[node_id]
+
+    def get_process_ids(self) -> list[int]:
+        return [process.pid for node in self._nodes.values() if (process := node.get_live_process())]
+
+    @contextmanager
+    def prepare_start(self, node_ids: Sequence[int]) -> Iterator[None]:
+        """Creates the processes. Their daemons all start when the block ends."""
+        nodes = [self[node_id] for node_id in node_ids]
+        self._wait_for_exits(nodes)
+        barrier = os.pipe()
+        try:
+            for node in nodes:
+                if not node.get_live_process():
+                    self._start_process(node, barrier[0])
+            yield
+        finally:
+            for descriptor in barrier:
+                os.close(descriptor)
+
+    def apply_operation(self, operation: Operation) -> None:
+        """Applies any node operation except "start"."""
+        nodes = [self[node_id] for node_id in operation.nodes]
+        if operation.name in _TRANSITIONS:
+            for node in nodes:
+                node.signal_daemon(operation.name)
+        elif operation.name == "power_off":
+            for node in nodes:
+                node.signal_daemon("kill")
+                node.state = NodeState.POWERED_OFF
+            self._wait_for_exits(nodes)
+            self._network.power_off_nodes(set(operation.nodes))
+        else:
+            self._wait_for_exits(nodes)
+            apply_state_operation(operation.name, [node.files for node in nodes])
+
+    def check_health(self) -> None:
+        if os.waitid(os.P_ALL, 0, os.WEXITED | os.WNOHANG | os.WNOWAIT) is None:
+            return
+        for node in self._nodes.values():
+            if node.process and node.process.poll() is not None and node.get_live_process():
+                node.state = NodeState.STOPPED
+                summary = f"the daemon of node {node.id} exited with status {node.process.returncode}"
+                raise DaemonExitError(f"{summary}\n{self._logs.read_tail(node.id)}")
+
+    def _start_process(self, node: Node, barrier_descriptor: int) -> None:
+        if node.state is NodeState.POWERED_OFF:
+            self._network.power_on_node(node.id)
+        command = self._daemon.prepare_command(
+            node.id, node.files, self._network.get_interface_names(node.id)
+        )
+        if address := self._daemon.get_static_address(node.index):
+            script = f'"$0" address replace {address}/128 dev lo noprefixroute && exec "$@"'
+            command = ["/bin/sh", "-c", script, self._network.ip_program, *command]
+        output = self._logs.open_pipe(node.id)
+        try:
+            with self._network.namespaces[node.id].enter():
+                node.process = self._sandbox.start_process(
+                    [*_BARRIER_COMMAND, *command], stdin=barrier_descriptor, stdout=output, stderr=output
+                )
+        finally:
+            os.close(output)
+        os.setpriority(os.PRIO_PROCESS, node.process.pid, os.nice(0) + _DAEMON_NICE_INCREMENT)
+        node.state = NodeState.RUNNING
+
+    @staticmethod
+    def _wait_for_exits(nodes: Sequence[Node]) -> None:
+        """Waits for the daemons that were told to exit, since they may still write their state."""
+        deadline = time.monotonic() + _STOP_TIMEOUT_S
+        for node in nodes:
+            if node.process and not node.get_live_process():
+                try:
+                    node.process.wait(deadline - time.monotonic())
+                except subprocess.TimeoutExpired:
+                    node.process.kill()
+                    node.process.wait()

@@ -1,0 +1,106 @@
+"""Observes the mesh from outside the daemons: kernel events, flows, probes and byte counters."""
+
+import time
+from collections.abc import Set
+
+from .daemons import Daemon
+from .network import Network
+from .record import FLOW_COUNTS_FILE, Record
+from .sandbox import Sandbox
+from .scenario import Scenario
+from .shard import Shard
+from .traffic import get_path_delay_bound, plan_traffic
+from .workers import Worker
+
+# For the packets that are in a queue when the run ends.
+_DRAIN_DURATION_S = 0.5
+
+
+class Observer:
+    def __init__(
+        self,
+        scenario: Scenario,
+        daemon: Daemon,
+        sandbox: Sandbox,
+        network: Network,
+        record: Record,
+        shard: Shard | None,
+    ) -> None:
+        self._scenario, self._network, self._record = scenario, network, record
+        # The recorder repeats the header with its own delay added to the uncertainty.
+        header: dict[str, object] = {
+            "t": 0,
+            "runner": "lab",
+            "daemon": daemon.name,
+            "uncertainty_s": shard.clock_uncertainty_s if shard else 0,
+            "unapplied_link_attributes": [],
+        }
+        record.write_line("run", **header)
+        common_config = {
+            "record": str(record.path),
+            "nodes": [{"id": node, "namespace": network.namespaces[node].path} for node in network.nodes],
+        }
+        traffic_config = plan_traffic(scenario, daemon, shard, network.remote_hosts)
+        traffic_config["flow_counts"] = str(record.directory / FLOW_COUNTS_FILE)
+        self._traffic = Worker(sandbox, "traffic", common_config | traffic_config)
+        recorder_config = {
+            "header": {"type": "run", **header},
+            "address_feed": self._traffic.input_path,
+            "address_space": str(daemon.address_space.network_address),
+            "address_space_length": daemon.address_space.prefixlen,
+        }
+        # In a namespace of its own, the recorder hears only the namespaces that it registers.
+        with network.create_namespace({}).enter():
+            self._recorder = Worker(sandbox, "recorder", common_config | recorder_config)
+        # The traffic worker must get its origin before the recorder writes to it.
+        self._workers = [self._traffic, self._recorder, *network.relays]
+
+    def start_workers(self) -> None:
+        for worker in self._workers:
+            worker.send_command({"origin_s": self._record.origin_s})
+
+    def check_health(self) -> None:
+        for worker in self._workers:
+            worker.check_health()
+
+    def set_node_running(self, node: int, is_running: bool) -> None:
+        self._traffic.send_command({"type": "running", "node": node, "running": is_running})
+
+    def mark_time_zero(self) -> None:
+        """Starts the flows and the mover probes."""
+        self._record.write_line("time_zero")
+        self._traffic.send_command({"type": "time_zero"})
+
+    def end_run(self) -> None:
+        self._record.write_line("end")
+        self._traffic.send_command({"type": "end"})
+        time.sleep(_DRAIN_DURATION_S + get_path_delay_bound(self._scenario))
+        self.check_health()
+        self._recorder.wait_for_exit()
+        self._traffic.wait_for_exit()
+
+    def measure_idle_control(self, running_nodes: Set[int], duration_s: float) -> None:
+        """Counts all bytes on the working links between running nodes. Call it after end_run."""
+        live_nodes = {*running_nodes, *self._network.remote_hosts}
+        links = {link.index for link in self._scenario.links if live_nodes.issuperset(link.ends)}
+        links -= self._network.broken_links
+        start_s = self._record.get_time()
+        initial_counts = self._network.read_sent_byte_counts()
+        time.sleep(max(0, start_s + duration_s - self._record.get_time()))
+        elapsed_s = self._record.get_time() - start_s
+        byte_counts = [
+            count - initial_counts[node, link]
+            for (node, link), count in self._network.read_sent_byte_counts().items()
+            if link in links
+        ]
+        if byte_counts:
+            self._record.write_line(
+                "idle_control",
+                byte_count=sum(byte_counts),
+                direction_count=len(byte_counts),
+                duration_s=elapsed_s,
+            )
+
+    def close(self) -> None:
+        self._recorder.close()
+        self._traffic.close()

@@ -1,0 +1,60 @@
+"""Samples the host's processor load and the daemons' peak resident set sizes."""
+
+import contextlib
+import re
+import statistics
+from collections.abc import Callable
+from pathlib import Path
+
+from .record import Record
+
+# The kernel keeps each process's peak, so memory needs fewer samples than the load.
+_LOAD_SAMPLES_PER_MEMORY_SAMPLE = 10
+_PEAK_RSS_PATTERN = re.compile(rb"VmHWM:\s*(\d+)")
+
+
+def _read_cpu_ticks() -> tuple[int, int]:
+    """Returns the busy and the total ticks of all processors."""
+    with open("/proc/stat") as file:
+        user, nice, system, idle, iowait, irq, softirq, steal = map(int, file.readline().split()[1:9])
+    busy_ticks = user + nice + system + irq + softirq + steal
+    return busy_ticks, busy_ticks + idle + iowait
+
+
+class ResourceMonitor:
+    def __init__(self, record: Record, get_process_ids: Callable[[], list[int]]) -> None:
+        self._record = record
+        self._get_process_ids = get_process_ids
+        self._cpu_ticks = _read_cpu_ticks()
+        self._cpu_percent = 0.0
+        self._sample_count = 0
+        # By process ID.
+        self._peak_rss_kib: dict[int, int] = {}
+
+    def record_sample(self) -> None:
+        ticks = _read_cpu_ticks()
+        self._cpu_percent = 100 * (ticks[0] - self._cpu_ticks[0]) / max(1, ticks[1] - self._cpu_ticks[1])
+        self._cpu_ticks = ticks
+        self._sample_count += 1
+        if self._sample_count % _LOAD_SAMPLES_PER_MEMORY_SAMPLE == 0:
+            self._sample_memory()
+        self._write_sample()
+
+    def record_summary(self) -> None:
+        self._sample_memory()
+        self._write_sample()
+        if self._peak_rss_kib:
+            median_kib = statistics.median(self._peak_rss_kib.values())
+            self._record.write_line("metric", name="rss_median_kib", value=median_kib)
+
+    def _sample_memory(self) -> None:
+        for process_id in self._get_process_ids():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                if match := _PEAK_RSS_PATTERN.search(Path(f"/proc/{process_id}/status").read_bytes()):
+                    self._peak_rss_kib[process_id] = int(match[1])
+
+    def _write_sample(self) -> None:
+        rss_max_kib = max(self._peak_rss_kib.values(), default=0)
+        self._record.write_line(
+            "resources", rss_max_kib=rss_max_kib, host_cpu_percent=round(self._cpu_percent, 1)
+        )

@@ -1,0 +1,82 @@
+"""A typed view of a scenario. vento-check validates it and fills in the defaults."""
+
+import json
+import subprocess
+import tempfile
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+from .errors import LabError
+from .programs import get_program_path
+
+NodePair = tuple[int, int]
+
+
+@dataclass(frozen=True)
+class Link:
+    index: int
+    ends: NodePair
+    is_up: bool
+    # The attributes that are not zero, such as "rate_kbit".
+    attributes: Mapping[str, float]
+
+
+@dataclass(frozen=True)
+class Operation:
+    name: str
+    nodes: Sequence[int] = ()
+    links: Sequence[NodePair] = ()
+    one_way: bool = False
+
+
+@dataclass(frozen=True)
+class Event:
+    at_s: float
+    operation: Operation
+
+
+@dataclass(frozen=True)
+class Flow:
+    index: int
+    source: int
+    target: int
+    rate_pps: float
+
+
+class Scenario:
+    def __init__(self, validated_text: str) -> None:
+        document = json.loads(validated_text)
+        self.text = validated_text
+        self.duration_s: float = document["duration_s"]
+        self.nodes: list[int] = [node["id"] for node in document["nodes"]]
+        self.initial_nodes: list[int] = [node["id"] for node in document["nodes"] if node["up"]]
+        self.flows = [Flow(index, **flow) for index, flow in enumerate(document["flows"])]
+        self.links: list[Link] = []
+        for index, link in enumerate(document["links"]):
+            ends, is_up = (link.pop("source"), link.pop("target")), link.pop("up")
+            self.links.append(Link(index, ends, is_up, {key: value for key, value in link.items() if value}))
+        self.events: list[Event] = []
+        for event in document["events"]:
+            links = [(source, target) for source, target in event.get("links", [])]
+            operation = Operation(event["op"], event.get("nodes", []), links, event.get("one_way", False))
+            self.events.append(Event(event["at_s"], operation))
+        self._links_by_ends = {frozenset(link.ends): link for link in self.links}
+
+    def get_link(self, pair: NodePair) -> Link:
+        return self._links_by_ends[frozenset(pair)]
+
+
+def load_scenario(path: Path) -> Scenario:
+    command = [str(get_program_path("vento-check")), "--validate", str(path.absolute())]
+    result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)
+    if result.returncode != 0:
+        raise LabError(result.stderr.strip().removeprefix("vento-check: "))
+    return Scenario(result.stdout)
+
+
+def parse_scenario(document: Mapping[str, object]) -> Scenario:
+    with tempfile.NamedTemporaryFile("w", suffix=".json") as file:
+        json.dump(document, file)
+        file.flush()
+        return load_scenario(Path(file.name))
