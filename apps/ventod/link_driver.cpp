@@ -4,7 +4,6 @@
 
 #include "linux/clock.hpp"
 #include "linux/procfs.hpp"
-#include "linux/special_prefixes.hpp"
 
 namespace vento {
 namespace {
@@ -63,7 +62,7 @@ void LinkDriver::receive_packets() {
     const std::optional<Datagram> packet = socket_.receive_packet();
     if (!packet) return;
     const auto entry = active_interfaces_.find(packet->interface_index);
-    if (entry == active_interfaces_.end() || !kLinkLocalSpace.contains({packet->source, 128})) continue;
+    if (entry == active_interfaces_.end()) continue;
     if (packet->source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
     } else {

@@ -15,6 +15,8 @@ std::uint16_t get_flags(Change change) {
   return change == Change::kReplace ? NLM_F_CREATE | NLM_F_REPLACE : 0;
 }
 
+bool is_unsupported_error(int error) { return error == EOPNOTSUPP || error == EAFNOSUPPORT; }
+
 bool is_absence_error(int error) {
   return error == ENOENT || error == ESRCH || error == EADDRNOTAVAIL || error == ENODEV || error == ENXIO;
 }
@@ -93,14 +95,17 @@ void Rtnetlink::queue_link_up(InterfaceIndex index) {
 
 void Rtnetlink::queue_change(Change change, const AddressEntry& entry) {
   queued_changes_.push_back({change, "an address"});
-  nlmsghdr& message = client_.queue_request(
-      change == Change::kReplace ? RTM_NEWADDR : RTM_DELADDR, get_flags(change),
-      ifaddrmsg{
-          .ifa_family = AF_INET6, .ifa_prefixlen = entry.prefix_length, .ifa_index = entry.interface_index});
+  nlmsghdr& message =
+      client_.queue_request(change == Change::kReplace ? RTM_NEWADDR : RTM_DELADDR, get_flags(change),
+                            ifaddrmsg{.ifa_family = AF_INET6,
+                                      .ifa_prefixlen = entry.prefix_length,
+                                      .ifa_flags = IFA_F_NODAD,
+                                      .ifa_index = entry.interface_index});
   put_attribute(message, IFA_ADDRESS, entry.address);
   if (change == Change::kRemove) return;
-  const std::uint32_t flags = IFA_F_NODAD | (entry.prefix_length == 128 ? IFA_F_NOPREFIXROUTE : 0);
-  put_attribute(message, IFA_FLAGS, flags);
+  if (entry.prefix_length == 128) {
+    put_attribute(message, IFA_FLAGS, std::uint32_t{IFA_F_NODAD | IFA_F_NOPREFIXROUTE});
+  }
   put_attribute(message, IFA_CACHEINFO, ifa_cacheinfo{entry.preferred_seconds, entry.valid_seconds});
 }
 
@@ -127,7 +132,7 @@ void Rtnetlink::queue_change(Change change, const RouteEntry& entry) {
 }
 
 void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
-  queued_changes_.push_back({change, "a routing rule"});
+  queued_changes_.push_back({change, "a routing rule", true});
   nlmsghdr& message = client_.queue_request(
       change == Change::kReplace ? RTM_NEWRULE : RTM_DELRULE, get_flags(change),
       fib_rule_hdr{
@@ -140,7 +145,7 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
 }
 
 void Rtnetlink::queue_change(Change change, const NeighborEntry& entry) {
-  queued_changes_.push_back({change, "a neighbor entry"});
+  queued_changes_.push_back({change, "a neighbor entry", true});
   nlmsghdr& message =
       client_.queue_request(change == Change::kReplace ? RTM_NEWNEIGH : RTM_DELNEIGH, get_flags(change),
                             ndmsg{.ndm_family = AF_INET6,
@@ -155,10 +160,10 @@ bool Rtnetlink::commit_changes() {
   const std::vector<int> errors = client_.send_requests();
   for (std::size_t index = 0; index < errors.size(); ++index) {
     const bool is_removal = changes[index].change == Change::kRemove;
-    if (errors[index] == 0 || errors[index] == EEXIST || (is_removal && is_absence_error(errors[index])))
-      continue;
-    record_failure(errors[index],
-                   fmt::format("cannot {} {}", is_removal ? "remove" : "set", changes[index].subject));
+    const int error = errors[index];
+    if (error == 0 || (is_removal ? is_absence_error(error) : error == EEXIST)) continue;
+    if (changes[index].is_optional && is_unsupported_error(error)) continue;
+    record_failure(error, fmt::format("cannot {} {}", is_removal ? "remove" : "set", changes[index].subject));
     return false;
   }
   return true;
@@ -181,7 +186,7 @@ bool Rtnetlink::dump_messages(std::uint16_t type, const NetlinkHandler& handler,
     error = client_.send_query(handler);
   }
   // A kernel without the table, such as one without policy routing, has no entries in it.
-  if (error == 0 || error == EOPNOTSUPP || error == EAFNOSUPPORT) return true;
+  if (error == 0 || is_unsupported_error(error)) return true;
   record_failure(error, fmt::format("rtnetlink dump of type {} failed", type));
   return false;
 }

@@ -115,6 +115,8 @@ class Rtnetlink {
   struct QueuedChange {
     Change change;
     const char* subject;
+    /// The daemon also works on a kernel that does not support this kind of entry.
+    bool is_optional = false;
   };
 
   bool dump_messages(std::uint16_t type, const NetlinkHandler& handler, const std::function<void()>& restart);

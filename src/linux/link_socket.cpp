@@ -25,7 +25,6 @@ void set_multicast_loopback(const FileDescriptor& socket, bool is_enabled) {
 
 LinkSocket::LinkSocket() : socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_TCLASS, int{IPTOS_CLASS_CS6});
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
   set_multicast_loopback(socket_, false);

@@ -102,7 +102,9 @@ void NetlinkClient::send_batch(const NetlinkHandler& handler) {
     }
   };
   // Without its reply the outcome of a request is unknown, so a transport error fails every request.
-  if (send(socket_.get(), batch_.data(), batch_.size(), 0) < 0 || !receive_messages(socket_, handle_reply)) {
+  if (send(socket_.get(), batch_.data(), batch_.size(), 0) < 0) {
+    std::fill(errors_.begin(), errors_.end(), errno);
+  } else if (!receive_messages(socket_, handle_reply)) {
     std::fill(errors_.begin(), errors_.end(), ENOBUFS);
   }
   batch_.clear();

@@ -6,14 +6,14 @@
 namespace vento {
 namespace {
 
-/// A msghdr with one buffer, a peer address and room for IPV6_PKTINFO and SO_TIMESTAMP.
+/// A msghdr with one buffer, a peer address and room for one control message: IPV6_PKTINFO or SO_TIMESTAMP.
 struct DatagramHeader {
   explicit DatagramHeader(ByteSpan payload)
       : buffer{const_cast<std::uint8_t*>(payload.data()), payload.size()} {}
 
   sockaddr_in6 peer{};
   iovec buffer;
-  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo)) + CMSG_SPACE(sizeof(timeval))> control{};
+  alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
   msghdr message{.msg_name = &peer,
                  .msg_namelen = sizeof(peer),
                  .msg_iov = &buffer,
@@ -67,8 +67,9 @@ sockaddr_in6 make_ipv6_address(const Ipv6Address& address, std::uint16_t port, I
 int send_datagram(const FileDescriptor& socket, const Datagram& datagram, std::uint16_t port) {
   DatagramHeader header(datagram.payload);
   header.peer = make_ipv6_address(datagram.destination, port, datagram.interface_index);
-  const in6_pktinfo origin{std::bit_cast<in6_addr>(datagram.source), datagram.interface_index};
-  header.message.msg_controllen = CMSG_SPACE(sizeof(origin));
+  in6_pktinfo origin{.ipi6_addr = std::bit_cast<in6_addr>(datagram.source)};
+  // The scope ID selects the interface of a link-local packet, and qemu-user does not byte-swap ipi6_ifindex.
+  if (!IN6_IS_ADDR_LINKLOCAL(&origin.ipi6_addr)) origin.ipi6_ifindex = datagram.interface_index;
   cmsghdr* control = CMSG_FIRSTHDR(&header.message);
   control->cmsg_level = IPPROTO_IPV6;
   control->cmsg_type = IPV6_PKTINFO;
@@ -81,18 +82,11 @@ std::optional<Datagram> receive_datagram(const FileDescriptor& socket, std::span
   DatagramHeader header(buffer);
   const ssize_t size = recvmsg(socket.get(), &header.message, MSG_DONTWAIT);
   if (size < 0) return std::nullopt;
-  in6_pktinfo arrival{};
-  Duration socket_delay{};
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header.message); control != nullptr;
-       control = CMSG_NXTHDR(&header.message, control)) {
-    if (control->cmsg_level == SOL_SOCKET) socket_delay = compute_socket_delay(*control);
-    if (control->cmsg_level == IPPROTO_IPV6) std::memcpy(&arrival, CMSG_DATA(control), sizeof(arrival));
-  }
-  return Datagram{.interface_index = arrival.ipi6_ifindex,
+  const cmsghdr* control = CMSG_FIRSTHDR(&header.message);
+  return Datagram{.interface_index = header.peer.sin6_scope_id,
                   .source = std::bit_cast<Ipv6Address>(header.peer.sin6_addr),
-                  .destination = std::bit_cast<Ipv6Address>(arrival.ipi6_addr),
                   .payload = buffer.first(size),
-                  .socket_delay = socket_delay};
+                  .socket_delay = control == nullptr ? 0s : compute_socket_delay(*control)};
 }
 
 }  // namespace vento

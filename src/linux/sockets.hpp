@@ -51,7 +51,7 @@ struct Datagram {
 /// Returns 0 or an errno value.
 int send_datagram(const FileDescriptor& socket, const Datagram& datagram, std::uint16_t port);
 /// Returns no value if nothing is queued. The payload refers to `buffer` and is truncated to its size.
-/// `interface_index` and `destination` need IPV6_RECVPKTINFO.
+/// `destination` is not set, and `interface_index` is 0 unless the source is link-local.
 std::optional<Datagram> receive_datagram(const FileDescriptor& socket, std::span<std::uint8_t> buffer);
 
 }  // namespace vento
