@@ -17,7 +17,7 @@ std::string serialize_json(const Json& value) {
 }
 
 std::string format_value(const Json& value) {
-  if (value.empty() || value == "") return "-";
+  if (value.is_string() ? value.get_ref<const std::string&>().empty() : value.empty()) return "-";
   if (value.is_boolean()) return value == true ? "yes" : "no";
   if (value.is_number()) return serialize_json(value);
   if (value.is_string()) {

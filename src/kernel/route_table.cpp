@@ -25,7 +25,7 @@ std::vector<RouteEntry> make_entries(const KernelRoute& route) {
        .interface_index = is_unreachable ? kLoopbackIndex : route.interface_index,
        .gateway = is_unreachable ? Ipv6Address{} : route.gateway,
        .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
-       .type = is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST}};
+       .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST)}};
   if (route.prefix == kDefaultPrefix) {
     entries.push_back(entries.front());
     entries.back().table = kTransitTable;
