@@ -1,6 +1,3 @@
-if(NOT EXISTS ${PROJECT_SOURCE_DIR}/src/node/CMakeLists.txt)
-  return()
-endif()
 find_package(CLI11 REQUIRED)
 add_executable(vento-sim main.cpp commands.cpp)
 target_link_libraries(vento-sim PRIVATE vento_campaign vento_viewer CLI11::CLI11)

@@ -61,7 +61,8 @@ std::vector<Vertex> draw_connected_order(const AdjacencyLists& adjacency, Random
 }
 
 void sort_by_degree(const AdjacencyLists& adjacency, std::vector<Vertex>& vertices) {
-  std::ranges::stable_sort(vertices, std::greater{}, [&](Vertex vertex) { return adjacency[vertex].size(); });
+  std::ranges::sort(vertices, std::greater{},
+                    [&](Vertex vertex) { return std::pair(adjacency[vertex].size(), vertex); });
 }
 
 std::optional<std::size_t> find_busiest_redundant_edge(const Graph& graph, Random& random) {
@@ -80,8 +81,10 @@ std::optional<std::size_t> find_busiest_redundant_edge(const Graph& graph, Rando
       if (tree.parents[second] == first) path_counts[index] += subtree_sizes[second];
     }
   }
-  std::vector<std::uint32_t> indexes = draw_permutation(random, graph.edges.size());
-  std::ranges::stable_sort(indexes, std::greater{}, [&](std::uint32_t index) { return path_counts[index]; });
+  std::vector<std::uint32_t> indexes(graph.edges.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  std::ranges::sort(indexes, std::greater{},
+                    [&](std::uint32_t index) { return std::pair(path_counts[index], index); });
   for (const std::uint32_t index : indexes) {
     const auto [first, second] = graph.edges[index];
     const std::uint32_t detour_length =
