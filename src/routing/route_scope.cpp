@@ -163,7 +163,9 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
     const auto entry = entries_.find(peer.dirty.back());
     if (entry != entries_.end() && is_exportable(entry->second.best, peer)) {
-      update.routes.push_back(*entry->second.best);
+      Route& route = update.routes.emplace_back(*entry->second.best);
+      route.cost =
+          add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
     } else {
       update.routes.push_back({.destination = peer.dirty.back(), .is_withdrawn = true});
     }
