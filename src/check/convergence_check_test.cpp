@@ -27,6 +27,17 @@ TEST_F(ConvergenceTest, LoopFails) {
   expect_violation(get_promise("route_convergence"), "loops: 3 > 2 > 3");
 }
 
+TEST_F(ConvergenceTest, FindsALoopThroughANodeThatEnteredThePrefixByAnUnusedRoute) {
+  const Prefix group = make_locator(2, 0).get_ancestor(1);
+  add_routes(4s, 5, group);
+  add_locator(4s, 5, make_locator(2, 0), 0xc);
+  ASSERT_TRUE(checker.get_progress().reachable);
+  set_route(5s, 1, make_locator(2, 9), kToNext);
+  ASSERT_TRUE(checker.get_progress().reachable);
+  set_route(6s, 2, group, kToPrevious);
+  EXPECT_FALSE(checker.get_progress().reachable);
+}
+
 TEST_F(ConvergenceTest, BlackHoleFailsThirtySecondsAfterTheLastEvent) {
   apply_to_link(10s, OperationKind::kLinkUp, 5);
   set_route(11s, 3, get_initial_locator(5), 0);

@@ -51,8 +51,12 @@ void KernelModel::set_locator(PrefixKey address, bool preferred) {
   }
   if (locator->preferred == preferred) return;
   locator->preferred = preferred;
-  if (preferred) std::rotate(locators_.begin(), locator, locator + 1);
-  std::ranges::stable_partition(locators_, &HeldLocator::preferred);
+  if (preferred) {
+    std::rotate(locators_.begin(), locator, locator + 1);
+  } else {
+    std::rotate(locator, locator + 1,
+                std::ranges::find(locator + 1, locators_.end(), false, &HeldLocator::preferred));
+  }
 }
 
 void KernelModel::remove_locator(PrefixKey address) {

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <fstream>
 #include <unordered_set>
@@ -91,10 +90,11 @@ Scenario parse_scenario(std::string_view text) {
   }
 
   const ScenarioIndex full_index(scenario);
+  std::multimap<Duration, Operation> operations;
   for (const JsonField& event : root["events"].get_elements(kMaxEventCount)) {
-    scenario.events.push_back({event["at_s"].get_duration(), full_index.parse_operation(event)});
+    operations.emplace(event["at_s"].get_duration(), full_index.parse_operation(event));
   }
-  std::ranges::stable_sort(scenario.events, {}, &ScenarioEvent::at);
+  for (auto& [at, operation] : operations) scenario.events.push_back({at, std::move(operation)});
 
   const Duration last_event_time = scenario.events.empty() ? 0s : scenario.events.back().at;
   scenario.duration = root["duration_s"].get_duration(last_event_time + kDefaultTimeAfterLastEvent);
