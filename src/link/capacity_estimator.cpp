@@ -7,13 +7,16 @@ namespace vento::link_detail {
 namespace {
 
 constexpr std::int64_t kShaperBurstSize = 4096;
-constexpr Duration kMaxTrainGap = 2ms;
+constexpr std::int64_t kMinTrainSize = 400;
 constexpr Duration kMinTrainDuration = 200us;
-constexpr int kTrialPacketCount = 5;
-constexpr Duration kMinTrialInterval = 1s;
-constexpr Duration kMinTrialBackoff = 30ms;
+constexpr Duration kMaxTrainDuration = 10s;
+constexpr int kFullTrialPacketCount = 5;
+constexpr Duration kShortTrialInterval = 500ms;
+constexpr Duration kMinSlowTrainBackoff = 100ms;
+constexpr int kBackoffRoundTripCount = 120;
+/// Longer than the pacer's 5 s window, which has room for one full trial.
+constexpr Duration kMinFullTrialBackoff = 6s;
 constexpr Duration kMaxTrialBackoff = 60s;
-constexpr std::size_t kLargePacketSize = 400;
 constexpr Duration kStandingQueueDelay = 100ms;
 constexpr Duration kStandingQueuePeriod = 500ms;
 constexpr std::uint32_t kStandingQueueSampleCount = 6;
@@ -21,54 +24,74 @@ constexpr int kCapacityReductionFactor = 8;
 
 }  // namespace
 
-void CapacityEstimator::record_delivery(Instant returned_at, Instant sent_at, std::size_t size,
-                                        Duration min_round_trip) {
-  if (sent_at > std::exchange(previous_sent_at_, sent_at) + min_round_trip + kMaxTrainGap) {
-    start_train(sent_at);
-  }
-  if (sent_at < train_start_) {
+void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train) {
+  const Instant previous_arrival = std::exchange(previous_arrival_, arrived_at);
+  if (!continues_train || arrived_at < previous_arrival ||
+      arrived_at - previous_arrival + current_.duration > kMaxTrainDuration) {
+    current_ = {};
     return;
   }
-  train_byte_count_ += static_cast<std::int64_t>(size);
-  // The second term bounds the error when `min_round_trip` is too high.
-  const Duration duration =
-      std::max({returned_at - train_start_ - min_round_trip, min_round_trip / 8, kMinTrainDuration});
-  const std::int64_t rate = (train_byte_count_ - kShaperBurstSize) * 1s / duration;
-  if (rate > capacity_ * 5 / 4) {
-    capacity_ = std::min(rate, kMaxCapacity);
-    trial_backoff_ = {};
-    next_trial_at_ = std::min(next_trial_at_, returned_at + min_round_trip);
+  const Duration gap = arrived_at - previous_arrival;
+  current_ = {current_.size + static_cast<std::uint32_t>(size), current_.duration + gap,
+              std::max(current_.longest_gap, gap)};
+  if (current_.size >= longest_.size) {
+    longest_ = current_;
   }
 }
 
-void CapacityEstimator::record_excess_delay(Instant now, std::size_t size, Duration excess_delay) {
-  detect_standing_queue(now, excess_delay);
-  if (size < kLargePacketSize) {
+TrainReport TrainMeter::take_report() { return std::exchange(longest_, {}); }
+
+void CapacityEstimator::record_train(Instant now, const TrainReport& train, Duration min_round_trip) {
+  const std::int64_t size = train.size;
+  if (size < kMinTrainSize) {
     return;
   }
-  was_large_packet_slow_ = excess_delay * (2 * kDefaultCapacity) >= static_cast<std::int64_t>(size) * 1s;
-  if (was_large_packet_slow_) {
-    trial_backoff_ = std::clamp(3 * trial_backoff_, kMinTrialBackoff, kMaxTrialBackoff);
-    next_trial_at_ = std::max(next_trial_at_, now + trial_backoff_);
+  // The jitter of a link with a long delay can compress a train.
+  const Duration min_duration = std::max(min_round_trip / 16, kMinTrainDuration);
+  // The second estimate leaves out the longest gap, in which the sender may have been preempted.
+  const std::int64_t rate = std::max((size - kShaperBurstSize) * 1s / std::max(train.duration, min_duration),
+                                     (size - kShaperBurstSize - kFullPacketSize) * 1s /
+                                         std::max(train.duration - train.longest_gap, min_duration));
+  was_last_train_fast_ = train.duration * (2 * kDefaultCapacity) < size * 1s;
+  if (train.duration * capacity_ < 2 * size * 1s) {
+    // The link is as fast as estimated, so this channel does not cause the delay.
+    queued_sample_count_ = 0;
+  }
+  if (rate > kDefaultCapacity * 3 / 2) {
+    if (rate > capacity_ * 5 / 4) {
+      capacity_ = std::min(rate, kMaxCapacity);
+      next_trial_at_ = now;
+    }
+    trial_backoff_ = {};
+  } else if (size >= kShaperBurstSize + kFullPacketSize) {
+    postpone_trials(now, kMinFullTrialBackoff);
+  } else if (!was_last_train_fast_) {
+    postpone_trials(
+        now, std::clamp(kBackoffRoundTripCount * min_round_trip, kMinSlowTrainBackoff, kMinFullTrialBackoff));
   }
 }
 
 int CapacityEstimator::start_trial(Instant now) {
-  if (was_large_packet_slow_ || now < next_trial_at_) {
+  if (now < next_trial_at_) {
     return 0;
   }
-  trial_backoff_ = std::clamp(2 * trial_backoff_, kMinTrialInterval, kMaxTrialBackoff);
+  if (std::exchange(was_last_train_fast_, false)) {
+    postpone_trials(now, kMinFullTrialBackoff);
+    return kFullTrialPacketCount;
+  }
+  if (now < next_short_trial_at_) {
+    return 0;
+  }
+  next_short_trial_at_ = now + kShortTrialInterval;
+  return 1;
+}
+
+void CapacityEstimator::postpone_trials(Instant now, Duration min_backoff) {
+  trial_backoff_ = std::clamp(3 * trial_backoff_, min_backoff, kMaxTrialBackoff);
   next_trial_at_ = now + trial_backoff_;
-  start_train(now);
-  return kTrialPacketCount;
 }
 
-void CapacityEstimator::start_train(Instant now) {
-  train_start_ = std::max(train_start_, now);
-  train_byte_count_ = 0;
-}
-
-void CapacityEstimator::detect_standing_queue(Instant now, Duration excess_delay) {
+void CapacityEstimator::record_excess_delay(Instant now, Duration excess_delay) {
   if (excess_delay < kStandingQueueDelay) {
     queued_sample_count_ = 0;
   } else if (++queued_sample_count_ == 1) {
@@ -77,7 +100,6 @@ void CapacityEstimator::detect_standing_queue(Instant now, Duration excess_delay
              now - queue_seen_at_ >= kStandingQueuePeriod) {
     capacity_ = std::max(capacity_ / kCapacityReductionFactor, kDefaultCapacity);
     queued_sample_count_ = 0;
-    start_train(now);
   }
 }
 

@@ -1,11 +1,12 @@
 // A lower bound on the capacity of a link without a configured rate.
 //
-// The evidence is a *train*: consecutive packets whose acknowledged bytes exceed the burst of a traffic
-// shaper. A short round trip alone proves nothing, because a shaper passes single packets at full speed.
-// When messages use up the budget without forming a train, a *trial* pads a few packets to make one.
+// The evidence is a *train*: packets sent back to back, whose spacing the receiver measures with kernel
+// timestamps, so that neither process's scheduling affects it. Only the bytes beyond a traffic shaper's burst
+// count, because a shaper passes a few packets at full speed. When messages use up the budget without forming
+// a train, a *trial* makes one from padded packets: first a single one, and a full train if that was fast.
 #pragma once
 
-#include "link/link_types.hpp"
+#include "link/packet.hpp"
 
 namespace vento::link_detail {
 
@@ -13,31 +14,41 @@ namespace vento::link_detail {
 inline constexpr std::int64_t kDefaultCapacity = 32'000;
 inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 
+/// The receiver's part.
+class TrainMeter {
+ public:
+  void record_packet(Instant arrived_at, std::size_t size, bool continues_train);
+  /// Returns the longest train that grew since the last call.
+  TrainReport take_report();
+
+ private:
+  Instant previous_arrival_ = kNever;
+  TrainReport current_;
+  TrainReport longest_;
+};
+
+/// The sender's part.
 class CapacityEstimator {
  public:
-  /// Records the acknowledgment of a packet of `size` bytes. `returned_at` excludes the processes' delays.
-  void record_delivery(Instant returned_at, Instant sent_at, std::size_t size, Duration min_round_trip);
-  /// Records by how much the round trip of a packet of `size` bytes exceeded the minimum.
-  void record_excess_delay(Instant now, std::size_t size, Duration excess_delay);
-  /// Returns how many full packets to send at once: 0 if the link is known to be slow, or was tried recently.
+  void record_train(Instant now, const TrainReport& train, Duration min_round_trip);
+  /// Records by how much a round trip exceeded the minimum. A standing queue lowers the estimate.
+  void record_excess_delay(Instant now, Duration excess_delay);
+  /// Returns how many padded packets to send at once: 0 if the link was tried or found slow recently.
   int start_trial(Instant now);
 
   /// In bytes per second.
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
 
  private:
-  void start_train(Instant now);
-  void detect_standing_queue(Instant now, Duration excess_delay);
+  void postpone_trials(Instant now, Duration min_backoff);
 
   std::int64_t capacity_ = kDefaultCapacity;
-  std::int64_t train_byte_count_ = 0;
-  Instant train_start_;
-  Instant previous_sent_at_ = Instant::min();
   Instant next_trial_at_ = Instant::min();
+  Instant next_short_trial_at_ = Instant::min();
   Duration trial_backoff_{};
   Instant queue_seen_at_;
   std::uint32_t queued_sample_count_ = 0;
-  bool was_large_packet_slow_ = false;
+  bool was_last_train_fast_ = false;
 };
 
 }  // namespace vento::link_detail

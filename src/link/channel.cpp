@@ -11,13 +11,11 @@ constexpr std::array kPriorities{Priority::kControl, Priority::kRouting, Priorit
 constexpr std::size_t kMaxFlightPacketCount = 48;
 constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
+constexpr int kMaxClockDriftPercent = 1;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
 constexpr std::uint32_t kMaxTailRepeatCount = 4;
-
-/// Converts a duration on the neighbor's clock, which may run 1% fast, to a lower bound on the local clock.
-Duration subtract_clock_drift(Duration duration) { return duration - duration / 100; }
 
 }  // namespace
 
@@ -64,13 +62,13 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (change.sent_count > 0) {
     largest_received_at_ = arrived_at;
   }
-  if (fields.has_payload()) {
-    payload_received_at_ = arrived_at;
-  }
+  train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0);
   quality_.record_inbound(change);
   liveness_.record_reception();
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields);
+  capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
+  update_pacer(now);
   quality_.update_cost(now);
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
@@ -112,35 +110,22 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
     sender.apply_acknowledgment(acknowledged_);
   }
   liveness_.record_progress(now, flight_.empty() ? kNever : flight_.front().sent_at);
-  update_pacer(now);
 }
 
 void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields) {
-  // When the acknowledgments would have been read if neither process had waited.
-  const Instant returned_at = arrived_at - subtract_clock_drift(fields.ack_delay);
-  const Instant payload_returned_at =
-      arrived_at - subtract_clock_drift(std::max(fields.ack_delay, fields.payload_ack_delay));
-  SentPacket longest_packet;
   auto packet = flight_.begin();
   for (; packet != flight_.end() && packet->number <= acknowledged_.largest; ++packet) {
     flight_size_ -= packet->size;
     if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
-      quality_.record_round_trip(now, std::max(returned_at - packet->sent_at, Duration::zero()));
+      const Duration min_ack_delay = fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
+      const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
+      quality_.record_round_trip(now, round_trip);
+      capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
       const Duration excluded_delay =
           received_.contains(fields.number - 1) ? std::min(fields.ack_delay, kAckDelay) : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
-    if (packet->has_payload && acknowledged_.contains(packet->number)) {
-      capacity_estimator_.record_delivery(payload_returned_at, packet->sent_at, packet->size,
-                                          quality_.get_min_round_trip());
-      longest_packet = packet->size >= longest_packet.size ? *packet : longest_packet;
-    }
-  }
-  if (longest_packet.size > 0) {
-    capacity_estimator_.record_excess_delay(
-        now, longest_packet.size,
-        payload_returned_at - longest_packet.sent_at - quality_.get_min_round_trip());
   }
   flight_.erase(flight_.begin(), packet);
   if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
@@ -178,22 +163,20 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
     if (fields.is_padded || get_send_time(priority) <= now) {
       fill_batch(priority, batch);
       // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
-      is_probe_due_ |= get_sender(priority).has_sendable_segment() &&
-                       flight_size_ + kMaxPacketSize + kPacketOverhead >=
-                           pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
+      is_probe_due_ |=
+          get_sender(priority).has_sendable_segment() &&
+          flight_size_ + kFullPacketSize >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
     }
   }
-  if (!fields.has_payload() && !is_probe_due_ && now < flush_at_) {
+  if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
     return false;
   }
   fields.number = next_number_++;
   fields.largest_received = received_.largest;
   fields.missing_mask = ~received_.arrived_mask;
   fields.ack_delay = now - largest_received_at_;
-  if (payload_received_at_ < largest_received_at_) {
-    fields.payload_ack_delay = now - payload_received_at_;
-  }
-  payload_received_at_ = kNever;
+  fields.train = train_meter_.take_report();
+  fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
   fields.is_probe = std::exchange(is_probe_due_, false);
   fields.has_hello_report = std::exchange(is_hello_report_due_, false);
   flush_at_ = trial_packet_count_ > 0 ? now : kNever;
@@ -218,10 +201,10 @@ void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
 
 void Channel::record_transmission(Instant now, const ChannelFields& fields, std::size_t size) {
   pacer_.charge_packet(now, size);
-  if (!fields.has_payload() && !fields.is_probe) {
+  if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
     return;
   }
-  flight_.push_back({fields.number, now, size, fields.has_payload()});
+  flight_.push_back({fields.number, now, size});
   flight_size_ += size;
   liveness_.record_transmission(now);
 
@@ -231,12 +214,6 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   if (policy_.capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
     trial_packet_count_ = capacity_estimator_.start_trial(now);
     flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
-  }
-}
-
-void Channel::correct_send_time(Instant built_at, Instant sent_at) {
-  for (auto packet = flight_.rbegin(); packet != flight_.rend() && packet->sent_at == built_at; ++packet) {
-    packet->sent_at = sent_at;
   }
 }
 

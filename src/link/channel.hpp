@@ -36,8 +36,6 @@ class Channel {
   /// is due. Otherwise the caller sends the packet and calls record_transmission.
   bool build_packet(Instant now, std::size_t segment_capacity, ChannelFields& fields);
   void record_transmission(Instant now, const ChannelFields& fields, std::size_t size);
-  /// Records that the packets built at `built_at` did not leave before `sent_at`.
-  void correct_send_time(Instant built_at, Instant sent_at);
 
   [[nodiscard]] Instant get_deadline() const;
   /// Whether the neighbor stopped answering or violated the protocol.
@@ -53,7 +51,6 @@ class Channel {
     PacketNumber number = 0;
     Instant sent_at;
     std::size_t size = 0;
-    bool has_payload = false;
   };
 
   void apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields);
@@ -73,6 +70,7 @@ class Channel {
   LinkQuality quality_;
   Liveness liveness_;
   CapacityEstimator capacity_estimator_;
+  TrainMeter train_meter_;
   Pacer pacer_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
@@ -84,8 +82,6 @@ class Channel {
   std::size_t flight_size_ = 0;
   PacketNumber next_number_ = 1;
   Instant largest_received_at_;
-  /// The arrival of the latest packet with a payload; kNever once it is acknowledged.
-  Instant payload_received_at_ = kNever;
   /// When a packet is due even if it has no segment.
   Instant flush_at_;
   NeighborId neighbor_;

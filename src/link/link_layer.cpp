@@ -17,7 +17,6 @@ struct LinkLayer::State {
   std::uint32_t interface_generation = 0;
   /// The time of the latest input, for the calls that have no time parameter.
   Instant now;
-  Instant polled_at;
   link_detail::DeadlineQueue<Interface> hello_timers;
   std::map<InterfaceIndex, Interface> interfaces;
   /// Every peer has a session or an attempt.
@@ -139,8 +138,6 @@ void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
 void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->now = now;
   link_detail::PeerContext& context = state_->context;
-  state_->polled_at = now;
-  context.polled_neighbors.clear();
   while (Peer* peer = context.timers.find_expired(now)) {
     if (!peer->poll(now, packets)) {
       state_->peers.erase(state_->peers.find(peer->get_key()));
@@ -151,14 +148,6 @@ void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
                        .handshake = context.local.make_handshake(now, *interface)};
     interface->prepare_hello(now, context.random, hello.handshake);
     context.local.send_packet(*interface, kLinkMulticastGroup, hello, packets);
-  }
-}
-
-void LinkLayer::report_send_time(Instant now) {
-  for (const NeighborId neighbor : state_->context.polled_neighbors) {
-    if (Peer* peer = state_->find_neighbor(neighbor)) {
-      peer->get_channel().correct_send_time(state_->polled_at, now);
-    }
   }
 }
 

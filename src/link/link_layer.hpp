@@ -34,15 +34,12 @@ class LinkLayer {
   void set_interface(Instant now, const InterfaceConfig& interface);
   /// Reports carrier loss or deletion.
   void remove_interface(Instant now, InterfaceIndex index);
-  /// `socket_delay` is the time since the kernel received the packet, or zero if unknown. It must not be too
-  /// high. Without it, an overloaded host looks like a slow link and pacing stays slow.
+  /// `socket_delay` is the time since the kernel received the packet. Without it, packets that are read in
+  /// one batch make the link look faster than it is.
   void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
                       Duration socket_delay = {});
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
-  /// Optional. A host that does slow work between poll and sending its packets calls this just before it
-  /// sends them, so that the delay is not attributed to the links. Successive polls then need distinct times.
-  void report_send_time(Instant now);
   /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;
   /// Returns the changes since the last call, at most one per entry. The host calls it after each poll and

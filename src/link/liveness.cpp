@@ -13,6 +13,8 @@ constexpr std::uint32_t kMinRetryCount = 20;
 constexpr std::uint32_t kMinHeardPacketCount = 3;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
+/// Behind a long queue, only early probes can be answered before the failure timeout.
+constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
 
@@ -22,7 +24,7 @@ void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
     waiting_since_ = now;
     reception_count_ = 0;
-    retry_at_ = now + quality_.get_retransmission_timeout();
+    retry_at_ = now + std::min(quality_.get_retransmission_timeout(), kMaxFirstRetryDelay);
   }
 }
 
@@ -35,7 +37,7 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   if (oldest_sent_at != kNever) {
     const Duration timeout = quality_.get_retransmission_timeout();
     waiting_since_ = now;
-    retry_at_ = std::max(oldest_sent_at + timeout, now + timeout / 2);
+    retry_at_ = std::min(std::max(oldest_sent_at + timeout, now + timeout / 2), now + kMaxFirstRetryDelay);
   }
 }
 
@@ -46,8 +48,7 @@ void Liveness::record_probe(Instant now) {
   ++retry_count_;
   const Duration timeout = quality_.get_retransmission_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
-  const Duration limit =
-      std::min(get_failure_timeout() / kRetriesPerTimeout, std::max(kMaxRetryInterval, timeout / 8));
+  const Duration limit = std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   retry_at_ = now + std::min(backoff, std::max(limit, policy_.shared_retry_interval));
 }
 

@@ -9,6 +9,8 @@ namespace {
 class LivenessTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, LivenessTest, testing::Range(0, 20));
 
+INSTANTIATE_TEST_SUITE_P(RegressionSeeds, LivenessTest, testing::Values(343, 855));
+
 std::uint64_t count_sent_bytes(Network& network, Duration duration) {
   const std::uint64_t initial_count = network.left.link->get_counters().sent_byte_count;
   network.run_for(duration);

@@ -7,7 +7,6 @@
 namespace vento::link_detail {
 namespace {
 
-constexpr std::int64_t kFullPacketSize = kMaxPacketSize + kPacketOverhead;
 /// Exceeds the rate of idle probes, so that messages progress at any configured rate.
 constexpr std::int64_t kMinRate = 200;
 /// Limits how long a run of probes or acknowledgments can hold back messages.
@@ -48,7 +47,7 @@ Instant Pacer::get_release_time(Priority priority) const {
 
 std::size_t Pacer::get_flight_limit(Priority priority, Duration round_trip) const {
   const std::int64_t limit =
-      std::clamp<std::int64_t>(capacity_ * (round_trip + kAckDelay) / 2s, kMinFlightLimit, kMaxFlightLimit);
+      std::clamp<std::int64_t>(capacity_ * (round_trip + kAckDelay) / 1s, kMinFlightLimit, kMaxFlightLimit);
   return static_cast<std::size_t>(priority == Priority::kDirectory ? limit / 4 : limit);
 }
 

@@ -30,12 +30,15 @@ enum Field : std::uint8_t {
   kEchoedToken = 17,
   kEchoedTimestamp = 18,
   kPadding = 19,
-  kPayloadAckDelay = 20,
+  kTrainSize = 20,
+  kTrainDuration = 21,
+  kTrainLongestGap = 22,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
 constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
+constexpr std::uint64_t kTrainFlag = 8;
 constexpr std::size_t kPaddingOverhead = 4;
 constexpr std::size_t kMaxFieldsSize = kMaxPacketSize - 1 - kTagSize;
 
@@ -91,7 +94,9 @@ void write_channel(Writer& writer, const ChannelFields& channel) {
   write_varint(writer, kLargestReceived, channel.largest_received);
   write_varint(writer, kMissingMask, channel.missing_mask);
   write_varint(writer, kAckDelay, std::min(channel.ack_delay, kMaxEncodedAckDelay).count());
-  write_varint(writer, kPayloadAckDelay, std::min(channel.payload_ack_delay, kMaxEncodedAckDelay).count());
+  write_varint(writer, kTrainSize, channel.train.size);
+  write_varint(writer, kTrainDuration, channel.train.duration.count());
+  write_varint(writer, kTrainLongestGap, channel.train.longest_gap.count());
   for (const Segment& segment : channel.segments) {
     write_varint(writer, kSegmentHeader,
                  segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
@@ -140,12 +145,14 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
       case as_varint(kAckDelay):
         channel.ack_delay = Duration(reader.get_uint32());
         break;
-      case as_varint(kPayloadAckDelay):
-        channel.payload_ack_delay = Duration(reader.get_uint32());
+      case as_varint(kTrainSize):
+        channel.train.size = reader.get_uint32();
         break;
-      case as_bytes(kPadding):
-        channel.is_padded = true;
-        reader.skip();
+      case as_varint(kTrainDuration):
+        channel.train.duration = Duration(reader.get_uint32());
+        break;
+      case as_varint(kTrainLongestGap):
+        channel.train.longest_gap = Duration(reader.get_uint32());
         break;
       case as_varint(kFlags):
         flags = reader.get_uint64();
@@ -195,6 +202,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         reader.skip();
     }
   }
+  channel.continues_train = (flags & kTrainFlag) != 0;
   channel.is_probe = (flags & kProbeFlag) != 0;
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
@@ -223,7 +231,8 @@ Bytes encode_packet(const PacketFields& fields) {
   Writer writer(buffer);
   write_fixed64(writer, kSessionId, fields.session_id);
   write_varint(writer, kFlags,
-               (fields.channel.is_probe ? kProbeFlag : 0) |
+               (fields.channel.continues_train ? kTrainFlag : 0) |
+                   (fields.channel.is_probe ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
   if (fields.type != PacketType::kData) {
@@ -245,6 +254,7 @@ std::optional<PacketFields> decode_packet(ByteSpan payload) {
   }
   PacketFields fields;
   fields.type = static_cast<PacketType>(payload[0] & 0x0fU);
+  fields.channel.packet_size = payload.size() + kPacketOverhead;
   try {
     const protozero::pbf_reader reader(reinterpret_cast<const char*>(&payload[1]),
                                        payload.size() - 1 - kTagSize);

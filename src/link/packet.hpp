@@ -8,6 +8,7 @@ namespace vento::link_detail {
 
 inline constexpr std::uint8_t kProtocolVersion = 1;
 inline constexpr std::size_t kTagSize = 8;
+inline constexpr std::int64_t kFullPacketSize = kMaxPacketSize + kPacketOverhead;
 /// Upper bound on the encoded size of a segment without its data.
 inline constexpr std::size_t kMaxSegmentOverhead = 12;
 /// ChannelFields::ack_delay saturates at this value, which yields no round-trip sample.
@@ -58,6 +59,14 @@ struct Segment {
 };
 using SegmentList = std::vector<Segment>;
 
+/// How a run of packets that were sent back to back arrived.
+struct TrainReport {
+  /// In bytes, without the first packet; 0 if there is no report.
+  std::uint32_t size = 0;
+  Duration duration{};
+  Duration longest_gap{};
+};
+
 struct ChannelFields {
   /// Counts from 1. A retransmission has a new number.
   PacketNumber number = 0;
@@ -66,8 +75,9 @@ struct ChannelFields {
   std::uint64_t missing_mask = 0;
   /// The time since packet `largest_received` arrived.
   Duration ack_delay{};
-  /// If not zero, the time since the latest packet with segments or padding arrived, when probes followed it.
-  Duration payload_ack_delay{};
+  TrainReport train;
+  /// The previous packet was sent at the same time.
+  bool continues_train = false;
   /// Requests an immediate acknowledgment.
   bool is_probe = false;
   /// The sender received several consecutive hellos from the receiver.
@@ -75,8 +85,8 @@ struct ChannelFields {
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
   SegmentList segments;
-
-  [[nodiscard]] bool has_payload() const { return is_padded || !segments.empty(); }
+  /// Set by the decoder: the size of the packet with kPacketOverhead.
+  std::size_t packet_size = 0;
 };
 
 struct PacketFields {
@@ -89,7 +99,7 @@ struct PacketFields {
 
 /// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.
 constexpr std::size_t get_segment_capacity(PacketType type) {
-  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 120 : 54);
+  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 141 : 71);
 }
 
 /// Returns the packet with a zero tag, for Authenticator::sign_packet.

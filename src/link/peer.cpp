@@ -11,7 +11,7 @@ constexpr Duration kRedialLifetime = 15min;
 constexpr Duration kMaxChallengeDelay = 200ms;
 /// A peer that is heard for this long without answering a challenge is reported as one-way.
 constexpr Duration kOneWayTimeout = 3s;
-constexpr Duration kMaxHandshakeRoundTrip = 3s;
+constexpr Duration kMaxHandshakeRoundTrip = 5s;
 constexpr std::uint32_t kReportedHelloCount = 3;
 
 Duration get_challenge_interval(Duration elapsed) {
@@ -247,7 +247,6 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
 }
 
 void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
-  context_.polled_neighbors.push_back(session_->id);
   Channel& channel = session_->channel;
   while (channel.get_deadline() <= now) {
     PacketFields fields;

@@ -26,8 +26,6 @@ struct PeerContext {
   /// The peers that have a session.
   std::unordered_map<NeighborId, Peer*> neighbors;
   NeighborId last_neighbor_id = 0;
-  /// The neighbors whose channels ran in the latest poll.
-  std::vector<NeighborId> polled_neighbors;
   /// Unset until the host first asks for neighbor entries.
   std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
 };

@@ -215,7 +215,6 @@ class Network {
       if (now >= std::max(host.link->get_next_deadline(), host.stalled_until)) {
         host.link->poll(now, packets);
         host.stalled_until = now + host.send_delay;
-        host.link->report_send_time(host.stalled_until);
       }
       for (const Packet& packet : packets) {
         transmit_packet(host, packet);

@@ -55,7 +55,7 @@ double measure_transfer(Network& network, std::size_t kilobyte_count) {
   return to_milliseconds(network.now - start);
 }
 
-/// Offers 50 kB over 2 s while each process runs for only a moment every 0 to 100 ms.
+/// Offers 50 kB over 2 s while each process stalls for up to 100 ms, and up to 50 ms before it sends.
 double measure_overloaded_host(Network& network) {
   network.wait_for_adjacency();
   const Instant start = network.now;
@@ -65,6 +65,7 @@ double measure_overloaded_host(Network& network) {
     network.run_for(4ms);
     for (Host& host : network.hosts) {
       if (host.stalled_until < network.now) {
+        host.send_delay = network.draw_duration(50ms);
         host.stalled_until = network.now + network.draw_duration(100ms);
       }
     }
