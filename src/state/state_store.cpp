@@ -14,8 +14,6 @@ namespace {
 constexpr std::size_t kMaxFileSize = 64 << 10;
 /// Changes within this time share one write.
 constexpr Duration kHintWriteDelay = 500ms;
-/// A new key waits for the first hint, so that a first start usually writes once.
-constexpr Duration kKeyWriteDelay = 10s;
 /// At most 96 writes a day, after a burst that covers the moves of a cold start.
 constexpr Duration kWriteInterval = 15min;
 constexpr int kWriteBurstSize = 16;
@@ -31,7 +29,7 @@ StateStore::StateStore(Instant now, const std::string& directory)
   }
   is_file_damaged_ = !error_.empty();
   randombytes_buf(state_.node_key.data(), state_.node_key.size());
-  schedule_write(now + kKeyWriteDelay);
+  schedule_write(now);
 }
 
 void StateStore::load_state() {
