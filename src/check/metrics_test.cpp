@@ -5,8 +5,9 @@ namespace {
 
 using MetricsTest = RingFixture;
 
-TEST_F(MetricsTest, KeptPositionsAreABlockMove) {
+TEST_F(MetricsTest, KeptPositionsAreABlockMoveDespiteLaterMoves) {
   for (NodeIndex node = 3; node < 6; ++node) move_node(5s, node, make_locator(7, node % 3, 2), kGroupB);
+  add_locator(6s, 5, make_locator(8, 0, 2), 0xc);
   finish_run(6s);
   EXPECT_EQ(report["moved_as_block"], true);
   EXPECT_EQ(report["renumbered_count"], 3);

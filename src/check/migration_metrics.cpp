@@ -6,11 +6,6 @@
 namespace vento {
 namespace {
 
-struct Renumbering {
-  PrefixKey before;
-  PrefixKey after;
-};
-
 /// True if one prefix replaced the common prefix of all old locators, and the positions below it stayed.
 bool is_block_move(const std::vector<Renumbering>& renumberings) {
   PrefixKey block = renumberings.front().before;
@@ -29,10 +24,11 @@ void MigrationMetrics::update_node(NodeIndex node) {
   const auto locator = context_.mesh.get_kernel(node).get_preferred_locator();
   if (!locator) return;
   NodeState& state = nodes_[node];
-  if (!context_.clock.is_after_time_zero) {
-    state.time_zero_locator = locator;
-  } else if (state.last_locator && state.last_locator != locator) {
+  if (context_.clock.is_after_time_zero && state.last_locator && state.last_locator != locator) {
     ++state.change_count;
+    if (!state.first_network_change && state.last_locator->get_network() != locator->get_network()) {
+      state.first_network_change = {*state.last_locator, *locator};
+    }
   }
   state.last_locator = locator;
 }
@@ -48,12 +44,9 @@ void MigrationMetrics::add_event(const EventEntry& event) {
 
 Report MigrationMetrics::evaluate_block_moves() const {
   std::map<PrefixKey, std::vector<Renumbering>> networks;
-  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    const auto before = nodes_[node].time_zero_locator;
-    const auto after = nodes_[node].last_locator;
-    if (context_.mesh.is_running(node) && before && after && before->get_network() != after->get_network()) {
-      networks[before->get_network()].push_back({*before, *after});
-    }
+  for (const NodeState& state : nodes_) {
+    if (const auto& change = state.first_network_change)
+      networks[change->before.get_network()].push_back(*change);
   }
   if (networks.empty()) return nullptr;
   return std::ranges::all_of(networks, [](const auto& network) { return is_block_move(network.second); });

@@ -5,6 +5,11 @@
 
 namespace vento {
 
+struct Renumbering {
+  PrefixKey before;
+  PrefixKey after;
+};
+
 class MigrationMetrics {
  public:
   explicit MigrationMetrics(const CheckContext& context)
@@ -17,7 +22,7 @@ class MigrationMetrics {
 
  private:
   struct NodeState {
-    std::optional<PrefixKey> time_zero_locator;
+    std::optional<Renumbering> first_network_change;
     std::optional<PrefixKey> last_locator;
     std::size_t change_count = 0;
   };

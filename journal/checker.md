@@ -1,0 +1,46 @@
+# Checking all pairs after every route change
+
+## Problem
+
+`reachable_s` is the last instant at which any connected pair lacked a working route, so the checker must decide
+all-pairs reachability after every route change. At 6,000 nodes that is 36 million pairs, and a cold start has
+hundreds of thousands of changes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Walk all pairs at intervals | Not built. 36 million walks per sample, and it misses a loop that lasts a millisecond |
+| Walk sampled pairs | Not built. It misses the last unrouted pair, which is the one that sets `reachable_s` |
+| Walk from the changed node to every address under the changed prefix | Not built. Exact, but one foreign prefix in the reference merge costs 2,500 x 1,200 walks |
+| One walk per node and sibling prefix, up to the first node inside that prefix; stop at the first failure | Chosen (`src/check/reachability.hpp`). Exact, with as many walks as kernel routes |
+
+## Figures
+
+CPU time on synthetic hierarchical trees (40 nodes per group, 20 children above), with the routes added in random
+order, each as its own step. One run each, on a shared 32-core host.
+
+| Nodes | Routes | Cold start, with the report | One next-hop change when converged | Peak RSS, with the input |
+|--:|--:|--:|--:|--:|
+| 40 | 1,680 | 2.6 ms | 2.5 us | 3 MiB |
+| 6,000 | 404,000 | 0.7 s | 8 us | 47 MiB |
+| 60,000 | 4,920,000 | 19 s | 25 us | 467 MiB |
+
+`vento-check` reads and judges the record of a simulated 680 + 320 merge (307,000 lines) in 0.8 s. Caching walks within
+one verification was considered; these figures did not justify it.
+
+## How it was checked
+
+A property test compares the verdict with a naive walker under random routes, locators, kills, power losses and one-way
+cuts. 4,000 seeds of 2,000 steps agreed; the test keeps 40. Of six mutants, each with one invalidation rule removed, those
+40 seeds caught five. The sixth (a node enters a prefix through a route to an address that nobody holds) has its own test.
+
+## Definitions that needed a decision
+
+- The destination of a pair is the preferred locator. A new locator exists before it is routed, so requiring every
+  locator would fail each correct move; accepting any locator would hide a node that sends from an unrouted address.
+- Group membership is evaluated once per instant. A node drops a locator and reports an identity in two entries.
+- An identity is needed if it connects any members of its group, other identities included. A leaked chain of
+  identities is still found, because its last element connects nothing.
+- A wrong guess: `moved_as_block` first compared the locators at time 0 and at the end. It reported false for a correct
+  block move, because the block coalesced with its sibling 13 s later. It now compares across the change of network ID.
