@@ -1,2 +1,2 @@
 find_package(fmt REQUIRED)
-vento_add_module(base fmt::fmt sodium)
+vento_add_module(base fmt::fmt-header-only :libsodium.a)

@@ -34,7 +34,7 @@ void CommitteeSeat::poll(bool is_shutting_down) {
 }
 
 void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
-  const Route* coordinator = find_coordinator(routes);
+  const Route* coordinator = routes.find_coordinator();
   const bool is_remote = coordinator != nullptr && !coordinator->path.empty();
   const std::uint64_t coordinator_term =
       is_remote ? VoterState::from_value(coordinator->value).coordinator_term : 0;

@@ -109,7 +109,10 @@ bool GroupSet::is_usable(const Binding& binding) const {
 void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int level,
                                 std::vector<GroupAddress>& addresses) {
   addresses.clear();
-  const auto add_address = [&](GroupAddress address) {
+  const auto add_address = [&](const Binding& binding, GroupAddress address) {
+    address.deadline = std::min(address.deadline, binding.deadline);
+    address.is_removing |= binding.state == BindingState::kRemoving;
+    if (level == 0 && address.is_removing) return;
     if (level > 0) address.group_ids[level - 1] = id;
     // A sealed root binding and position 0 in the new parent give the same prefix.
     const auto same = std::ranges::find(addresses, address.prefix, &GroupAddress::prefix);
@@ -122,16 +125,15 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
   for (const Binding& binding : holder.bindings) {
     if (!is_usable(binding)) continue;
     if (binding.is_root()) {
-      GroupAddress address{.prefix = Prefix{binding.network_id}.get_ancestor(level),
-                           .deadline = binding.deadline};
+      GroupAddress address{.prefix = Prefix{binding.network_id}.get_ancestor(level), .deadline = kNever};
       for (int upper = level + 1; upper <= kTopLevel; ++upper) {
         address.group_ids[upper - 1] = derive_group_id(binding.network_id, upper);
       }
-      add_address(address);
+      add_address(binding, address);
     } else if (const Membership* parent = find_parent(binding, level)) {
-      for (const GroupAddress& base : parent->addresses) {
-        add_address({base.prefix.get_child(binding.position), base.group_ids,
-                     std::min(base.deadline, binding.deadline)});
+      for (GroupAddress address : parent->addresses) {
+        address.prefix = address.prefix.get_child(binding.position);
+        add_address(binding, address);
       }
     }
   }
@@ -151,7 +153,7 @@ void GroupSet::update_readiness(Membership& group) {
 }
 
 void GroupSet::update_failure(Membership& group) {
-  group.failure_timer.update(context_, find_coordinator(group.routes) == nullptr);
+  group.failure_timer.update(context_, group.routes.find_coordinator() == nullptr);
   group.is_failed = group.view.is_minority || group.view.is_closed ||
                     group.failure_timer.has_lasted(context_, kFailureDelay);
 }

@@ -16,6 +16,8 @@ struct GroupAddress {
   GroupIds group_ids{};
   /// The earliest lease deadline from here to the root.
   Instant deadline{};
+  /// The prefix is routed, but has no locators any more.
+  bool is_removing = false;
 };
 
 struct Membership {
@@ -59,7 +61,9 @@ struct Ancestry {
 class GroupSet {
  public:
   GroupSet(Context& context, LinkLayer& links)
-      : context_(context), links_(links), global_routes_(context, links) {}
+      : context_(context), links_(links), global_routes_(context, links) {
+    global_routes_.enable_export();
+  }
 
   /// Makes this node a member for at least `pin_time`. Returns null at the limit or if the level contradicts.
   Membership* attach_group(GroupId id, int level, Duration pin_time = {});

@@ -19,7 +19,8 @@ enum class BindingState : std::uint8_t {
   kActive,     ///< At most one binding of a holder.
   kDraining,   ///< Replaced, but still installed and routed.
   kAnnounced,  ///< Installed; not yet confirmed to be routed.
-  kDropped,    ///< Removed from the kernel; the slot is being released.
+  kRemoving,   ///< Still routed, while the members of a group remove their locators.
+  kDropped,    ///< No longer routed; the slot is being released.
 };
 
 struct Binding {

@@ -51,7 +51,7 @@ void Relay::poll() {
 bool Relay::deliver_envelope(Envelope& envelope) {
   if (envelope.options.coordinator_of != 0) {
     const Membership* group = groups_.find_group(envelope.options.coordinator_of);
-    const Route* coordinator = group != nullptr ? find_coordinator(group->routes) : nullptr;
+    const Route* coordinator = group != nullptr ? group->routes.find_coordinator() : nullptr;
     if (coordinator == nullptr) return false;
     if (!coordinator->path.empty()) {
       envelope.forward_path = coordinator->path;

@@ -95,7 +95,7 @@ bool LeaseKeeper::update_revocations() {
 
 void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts) {
   const Membership* parent = groups_.find_group(binding.parent);
-  const Route* coordinator = parent != nullptr ? find_coordinator(parent->routes) : nullptr;
+  const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
   if (coordinator == nullptr) {
     lease.retry_timer = {};
     return;
@@ -141,7 +141,7 @@ bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
 void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation operation) {
   lease.send_time = context_.now;
   const Membership* parent = groups_.find_group(binding.parent);
-  const Route* coordinator = parent != nullptr ? find_coordinator(parent->routes) : nullptr;
+  const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
   relay_.send_message(coordinator != nullptr ? coordinator->path : Path(),
                       SlotRequest{operation,
                                   binding.parent,

@@ -20,6 +20,7 @@ bool Mover::can_start() const {
 }
 
 void Mover::poll(NodeCounts counts) {
+  if (holder_.state.find_binding(BindingState::kRemoving) != nullptr) poll_removal();
   if (state_ == State::kIdle && holder_.state.find_binding(BindingState::kAnnounced) != nullptr) {
     enter_state(State::kAttach);
   } else if (state_ == State::kIdle && drain_end_ == kNever &&
@@ -220,13 +221,23 @@ void Mover::poll_drain() {
 }
 
 void Mover::drop_bindings(BindingState state) {
-  std::erase_if(holder_.state.bindings,
-                [&](const Binding& binding) { return binding.state == state && binding.is_root(); });
-  for (const Binding& binding : holder_.state.bindings) {
-    if (binding.state == state && holder_.level > 0) holder_.state.revoked_grants.push_back(binding.grant);
-  }
-  holder_.state.change_state(state, BindingState::kDropped);
+  holder_.state.change_state(state, holder_.level == 0 ? BindingState::kDropped : BindingState::kRemoving);
+  removal_wave_ = 0;
   context_.request_pass();
+}
+
+// A prefix stays routed until the members have removed their locators, so an installed locator always works.
+void Mover::poll_removal() {
+  HolderState& state = holder_.state;
+  if (removal_wave_ == 0) removal_wave_ = waves_.start_wave(holder_.id, WaveKind::kBarrier);
+  if (!waves_.take_result(removal_wave_)) return;
+  const auto is_removing = [](const Binding& binding) { return binding.state == BindingState::kRemoving; };
+  std::erase_if(state.bindings,
+                [&](const Binding& binding) { return is_removing(binding) && binding.is_root(); });
+  for (const Binding& binding : state.bindings) {
+    if (is_removing(binding)) state.revoked_grants.push_back(binding.grant);
+  }
+  state.change_state(BindingState::kRemoving, BindingState::kDropped);
 }
 
 bool Mover::run_wave(GroupId group, GroupId required_group) {

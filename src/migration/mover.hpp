@@ -6,7 +6,7 @@
 //   kAnnounce  A wave through the mover: every member has the new locator and originates the new prefix.
 //   kConfirm   A wave through the destination: every member routes the new prefix.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
-//   kIdle      Older bindings drain and are dropped. LeaseKeeper releases them.
+//   kIdle      Older bindings drain, lose their locators, then their routes. LeaseKeeper releases them.
 //
 // After kCommit the bindings hold the whole state, so a successor coordinator finishes the move from the
 // table.
@@ -74,6 +74,7 @@ class Mover {
   void poll_announcement();
   void poll_switch();
   void poll_drain();
+  void poll_removal();
   /// Returns whether the wave of the current state has completed. Starts or repeats it as needed.
   bool run_wave(GroupId group, GroupId required_group);
   void drop_bindings(BindingState state);
@@ -95,6 +96,7 @@ class Mover {
   RetryTimer retry_timer_;
   ConditionTimer failure_timer_;
   WaveId wave_ = 0;
+  WaveId removal_wave_ = 0;
   Instant grant_time_{};
   Instant state_time_{};
   /// The timeout of the current state.

@@ -134,7 +134,7 @@ class Node::Components final : public LinkListener {
   Bootstrap bootstrap;
   KernelTable kernel_table;
   std::vector<Locator> locators;
-  std::vector<std::vector<GroupId>> identity_groups;
+  std::vector<IdentityGroups> identity_groups;
 };
 
 Node::Node(Instant now, NodeConfig config, const Random::Seed& seed)

@@ -4,25 +4,27 @@
 
 namespace vento {
 
-std::vector<std::vector<GroupId>> list_identity_groups(const GroupSet& groups) {
-  std::vector<std::vector<GroupId>> identities;
-  const auto has_locator = [&](GroupId id) {
-    return std::ranges::any_of(groups.get_own_addresses(),
-                               [&](const GroupAddress& address) { return contains(address.group_ids, id); });
+std::vector<IdentityGroups> list_identity_groups(const GroupSet& groups) {
+  std::vector<IdentityGroups> identities;
+  const auto is_listed = [&](GroupId id) {
+    return std::ranges::any_of(
+               groups.get_own_addresses(),
+               [&](const GroupAddress& address) { return contains(address.group_ids, id); }) ||
+           std::ranges::any_of(
+               identities, [&](const IdentityGroups& identity) { return contains(identity.supported, id); });
   };
   for (int level = 1; level <= kTopLevel; ++level) {
     for (const auto& [id, group] : groups.get_memberships()) {
-      const auto lists_group = [&, id = id](const std::vector<GroupId>& identity) {
-        return contains(identity, id);
-      };
-      if (group.level != level || has_locator(id) || std::ranges::any_of(identities, lists_group)) continue;
-      std::vector<GroupId>& identity = identities.emplace_back();
+      if (group.level != level) continue;
+      IdentityGroups identity{id};
       const auto add_group = [&](GroupId supported) {
-        if (supported != 0 && !has_locator(supported) && !contains(identity, supported))
-          identity.push_back(supported);
+        if (supported != 0 && !is_listed(supported) && !contains(identity.supported, supported))
+          identity.supported.push_back(supported);
       };
       for (const Membership* ancestor : groups.list_ancestors(group)) add_group(ancestor->id);
+      // The levels above a root have IDs, but no memberships.
       for (const GroupAddress& address : group.addresses) std::ranges::for_each(address.group_ids, add_group);
+      if (!identity.supported.empty()) identities.push_back(std::move(identity));
     }
   }
   return identities;
@@ -32,8 +34,8 @@ std::vector<IdentityStatus> describe_identities(const GroupSet& groups, const Re
                                                 const LinkLayer& links) {
   constexpr std::array kStateNames{"needed", "retiring", "draining"};
   std::vector<IdentityStatus> identities;
-  for (auto& group_ids : list_identity_groups(groups)) {
-    const Membership& group = *groups.find_group(group_ids.front());
+  for (auto& [membership, group_ids] : list_identity_groups(groups)) {
+    const Membership& group = *groups.find_group(membership);
     IdentityStatus& identity = identities.emplace_back(IdentityStatus{group.level, std::move(group_ids)});
     identity.state = group.is_ready ? kStateNames.at(static_cast<std::size_t>(retirement.get_state(group.id)))
                                     : "attaching";

@@ -7,9 +7,16 @@
 
 namespace vento {
 
-/// Returns, for each connectivity identity, the groups that the node belongs to without a locator, lowest
+/// A membership and the groups that the node supports through it without a locator, lowest
 /// first.
-std::vector<std::vector<GroupId>> list_identity_groups(const GroupSet& groups);
+struct IdentityGroups {
+  GroupId membership = 0;
+  std::vector<GroupId> supported;
+
+  bool operator==(const IdentityGroups&) const = default;
+};
+
+std::vector<IdentityGroups> list_identity_groups(const GroupSet& groups);
 
 std::vector<IdentityStatus> describe_identities(const GroupSet& groups, const Retirement& retirement,
                                                 const LinkLayer& links);

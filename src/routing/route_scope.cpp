@@ -144,6 +144,13 @@ void RouteScope::replace_best(Destination destination, Entry& entry, std::option
   const bool has_same_hop = best && entry.best && best->next_hop == entry.best->next_hop;
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   entry.best = std::move(best);
+  if (destination.kind == DestinationKind::kVoter) {
+    const auto voters = list_routes(DestinationKind::kVoter);
+    const auto highest = std::ranges::max_element(voters, {}, &Route::value);
+    coordinator_ = highest != voters.end() && VoterState::from_value((*highest)->value).coordinator_term != 0
+                       ? *highest
+                       : nullptr;
+  }
   context_.request_pass();
 }
 
@@ -211,13 +218,6 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
 std::span<const Route> RouteScope::get_candidates(Destination destination) const {
   const auto entry = entries_.find(destination);
   return entry == entries_.end() ? std::span<const Route>() : entry->second.candidates;
-}
-
-const Route* find_coordinator(const RouteScope& scope) {
-  const auto voters = scope.list_routes(DestinationKind::kVoter);
-  const auto highest = std::ranges::max_element(voters, {}, &Route::value);
-  return highest != voters.end() && VoterState::from_value((*highest)->value).coordinator_term != 0 ? *highest
-                                                                                                    : nullptr;
 }
 
 }  // namespace vento

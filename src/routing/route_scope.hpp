@@ -98,6 +98,8 @@ class RouteScope {
 
   [[nodiscard]] const Route* find_route(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
+  /// Returns the route to the reachable coordinator with the highest term, or null.
+  [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
   /// Returns the paths that peers advertise. A peer has none if its own path leads through this node.
   [[nodiscard]] std::span<const Route> get_candidates(Destination destination) const;
   /// Returns whether every peer has a path to `destination` that avoids this node.
@@ -129,6 +131,8 @@ class RouteScope {
   LinkLayer& links_;
   std::map<Destination, Entry> entries_;
   std::vector<Route> origins_;
+  /// Points into entries_.
+  const Route* coordinator_ = nullptr;
   /// Destinations to select again when their hold time ends.
   std::map<Destination, Instant> held_;
   std::map<NeighborId, Peer> peers_;
@@ -152,8 +156,5 @@ struct VoterState {
   [[nodiscard]] std::uint64_t to_value() const { return coordinator_term << 1 | (is_departing ? 1 : 0); }
   static VoterState from_value(std::uint64_t value) { return {value >> 1, (value & 1) != 0}; }
 };
-
-/// Returns the route to the reachable coordinator with the highest term, or null.
-const Route* find_coordinator(const RouteScope& scope);
 
 }  // namespace vento
