@@ -8,9 +8,11 @@ namespace {
 
 constexpr std::int64_t kShaperBurstSize = 4096;
 constexpr std::int64_t kMinTrainSize = 400;
-constexpr Duration kMinTrainDuration = 200us;
+constexpr Duration kMinTrainDuration = 50us;
 constexpr Duration kMaxTrainDuration = 10s;
 constexpr int kFullTrialPacketCount = 5;
+/// Successful trials take about 5% of the link's time.
+constexpr std::int64_t kBytesBetweenTrials = 100 * kFullPacketSize;
 constexpr Duration kShortTrialInterval = 500ms;
 constexpr Duration kMinSlowTrainBackoff = 100ms;
 constexpr int kBackoffRoundTripCount = 120;
@@ -60,35 +62,35 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
   if (rate > kDefaultCapacity * 3 / 2) {
     if (rate > capacity_ * 5 / 4) {
       capacity_ = std::min(rate, kMaxCapacity);
-      next_trial_at_ = now;
     }
-    trial_backoff_ = {};
+    schedule_ = {.next_trial_at =
+                     std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate)};
   } else if (size >= kShaperBurstSize + kFullPacketSize) {
-    postpone_trials(now, kMinFullTrialBackoff);
+    schedule_.postpone_trials(now, kMinFullTrialBackoff);
   } else if (!was_last_train_fast_) {
-    postpone_trials(
+    schedule_.postpone_trials(
         now, std::clamp(kBackoffRoundTripCount * min_round_trip, kMinSlowTrainBackoff, kMinFullTrialBackoff));
   }
 }
 
 int CapacityEstimator::start_trial(Instant now) {
-  if (now < next_trial_at_) {
+  if (now < schedule_.next_trial_at) {
     return 0;
   }
   if (std::exchange(was_last_train_fast_, false)) {
-    postpone_trials(now, kMinFullTrialBackoff);
+    schedule_.postpone_trials(now, kMinFullTrialBackoff);
     return kFullTrialPacketCount;
   }
-  if (now < next_short_trial_at_) {
+  if (now < schedule_.next_short_trial_at) {
     return 0;
   }
-  next_short_trial_at_ = now + kShortTrialInterval;
+  schedule_.next_short_trial_at = now + kShortTrialInterval;
   return 1;
 }
 
-void CapacityEstimator::postpone_trials(Instant now, Duration min_backoff) {
-  trial_backoff_ = std::clamp(3 * trial_backoff_, min_backoff, kMaxTrialBackoff);
-  next_trial_at_ = now + trial_backoff_;
+void TrialSchedule::postpone_trials(Instant now, Duration min_backoff) {
+  backoff = std::clamp(3 * backoff, min_backoff, kMaxTrialBackoff);
+  next_trial_at = now + backoff;
 }
 
 void CapacityEstimator::record_excess_delay(Instant now, Duration excess_delay) {

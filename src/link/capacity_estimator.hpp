@@ -27,9 +27,20 @@ class TrainMeter {
   TrainReport longest_;
 };
 
+/// When the next trial may start. The neighbors of an interface share it, because they may share the medium.
+struct TrialSchedule {
+  Instant next_trial_at = Instant::min();
+  Instant next_short_trial_at = Instant::min();
+  Duration backoff{};
+
+  void postpone_trials(Instant now, Duration min_backoff);
+};
+
 /// The sender's part.
 class CapacityEstimator {
  public:
+  explicit CapacityEstimator(TrialSchedule& schedule) : schedule_(schedule) {}
+
   void record_train(Instant now, const TrainReport& train, Duration min_round_trip);
   /// Records by how much a round trip exceeded the minimum. A standing queue lowers the estimate.
   void record_excess_delay(Instant now, Duration excess_delay);
@@ -40,12 +51,9 @@ class CapacityEstimator {
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
 
  private:
-  void postpone_trials(Instant now, Duration min_backoff);
+  TrialSchedule& schedule_;
 
   std::int64_t capacity_ = kDefaultCapacity;
-  Instant next_trial_at_ = Instant::min();
-  Instant next_short_trial_at_ = Instant::min();
-  Duration trial_backoff_{};
   Instant queue_seen_at_;
   std::uint32_t queued_sample_count_ = 0;
   bool was_last_train_fast_ = false;

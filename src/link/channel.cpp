@@ -20,12 +20,13 @@ constexpr std::uint32_t kMaxTailRepeatCount = 4;
 }  // namespace
 
 Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, bool is_primary,
-                 const ChannelPolicy& policy, LinkListener& listener, LinkCounters& counters)
+                 ChannelPolicy& policy, LinkListener& listener, LinkCounters& counters)
     : policy_(policy),
       listener_(listener),
       counters_(counters),
       quality_(now, round_trip_time),
       liveness_(now, is_primary, policy.probing, quality_),
+      capacity_estimator_(policy.trials),
       pacer_(now, kDefaultCapacity),
       largest_received_at_(now),
       flush_at_(now),
@@ -134,7 +135,9 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
 }
 
 void Channel::update_pacer(Instant now) {
-  pacer_.set_capacity(now, policy_.capacity != 0 ? policy_.capacity : capacity_estimator_.get_capacity());
+  const std::int64_t capacity =
+      policy_.configured_capacity != 0 ? policy_.configured_capacity : capacity_estimator_.get_capacity();
+  pacer_.set_capacity(now, std::max<std::int64_t>(capacity / policy_.share_count, 1));
 }
 
 void Channel::run_probe_timer(Instant now) {
@@ -211,7 +214,7 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   const bool is_budget_low = !fields.segments.empty() && pacer_.get_release_time(Priority::kDirectory) > now;
   // A large flight is a train already, and its acknowledgments will tell as much as a trial.
   const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
-  if (policy_.capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
+  if (policy_.configured_capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
     trial_packet_count_ = capacity_estimator_.start_trial(now);
     flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
   }

@@ -13,14 +13,17 @@ namespace vento::link_detail {
 /// Shared by the channels of one interface.
 struct ChannelPolicy {
   ProbePolicy probing;
-  /// Each neighbor's share of the configured rate in bytes per second; 0 if no rate is configured.
-  std::int64_t capacity = 0;
+  TrialSchedule trials;
+  /// In bytes per second; 0 if no rate is configured.
+  std::int64_t configured_capacity = 0;
+  /// Each channel is paced for the capacity divided by this count.
+  std::int64_t share_count = 1;
 };
 
 class Channel {
  public:
-  Channel(Instant now, Duration round_trip_time, NeighborId neighbor, bool is_primary,
-          const ChannelPolicy& policy, LinkListener& listener, LinkCounters& counters);
+  Channel(Instant now, Duration round_trip_time, NeighborId neighbor, bool is_primary, ChannelPolicy& policy,
+          LinkListener& listener, LinkCounters& counters);
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
@@ -64,7 +67,7 @@ class Channel {
   [[nodiscard]] Instant get_send_time(Priority priority) const;
   StreamSender& get_sender(Priority priority) { return senders_[static_cast<std::size_t>(priority)]; }
 
-  const ChannelPolicy& policy_;
+  ChannelPolicy& policy_;
   LinkListener& listener_;
   LinkCounters& counters_;
   LinkQuality quality_;

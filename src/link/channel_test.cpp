@@ -114,6 +114,16 @@ TEST(ChannelScenarioTest, RepeatsALostTailAfterAboutOneRoundTrip) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 95ms));
 }
 
+TEST(ChannelScenarioTest, NeighborsOfOneInterfaceShareItsBudget) {
+  Network network(1, {.rate_kbit = 256, .shaper_burst_size = 4096}, 10);
+  network.run_for(5s);
+  for (const NeighborStatus& neighbor : network.left.link->get_neighbors()) {
+    ASSERT_TRUE(network.left.link->send_message(neighbor.id, Priority::kRouting, Bytes(20'000)));
+  }
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 1, 2min));
+  EXPECT_LE(network.left.get_peak_byte_count(), 2 * 32'000U);
+}
+
 TEST(ChannelScenarioTest, CoalescesQueuedAndProducedMessages) {
   Network network(1);
   network.run_for(500ms);

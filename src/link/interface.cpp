@@ -55,8 +55,8 @@ void Interface::remove_neighbor(Instant now) {
 
 void Interface::update_policy() {
   const std::int64_t share_count = std::max(neighbor_count_, 1U);
-  const std::int64_t capacity = std::int64_t{config_.rate_kbit} * 1000 / 8;
-  policy_.capacity = capacity == 0 ? 0 : std::clamp<std::int64_t>(capacity / share_count, 1, kMaxCapacity);
+  policy_.share_count = share_count;
+  policy_.configured_capacity = std::min(std::int64_t{config_.rate_kbit} * 1000 / 8, kMaxCapacity);
   policy_.probing.idle_interval = kIdleProbeInterval * idle_interval_scale_;
   policy_.probing.shared_retry_interval = kRetryIntervalPerNeighbor * (share_count - 1);
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.

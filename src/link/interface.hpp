@@ -34,7 +34,7 @@ class Interface {
   bool update_transmit_counter(std::uint64_t packet_count);
 
   [[nodiscard]] const InterfaceConfig& get_config() const { return config_; }
-  [[nodiscard]] const ChannelPolicy& get_policy() const { return policy_; }
+  [[nodiscard]] ChannelPolicy& get_policy() { return policy_; }
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
 
  private:

@@ -34,7 +34,7 @@ std::uint64_t Peer::Tokens::get_outbound_session_id() const { return derive_sess
 std::uint64_t Peer::Tokens::get_inbound_session_id() const { return derive_session_id(remote, local); }
 
 Peer::Session::Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
-                       const ChannelPolicy& policy, PeerContext& context)
+                       ChannelPolicy& policy, PeerContext& context)
     : id(++context.last_neighbor_id),
       tokens(session_tokens),
       info(neighbor_info),

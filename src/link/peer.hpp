@@ -84,7 +84,7 @@ class Peer {
 
   struct Session {
     Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
-            const ChannelPolicy& policy, PeerContext& context);
+            ChannelPolicy& policy, PeerContext& context);
 
     NeighborId id;
     std::uint32_t interface_generation = 0;
