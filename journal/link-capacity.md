@@ -1,0 +1,26 @@
+# How a link proves its capacity
+
+**Problem.** Without a configured rate, a channel must stay under 20% of 256 kbit/s, which is 3.2 kB/s after a 12 kB burst. A cold
+start on fast links needs far more within a second, on a host whose CPU is saturated. Figures are simulated (`link_bench` and the
+unit tests over 1,000 seeds) unless they say otherwise.
+
+| Option | Result |
+|---|---|
+| Trust a short round trip | Rejected on paper: a token bucket filter at 256 kbit/s passes single packets at full speed |
+| Sender times acknowledged bytes beyond a 4,096-byte burst (`e00d429`) | 200 kB in 17 ms on a quiet host. With process stalls of up to 100 ms, 50 kB offered over 2 s took 14.3 s (worst 16.5 s) |
+| The same with kernel receive timestamps | 2.06 s (worst 3.8 s). A shorter retransmission timeout (`f06870c`) made the worst 14.9 s: the acknowledgment timed a probe behind the train |
+| Also report the train's own delay and the real send time (`a1d492e`) | 2.06 s (worst 2.2 s). But with 50-150 ms between building and sending packets, as when routes are written first, no seed sped up: the delay inside the acknowledgment is stale too |
+| **Receiver measures the spacing of back-to-back packets** | 2.07 s (worst 2.16 s) with stalls and send delays of up to 50 ms; every seed speeds up at 50-150 ms |
+
+The fourth option seemed to work for most seeds, because a bug corrected send times twice. Three fixes were guessed and failed
+before a trace of the samples showed negative round trips.
+
+The receiver's measurement has a weakness that the sender's lacks: a relay that releases a queue in one batch inflates it. So the
+duration counts as at least 1/16 of the round trip, and a standing queue divides the estimate by 8.
+
+**Trials.** Sequential requests never form a train, so padding makes one. A full trial is 6.5 kB, too much for a slow bridge.
+One padded packet goes first, and a link that really serializes at 256 kbit/s fails at that point.
+
+**Per neighbor or per interface.** The default capacity was per neighbor at first. With 40 real daemons on one segment with
+256 kbit/s ports, that collapsed: 130 MB and 507,000 retransmissions in 30 s. Dividing it by the neighbor count and sharing
+one trial schedule gave 12 MB and 10,400 in 28 s, with no adjacency lost (one run each).
