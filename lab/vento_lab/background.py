@@ -1,11 +1,20 @@
-"""A thread that repeats one step, and whose failure the main thread can see."""
+"""The lab's threads."""
 
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
+
+_THREAD_COUNT = 8
+
+
+def run_concurrently(function: Callable[[int], object], nodes: Iterable[int]) -> None:
+    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
+        list(executor.map(function, nodes))
 
 
 class BackgroundLoop:
+    """A thread that repeats one step, and whose failure the main thread can see."""
+
     def __init__(self, run_step: Callable[[], None], interval_s: float) -> None:
         self._is_stopped = threading.Event()
         self._executor = ThreadPoolExecutor(1)

@@ -5,6 +5,7 @@ import os
 import resource
 from collections.abc import Iterator, Mapping
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 from .errors import LabError
@@ -70,9 +71,16 @@ class Namespace:
             yield
 
     def write_ipv6_settings(self, settings: Mapping[str, int]) -> None:
+        """Call it from one thread at a time: concurrent writers spin on the kernel's RTNL lock."""
         with self.enter():
-            for name, value in settings.items():
-                Path("/proc/sys/net/ipv6/conf", name).write_text(str(value))
+            # Resolving this path takes time in proportion to the namespace count, so it happens only once.
+            directory = os.open("/proc/sys/net/ipv6/conf", os.O_PATH)
+            try:
+                for name, value in settings.items():
+                    with open(name, "wb", buffering=0, opener=partial(os.open, dir_fd=directory)) as file:
+                        file.write(b"%d" % value)
+            finally:
+                os.close(directory)
 
     def close(self) -> None:
         os.close(self._descriptor)

@@ -13,11 +13,11 @@ import math
 import os
 import socket
 import time
-from collections.abc import Callable, Iterable
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Iterable
 from contextlib import ExitStack, closing
 from pathlib import Path
 
+from .background import run_concurrently
 from .errors import LabError
 from .namespaces import Namespace
 from .programs import find_system_program
@@ -31,7 +31,6 @@ INTERFACE_PREFIX = "mesh"
 
 _LINKS_PER_RELAY = 250
 _CORES_PER_RELAY = 4
-_THREAD_COUNT = 8
 _LINK_LOCAL_TIMEOUT_S = 60
 _NODE_SETTINGS = {
     "all/forwarding": 1,
@@ -52,11 +51,6 @@ def _get_port_index(link: Link, node: int) -> int:
 
 def _describe_device(name: str, index: int, namespace: Namespace) -> str:
     return f"name {name} index {index} netns {namespace.path} numtxqueues 1 numrxqueues 1"
-
-
-def _run_concurrently(function: Callable[[int], object], nodes: Iterable[int]) -> None:
-    with ThreadPoolExecutor(_THREAD_COUNT) as executor:
-        list(executor.map(function, nodes))
 
 
 class Network:
@@ -102,7 +96,7 @@ class Network:
         relay_count = min(math.ceil(len(relayed) / _LINKS_PER_RELAY), relay_limit)
         for offset in range(relay_count):
             self._create_relay(relayed[offset::relay_count])
-        _run_concurrently(self._set_interfaces_up, self.nodes)
+        run_concurrently(self._set_interfaces_up, self.nodes)
         deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
         for node in self.nodes:
             self._wait_for_link_local_addresses(node, deadline)
@@ -112,10 +106,6 @@ class Network:
 
     def get_interface_names(self, node: int) -> list[str]:
         return [f"{INTERFACE_PREFIX}{link.index}" for link in self._node_links[node]]
-
-    def run_ip_commands(self, node: int, commands: Iterable[str]) -> None:
-        with self.namespaces[node].enter():
-            self._run_ip(commands)
 
     def apply_link_operation(self, operation: Operation) -> None:
         carrier_commands: dict[Namespace, list[str]] = {}
@@ -140,9 +130,12 @@ class Network:
             with namespace.enter():
                 self._run_ip(commands)
 
-    def power_off_nodes(self, nodes: Iterable[int]) -> None:
+    def power_off_nodes(self, nodes: set[int]) -> None:
         """Neighbors keep their carrier, as they do behind a radio or a switch."""
-        _run_concurrently(self._clear_kernel_state, nodes)
+        for node in nodes:
+            # This removes all addresses, routes and neighbor entries, and discards every packet.
+            self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 1})
+        run_concurrently(self._delete_daemon_devices, nodes)
 
     def power_on_node(self, node: int) -> None:
         self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 0})
@@ -207,9 +200,8 @@ class Network:
         self._link_relays.update((link.index, (namespace, relay)) for link in links)
 
     def _set_interfaces_up(self, node: int) -> None:
-        self.run_ip_commands(
-            node, (f"link set {name} up" for name in ["lo", *self.get_interface_names(node)])
-        )
+        with self.namespaces[node].enter():
+            self._run_ip(f"link set {name} up" for name in ["lo", *self.get_interface_names(node)])
 
     def _wait_for_link_local_addresses(self, node: int, deadline: float) -> None:
         expected_count = sum(link.is_up for link in self._node_links[node])
@@ -219,9 +211,7 @@ class Network:
                     raise LabError(f"node {node} lacks link-local addresses after {_LINK_LOCAL_TIMEOUT_S} s")
                 time.sleep(0.01)
 
-    def _clear_kernel_state(self, node: int) -> None:
-        # This removes all addresses, routes and neighbor entries, and discards every packet.
-        self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 1})
+    def _delete_daemon_devices(self, node: int) -> None:
         with self.namespaces[node].enter():
             devices = {name for _, name in socket.if_nameindex()} - {"lo", *self.get_interface_names(node)}
             if devices:

@@ -8,7 +8,9 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from enum import Enum, auto
+from functools import partial
 
+from .background import run_concurrently
 from .daemons import Daemon, NodeFiles
 from .errors import LabError
 from .logs import LogCollector
@@ -83,13 +85,14 @@ class NodeSet:
     @contextmanager
     def prepare_start(self, node_ids: Sequence[int]) -> Iterator[None]:
         """Creates the processes. Their daemons all start when the block ends."""
-        nodes = [self[node_id] for node_id in node_ids]
+        nodes = [self[node_id] for node_id in set(node_ids) if not self[node_id].get_live_process()]
         self._wait_for_exits(nodes)
+        for node in nodes:
+            if node.state is NodeState.POWERED_OFF:
+                self._network.power_on_node(node.id)
         barrier = os.pipe()
         try:
-            for node in nodes:
-                if not node.get_live_process():
-                    self._start_process(node, barrier[0])
+            run_concurrently(partial(self._start_process, barrier[0]), (node.id for node in nodes))
             yield
         finally:
             for descriptor in barrier:
@@ -120,9 +123,8 @@ class NodeSet:
                 summary = f"the daemon of node {node.id} exited with status {node.process.returncode}"
                 raise DaemonExitError(f"{summary}\n{self._logs.read_tail(node.id)}")
 
-    def _start_process(self, node: Node, barrier_descriptor: int) -> None:
-        if node.state is NodeState.POWERED_OFF:
-            self._network.power_on_node(node.id)
+    def _start_process(self, barrier_descriptor: int, node_id: int) -> None:
+        node = self[node_id]
         command = self._daemon.prepare_command(
             node.id, node.files, self._network.get_interface_names(node.id)
         )

@@ -36,7 +36,7 @@ class Observer:
             "unapplied_link_attributes": [],
         }
         record.write_line("run", **header)
-        common_config = {
+        common_config: dict[str, object] = {
             "record": str(record.path),
             "nodes": [{"id": node, "namespace": network.namespaces[node].path} for node in network.nodes],
         }

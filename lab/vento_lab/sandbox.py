@@ -33,7 +33,8 @@ class Sandbox:
     def start_process(self, command: Command, **options: Any) -> subprocess.Popen[Any]:
         """Starts `command` in this thread's network namespace. `options` go to subprocess.Popen."""
         options.setdefault("stdin", subprocess.DEVNULL)
-        process = subprocess.Popen(command, process_group=self._group_id, **options)
+        # All descriptors are close-on-exec, so the child need not close thousands of them one by one.
+        process = subprocess.Popen(command, close_fds=False, process_group=self._group_id, **options)
         self._processes.append(process)
         return process
 
