@@ -125,7 +125,7 @@ class MeshView {
     });
     this.drawLinks(context, points);
     this.timeline.nodes.forEach((node, index) => this.drawNode(context, node, points[index], radius));
-    this.drawOutlines(context, points, radius + 2);
+    this.drawOutlines(context, points, radius + 1);
   }
 
   drawLinks(context, points) {
