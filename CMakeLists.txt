@@ -34,3 +34,5 @@ foreach(module_file ${module_files})
     endforeach()
   endif()
 endforeach()
+
+add_subdirectory(packaging)

@@ -13,12 +13,15 @@ CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgte
 FORMAT_PACKAGES := git clang-format-14 black
 LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck
 TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-jsonschema \
-	iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium
+	iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium fonts-dejavu-core \
+	busybox qemu-user systemd
+ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
+	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
 BENCH_PACKAGES := babeld yggdrasil python3-matplotlib
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 list_scripts = $(shell awk 'FNR == 1 && /^.!.*$(1)/ { print FILENAME } { nextfile }' $(call list_files))
-CXX_FILES = $(call list_files,'*.cpp' '*.hpp')
+CLANG_FORMAT_FILES = $(call list_files,'*.cpp' '*.hpp' '*.js')
 PYTHON_FILES = $(sort $(call list_files,'*.py') $(filter-out %.in,$(call list_scripts,python)))
 SHELL_FILES = $(call list_scripts,sh)
 
@@ -28,7 +31,7 @@ CLANG_OPTIONS := -DCMAKE_CXX_COMPILER=clang++-$(CLANG_VERSION) -DCMAKE_BUILD_TYP
 CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 
 .NOTPARALLEL:
-.PHONY: build demo bench format lint fuzz clean build-packages configure-fuzz build-tests \
+.PHONY: build demo bench package router-build format lint fuzz clean build-packages configure-fuzz build-tests \
 	test test-unit test-sanitize test-models test-system
 
 build: build-packages
@@ -44,18 +47,27 @@ bench: build
 	@tools/install-packages $(BENCH_PACKAGES)
 	bench/run $(BENCH_OPTIONS)
 
+package: build
+	@tools/install-packages dpkg-dev file
+	cpack --config build/CPackConfig.cmake -B build/package
+	mkdir -p build/dist && mv build/package/*.deb build/dist/
+
+router-build: build-packages
+	@tools/install-packages $(ROUTER_PACKAGES)
+	JOBS=$(JOBS) packaging/router/build mips aarch64
+
 format:
 	@tools/install-packages $(FORMAT_PACKAGES)
-	@clang-format-14 -i $(CXX_FILES)
+	@clang-format-14 -i $(CLANG_FORMAT_FILES)
 	@$(PYTHON) -m black --quiet $(PYTHON_FILES)
 
 lint: configure-fuzz
 	@tools/install-packages $(FORMAT_PACKAGES) $(LINT_PACKAGES)
-	@echo clang-format && clang-format-14 --dry-run --Werror $(CXX_FILES)
+	@echo clang-format && clang-format-14 --dry-run --Werror $(CLANG_FORMAT_FILES)
 	@echo shellcheck && shellcheck $(SHELL_FILES)
 	@echo flake8 && $(PYTHON) -m flake8 $(PYTHON_FILES)
 	@echo mypy && $(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
-	@echo clang-tidy && ls -S $(filter %.cpp,$(CXX_FILES)) | xargs -n 1 -P $(JOBS) \
+	@echo clang-tidy && ls -S $(filter %.cpp,$(CLANG_FORMAT_FILES)) | xargs -n 1 -P $(JOBS) \
 		clang-tidy-$(CLANG_VERSION) -p build/fuzz --quiet --extra-arg=-fno-caret-diagnostics
 
 test: FUZZ_SECONDS = 10
@@ -78,7 +90,7 @@ test-models:
 	@tools/install-packages spin gcc libc6-dev
 	models/check
 
-test-system: build-tests
+test-system: package router-build build-tests
 	$(PYTHON) -m pytest $(PYTEST_OPTIONS)
 
 clean:

@@ -1,0 +1,43 @@
+# Packages the static programs that `make router-build` writes. See docs/install.md.
+include $(TOPDIR)/rules.mk
+
+# The feed reaches this directory through a symbolic link.
+VENTO_ROOT := $(realpath $(CURDIR)/../../..)
+
+PKG_NAME := vento
+PKG_VERSION := $(shell awk '/^project.vento VERSION/ { print $$3 }' $(VENTO_ROOT)/CMakeLists.txt)
+PKG_RELEASE := 1
+PKG_FILE_DEPENDS := $(VENTO_ROOT)/build/dist/$(ARCH)
+
+include $(INCLUDE_DIR)/package.mk
+
+define Package/vento
+  SECTION := net
+  CATEGORY := Network
+  SUBMENU := Routing and Redirection
+  TITLE := Hierarchical mesh addressing and routing daemon
+  DEPENDS := @IPV6 @(mips||aarch64) +kmod-tun +kmod-vxlan
+endef
+
+define Package/vento/description
+  Vento gives the routers of an IPv6 mesh unique addresses and routes without any central server.
+endef
+
+define Package/vento/conffiles
+/etc/config/vento
+/etc/vento/
+endef
+
+define Build/Compile
+	$(CP) $(addprefix $(VENTO_ROOT)/build/dist/$(ARCH)/,ventod ventoctl) $(PKG_BUILD_DIR)/
+endef
+
+define Package/vento/install
+	$(INSTALL_DIR) $(1)/usr/sbin $(1)/etc/config $(1)/etc/init.d $(1)/etc/vento
+	chmod 0700 $(1)/etc/vento
+	$(INSTALL_BIN) $(PKG_BUILD_DIR)/ventod $(PKG_BUILD_DIR)/ventoctl $(1)/usr/sbin/
+	$(INSTALL_BIN) ./files/vento.init $(1)/etc/init.d/vento
+	$(INSTALL_CONF) ./files/vento.config $(1)/etc/config/vento
+endef
+
+$(eval $(call BuildPackage,vento))

@@ -1,0 +1,80 @@
+"""Installs Vento outside the checkout, from the output of `make package` and with `cmake --install`."""
+
+import json
+import os
+import stat
+import subprocess
+from pathlib import Path
+
+import pytest
+from daemon_network import ENVIRONMENT
+
+REPOSITORY = Path(__file__).parents[2]
+
+
+def run_command(*command, **options):
+    result = subprocess.run(command, capture_output=True, text=True, env=ENVIRONMENT, **options)
+    assert result.returncode == 0, f"{command} failed:\n{result.stdout}{result.stderr}"
+    return result.stdout + result.stderr
+
+
+def assert_demo_merges(prefix, directory):
+    run_command(prefix / "bin/vento-lab", "demo", "--report=report.json", cwd=directory)
+    report = json.loads((directory / "report.json").read_text())
+    assert report["passed"]
+    assert report["network_count"] == 1
+    assert report["renumbered_count"] > 0
+
+
+def run_dpkg(root, *arguments):
+    options = ["--force-depends", "--force-script-chrootless", f"--log={root}/dpkg.log"]
+    run_command("dpkg", f"--root={root}", *options, *arguments)
+
+
+def install_package(root):
+    (package,) = REPOSITORY.glob("build/dist/vento_*.deb")
+    run_dpkg(root, "--install", package)
+
+
+@pytest.fixture
+def package_root(tmp_path):
+    """An otherwise empty root directory in which dpkg has installed the package."""
+    if os.geteuid() != 0:
+        pytest.skip("dpkg needs root")
+    install_package(tmp_path)
+    return tmp_path
+
+
+def test_cmake_install_from_a_clone_runs_a_merge(tmp_path):
+    clone, prefix = tmp_path / "clone", tmp_path / "install prefix"
+    run_command("git", "clone", REPOSITORY.as_uri(), clone)
+    run_command("cmake", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF", cwd=clone)
+    run_command("cmake", "--build", "build", cwd=clone)
+    run_command("cmake", "--install", "build", "--prefix", prefix, cwd=clone)
+    clone.rename(tmp_path / "moved")
+    assert f'ExecStart="{prefix}/bin/ventod"' in (prefix / "lib/systemd/system/ventod.service").read_text()
+    assert_demo_merges(prefix, tmp_path)
+
+
+def test_package_runs_a_merge_and_purges_completely(package_root):
+    assert_demo_merges(package_root / "usr", package_root)
+    run_dpkg(package_root, "--purge", "vento")
+    assert list(package_root.rglob("vento*")) == []
+
+
+def test_upgrade_keeps_the_configuration_and_purge_keeps_the_private_key(package_root):
+    paths = [package_root / "etc/vento" / name for name in ("mesh.key", "ventod.toml")]
+    for path in paths:
+        path.write_text("edited")
+    install_package(package_root)
+    assert [path.read_text() for path in paths] == ["edited", "edited"]
+    run_dpkg(package_root, "--purge", "vento")
+    assert stat.S_IMODE(paths[0].stat().st_mode) == 0o640
+
+
+def test_service_unit_is_valid_and_hardened(package_root):
+    analyze = ["systemd-analyze", f"--root={package_root}"]
+    (package_root / "usr/lib/systemd/system/sysinit.target").write_text("[Unit]\n")
+    assert run_command(*analyze, "verify", "--man=no", "ventod.service") == ""
+    # The exposure score ranges from 0 to 100.
+    run_command(*analyze, "security", "--offline=yes", "--threshold=25", "ventod.service")

@@ -1,0 +1,35 @@
+"""The manual pages and the sample configuration agree with the programs."""
+
+import re
+import subprocess
+from pathlib import Path
+
+import pytest
+from daemon_network import BIN_DIRECTORY, VENTOD, generate_key
+
+PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
+
+
+def list_help_entries(program):
+    """Returns the options and commands that `program --help` lists."""
+    text = subprocess.check_output([BIN_DIRECTORY / program, "--help"], text=True)
+    return set(re.findall(r"^ {2,4}(?:--)?([a-z][a-z-]+)", text, re.MULTILINE)) - {"help", "version"}
+
+
+@pytest.mark.parametrize("path", sorted(PACKAGING_DIRECTORY.glob("man/*")), ids=lambda path: path.name)
+def test_manual_page_names_every_option_and_command(path):
+    bold_lines = re.findall(r"^\.B.*", path.read_text().replace("\\-", "-"), re.MULTILINE)
+    entries = list_help_entries(path.stem)
+    assert entries
+    assert entries <= set(re.findall(r"[a-z][a-z-]+", " ".join(bold_lines)))
+
+
+def test_sample_configuration_has_a_valid_value_for_every_key(tmp_path):
+    text = re.sub(r"^#(?=[a-z])", "", (PACKAGING_DIRECTORY / "ventod.toml").read_text(), flags=re.MULTILINE)
+    keys = set(re.findall(r"^([a-z-]+) =", text, re.MULTILINE))
+    assert keys == list_help_entries("ventod") - {"config", "check-config"}
+
+    (tmp_path / "ventod.toml").write_text(text)
+    (tmp_path / "mesh.key").write_text(generate_key())
+    command = [VENTOD, "--config=ventod.toml", "--key-file=mesh.key", "--check-config", "mesh0"]
+    subprocess.run(command, cwd=tmp_path, check=True)

@@ -1,0 +1,51 @@
+"""Runs the OpenWrt init script in BusyBox's shell, with the real ventod and mocks of UCI and procd."""
+
+import shutil
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+from daemon_network import VENTOD, generate_key
+
+FILES_DIRECTORY = Path(__file__).parents[2] / "packaging/openwrt/vento/files"
+VALID_OPTIONS = "list interfaces 'mesh*'\nlist interfaces 'a\"b\\c$(d)'\noption lease_seconds '60'\n"
+
+
+@pytest.fixture
+def call_service(tmp_path):
+    shutil.copy(FILES_DIRECTORY / "vento.init", tmp_path)
+    (tmp_path / "mesh.key").write_text(generate_key())
+    default_config = (FILES_DIRECTORY / "vento.config").read_text().replace("/etc/vento", str(tmp_path))
+
+    def call_function(name, options, enabled=1):
+        config = default_config.replace("enabled '0'", f"enabled '{enabled}'")
+        (tmp_path / "vento.config").write_text(config + options)
+        command = ["busybox", "ash", Path(__file__).with_name("openwrt_mock.sh"), VENTOD, name]
+        return subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
+
+    return call_function
+
+
+def test_disabled_service_starts_nothing(call_service):
+    assert call_service("start", VALID_OPTIONS, enabled=0) == ""
+
+
+def test_uci_values_reach_the_configuration_unchanged(call_service, tmp_path):
+    assert f"command {VENTOD} --config generated/ventod.toml" in call_service("start", VALID_OPTIONS)
+    config = tomllib.loads((tmp_path / "generated/ventod.toml").read_text())
+    assert config["interfaces"] == ["mesh*", 'a"b\\c$(d)']
+    assert config["lease_seconds"] == "60"
+
+
+def test_start_without_interfaces_logs_the_cause(call_service):
+    (line,) = call_service("start", "").splitlines()
+    assert line.startswith("logger") and "interfaces" in line
+
+
+def test_invalid_reload_keeps_the_previous_configuration(call_service, tmp_path):
+    assert "signal vento * HUP" in call_service("reload_service", VALID_OPTIONS)
+    previous_text = (tmp_path / "generated/ventod.toml").read_text()
+    output = call_service("reload_service", VALID_OPTIONS + "option misspelled_key '1'\n")
+    assert "misspelled_key" in output and "command" in output
+    assert (tmp_path / "generated/ventod.toml").read_text() == previous_text
