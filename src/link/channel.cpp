@@ -32,8 +32,8 @@ Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, boo
       flush_at_(now),
       neighbor_(neighbor) {}
 
-bool Channel::enqueue_message(Priority priority, Bytes message) {
-  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message));
+bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key) {
+  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message), replacement_key);
   counters_.refused_message_count += is_accepted ? 0 : 1;
   return is_accepted;
 }
@@ -162,15 +162,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
     is_probe_due_ = true;
   }
   SegmentBatch batch{next_number_, segment_capacity, fields.segments, counters_.retransmission_count};
-  for (const Priority priority : kPriorities) {
-    if (fields.is_padded || get_send_time(priority) <= now) {
-      fill_batch(priority, batch);
-      // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
-      is_probe_due_ |=
-          get_sender(priority).has_sendable_segment() &&
-          flight_size_ + kFullPacketSize >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
-    }
-  }
+  select_segments(now, fields.is_padded, batch);
   if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
     return false;
   }
@@ -187,8 +179,28 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   return true;
 }
 
+void Channel::select_segments(Instant now, bool is_trial, SegmentBatch& batch) {
+  bool is_higher_priority_due = false;
+  for (const Priority priority : kPriorities) {
+    if (is_higher_priority_due && credits_.is_starved(priority)) {
+      fill_batch(priority, batch);
+    }
+    is_higher_priority_due |= get_send_time(priority) <= now;
+  }
+  for (const Priority priority : kPriorities) {
+    if (is_trial || get_send_time(priority) <= now) {
+      fill_batch(priority, batch);
+      // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
+      is_probe_due_ |=
+          get_sender(priority).has_sendable_segment() &&
+          flight_size_ + kFullPacketSize >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
+    }
+  }
+}
+
 void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
   StreamSender& sender = get_sender(priority);
+  const std::size_t initial_free_size = batch.free_size;
   sender.fill_batch(batch);
   while (priority == Priority::kRouting && sender.is_drained() &&
          std::exchange(is_transmission_requested_, false)) {
@@ -197,8 +209,15 @@ void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
       break;
     }
     is_transmission_requested_ = true;
-    enqueue_message(priority, std::move(message));
+    enqueue_message(priority, std::move(message), 0);
     sender.fill_batch(batch);
+  }
+  const std::size_t size = initial_free_size - batch.free_size;
+  credits_.spend_credit(priority, size);
+  for (const Priority other : kPriorities) {
+    if (other > priority && has_data(other)) {
+      credits_.add_credit(other, size);
+    }
   }
 }
 
@@ -220,11 +239,14 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   }
 }
 
-Instant Channel::get_send_time(Priority priority) const {
+bool Channel::has_data(Priority priority) const {
   const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
-  const bool has_data = sender.has_sendable_segment() ||
-                        (priority == Priority::kRouting && is_transmission_requested_ && sender.is_drained());
-  if (!has_data || flight_.size() >= kMaxFlightPacketCount ||
+  return sender.has_sendable_segment() ||
+         (priority == Priority::kRouting && is_transmission_requested_ && sender.is_drained());
+}
+
+Instant Channel::get_send_time(Priority priority) const {
+  if (!has_data(priority) || flight_.size() >= kMaxFlightPacketCount ||
       flight_size_ >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
     return kNever;
   }

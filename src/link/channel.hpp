@@ -7,6 +7,7 @@
 #include "link/liveness.hpp"
 #include "link/message_stream.hpp"
 #include "link/pacer.hpp"
+#include "link/priority_credits.hpp"
 
 namespace vento::link_detail {
 
@@ -27,7 +28,7 @@ class Channel {
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
-  bool enqueue_message(Priority priority, Bytes message);
+  bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key);
   void request_transmission() { is_transmission_requested_ = true; }
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
@@ -62,7 +63,10 @@ class Channel {
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
   void update_pacer(Instant now);
+  /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
+  void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
   void fill_batch(Priority priority, SegmentBatch& batch);
+  [[nodiscard]] bool has_data(Priority priority) const;
   /// Returns when `priority` may send its next segment; kNever if it has none or awaits an acknowledgment.
   [[nodiscard]] Instant get_send_time(Priority priority) const;
   StreamSender& get_sender(Priority priority) { return senders_[static_cast<std::size_t>(priority)]; }
@@ -75,6 +79,7 @@ class Channel {
   CapacityEstimator capacity_estimator_;
   TrainMeter train_meter_;
   Pacer pacer_;
+  PriorityCredits credits_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
   std::array<StreamReceiver, kPriorityCount> receivers_;

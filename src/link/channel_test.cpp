@@ -124,6 +124,35 @@ TEST(ChannelScenarioTest, NeighborsOfOneInterfaceShareItsBudget) {
   EXPECT_LE(network.left.get_peak_byte_count(), 2 * 32'000U);
 }
 
+TEST(ChannelScenarioTest, BackloggedPrioritiesShareTheRate) {
+  Network network(1, kBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.send_messages(Priority::kControl, 5000, 100);
+  network.left.messages_to_produce.assign(5000, Bytes(100));
+  network.left.link->request_transmission(network.left.neighbor);
+  network.left.send_messages(Priority::kDirectory, 5000, 100);
+  ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 4000, 10min));
+  EXPECT_NEAR(network.right.messages[Priority::kRouting].size(), 3000, 200);
+  EXPECT_NEAR(network.right.messages[Priority::kDirectory].size(), 1000, 200);
+}
+
+TEST(ChannelScenarioTest, ReplacesOnlyWhollyUnsentMessages) {
+  Network network(1, kBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  const auto send_message = [&](std::size_t size, std::uint64_t key) {
+    network.left.link->send_message(network.left.neighbor, Priority::kControl, Bytes(size), key);
+  };
+  send_message(30'000, 1);
+  network.run_for(1ms);
+  send_message(10, 1);
+  send_message(20, 2);
+  send_message(30, 1);
+  network.run_for(1min);
+  EXPECT_TRUE(network.right.messages[Priority::kControl] ==
+              (std::vector{Bytes(30'000), Bytes(30), Bytes(20)}));
+  EXPECT_EQ(network.left.link->get_neighbors().at(0).queued_byte_count, 0U);
+}
+
 TEST(ChannelScenarioTest, CoalescesQueuedAndProducedMessages) {
   Network network(1);
   network.run_for(500ms);

@@ -198,9 +198,11 @@ void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
 }
 
-bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message) {
+bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message,
+                             std::uint64_t replacement_key) {
   Peer* peer = state_->find_neighbor(neighbor);
-  if (peer == nullptr || !peer->get_channel().enqueue_message(priority, std::move(message))) {
+  if (peer == nullptr ||
+      !peer->get_channel().enqueue_message(priority, std::move(message), replacement_key)) {
     return false;
   }
   peer->update_deadline(state_->now);

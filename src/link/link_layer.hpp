@@ -59,7 +59,10 @@ class LinkLayer {
 
   /// Queues `message`. It arrives exactly once, or both ends see the adjacency go down.
   /// Returns false, and drops the message, if the queue is full or the neighbor is unknown.
-  bool send_message(NeighborId neighbor, Priority priority, Bytes message);
+  /// A wholly unsent message of this priority with the same non-zero `replacement_key` is dropped, and
+  /// `message`
+  /// takes its position in the queue.
+  bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0);
   void request_transmission(NeighborId neighbor);
   /// `neighbor` must be up.
   [[nodiscard]] const NeighborInfo& get_neighbor(NeighborId neighbor) const;

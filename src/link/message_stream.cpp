@@ -10,13 +10,21 @@ constexpr std::size_t kMinFragmentSize = 128;
 
 }  // namespace
 
-bool StreamSender::enqueue_message(Bytes message) {
-  if (message.size() > kMaxMessageSize || queued_byte_count_ + message.size() > kMaxQueuedByteCount ||
-      queue_.size() >= kMaxQueuedMessageCount) {
+bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key) {
+  const auto replaced = replaceable_messages_.find(replacement_key);
+  const bool is_new = replaced == replaceable_messages_.end();
+  const std::size_t byte_count =
+      queued_byte_count_ + message.size() - (is_new ? 0 : replaced->second->size());
+  if (message.size() > kMaxMessageSize || byte_count > kMaxQueuedByteCount ||
+      (is_new && queue_.size() >= kMaxQueuedMessageCount)) {
     return false;
   }
-  queued_byte_count_ += message.size();
-  queue_.push_back(std::move(message));
+  queued_byte_count_ = byte_count;
+  Bytes& data = is_new ? queue_.emplace_back(QueuedMessage{{}, replacement_key}).data : *replaced->second;
+  data = std::move(message);
+  if (replacement_key != 0) {
+    replaceable_messages_[replacement_key] = &data;
+  }
   return true;
 }
 
@@ -32,14 +40,15 @@ void StreamSender::fill_batch(SegmentBatch& batch) {
     }
   }
   while (has_sendable_segment() &&
-         std::min(queue_.front().size() - front_offset_, kMinFragmentSize) + kMaxSegmentOverhead <=
+         std::min(queue_.front().data.size() - front_offset_, kMinFragmentSize) + kMaxSegmentOverhead <=
              batch.free_size) {
     add_segment(batch, cut_segment(batch.free_size - kMaxSegmentOverhead));
   }
 }
 
 StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
-  Bytes& message = queue_.front();
+  replaceable_messages_.erase(std::exchange(queue_.front().replacement_key, 0));
+  Bytes& message = queue_.front().data;
   const ByteSpan data =
       ByteSpan(message).subspan(front_offset_, std::min(message.size() - front_offset_, max_size));
   front_offset_ += data.size();

@@ -28,7 +28,7 @@ class StreamSender {
   explicit StreamSender(Priority priority) : priority_(priority) {}
 
   /// Returns false if `message` exceeds kMaxMessageSize or the queue is full.
-  bool enqueue_message(Bytes message);
+  bool enqueue_message(Bytes message, std::uint64_t replacement_key);
   /// Adds lost segments, then new ones, while they fit. Their data stays valid until it is acknowledged.
   void fill_batch(SegmentBatch& batch);
   /// Releases the segments that arrived, and marks those in other packets up to `window.largest` as lost.
@@ -47,6 +47,11 @@ class StreamSender {
   /// The packet number of a segment that awaits retransmission.
   static constexpr PacketNumber kLost = ~PacketNumber{0};
 
+  struct QueuedMessage {
+    Bytes data;
+    std::uint64_t replacement_key = 0;
+  };
+
   struct SentSegment {
     std::uint64_t sequence = 0;
     PacketNumber packet_number = 0;
@@ -61,7 +66,9 @@ class StreamSender {
   SentSegment& cut_segment(std::size_t max_size);
   void add_segment(SegmentBatch& batch, SentSegment& segment) const;
 
-  std::list<Bytes> queue_;
+  std::list<QueuedMessage> queue_;
+  /// The wholly unsent messages in `queue_`, by non-zero replacement key.
+  std::map<std::uint64_t, Bytes*> replaceable_messages_;
   /// Ordered by sequence.
   std::vector<SentSegment> unacknowledged_;
   std::uint64_t next_sequence_ = 0;
