@@ -1,0 +1,225 @@
+"""Real daemons in network namespaces that belong to one user namespace and end with the test."""
+
+import json
+import os
+import shlex
+import signal
+import subprocess
+import time
+from itertools import permutations
+from pathlib import Path
+
+BIN_DIRECTORY = Path(os.environ.get("VENTO_BIN_DIR", Path(__file__).parents[2] / "build/bin")).resolve()
+VENTOD = BIN_DIRECTORY / "ventod"
+VENTOCTL = BIN_DIRECTORY / "ventoctl"
+LINK_PORT = 26901
+ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
+
+
+def wait_until(predicate, timeout_s=30):
+    """Returns the first true result of predicate. The default timeout is that of route convergence."""
+    deadline = time.monotonic() + timeout_s
+    while not (result := predicate()):
+        assert time.monotonic() < deadline, f"the condition was false for {timeout_s} s"
+        time.sleep(0.05)
+    return result
+
+
+def is_settled(hosts):
+    """True if each host has one locator, all of one network, and every pair exchanges packets."""
+    statuses = {host: host.get_report("status") for host in hosts}
+    if any(len(status["locators"]) != 1 or not status["group_ids"] for status in statuses.values()):
+        return False
+    locators = {host: status["locators"][0] for host, status in statuses.items()}
+    if len({status["network_id"] for status in statuses.values()}) > 1 or len(set(locators.values())) < len(
+        hosts
+    ):
+        return False
+    return all(source.send_ping(locators[target]) for source, target in permutations(hosts, 2))
+
+
+def wait_until_settled(hosts, timeout_s=30):
+    wait_until(lambda: is_settled(hosts), timeout_s)
+
+
+def start_mesh(hosts, *flags):
+    for host in hosts:
+        host.start_daemon(*flags)
+    wait_until_settled(hosts)
+
+
+def generate_key():
+    return subprocess.check_output([VENTOCTL, "keygen"], text=True)
+
+
+class Host:
+    """A network namespace. Its interface to the host named X is "mesh-X"."""
+
+    def __init__(self, network, name):
+        self.network = network
+        self.name = name
+        self.process_id = network.create_namespace([*network.command_prefix, "unshare", "--net"])
+        self.command_prefix = [
+            "nsenter",
+            f"--target={self.process_id}",
+            "-U",
+            "-m",
+            "-n",
+            "--preserve-credentials",
+        ]
+        self.directory = network.directory / name
+        self.state_directory = self.directory / "state"
+        self.state_directory.mkdir(parents=True)
+        self.socket_path = self.directory / "socket"
+        self.log_path = self.directory / "log"
+        self.config_path = self.directory / "vento.toml"
+        self.key_path = self.directory / "key"
+        for path in (self.log_path, self.config_path, self.key_path):
+            path.touch(mode=0o600)
+        self.key_path.write_text(network.mesh_key)
+        self.daemon = None
+
+    def run_command(self, command, check=True, stdin_text=""):
+        arguments = shlex.split(command) if isinstance(command, str) else command
+        result = subprocess.run(
+            [*self.command_prefix, *arguments],
+            input=stdin_text,
+            capture_output=True,
+            text=True,
+            env=ENVIRONMENT,
+            timeout=120,
+        )
+        assert not check or result.returncode == 0, f"{command} failed: {result.stdout}{result.stderr}"
+        return result
+
+    def start_process(self, arguments, **options):
+        return self.network.start_process(
+            [*self.command_prefix, "setpriv", "--pdeathsig=KILL", *arguments], **options
+        )
+
+    def query_ip(self, arguments):
+        return json.loads(self.run_command(f"ip -json -6 {arguments}").stdout or "[]")
+
+    def get_kernel_locators(self):
+        addresses = self.query_ip("address show dev lo")[0]["addr_info"]
+        return [address["local"] for address in addresses if address["local"].startswith("fd76:")]
+
+    def send_ping(self, address):
+        return self.run_command(f"ping -n -c 1 -W 0.5 {address}", check=False).returncode == 0
+
+    def add_firewall_rule(self, hook, rule):
+        self.run_command(
+            [
+                "nft",
+                f"table inet test {{ chain on_{hook} {{ type filter hook {hook} priority 0; {rule}; }}; }}",
+            ]
+        )
+
+    def start_daemon(self, *flags, environment=()):
+        arguments = [VENTOD, "--config", self.config_path, "--key-file", self.key_path, "--log-format=json"]
+        arguments += ["--state-dir", self.state_directory, "--socket", self.socket_path, *flags]
+        if "interfaces" not in self.config_path.read_text():
+            arguments.append("mesh*")
+        with self.log_path.open("a") as log:
+            self.daemon = self.start_process(["env", *environment, *arguments], stderr=log)
+        wait_until(lambda: self.run_ventoctl("status").returncode == 0)
+
+    def stop_daemon(self, signal_number=signal.SIGTERM):
+        self.daemon.send_signal(signal_number)
+        assert self.daemon.wait(30) == (-signal.SIGKILL if signal_number == signal.SIGKILL else 0)
+
+    def reload_daemon(self, config_text=""):
+        """Returns the reload error, or None."""
+        self.config_path.write_text(config_text)
+        previous_count = len(self.get_events("reloaded", "reload_failed"))
+        self.daemon.send_signal(signal.SIGHUP)
+        wait_until(lambda: len(self.get_events("reloaded", "reload_failed")) > previous_count)
+        return self.get_report("status")["reload_error"]
+
+    def run_ventoctl(self, *arguments):
+        assert self.daemon.poll() is None, f"ventod on {self.name} exited with {self.daemon.returncode}"
+        return self.run_command([VENTOCTL, "--socket", self.socket_path, *arguments], check=False)
+
+    def get_report(self, *arguments):
+        result = self.run_ventoctl(*arguments, "--json")
+        assert result.stdout, result.stderr
+        return json.loads(result.stdout)
+
+    def get_locator(self):
+        return wait_until(lambda: self.get_report("status")["locators"])[0]
+
+    def get_counter(self, name):
+        return self.get_report("status")["counters"][name]
+
+    def get_rejection_reasons(self):
+        return [peer["reason"] for peer in self.get_report("status")["rejected_peers"]]
+
+    def read_log(self):
+        return [json.loads(line) for line in self.log_path.read_text().split("\n")[:-1]]
+
+    def get_events(self, *kinds):
+        return [record["detail"] for record in self.read_log() if record.get("kind") in kinds]
+
+
+class Network:
+    def __init__(self, directory):
+        self.directory = directory
+        self.processes = []
+        self.hosts = []
+        self.mesh_key = generate_key()
+        process_id = self.create_namespace(["unshare", "--map-root-user", "--mount"])
+        self.command_prefix = ["nsenter", f"--target={process_id}", "-U", "-m", "--preserve-credentials"]
+
+    def start_process(self, arguments, **options):
+        self.processes.append(subprocess.Popen(arguments, text=True, env=ENVIRONMENT, **options))
+        return self.processes[-1]
+
+    def create_namespace(self, unshare_command):
+        """Returns the ID of a process that holds the namespace until its standard input closes."""
+        process = self.start_process(
+            [*unshare_command, "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
+        )
+        assert process.stdout.readline(), f"{unshare_command} failed"
+        return process.pid
+
+    def add_host(self):
+        self.hosts.append(Host(self, str(len(self.hosts))))
+        return self.hosts[-1]
+
+    def add_link(self, first, second, name_prefix="mesh"):
+        first_name, second_name = f"{name_prefix}-{second.name}", f"{name_prefix}-{first.name}"
+        first.run_command(
+            f"ip link add {first_name} up type veth peer {second_name} netns {second.process_id}"
+        )
+        second.run_command(f"ip link set {second_name} up")
+
+    def add_segment(self, hosts):
+        """Connects hosts to the bridge of a new host, which it returns. A host may be listed twice."""
+        switch = self.add_host()
+        switch.run_command("ip link add name segment up type bridge mcast_snooping 0")
+        for index, host in enumerate(hosts):
+            self.add_link(host, switch, f"mesh{index}")
+            switch.run_command(f"ip link set mesh{index}-{host.name} master segment")
+        return switch
+
+    def add_chain(self, host_count):
+        hosts = [self.add_host() for _ in range(host_count)]
+        for first, second in zip(hosts, hosts[1:]):
+            self.add_link(first, second)
+        return hosts
+
+    def start_chain(self, host_count, *flags):
+        hosts = self.add_chain(host_count)
+        start_mesh(hosts, *flags)
+        return hosts
+
+    def close(self):
+        for process in reversed(self.processes):
+            with process:
+                process.kill()
+        for host in self.hosts[:5]:
+            print(
+                f"--- end of the log of host {host.name}",
+                *host.log_path.read_text().splitlines()[-25:],
+                sep="\n",
+            )

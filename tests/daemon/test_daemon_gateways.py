@@ -1,0 +1,71 @@
+"""Gateways, each with a mock upstream that has the same server address:
+
+    client --- near --- far
+                 |       |
+             upstream  upstream
+"""
+
+import pytest
+from daemon_network import wait_until, wait_until_settled
+
+SERVER = "2001:db8::1"
+GATEWAY_CONFIG = f'announce = "default"\nhealth-check = "{SERVER}"'
+
+
+def add_upstream(network, gateway):
+    upstream = network.add_host()
+    network.add_link(gateway, upstream, "wan")
+    upstream.run_command("ip link set lo up")
+    upstream.run_command(f"ip address add {SERVER}/64 dev wan-{gateway.name} nodad")
+    upstream.run_command("ip route add fc00::/7 via 2001:db8::2")
+    upstream.run_command(f"ip address add fe80::1/64 dev wan-{gateway.name} nodad")
+    gateway.run_command(f"ip address add 2001:db8::2/128 dev wan-{upstream.name} nodad")
+    gateway.run_command(f"ip -6 route add default via fe80::1 dev wan-{upstream.name}")
+    return upstream
+
+
+def get_hop_count(client):
+    """Returns the number of routers that a reply of the server passes, or None."""
+    output = client.run_command(f"ping -n -c 1 -W 0.2 {SERVER}", check=False).stdout
+    return 64 - int(output.split("ttl=")[1].split()[0]) if "ttl=" in output else None
+
+
+@pytest.fixture
+def near_upstream(network, chain):
+    upstreams = [add_upstream(network, gateway) for gateway in chain[1:]]
+    for gateway in chain[1:]:
+        assert gateway.reload_daemon(GATEWAY_CONFIG) is None
+        wait_until(lambda: gateway.get_report("status")["announcements"][0]["state"] == "announced")
+    wait_until(lambda: get_hop_count(chain[0]) == 1)
+    return upstreams[0]
+
+
+@pytest.mark.parametrize("state", ["no_reply", "no_route"])
+def test_failover_through_a_gateway_that_keeps_its_own_default_route(chain, near_upstream, state):
+    client, near, _ = chain
+    if state == "no_reply":
+        near_upstream.add_firewall_rule("input", "drop")
+    else:
+        near_upstream.run_command(f"ip link set wan-{near.name} down")
+    wait_until(lambda: get_hop_count(client) == 2)
+    assert near.get_report("status")["announcements"] == [{"prefix": "::/0", "state": state}]
+    assert near.query_ip(f"route get {SERVER}")[0]["dev"] == f"wan-{near_upstream.name}"
+    if state == "no_reply":
+        near_upstream.run_command("nft flush ruleset")
+        wait_until(lambda: get_hop_count(client) == 1)
+
+
+def test_default_route_captures_no_mesh_address(chain, near_upstream):
+    for host in chain:
+        assert host.run_command("ip -6 route get fd76:1::1", check=False).returncode != 0
+        assert "via" not in host.run_command("ip -6 route get fc01::1", check=False).stdout
+    wait_until_settled(chain)
+
+
+def test_fixed_prefix_replaces_the_default_route(chain, near_upstream):
+    client, near, far = chain
+    far.reload_daemon()
+    near.reload_daemon('announce = "2001:db8::/48"')
+    wait_until(lambda: not client.query_ip("route show default") and get_hop_count(client) == 1)
+    assert "118" not in client.run_command("ip -6 rule").stdout
+    assert client.query_ip("route show table 118") == []

@@ -1,0 +1,148 @@
+"""Every ventoctl command against real daemons."""
+
+import base64
+import contextlib
+import json
+import re
+import socket
+import subprocess
+
+import pytest
+from daemon_network import LINK_PORT, VENTOCTL, generate_key, wait_until, wait_until_settled
+
+
+def get_problems(host, check):
+    return " ".join(
+        row["detail"] for row in host.get_report("doctor") if row["check"] == check and row["result"] != "ok"
+    )
+
+
+def test_keygen_makes_its_output_file_private(tmp_path):
+    path = tmp_path / "mesh.key"
+    with path.open("w") as file:
+        subprocess.run([VENTOCTL, "keygen"], stdout=file, check=True)
+    assert path.stat().st_mode & 0o777 == 0o600
+    assert len(base64.b64decode(path.read_text())) == 32
+    assert path.read_text() != generate_key()
+
+
+@pytest.mark.parametrize(
+    "arguments, exit_code, message",
+    [
+        ("status", 1, "cannot reach ventod at"),
+        ("statsu", 2, "statsu"),
+        ("trace x", 2, "ADDRESS"),
+        ("", 2, "Usage"),
+    ],
+)
+def test_errors(arguments, exit_code, message):
+    result = subprocess.run(
+        [VENTOCTL, "--socket=/nonexistent", *arguments.split()], capture_output=True, text=True
+    )
+    assert result.returncode == exit_code
+    assert message in result.stderr
+
+
+def test_reports(chain):
+    first, second, third = chain
+    status = second.get_report("status")
+    assert {"stable_address", "connectivity_identities"} <= status.keys()
+    locator = socket.inet_pton(socket.AF_INET6, status["locators"][0])
+    assert (locator[2:10].hex(), list(locator[10:])) == (status["network_id"], status["positions"])
+    assert status["locators"][0] in second.run_ventoctl("status").stdout
+    assert re.search(
+        rf"NODE_ID +INTERFACE.*\n{status['node_id']} +mesh-1", first.run_ventoctl("neighbors").stdout
+    )
+    assert re.search(rf"{third.get_locator()}/128 +unicast +mesh-1", first.run_ventoctl("routes").stdout)
+    wait_until(lambda: second.run_ventoctl("identities").stdout == "No connectivity identities.\n")
+    wait_until(lambda: second.get_report("migrations") == [])
+
+
+def test_exports(chain):
+    node_ids = [host.get_report("status")["node_id"] for host in chain]
+    graph = chain[1].get_report("netjson")
+    assert {"type", "protocol", "version", "metric"} <= graph.keys()
+    assert sorted(node["id"] for node in graph["nodes"]) == sorted(node_ids)
+    assert {(link["source"], link["target"]) for link in graph["links"]} == {
+        (node_ids[1], node_ids[0]),
+        (node_ids[1], node_ids[2]),
+    }
+    lines = chain[1].run_ventoctl("metrics").stdout.splitlines()
+    assert {"vento_neighbors 2", "# TYPE vento_sent_packets_total counter"} <= set(lines)
+    for line in lines:
+        assert re.fullmatch(r'# (HELP|TYPE) \w+ .+|\w+(\{(\w+="[^"]*",?)+\})? [-+.e\d]+', line)
+
+
+def test_trace(chain):
+    first, second, third = chain
+    hops = first.get_report("trace", third.get_locator())
+    assert [(hop["address"], hop["result"]) for hop in hops] == [
+        (second.get_locator(), "forwarded"),
+        (third.get_locator(), "reached"),
+    ]
+    result = first.run_ventoctl("trace", "fd76:1::1")
+    assert (result.returncode, result.stdout.split()[-1]) == (1, "unreachable")
+
+
+def test_watch(pair):
+    watcher = pair[0].start_process(
+        ["timeout", "30", VENTOCTL, "--socket", pair[0].socket_path, "watch", "--json"],
+        stdout=subprocess.PIPE,
+    )
+    assert json.loads(watcher.stdout.readline()) in pair[0].read_log()
+    pair[1].run_command("ip link set mesh-0 down")
+    assert any(json.loads(line).get("detail") == "mesh-1 no_carrier" for line in watcher.stdout)
+    pair[0].stop_daemon()
+    assert watcher.wait() == 1
+
+
+def test_stuck_clients_stall_neither_routing_nor_other_clients(network):
+    first, second = network.add_chain(2)
+    first.start_daemon()
+    with contextlib.ExitStack() as stack:
+        for request in [b"", b"sta", b"routes\n", b"watch\n"] * 10:
+            client = stack.enter_context(socket.socket(socket.AF_UNIX))
+            client.connect(str(first.socket_path))
+            client.sendall(request)
+        second.start_daemon()
+        wait_until_settled([first, second])
+
+
+def test_doctor_finds_local_faults(pair):
+    host = pair[0]
+    assert {row["result"] for row in host.get_report("doctor")} == {"ok"}
+    assert host.run_ventoctl("doctor").returncode == 0
+    host.add_firewall_rule("forward", "policy drop")
+    assert "'test on_forward' drops forwarded packets" in get_problems(host, "firewall")
+    host.run_command("ip link set mesh-1 mtu 1000")
+    wait_until(lambda: "mesh-1 has MTU 1000" in get_problems(host, "mtu"))
+    assert host.run_ventoctl("doctor").returncode == 1
+
+
+def test_doctor_finds_disabled_forwarding(network):
+    [host] = network.start_chain(1)
+    host.run_command("sysctl net.ipv6.conf.all.forwarding=0")
+    assert "forwarding to 0" in get_problems(host, "forwarding")
+    host.reload_daemon()
+    assert get_problems(host, "forwarding") == ""
+
+
+@pytest.mark.parametrize("hook, direction", [("input", "incoming"), ("output", "outgoing")])
+def test_doctor_finds_a_firewall_and_a_one_way_link(network, hook, direction):
+    first, second = network.add_chain(2)
+    first.add_firewall_rule(hook, f"iif lo accept; udp dport {LINK_PORT} drop")
+    first.start_daemon()
+    second.start_daemon()
+    wait_until(
+        lambda: f"{direction} UDP port {LINK_PORT} is blocked on mesh-1" in get_problems(first, "firewall")
+    )
+    wait_until(lambda: "one-way" in get_problems(second if hook == "input" else first, "peers"))
+    assert get_problems(second, "firewall") == ""
+
+
+def test_doctor_finds_another_key(network):
+    first, second = network.add_chain(2)
+    second.key_path.write_text(generate_key())
+    first.start_daemon()
+    second.start_daemon()
+    wait_until(lambda: "uses another mesh key" in get_problems(first, "peers"))
