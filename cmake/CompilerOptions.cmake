@@ -12,3 +12,8 @@ endif()
 if(VENTO_FUZZ)
   add_compile_options(-fsanitize=fuzzer-no-link)
 endif()
+
+if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
+  # Clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
+  add_compile_options(-Wno-deprecated-declarations)
+endif()

@@ -1,5 +1,5 @@
 #!/bin/sh
-# shellcheck shell=dash disable=SC1091,SC2317 # The init script and the UCI file call these functions.
+# shellcheck shell=dash disable=SC1090,SC1091,SC2317 # The init script and the UCI file call these functions.
 # Usage: openwrt_mock.sh VENTOD FUNCTION
 # Calls FUNCTION of ./vento.init with mocks of OpenWrt's shell libraries. It reads the UCI file
 # ./vento.config, and prints the calls to procd and the logger.
