@@ -22,6 +22,9 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   const bool has_quorum = replica_.has_majority([&](Incarnation voter) {
     return voter == context_.self || routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
   });
+  // A leader that was paused or cut off for long may have voters that have since forgotten a later term.
+  if (context_.now - last_quorum_time_ > kReplicaRetention / 2 && observed_term_ == replica_.get_term())
+    replica_.step_down();
   poll_election(routes, has_quorum);
   replica_.poll();
   send_messages(&routes);
@@ -29,6 +32,10 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   if (replica_.is_committed()) committed_term_ = replica_.get_term();
   is_coordinator_ =
       has_quorum && replica_.get_role() == Replica::Role::kLeader && committed_term_ == replica_.get_term();
+  if (is_coordinator_ && replica_.is_committed()) {
+    last_quorum_time_ = context_.now;
+    context_.schedule_pass(kReplicaRetention / 3);
+  }
   const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real};
   routes.set_origin({{DestinationKind::kVoter, context_.self}, 0, state.to_value()}, is_active_);
 }
@@ -41,6 +48,7 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
   replica_.observe_term(coordinator_term);
   if (std::exchange(observed_term_, replica_.get_term()) != replica_.get_term()) {
     election_timer_.reset();
+    last_quorum_time_ = context_.now;
     election_backoff_ =
         context_.random.add_jitter(std::min(2 * election_backoff_ + kElectionDelay, kMaxRetryInterval));
   }

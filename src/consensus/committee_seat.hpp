@@ -13,6 +13,7 @@ struct ConsensusMessage {
   GroupId group = 0;
   ReplicaMessage body;
 
+  [[nodiscard]] std::uint64_t get_subject() const { return group + static_cast<std::uint64_t>(body.kind); }
   VENTO_FIELDS(group, body)
 };
 
@@ -49,6 +50,8 @@ class CommitteeSeat {
   ConditionTimer inactivity_timer_;
   std::uint64_t observed_term_ = 0;
   std::uint64_t committed_term_ = 0;
+  /// When the term began, or this node last led with everything committed.
+  Instant last_quorum_time_{};
   /// Added to the election delay; grows with each term that had no coordinator.
   Duration election_backoff_{};
   bool is_active_ = true;

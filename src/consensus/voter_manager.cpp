@@ -11,10 +11,12 @@ constexpr Duration kExclusionTime = 5 * kVoterTimeout;
 
 }  // namespace
 
-void VoterManager::poll(const Membership& group, bool may_hand_over) {
+void VoterManager::poll(const Membership& group, Duration hand_over_delay) {
   update_selection(group);
   dismiss_former_voters(group.routes);
-  if (!selected_paths_.empty()) apply_selection(group.routes, may_hand_over);
+  hand_over_timer_.update(context_, !selected_paths_.empty() && !selected_paths_.front().empty());
+  if (!selected_paths_.empty())
+    apply_selection(group.routes, hand_over_timer_.has_lasted(context_, hand_over_delay));
 }
 
 void VoterManager::update_selection(const Membership& group) {
@@ -24,7 +26,8 @@ void VoterManager::update_selection(const Membership& group) {
   const std::uint64_t route_version =
       group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
   if (std::exchange(route_version_, route_version) != route_version || exclusion_ended) {
-    rebalance_time_ = context_.now + kRebalanceDelay;
+    if (rebalance_time_ == kNever) rebalance_limit_ = context_.now + 2 * kRebalanceDelay;
+    rebalance_time_ = std::min(context_.now + kRebalanceDelay, rebalance_limit_);
     needs_selection_ |= selected_paths_.size() < kMaxVoters;
   }
   for (const Path& path : selected_paths_) {
@@ -52,27 +55,32 @@ void VoterManager::update_selection(const Membership& group) {
 
 // The map shows only the nearest node of each child, so this node's own child is replaced by its children.
 void VoterManager::add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
-                                std::map<std::size_t, int>& levels) const {
+                                std::map<std::size_t, Endpoint>& endpoints) const {
   const auto routes = group.routes.list_routes(DestinationKind::kChild);
+  std::vector<Path> request_paths;
   for (const Route* route : routes) {
     if (route->cost >= kFailedGroupCost) continue;
-    const std::uint64_t weight = std::max<std::uint64_t>(
-        1, total_weight != 0 ? total_weight / routes.size()
-                             : kWeightScale * get_weight_(static_cast<Position>(route->destination.id)));
+    std::uint64_t weight = std::max<std::uint64_t>(1, total_weight / routes.size());
+    if (total_weight == 0) {
+      const auto [node_count, request_path] = get_child_(static_cast<Position>(route->destination.id));
+      weight = std::max(weight, kWeightScale * node_count);
+      if (group.level > 1 && !request_path.empty()) request_paths.push_back(request_path);
+    }
     const Membership* child = route->path.empty() ? groups_.find_group(route->value) : nullptr;
     if (child != nullptr && child->level < group.level) {
-      add_children(*child, weight, tree, levels);
+      add_children(*child, weight, tree, endpoints);
     } else {
-      int& level = levels[tree.add_path(route->path, weight)];
-      level = std::max(level, group.level);
+      Endpoint& endpoint = endpoints[tree.add_path(route->path, weight)];
+      endpoint = {std::max(endpoint.level, group.level), route->cost};
     }
   }
+  for (const Path& path : request_paths) tree.add_path(path, 0);
 }
 
 void VoterManager::select_committee(const Membership& group, bool keeps_incumbents) {
   PathTree tree(context_.self);
-  std::map<std::size_t, int> levels;
-  add_children(group, 0, tree, levels);
+  std::map<std::size_t, Endpoint> endpoints;
+  add_children(group, 0, tree, endpoints);
   std::vector<Incarnation> incumbents;
   for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
     if (VoterState::from_value(route->value).is_departing) {
@@ -88,12 +96,13 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   for (std::size_t vertex = 0; vertex < tree.get_vertices().size(); ++vertex) {
     const Incarnation node = tree.get_vertices()[vertex].node;
     const bool is_incumbent = contains(incumbents, node) || is_selected(node);
-    if (excluded_nodes_.contains(node) || (group.level == 1 && !is_incumbent && levels[vertex] == 0))
+    if (excluded_nodes_.contains(node) || (group.level == 1 && !is_incumbent && endpoints[vertex].level == 0))
       continue;
     // Above level 1, nodes of different level-1 groups come first, so that a local power cut spares the
     // quorum.
-    const int tier = levels[vertex] >= std::min(group.level, 2) ? 1 : 2;
-    candidates.push_back({vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent});
+    const int tier = endpoints[vertex].level >= std::min(group.level, 2) ? 1 : 2;
+    candidates.push_back(
+        {vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent, endpoints[vertex].cost});
   }
   std::vector<std::size_t> selected = select_voters(tree, std::move(candidates));
 

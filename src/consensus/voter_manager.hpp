@@ -10,27 +10,38 @@ namespace vento {
 
 class VoterManager {
  public:
-  /// Returns the number of nodes in the child at a position.
-  using WeightFunction = std::function<std::uint64_t(Position)>;
+  struct Child {
+    std::uint64_t node_count = 0;
+    /// The path by which its last request came, or empty. It reaches past the border that the map shows.
+    Path request_path;
+  };
+  using ChildFunction = std::function<Child(Position)>;
 
-  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, WeightFunction get_weight)
+  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, ChildFunction get_child)
       : context_(context),
         groups_(groups),
         seat_(seat),
         replica_(seat.get_replica()),
-        get_weight_(std::move(get_weight)) {}
+        get_child_(std::move(get_child)) {}
 
   /// Requires a committed replica, and may start a round or end this node's leadership.
-  /// `may_hand_over` is false while the coordinator has work that only it knows of.
-  void poll(const Membership& group, bool may_hand_over);
+  /// A hand-over waits for `hand_over_delay`, which grows with the work that it would lose.
+  void poll(const Membership& group, Duration hand_over_delay);
   /// Returns whether no other node could take this node's seat.
   [[nodiscard]] bool is_irreplaceable() const { return has_selected_ && selected_paths_.empty(); }
 
  private:
+  /// A vertex at which the path to a child ends.
+  struct Endpoint {
+    /// Of the highest group that has such a child; 0 for other vertices.
+    int level = 0;
+    std::uint32_t cost = 0;
+  };
+
   void update_selection(const Membership& group);
   void select_committee(const Membership& group, bool keeps_incumbents);
   void add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
-                    std::map<std::size_t, int>& levels) const;
+                    std::map<std::size_t, Endpoint>& endpoints) const;
   void apply_selection(const RouteScope& routes, bool may_hand_over);
   void dismiss_former_voters(const RouteScope& routes);
   [[nodiscard]] bool is_selected(Incarnation node) const;
@@ -42,7 +53,7 @@ class VoterManager {
   const GroupSet& groups_;
   CommitteeSeat& seat_;
   Replica& replica_;
-  WeightFunction get_weight_;
+  ChildFunction get_child_;
   /// The paths to the intended voters; the first is the intended coordinator.
   std::vector<Path> selected_paths_;
   /// Nodes that declined or did not answer, until the time given.
@@ -51,6 +62,8 @@ class VoterManager {
   std::vector<Incarnation> learners_;
   std::uint64_t route_version_ = 0;
   Instant rebalance_time_ = kNever;
+  Instant rebalance_limit_ = kNever;
+  ConditionTimer hand_over_timer_;
   Instant next_selection_{};
   Instant next_dismissal_{};
   bool needs_selection_ = true;

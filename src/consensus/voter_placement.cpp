@@ -23,7 +23,7 @@ std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCa
   }
   std::ranges::stable_sort(candidates, {}, [&](const VoterCandidate& candidate) {
     return std::tuple(candidate.vertex != centroid, candidate.tier, eccentricities[candidate.vertex],
-                      !candidate.is_incumbent);
+                      candidate.cost, !candidate.is_incumbent);
   });
 
   const auto select_balanced = [&](std::size_t voter_count, std::size_t branch_limit) {

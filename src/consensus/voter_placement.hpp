@@ -11,8 +11,9 @@ struct VoterCandidate {
   std::size_t vertex = 0;
   /// A lower tier is chosen first, whatever the centrality.
   int tier = 0;
-  /// Wins ties.
+  /// Of equally central candidates, the one with the lower path cost wins, and then an incumbent.
   bool is_incumbent = false;
+  std::uint32_t cost = 0;
 };
 
 /// Returns an odd number of vertices, at most kMaxVoters, most central first; none if there is no candidate.

@@ -20,12 +20,17 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       coalescer_(services, group, table_, allocator_),
       mover_(services, {group.id, group.level, table_.holder}),
       lease_keeper_(services, {group.id, group.level, table_.holder},
-                    [this](GrantId grant) { return allocator_.is_confirmed(grant); }),
+                    [this](GrantId grant) {
+                      return allocator_.is_confirmed(table_, grant) &&
+                             allocator_.is_confirmed(committed_table_, grant);
+                    }),
       repair_timer_(services, {group.id, group.level, table_.holder}, mover_),
       voter_manager_(context_, services.groups, seat,
                      [this](Position position) {
                        const Slot* slot = table_.find_slot(&Slot::position, position);
-                       return slot != nullptr ? slot->counts.reachable : 0;
+                       return slot != nullptr ? VoterManager::Child{slot->counts.reachable,
+                                                                    allocator_.get_request_path(slot->grant)}
+                                              : VoterManager::Child();
                      }),
       publisher_(context_, services.groups, group, term_) {
   table_.holder.merge_deadlines(group.view.holder);
@@ -69,12 +74,12 @@ void Coordinator::poll(bool is_shutting_down) {
   }
   if (round_ || !replica_.is_committed()) return;
 
-  departure_timer_.update(context_, !group_.is_real);
   const bool is_idle =
       allocator_.is_idle() && planner_.is_idle() && mover_.is_idle() && table_.holder.bindings.size() <= 1;
   const bool is_round_needed = needs_round();
-  voter_manager_.poll(group_, !is_round_needed && (is_idle || is_shutting_down ||
-                                                   departure_timer_.has_lasted(context_, kMoveTimeout)));
+  Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
+  if (is_round_needed) hand_over_delay = kMoveTimeout;
+  voter_manager_.poll(group_, hand_over_delay);
   if (is_round_needed && replica_.is_committed()) start_round();
 }
 
@@ -140,10 +145,9 @@ void Coordinator::add_parent_level() {
   if (active == nullptr || !active->is_root() || !context_.has_parent_level(group_.level) ||
       !mover_.can_start())
     return;
-  const Binding child{.parent = derive_group_id(active->network_id, group_.level + 1),
-                      .network_id = active->network_id,
-                      .grant = active->grant,
-                      .deadline = active->deadline};
+  const GroupId parent = derive_group_id(active->network_id, group_.level + 1);
+  const Binding child{
+      .parent = parent, .network_id = active->network_id, .grant = parent, .deadline = active->deadline};
   bindings.front().is_sealed = true;
   mover_.replace_active_binding(child);
   must_found_parent_ = true;

@@ -73,7 +73,6 @@ class Coordinator {
   /// Requests of holders that need a group above this one.
   std::vector<Newcomer> redirected_requests_;
   ConditionTimer unused_timer_;
-  ConditionTimer departure_timer_;
 
   SlotAllocator allocator_;
   SplitDetector split_detector_;

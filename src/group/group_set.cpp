@@ -5,7 +5,8 @@ namespace vento {
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
   Membership* group = find_group(id);
   if (group == nullptr) {
-    if (id == 0 || !is_group_level(level) || memberships_.size() >= kMaxMemberships) return nullptr;
+    if (id == 0 || id == context_.self || !is_group_level(level) || memberships_.size() >= kMaxMemberships)
+      return nullptr;
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     for (const auto& [neighbor, summary] : summaries_) {
@@ -36,6 +37,8 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   }
   if (view.version <= group->view.version) return;
   view.holder.merge_deadlines(group->view.holder);
+  for (const Binding& binding : view.holder.bindings)
+    longest_lease_ = std::max(longest_lease_, binding.deadline - context_.now);
   group->view = std::move(view);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     if (neighbor != source) links_.request_transmission(neighbor);
@@ -101,7 +104,13 @@ void GroupSet::attach_parents(const HolderState& holder, int level, bool is_real
   }
 }
 
-bool GroupSet::is_usable(const Binding& binding) const {
+bool GroupSet::is_usable(const Binding& binding, int holder_level) const {
+  // A root's prefix is also that of position 0 in each group founded above it, whose grant is that group's
+  // ID.
+  for (int level = holder_level + 1; binding.is_root() && !revoked_grants_.empty() && level <= kTopLevel;
+       ++level) {
+    if (contains(revoked_grants_, derive_group_id(binding.network_id, level))) return false;
+  }
   return binding.state != BindingState::kDropped && !context_.has_reached(binding.deadline) &&
          !contains(revoked_grants_, binding.grant);
 }
@@ -123,7 +132,7 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
     }
   };
   for (const Binding& binding : holder.bindings) {
-    if (!is_usable(binding)) continue;
+    if (!is_usable(binding, level)) continue;
     if (binding.is_root()) {
       GroupAddress address{.prefix = Prefix{binding.network_id}.get_ancestor(level), .deadline = kNever};
       for (int upper = level + 1; upper <= kTopLevel; ++upper) {
@@ -160,10 +169,10 @@ void GroupSet::update_failure(Membership& group) {
 
 void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
-  const auto add_origins = [&](const HolderState& holder, HolderId id, std::uint32_t cost,
+  const auto add_origins = [&](const HolderState& holder, HolderId id, int level, std::uint32_t cost,
                                bool exports_network) {
     for (const Binding& binding : holder.bindings) {
-      if (!is_usable(binding)) continue;
+      if (!is_usable(binding, level)) continue;
       if (!binding.is_root()) {
         origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, cost, id});
       } else if (exports_network) {
@@ -172,11 +181,12 @@ void GroupSet::originate_routes() {
     }
   };
   origins.reserve(memberships_.size() + kMaxBindings);
-  add_origins(own_state_, context_.self, 0, false);
+  add_origins(own_state_, context_.self, 0, 0, false);
   for (const auto& [id, group] : memberships_) {
     // A network of one node is not announced: hundreds appear at once when a hub returns.
     if (group.is_ready)
-      add_origins(group.view.holder, id, group.is_failed ? kFailedGroupCost : 0, group.has_had_peer);
+      add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
+                  group.has_had_peer);
   }
   std::vector<Route> selected;
   const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
@@ -214,7 +224,7 @@ Ancestry GroupSet::get_ancestry(HolderId holder) const {
   while (true) {
     const Binding* binding =
         (group != nullptr ? group->view.holder : own_state_).find_binding(BindingState::kActive);
-    if (binding == nullptr || !is_usable(*binding)) return ancestry;
+    if (binding == nullptr || !is_usable(*binding, group != nullptr ? group->level : 0)) return ancestry;
     if (binding->is_root() && group != nullptr) {
       ancestry.network = {group->view.node_count, binding->network_id};
       return ancestry;

@@ -88,6 +88,9 @@ class GroupSet {
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
   [[nodiscard]] const std::map<NeighborId, NodeSummary>& get_summaries() const { return summaries_; }
 
+  /// Returns the longest lease that this node has seen, since other nodes may be configured differently.
+  [[nodiscard]] Duration get_longest_lease() const { return longest_lease_; }
+
   /// `holder` is this node's incarnation or one of its groups.
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
   /// Returns `group` and the groups above it along all bindings that are not dropped.
@@ -97,7 +100,7 @@ class GroupSet {
 
  private:
   [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
-  [[nodiscard]] bool is_usable(const Binding& binding) const;
+  [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   void attach_parents(const HolderState& holder, int level, bool is_real);
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
@@ -114,6 +117,7 @@ class GroupSet {
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;
   std::uint32_t last_handle_ = 0;
+  Duration longest_lease_ = context_.lease_duration;
 };
 
 }  // namespace vento

@@ -37,11 +37,22 @@ void Relay::forward_envelope(Envelope envelope) {
   const auto cheapest = std::ranges::min_element(
       first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
   if (cheapest == last) return;
+  if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
+    attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
+  }
   envelope.forward_path.erase(envelope.forward_path.begin());
   links_.send_message(cheapest->second, Priority::kControl, encode_message(envelope));
 }
 
 void Relay::poll() {
+  std::erase_if(attachments_, [&](const auto& attachment) {
+    Membership* group = groups_.find_group(attachment.first.first);
+    if (group == nullptr || group->routes.get_peers().contains(attachment.first.second) ||
+        context_.now >= attachment.second)
+      return true;
+    groups_.attach_group(group->id, group->level, kGrantPinTime);
+    return false;
+  });
   for (auto& [expiry, envelope] : std::exchange(inbox_, {})) {
     if (!deliver_envelope(envelope) && !context_.has_reached(expiry))
       inbox_.emplace_back(expiry, std::move(envelope));

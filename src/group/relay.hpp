@@ -41,11 +41,12 @@ struct Envelope {
   Path return_path;
   RelayOptions options;
   std::uint8_t redirect_count = 0;
+  std::uint32_t replacement_key = 0;
 
   [[nodiscard]] bool is_valid() const {
     return forward_path.size() + return_path.size() <= 4 * kMaxPathLength;
   }
-  VENTO_FIELDS(type, payload, forward_path, return_path, options, redirect_count)
+  VENTO_FIELDS(type, payload, forward_path, return_path, options, redirect_count, replacement_key)
 };
 
 class Relay {
@@ -53,10 +54,19 @@ class Relay {
   Relay(Context& context, LinkLayer& links, GroupSet& groups)
       : context_(context), links_(links), groups_(groups) {}
 
-  /// A message to this node itself is delivered in the next pass.
+  /// A message to this node itself is delivered in the next pass. A message with get_subject() replaces an
+  /// earlier one of the same type, ends and subject in any queue, so retries do not pile up at a slow link.
   template <typename Message>
   void send_message(const Path& path, const Message& message, const RelayOptions& options = {}) {
-    forward_envelope({Message::kType, encode_message(message), path, {}, options});
+    Envelope envelope{Message::kType, encode_message(message), path, {}, options};
+    if constexpr (requires { message.get_subject(); }) {
+      const Incarnation receiver =
+          options.coordinator_of != 0 || path.empty() ? options.coordinator_of : path.back();
+      envelope.replacement_key =
+          static_cast<std::uint32_t>(message.get_subject() + 3 * context_.self + 5 * receiver +
+                                     7 * static_cast<std::uint64_t>(Message::kType));
+    }
+    forward_envelope(std::move(envelope));
   }
 
   /// Registers `handler(message, return_path)`, which is called from poll.
@@ -83,6 +93,8 @@ class Relay {
   GroupSet& groups_;
   std::multimap<Incarnation, NeighborId> neighbors_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
+  /// The node stays in a group until the neighbor that it told to attach has done so, or the time given.
+  std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;
   /// Envelopes at the end of their path, each with its expiry.
   std::vector<std::pair<Instant, Envelope>> inbox_;
 };

@@ -10,8 +10,9 @@ WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group) {
 }
 
 std::optional<WaveResult> Waves::take_result(WaveId id) {
+  if (waves_.contains(id)) return std::nullopt;
   auto result = results_.extract(id);
-  return result ? std::optional(std::move(result.mapped())) : std::nullopt;
+  return result ? std::move(result.mapped()) : WaveResult{id, true};
 }
 
 void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {

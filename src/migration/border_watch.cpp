@@ -36,11 +36,19 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                      group.is_preferred,
                                      group.free_slot_count};
       if (best && rank <= best_rank) continue;
-      best = {info.incarnation, &summary, &group};
+      best = {info.incarnation, &summary, &group, info.round_trip_time};
       best_rank = rank;
     }
   }
   return best;
+}
+
+bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTarget& target) {
+  return target.round_trip_time >= kSlowRoundTrip &&
+         std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
+           return neighbor.second.network.id != target.summary->network.id &&
+                  4 * links.get_neighbor(neighbor.first).round_trip_time < target.round_trip_time;
+         });
 }
 
 void BorderWatch::poll() {
@@ -48,6 +56,11 @@ void BorderWatch::poll() {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());
+  if (ancestry.network.node_count > largest_node_count_ &&
+      (largest_node_count_ == 0 || context_.now < growth_end_)) {
+    largest_node_count_ = ancestry.network.node_count;
+    growth_end_ = context_.now + kLazyPublishDelay + kReportInterval;
+  }
   if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, kRejoinDelay))) return;
 
   const auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
@@ -55,6 +68,10 @@ void BorderWatch::poll() {
     last_order_ = {};
     return;
   }
+  // A network that is still booting would make each of its joins cross the slow link.
+  if (context_.now < growth_end_ && is_bottleneck(groups_, links_, *target) &&
+      !context_.has_reached(growth_end_))
+    return;
   // If the failed group works at the neighbor, its routes are about to arrive.
   const MembershipSummary* shared = ancestry.failed_group != nullptr
                                         ? target->summary->find_membership(ancestry.failed_group->id)

@@ -15,7 +15,11 @@ struct JoinTarget {
   Incarnation neighbor = 0;
   const NodeSummary* summary = nullptr;
   const MembershipSummary* group = nullptr;
+  Duration round_trip_time{};
 };
+
+/// Returns whether the link to `target` is slow, and much slower than one to a neighbor outside its network.
+bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTarget& target);
 
 /// Returns the best level-1 group in the greatest adjacent network other than `excluded_network`.
 /// `preferred_group` wins within its network, and `avoided_group` loses.
@@ -47,6 +51,9 @@ class BorderWatch {
   const LinkLayer& links_;
   const Mover& mover_;
   ConditionTimer failure_timer_;
+  /// The node count of the first network has kept rising until shortly before growth_end_.
+  std::uint32_t largest_node_count_ = 0;
+  Instant growth_end_{};
   std::map<GroupId, ConditionTimer> urgency_timers_;
   /// The holder and the network of the last order.
   std::pair<HolderId, NetworkId> last_order_;

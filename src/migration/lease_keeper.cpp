@@ -12,7 +12,9 @@ void LeaseKeeper::handle_reply(const SlotReply& reply) {
       bindings, [&](const Binding& other) { return other.grant == reply.grant && !other.is_root(); });
   const auto lease = leases_.find(reply.grant);
   if (binding == bindings.end() || lease == leases_.end()) return;
-  if (reply.result == SlotReply::Result::kNotHeld) {
+  // After an expiry, a delayed join can have put the same grant at another position.
+  if (reply.result == SlotReply::Result::kNotHeld ||
+      (reply.result == SlotReply::Result::kRenewed && reply.position != binding->position)) {
     bindings.erase(binding);
   } else if (reply.result == SlotReply::Result::kRenewed) {
     // A group floods every new deadline, so the small gain from a report is not worth taking.
@@ -77,17 +79,14 @@ bool LeaseKeeper::update_revocations() {
   // Once the last lease under a grant has ended, no view can make it usable.
   const auto expired_count = std::erase_if(revoked_grants, [&](GrantId grant) {
     const auto entry =
-        revocation_expiries_.try_emplace(grant, context_.now + get_reuse_delay(context_.lease_duration))
+        revocation_expiries_.try_emplace(grant, context_.now + get_reuse_delay(groups_.get_longest_lease()))
             .first;
     return context_.has_reached(entry->second) && revocation_expiries_.erase(grant) > 0;
   });
   const std::size_t known_count = revoked_grants.size();
   for (const Binding& binding : holder_.state.bindings) {
     for (const Binding* revoked : list_pending_revocations(binding)) {
-      if (contains(revoked_grants, revoked->grant)) continue;
-      revoked_grants.push_back(revoked->grant);
-      revocation_expiries_[revoked->grant] =
-          context_.now + get_reuse_delay(std::max(context_.lease_duration, revoked->deadline - context_.now));
+      if (!contains(revoked_grants, revoked->grant)) revoked_grants.push_back(revoked->grant);
     }
   }
   return expired_count > 0 || revoked_grants.size() > known_count;

@@ -19,10 +19,11 @@ void Bootstrap::poll() {
   if (has_binding) {
     founder_ = 0;
     hint_.reset();
+    has_had_binding_ = true;
     quiet_timer_.reset();
     return;
   }
-  if (!mover_.is_idle() || try_reclaim()) return;
+  if (!mover_.is_idle() || groups_.find_group(founded_group_) != nullptr || try_reclaim()) return;
 
   const auto target =
       select_join_target(groups_, links_, 0, hint_ ? hint_->group : 0, mover_.get_destination());
@@ -31,6 +32,11 @@ void Bootstrap::poll() {
     return;
   }
   quiet_timer_.reset();
+  // The nodes behind a slow link form a network of their own, which crosses the link as one request.
+  if (!has_had_binding_ && is_bottleneck(groups_, links_, *target)) {
+    found_network();
+    return;
+  }
   if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
   mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
 }
@@ -79,7 +85,9 @@ bool Bootstrap::try_reclaim() {
 
 void Bootstrap::poll_founding() {
   const auto& summaries = groups_.get_summaries();
-  Incarnation founder = founder_ != 0 ? founder_ : context_.self;
+  // A leaf ranks last, because all requests to the first coordinator would share its one link.
+  const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
+  Incarnation founder = founder_ != 0 ? std::min(founder_, own_rank) : own_rank;
   bool hears_network = !groups_.get_global_routes().list_routes(DestinationKind::kNetwork).empty();
   for (const auto& [neighbor, summary] : summaries) {
     if (summary.founder != 0) founder = std::min(founder, summary.founder);
@@ -90,7 +98,7 @@ void Bootstrap::poll_founding() {
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
-  if (founder == context_.self) delay = summaries.empty() ? kLoneFounderDelay : kFounderDelay;
+  if (founder == own_rank) delay = summaries.empty() ? kLoneFounderDelay : kFounderDelay;
   if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;
   if (!quiet_timer_.has_lasted(context_, delay)) return;
   quiet_timer_.reset();

@@ -56,6 +56,7 @@ class Bootstrap {
   /// When the first neighbor appeared.
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
+  bool has_had_binding_ = false;
   Incarnation founder_ = 0;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;

@@ -45,6 +45,11 @@ struct SlotRequest {
   /// For kReclaim, the grant to replace, from a kOccupied reply.
   GrantId replaced_grant = 0;
 
+  [[nodiscard]] bool is_valid() const {
+    return holder != 0 && grant != 0 && lease_duration <= kMaxLeaseDuration &&
+           confirmed_revocations.size() <= kMaxBindings * kMaxAddressesPerGroup;
+  }
+  [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
                confirmed_revocations, network, previous_locator, replaced_grant)
 };
@@ -70,6 +75,8 @@ struct SlotReply {
   std::vector<GrantId> revoked_grants;
   GrantId current_grant = 0;
 
+  [[nodiscard]] bool is_valid() const { return revoked_grants.size() <= kMaxQueueLength; }
+  [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant)
 };
 
@@ -97,6 +104,7 @@ struct MoveOrder {
   /// For kMerge, the network of `destination`.
   NetworkRank network;
 
+  [[nodiscard]] std::uint64_t get_subject() const { return holder; }
   VENTO_FIELDS(reason, holder, source, destination, path, network)
 };
 

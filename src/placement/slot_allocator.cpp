@@ -129,7 +129,7 @@ void SlotAllocator::grant_slot(const Newcomer& newcomer) {
 
 void SlotAllocator::renew_lease(const Slot& slot, const SlotRequest& request, const Path& path,
                                 Result result) {
-  leases_[slot.grant] = {context_.now, request.confirmed_revocations, request.counts};
+  leases_[slot.grant] = {context_.now, request.confirmed_revocations, request.counts, path};
   const Duration lease = std::chrono::seconds(slot.lease_seconds);
   next_expiry_ = std::min(next_expiry_, context_.now + get_reuse_delay(lease));
   SlotReply reply{result, request.holder, request.grant, request.send_time, lease, slot.position};
@@ -249,8 +249,8 @@ bool SlotAllocator::is_reserved(HolderId holder) const {
   });
 }
 
-bool SlotAllocator::is_confirmed(GrantId grant) const {
-  return std::ranges::all_of(table_.slots, [&](const Slot& slot) {
+bool SlotAllocator::is_confirmed(const SlotTable& table, GrantId grant) const {
+  return std::ranges::all_of(table.slots, [&](const Slot& slot) {
     const auto lease = leases_.find(slot.grant);
     return lease != leases_.end() && contains(lease->second.confirmed_revocations, grant);
   });
@@ -263,6 +263,11 @@ bool SlotAllocator::is_filling_fast() const {
 bool SlotAllocator::has_left(GrantId grant) const {
   const auto lease = leases_.find(grant);
   return lease != leases_.end() && lease->second.has_left;
+}
+
+Path SlotAllocator::get_request_path(GrantId grant) const {
+  const auto lease = leases_.find(grant);
+  return lease != leases_.end() ? lease->second.request_path : Path();
 }
 
 NodeCounts SlotAllocator::get_reported_counts(GrantId grant) const {

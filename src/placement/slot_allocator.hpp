@@ -59,8 +59,8 @@ class SlotAllocator {
   [[nodiscard]] std::vector<const Newcomer*> list_unserved_newcomers() const;
   /// Returns whether `holder` has been told to move away or has a slot reserved.
   [[nodiscard]] bool is_reserved(HolderId holder) const;
-  /// Returns whether every holder has confirmed the revocation of `grant`.
-  [[nodiscard]] bool is_confirmed(GrantId grant) const;
+  /// Returns whether every holder in `table` has confirmed the revocation of `grant`.
+  [[nodiscard]] bool is_confirmed(const SlotTable& table, GrantId grant) const;
   [[nodiscard]] bool is_idle() const { return newcomers_.empty() && reservations_.empty(); }
   /// Returns whether slots are being granted faster than migration paths could free them.
   [[nodiscard]] bool is_filling_fast() const;
@@ -68,12 +68,15 @@ class SlotAllocator {
   [[nodiscard]] bool has_left(GrantId grant) const;
   /// Returns what the holder of `grant` last reported to this coordinator, or one node.
   [[nodiscard]] NodeCounts get_reported_counts(GrantId grant) const;
+  /// Returns the path to the sender of the last request under `grant`, or the empty path.
+  [[nodiscard]] Path get_request_path(GrantId grant) const;
 
  private:
   struct Lease {
     Instant renewal_time;
     std::vector<GrantId> confirmed_revocations;
     NodeCounts counts;
+    Path request_path;
     bool has_left = false;
   };
 

@@ -11,6 +11,7 @@ namespace vento {
 inline constexpr Duration kReuseMargin = 30s;
 /// Any two elapsed-time clocks run within 1 / kClockDriftDivisor of each other.
 inline constexpr int kClockDriftDivisor = 100;
+inline constexpr Duration kMaxLeaseDuration = 24h;
 inline constexpr int kRenewalsPerLease = 5;
 /// Routine renewals wait up to lease / kRenewalBatchDivisor to share one quorum round.
 inline constexpr int kRenewalBatchDivisor = 20;
@@ -91,6 +92,7 @@ inline constexpr Duration kStartupPeriod = 5s;
 inline constexpr Duration kFounderDelay = 700ms;
 inline constexpr Duration kLoneFounderDelay = 3s;
 inline constexpr Duration kFounderTimeout = 8s;
+inline constexpr Duration kSlowRoundTrip = 20ms;
 inline constexpr Duration kReclaimTimeout = 3s;
 /// Time from the failure of a group until its children move to an adjacent group.
 inline constexpr Duration kRejoinDelay = 1500ms;
