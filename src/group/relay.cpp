@@ -41,7 +41,10 @@ void Relay::forward_envelope(Envelope envelope) {
     attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
   }
   envelope.forward_path.erase(envelope.forward_path.begin());
-  links_.send_message(cheapest->second, Priority::kControl, encode_message(envelope));
+  const bool is_directory = envelope.type >= MessageType::kDirectorySearch;
+  if (is_directory) envelope.return_path.clear();
+  links_.send_message(cheapest->second, is_directory ? Priority::kDirectory : Priority::kControl,
+                      encode_message(envelope));
 }
 
 void Relay::poll() {

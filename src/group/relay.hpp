@@ -20,6 +20,9 @@ enum class MessageType : std::uint8_t {
   kReservationReply,
   kProbe,
   kProbeReply,
+  /// Types from here on have the lowest priority and no return path.
+  kDirectorySearch = 64,
+  kDirectoryPublication,
 };
 
 /// How a message travels, besides its path.

@@ -75,7 +75,9 @@ void Waves::poll() {
   for (auto entry = waves_.begin(); entry != waves_.end();) {
     Wave& wave = entry->second;
     if (!wave.is_forwarded && can_forward(wave.request)) forward_wave(wave);
-    const bool is_complete = wave.is_forwarded && wave.neighbors.empty();
+    const bool is_complete =
+        wave.is_forwarded && wave.neighbors.empty() &&
+        (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
     if (is_complete || context_.has_reached(wave.deadline)) {
       wave.result.has_failed |= !is_complete;
       finish_wave(wave);

@@ -17,6 +17,7 @@ using WaveId = std::uint64_t;
 enum class WaveKind : std::uint8_t {
   kBarrier,  ///< Each member first becomes ready in `required_group` and the groups above it.
   kSurvey,   ///< Collects the adjacent groups of the same level and network.
+  kSwitch,   ///< A barrier that each member answers only after its Context::drain_hold_end.
 };
 
 /// An adjacent group, and a child of the surveyed group that could move there.

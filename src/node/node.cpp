@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "directory/directory.hpp"
 #include "group/gossip.hpp"
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
@@ -28,6 +29,9 @@ class Node::Components final : public LinkListener {
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
         kernel_table(context, links, groups, config.inherited_routes),
         locators(bootstrap.get_inherited_locators()) {
+    if (config.node_key)
+      directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
+                                              stored_hint.has_value());
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path&) {
       if (reply.holder == context.self) {
         mover.handle_reply(reply);
@@ -77,6 +81,7 @@ class Node::Components final : public LinkListener {
 
   void run_pass() {
     groups.poll();
+    if (directory) directory->observe_groups();
     relay.poll();
     services.waves.poll();
     survey_responder.poll();
@@ -133,6 +138,7 @@ class Node::Components final : public LinkListener {
   std::optional<RestartHint> stored_hint;
   Bootstrap bootstrap;
   KernelTable kernel_table;
+  std::unique_ptr<Directory> directory;
   std::vector<Locator> locators;
   std::vector<IdentityGroups> identity_groups;
 };
@@ -144,6 +150,8 @@ Node::~Node() = default;
 
 LinkLayer& Node::get_link_layer() { return components_->links; }
 
+Directory& Node::get_directory() { return *components_->directory; }
+
 Output Node::poll(Instant now) {
   Context& context = components_->context;
   context.now = now;
@@ -153,13 +161,16 @@ Output Node::poll(Instant now) {
   // The locators must reflect every binding that a queued message declares dropped.
   if (pass_count == kMaxPassesPerPoll) components_->groups.poll();
   if (pass_count > 0) components_->collect_state(output);
+  if (components_->directory) output.directory = components_->directory->poll();
   components_->links.poll(now, output.packets);
   output.events = context.take_events();
   return output;
 }
 
 Instant Node::get_next_deadline() const {
-  return std::min(components_->context.get_next_pass(), components_->links.get_next_deadline());
+  const Components& parts = *components_;
+  return std::min({parts.context.get_next_pass(), parts.links.get_next_deadline(),
+                   parts.directory ? parts.directory->get_next_deadline() : kNever});
 }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {

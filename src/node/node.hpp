@@ -8,10 +8,13 @@
 #include <optional>
 
 #include "base/event.hpp"
+#include "directory/output.hpp"
 #include "link/link_layer.hpp"
 #include "node/status.hpp"
 
 namespace vento {
+
+class Directory;
 
 struct NodeConfig {
   LinkConfig link;
@@ -23,6 +26,8 @@ struct NodeConfig {
   std::vector<Locator> inherited_locators;
   /// Routes that a previous daemon left in this kernel. The core replaces or removes each of them.
   std::vector<KernelRoute> inherited_routes;
+  /// An Ed25519 seed. Without it the node has no stable address and stores no directory records.
+  std::optional<std::array<std::uint8_t, 32>> node_key;
 };
 
 /// The host applies the fields in order: a packet may acknowledge that a route or locator change is done.
@@ -34,6 +39,7 @@ struct Output {
   std::optional<std::vector<Locator>> locators;
   std::vector<Ipv6Prefix> removed_routes;
   std::vector<Packet> packets;
+  DirectoryOutput directory;
   /// If set, opaque bytes to store when convenient. Safety does not depend on them.
   std::optional<Bytes> restart_hint;
   /// NodeStatus::connectivity_identities may have changed.
@@ -46,6 +52,8 @@ class Node {
   ~Node();
 
   LinkLayer& get_link_layer();
+  /// Requires NodeConfig::node_key.
+  Directory& get_directory();
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
 

@@ -52,6 +52,8 @@ class Context {
   const Duration lease_duration;
   const Instant start_time;
   Instant now;
+  /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
+  Instant drain_hold_end{};
 
  private:
   GroupSizes group_sizes_;

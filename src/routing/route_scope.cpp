@@ -141,7 +141,8 @@ void RouteScope::replace_best(Destination destination, Entry& entry, std::option
   for (auto& [neighbor, peer] : peers_) {
     if (is_exportable(entry.best, peer) || is_exportable(best, peer)) mark_dirty(neighbor, peer, destination);
   }
-  const bool has_same_hop = best && entry.best && best->next_hop == entry.best->next_hop;
+  const bool has_same_hop =
+      best && entry.best && best->next_hop == entry.best->next_hop && best->value == entry.best->value;
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   entry.best = std::move(best);
   if (destination.kind == DestinationKind::kVoter) {

@@ -108,7 +108,7 @@ class RouteScope {
   }
   [[nodiscard]] const std::map<NeighborId, Peer>& get_peers() const { return peers_; }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
-  /// Changes whenever the next hop of a child, network or gateway does.
+  /// Changes whenever the next hop or holder of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
 
  private:

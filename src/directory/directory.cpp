@@ -1,0 +1,143 @@
+#include "directory/directory.hpp"
+
+#include <fmt/core.h>
+
+#include "directory/rendezvous.hpp"
+
+namespace vento {
+
+Directory::Directory(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
+                     const NodeKey& key, bool is_key_stored)
+    : context_(context),
+      groups_(groups),
+      endpoint_{context, {key, context.self, context.start_time}},
+      publisher_(endpoint_, groups, relay),
+      store_(endpoint_, groups, relay),
+      search_router_(links, groups, relay),
+      is_key_stored_(is_key_stored) {
+  relay.set_handler<Search>([this](const Search& search, const Path&) { handle_search(search); });
+  relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
+    store_.handle_publication(publication);
+    if (next_placement_ == kNever) schedule_placement();
+  });
+}
+
+void Directory::adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator) {
+  const std::optional<StableId> id = parse_stable_id(prefix.address);
+  if (!id || !is_locator_address(locator) || !resolver_.adopt_route(*id, locator))
+    endpoint_.output.routes[prefix] = std::nullopt;
+}
+
+void Directory::receive_user_packet(Instant now, ByteSpan packet) {
+  context_.now = now;
+  resolver_.handle_user_packet(packet);
+}
+
+void Directory::receive_datagram(Instant now, ByteSpan payload) {
+  context_.now = now;
+  const auto message = decode_message<DirectMessage>(payload);
+  if (!message) ++endpoint_.counters.refused_message_count;
+  if (!message || !endpoint_.signer.has_locator()) return;
+  if (message->query && message->query->target == get_id()) resolver_.handle_query(*message->query);
+  if (message->update) resolver_.handle_update(*message->update);
+  if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
+  if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
+  if (!message->answer) return;
+  if (message->answer->get_owner() != get_id()) {
+    resolver_.handle_answer(*message->answer);
+  } else if (clone_detector_.handle_answer(*message->answer)) {
+    replace_key(message->answer->locator);
+  }
+}
+
+Resolution Directory::resolve_id(Instant now, StableId id) {
+  context_.now = now;
+  return resolver_.resolve_id(id);
+}
+
+void Directory::handle_search(const Search& search) {
+  const Query& query = search.query;
+  if (query.target == get_id() && endpoint_.signer.has_locator()) resolver_.handle_query(query);
+  for (const Ipv6Address& locator : store_.find_locators(query.target))
+    endpoint_.send_datagram(locator, {.query = query});
+  search_router_.forward_search(search);
+}
+
+void Directory::observe_groups() {
+  if (groups_.get_own_addresses().empty()) return;
+  const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
+  if (locator != endpoint_.signer.get_record().locator) {
+    endpoint_.signer.set_locator(locator);
+    move_notifier_.start_updates();
+    schedule_placement();
+  }
+  for (int level = 1; level <= kHomeLevel; ++level) {
+    const Membership* group = find_own_group(groups_, level);
+    if (group == nullptr) continue;
+    const std::pair version(group->handle, group->routes.get_forwarding_version());
+    if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
+  }
+}
+
+void Directory::schedule_placement() {
+  const Duration delay = next_republication_ == kNever ? kFirstPlacementDelay : kPlacementDelay;
+  first_change_ = std::min(first_change_, context_.now);
+  next_placement_ = std::min(context_.now + delay, first_change_ + 5 * delay);
+}
+
+void Directory::update_placement() {
+  first_change_ = next_placement_ = kNever;
+  if (!endpoint_.signer.has_locator()) return;
+  if (next_republication_ == kNever && is_key_stored_) {
+    const Duration window =
+        kCloneSearchSpacing * (groups_.get_ancestry(context_.self).network.node_count + 1LL);
+    next_clone_search_ =
+        context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
+  }
+  if (next_republication_ == kNever || context_.now >= next_republication_) {
+    next_republication_ = context_.now + context_.random.add_jitter(kRepublishInterval);
+    publisher_.forget_placements();
+  }
+  publisher_.publish_record();
+  store_.hand_over_records();
+}
+
+void Directory::replace_key(const Ipv6Address& clone_locator) {
+  const Ipv6Address previous_address = get_stable_address(get_id());
+  NodeKey key{};
+  std::ranges::generate(key, [this] { return static_cast<std::uint8_t>(context_.random.draw_id()); });
+  endpoint_.signer.set_key(key);
+  endpoint_.output.new_node_key = key;
+  context_.log_event(
+      "clone_detected",
+      fmt::format("the node at {} has the same node key and started earlier; the stable address "
+                  "changes from {} to {}",
+                  format_address(clone_locator), format_address(previous_address),
+                  format_address(get_stable_address(get_id()))));
+  publisher_.forget_placements();
+  schedule_placement();
+}
+
+DirectoryOutput Directory::poll() {
+  if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
+  if (context_.now >= next_clone_search_) {
+    next_clone_search_ = kNever;
+    clone_detector_.start_search();
+  }
+  move_notifier_.poll();
+  resolver_.poll();
+  endpoint_.counters.search_count += endpoint_.searches.size();
+  for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
+  return std::exchange(endpoint_.output, {});
+}
+
+Instant Directory::get_next_deadline() const {
+  return std::min({next_placement_, next_republication_, next_clone_search_, resolver_.get_next_deadline(),
+                   move_notifier_.get_next_deadline()});
+}
+
+DirectoryStatus Directory::get_status() const {
+  return {store_.get_record_count(), resolver_.list_correspondents().size(), endpoint_.counters};
+}
+
+}  // namespace vento

@@ -1,0 +1,65 @@
+// The stable address layer of one node. It does no I/O, and it only reads the state of the layers below,
+// apart from Context::drain_hold_end. This class connects its state machines to each other and to the host.
+#pragma once
+
+#include "directory/clone_detector.hpp"
+#include "directory/move_notifier.hpp"
+#include "directory/publisher.hpp"
+#include "directory/replica_store.hpp"
+#include "directory/search_router.hpp"
+
+namespace vento {
+
+struct DirectoryStatus {
+  std::size_t stored_record_count = 0;
+  std::size_t correspondent_count = 0;
+  DirectoryCounters counters;
+};
+
+class Directory {
+ public:
+  /// `is_key_stored` says that `key` was read from a disk, which may be a copy of another node's.
+  Directory(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
+            const NodeKey& key, bool is_key_stored);
+
+  // Inputs from the host, which polls the node afterwards.
+  void adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
+  void receive_user_packet(Instant now, ByteSpan packet);
+  void receive_datagram(Instant now, ByteSpan payload);
+  Resolution resolve_id(Instant now, StableId id);
+
+  /// Call in every pass, after GroupSet::poll and before Waves::poll.
+  void observe_groups();
+  /// Call after the last pass.
+  DirectoryOutput poll();
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
+  [[nodiscard]] DirectoryStatus get_status() const;
+
+ private:
+  void handle_search(const Search& search);
+  void schedule_placement();
+  void update_placement();
+  void replace_key(const Ipv6Address& clone_locator);
+
+  Context& context_;
+  const GroupSet& groups_;
+  DirectoryEndpoint endpoint_;
+  Publisher publisher_;
+  ReplicaStore store_;
+  SearchRouter search_router_;
+  Resolver resolver_{endpoint_};
+  MoveNotifier move_notifier_{endpoint_, resolver_};
+  CloneDetector clone_detector_{endpoint_};
+  bool is_key_stored_;
+  /// The handle and forwarding version of this node's groups up to the home level.
+  std::array<std::pair<std::uint32_t, std::uint64_t>, kHomeLevel> group_versions_{};
+  Instant first_change_ = kNever;
+  Instant next_placement_ = kNever;
+  /// kNever until the first publication.
+  Instant next_republication_ = kNever;
+  Instant next_clone_search_ = kNever;
+};
+
+}  // namespace vento

@@ -1,0 +1,34 @@
+// What the state machines of the stable address layer share.
+#pragma once
+
+#include "directory/limits.hpp"
+#include "directory/messages.hpp"
+#include "directory/output.hpp"
+
+namespace vento {
+
+struct DirectoryEndpoint {
+  Context& context;
+  RecordSigner signer;
+  DirectoryOutput output;
+  DirectoryCounters counters;
+  /// Queries to send to the replicas.
+  std::vector<Query> searches;
+
+  void send_datagram(const Ipv6Address& locator, const DirectMessage& message) {
+    output.datagrams.push_back({locator, encode_message(message)});
+  }
+
+  [[nodiscard]] Query make_query(StableId target, std::uint64_t nonce, std::uint8_t attempt) const {
+    return {target, nonce, attempt, signer.get_id(), context.self, signer.get_record().locator};
+  }
+
+  /// Returns whether the owner signed `record`, and counts it as refused otherwise.
+  bool verify_record(const LocatorRecord& record) {
+    if (record.has_valid_signature()) return true;
+    ++counters.refused_message_count;
+    return false;
+  }
+};
+
+}  // namespace vento

@@ -1,0 +1,68 @@
+// Every timer and limit of the stable address layer. None of them bears on the safety of locators.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace vento {
+
+// Publication and storage.
+/// Records never leave their owner's group of this level, so a merge of larger blocks moves none.
+inline constexpr int kHomeLevel = 2;
+/// The level 1 groups per record, and the nodes per group.
+inline constexpr std::size_t kReplicaCount = 2;
+/// Records move once the routes have been unchanged for this long, and at the latest after 5 times as long.
+inline constexpr Duration kPlacementDelay = 300ms;
+/// The same for a node that has not published yet, which keeps the directory out of a cold start.
+inline constexpr Duration kFirstPlacementDelay = 1s;
+inline constexpr Duration kRepublishInterval = 30min;
+inline constexpr Duration kRecordLifetime = 80min;
+inline constexpr std::size_t kMaxStoredRecords = 4096;
+inline constexpr std::size_t kMaxRecordsPerOwner = 6;
+
+// Lookups.
+inline constexpr Duration kLookupTimeout = 3s;
+inline constexpr Duration kLookupRetryInterval = 250ms;
+inline constexpr Duration kNegativeCacheLifetime = 250ms;
+/// A record that is in use is confirmed with its owner at this interval.
+inline constexpr Duration kConfirmInterval = 30s;
+inline constexpr Duration kCorrespondentLifetime = 120s;
+/// A kernel route is removed after this time. If it is still in use, the next packet restores it.
+inline constexpr Duration kTunnelRouteLifetime = 120s;
+inline constexpr std::size_t kMaxCorrespondents = 4096;
+inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;
+inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
+
+// Moves.
+inline constexpr Duration kUpdateRetryInterval = 100ms;
+inline constexpr Duration kMaxUpdateRetryInterval = 5s;
+/// Longest time for which unacknowledged updates postpone the drain of an old locator.
+inline constexpr Duration kMaxDrainHold = 1500ms;
+
+// Clones.
+/// A node with a stored key looks itself up within this time multiplied by the node count of its network.
+inline constexpr Duration kCloneSearchSpacing = 250ms;
+
+/// A token bucket.
+class RateLimiter {
+ public:
+  constexpr RateLimiter(Duration interval, int burst_size) : interval_(interval), burst_size_(burst_size) {}
+
+  bool take_token(Instant now) {
+    if (full_at_ > now + (burst_size_ - 1) * interval_) return false;
+    full_at_ = std::max(full_at_, now) + interval_;
+    return true;
+  }
+
+ private:
+  Duration interval_;
+  int burst_size_;
+  Instant full_at_{};
+};
+
+inline constexpr RateLimiter kSearchRate{20ms, 256};
+inline constexpr RateLimiter kErrorRate{10ms, 128};
+inline constexpr RateLimiter kCloneProbeRate{1s, 8};
+
+}  // namespace vento

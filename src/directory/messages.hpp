@@ -1,0 +1,83 @@
+// Messages to a group are relayed by the daemons. Messages to a known locator are UDP datagrams.
+#pragma once
+
+#include "directory/record.hpp"
+#include "group/relay.hpp"
+
+namespace vento {
+
+/// Asks the owner of `target` to sign `nonce`. The requester's fields are unproven hints.
+struct Query {
+  StableId target = 0;
+  std::uint64_t nonce = 0;
+  std::uint8_t attempt = 0;
+  StableId requester = 0;
+  Incarnation requester_incarnation = 0;
+  Ipv6Address requester_locator{};
+
+  [[nodiscard]] bool is_valid() const {
+    return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
+  }
+  VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator)
+};
+
+/// Carries a query down the hierarchy to the replicas of its target.
+struct Search {
+  static constexpr MessageType kType = MessageType::kDirectorySearch;
+  /// The `level` that stands for all groups of the receiver. Level 0 is the receiver alone.
+  static constexpr std::uint8_t kWholeNetwork = kTopLevel + 1;
+
+  Query query;
+  GroupId group = 0;
+  /// Of `group`. It falls with every step, which ends the search whatever the routes say.
+  std::uint8_t level = 0;
+
+  [[nodiscard]] bool is_valid() const { return query.is_valid(); }
+  VENTO_FIELDS(query, group, level)
+};
+
+struct Publication {
+  static constexpr MessageType kType = MessageType::kDirectoryPublication;
+
+  LocatorRecord record;
+  /// The level 1 group that stores the record.
+  GroupId group = 0;
+  /// A group that contains both the owner and `group`. Only the positions below it are taken from the record,
+  /// which therefore stays valid when `scope` moves.
+  GroupId scope = 0;
+  /// The receiver is a replica. Otherwise it passes the record on to the replicas in `group`.
+  bool is_for_replica = false;
+  /// Time since the owner sent the record, so that a hand-over does not extend its lifetime.
+  Duration age{};
+
+  [[nodiscard]] bool is_valid() const { return record.is_valid(); }
+  VENTO_FIELDS(record, group, scope, is_for_replica, age)
+};
+
+struct UpdateAcknowledgment {
+  StableId sender = 0;
+  Incarnation incarnation = 0;
+  std::uint64_t sequence = 0;
+
+  VENTO_FIELDS(sender, incarnation, sequence)
+};
+
+/// The node at `locator` may have the receiver's key.
+struct CloneHint {
+  Ipv6Address locator{};
+
+  [[nodiscard]] bool is_valid() const { return is_locator_address(locator); }
+  VENTO_FIELDS(locator)
+};
+
+struct DirectMessage {
+  std::optional<Query> query;
+  std::optional<LocatorRecord> answer;
+  std::optional<LocatorRecord> update;
+  std::optional<UpdateAcknowledgment> acknowledgment;
+  std::optional<CloneHint> clone_hint;
+
+  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint)
+};
+
+}  // namespace vento

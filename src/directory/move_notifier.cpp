@@ -1,0 +1,53 @@
+#include "directory/move_notifier.hpp"
+
+namespace vento {
+namespace {
+
+/// A round is sent in batches, so that neither the updates nor their acknowledgments overflow a queue.
+constexpr int kBatchSize = 32;
+constexpr Duration kBatchInterval = 5ms;
+
+}  // namespace
+
+void MoveNotifier::start_updates() {
+  const std::vector<StableId> ids = resolver_.list_correspondents();
+  pending_ = {ids.begin(), ids.end()};
+  next_id_ = 0;
+  next_batch_ = context_.now;
+  retry_interval_ = kUpdateRetryInterval;
+  if (!pending_.empty()) context_.drain_hold_end = context_.now + kMaxDrainHold;
+}
+
+void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgment) {
+  const LocatorRecord& record = endpoint_.signer.get_record();
+  if (acknowledgment.incarnation != record.incarnation || acknowledgment.sequence != record.sequence) return;
+  if (pending_.erase(acknowledgment.sender) == 0 || !pending_.empty()) return;
+  context_.drain_hold_end = {};
+  context_.request_pass();
+}
+
+void MoveNotifier::poll() {
+  if (context_.now < get_next_deadline()) return;
+  auto id = pending_.lower_bound(next_id_);
+  for (int count = 0; count < kBatchSize && id != pending_.end(); ++count) {
+    const std::optional<Ipv6Address> locator = resolver_.find_locator(*id);
+    if (!locator) {
+      id = pending_.erase(id);
+      continue;
+    }
+    endpoint_.send_datagram(*locator, {.update = endpoint_.signer.get_record()});
+    // After a split, the correspondent may have lost its locator too.
+    if (retry_interval_ > kMaxDrainHold) resolver_.confirm_locator(*id);
+    ++id;
+  }
+  if (id != pending_.end()) {
+    next_id_ = *id;
+    next_batch_ = context_.now + kBatchInterval;
+  } else {
+    next_id_ = 0;
+    next_batch_ = context_.now + retry_interval_;
+    retry_interval_ = std::min(retry_interval_ * 3 / 2, kMaxUpdateRetryInterval);
+  }
+}
+
+}  // namespace vento

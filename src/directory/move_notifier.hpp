@@ -1,0 +1,34 @@
+// Sends this node's new record to every correspondent until each acknowledges it. One signature serves all.
+// Meanwhile Context::drain_hold_end keeps the old locator, so both ends of a connection may move at once.
+#pragma once
+
+#include <set>
+
+#include "directory/resolver.hpp"
+
+namespace vento {
+
+class MoveNotifier {
+ public:
+  MoveNotifier(DirectoryEndpoint& endpoint, Resolver& resolver)
+      : endpoint_(endpoint), context_(endpoint.context), resolver_(resolver) {}
+
+  /// Call when the preferred locator has changed.
+  void start_updates();
+  void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
+  void poll();
+
+  [[nodiscard]] Instant get_next_deadline() const { return pending_.empty() ? kNever : next_batch_; }
+
+ private:
+  DirectoryEndpoint& endpoint_;
+  Context& context_;
+  Resolver& resolver_;
+  std::set<StableId> pending_;
+  /// The current round continues at this ID.
+  StableId next_id_ = 0;
+  Instant next_batch_{};
+  Duration retry_interval_{};
+};
+
+}  // namespace vento

@@ -1,0 +1,87 @@
+#include "directory/record.hpp"
+
+#include <sodium.h>
+
+#include <string_view>
+
+namespace vento {
+namespace {
+
+constexpr int kIdSize = 7;
+
+StableId read_id(const std::uint8_t* bytes) {
+  StableId id = 0;
+  for (int index = 0; index < kIdSize; ++index) id = id << 8 | bytes[index];
+  return id;
+}
+
+Bytes encode_signed_content(LocatorRecord record) {
+  constexpr std::string_view kDomain = "vento locator record";
+  record.signature = {};
+  std::ranges::copy(kDomain, record.signature.begin());
+  return encode_message(record);
+}
+
+}  // namespace
+
+Ipv6Prefix get_stable_prefix(StableId id) {
+  Ipv6Prefix prefix{kStableSpace.address, 64};
+  for (int index = kIdSize; index >= 1; --index, id >>= 8)
+    prefix.address[index] = static_cast<std::uint8_t>(id);
+  return prefix;
+}
+
+Ipv6Address get_stable_address(StableId id) {
+  Ipv6Address address = get_stable_prefix(id).address;
+  address.back() = 1;
+  return address;
+}
+
+std::optional<StableId> parse_stable_id(const Ipv6Address& address) {
+  if (!kStableSpace.contains({address, 128})) return std::nullopt;
+  return read_id(&address[1]);
+}
+
+StableId LocatorRecord::get_owner() const {
+  std::array<std::uint8_t, 16> hash{};
+  crypto_generichash(hash.data(), hash.size(), public_key.data(), public_key.size(), nullptr, 0);
+  return read_id(hash.data());
+}
+
+bool LocatorRecord::has_valid_signature() const {
+  const Bytes content = encode_signed_content(*this);
+  return crypto_sign_verify_detached(signature.data(), content.data(), content.size(), public_key.data()) ==
+         0;
+}
+
+RecordSigner::RecordSigner(const NodeKey& key, Incarnation incarnation, Instant start_time)
+    : record_{.incarnation = incarnation}, start_time_(start_time) {
+  set_key(key);
+}
+
+void RecordSigner::set_key(const NodeKey& key) {
+  crypto_sign_seed_keypair(record_.public_key.data(), secret_key_.data(), key.data());
+  id_ = record_.get_owner();
+  if (has_locator()) sign_record(record_);
+}
+
+void RecordSigner::set_locator(const Ipv6Address& locator) {
+  record_.locator = locator;
+  ++record_.sequence;
+  sign_record(record_);
+}
+
+LocatorRecord RecordSigner::sign_answer(Instant now, std::uint64_t nonce) const {
+  LocatorRecord answer = record_;
+  answer.nonce = nonce;
+  answer.uptime = get_uptime(now);
+  sign_record(answer);
+  return answer;
+}
+
+void RecordSigner::sign_record(LocatorRecord& record) const {
+  const Bytes content = encode_signed_content(record);
+  crypto_sign_detached(record.signature.data(), nullptr, content.data(), content.size(), secret_key_.data());
+}
+
+}  // namespace vento

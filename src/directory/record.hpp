@@ -1,0 +1,68 @@
+// Stable addresses, and the signed records that map them to locators.
+//
+//   | fc | first 56 bits of BLAKE2b-128(Ed25519 public key) | ::1 for the node, anything else for its LAN |
+#pragma once
+
+#include "address/ipv6.hpp"
+#include "wire/codec.hpp"
+
+namespace vento {
+
+/// The 56 bits that identify a stable /64.
+using StableId = std::uint64_t;
+/// An Ed25519 seed.
+using NodeKey = std::array<std::uint8_t, 32>;
+
+Ipv6Prefix get_stable_prefix(StableId id);
+Ipv6Address get_stable_address(StableId id);
+/// Returns no value if `address` is outside the stable space.
+std::optional<StableId> parse_stable_id(const Ipv6Address& address);
+/// Both IDs are prefixes of the same hash.
+inline StableId to_stable_id(NodeId node_id) { return node_id >> 8; }
+inline bool is_locator_address(const Ipv6Address& address) { return kLocatorSpace.contains({address, 128}); }
+
+/// `sequence` orders the records of one incarnation. Those of different incarnations have no order: only a
+/// signed `nonce` shows which incarnation is running.
+struct LocatorRecord {
+  std::array<std::uint8_t, 32> public_key{};
+  Incarnation incarnation = 0;
+  std::uint64_t sequence = 0;
+  Ipv6Address locator{};
+  /// These two are set only in the answer to a query.
+  std::uint64_t nonce = 0;
+  Duration uptime{};
+  std::array<std::uint8_t, 64> signature{};
+
+  /// The address follows from `public_key`, so a valid signature is always that of the address's owner.
+  [[nodiscard]] StableId get_owner() const;
+  [[nodiscard]] bool has_valid_signature() const;
+
+  bool operator==(const LocatorRecord&) const = default;
+  [[nodiscard]] bool is_valid() const { return incarnation != 0 && is_locator_address(locator); }
+  VENTO_FIELDS(public_key, incarnation, sequence, locator, nonce, uptime, signature)
+};
+
+/// This node's key and current record.
+class RecordSigner {
+ public:
+  RecordSigner(const NodeKey& key, Incarnation incarnation, Instant start_time);
+
+  void set_key(const NodeKey& key);
+  void set_locator(const Ipv6Address& locator);
+
+  [[nodiscard]] StableId get_id() const { return id_; }
+  [[nodiscard]] bool has_locator() const { return record_.sequence != 0; }
+  [[nodiscard]] const LocatorRecord& get_record() const { return record_; }
+  [[nodiscard]] Duration get_uptime(Instant now) const { return now - start_time_; }
+  [[nodiscard]] LocatorRecord sign_answer(Instant now, std::uint64_t nonce) const;
+
+ private:
+  void sign_record(LocatorRecord& record) const;
+
+  std::array<std::uint8_t, 64> secret_key_{};
+  StableId id_ = 0;
+  LocatorRecord record_;
+  Instant start_time_;
+};
+
+}  // namespace vento

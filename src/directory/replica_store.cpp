@@ -1,0 +1,97 @@
+#include "directory/replica_store.hpp"
+
+#include "directory/rendezvous.hpp"
+
+namespace vento {
+
+void ReplicaStore::handle_publication(Publication publication) {
+  const Membership* group = groups_.find_group(publication.group);
+  if (group == nullptr || group->level != 1) return;
+  if (std::exchange(publication.is_for_replica, true)) {
+    if (endpoint_.verify_record(publication.record)) store_record(publication, *group);
+    return;
+  }
+  for (const Route* route : select_replicas(*group, publication.record.get_owner()))
+    relay_.send_message(route->path, publication);
+}
+
+void ReplicaStore::store_record(const Publication& publication, const Membership& group) {
+  const LocatorRecord& record = publication.record;
+  const StableId owner = record.get_owner();
+  const Ipv6Address locator = get_current_locator(publication);
+  for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {
+    const Publication& stored = entry->second.publication;
+    if (stored.record.incarnation != record.incarnation) {
+      const Ipv6Address other_locator = get_current_locator(stored);
+      if (other_locator != locator)
+        endpoint_.send_datagram(locator, {.clone_hint = CloneHint{other_locator}});
+    } else if (stored.scope == publication.scope && stored.group == publication.group) {
+      if (stored.record.sequence > record.sequence) return;
+      entries_.erase(entry);
+      break;
+    }
+  }
+  if (entries_.count(owner) >= kMaxRecordsPerOwner) entries_.erase(entries_.lower_bound(owner));
+  if (entries_.size() >= kMaxStoredRecords) return;
+
+  Entry entry{publication, endpoint_.context.now + kRecordLifetime - publication.age};
+  for (const Route* route : select_replicas(group, owner)) entry.holders.push_back(route->value);
+  // The sender had other routes, so the replicas that this node sees may not have the record.
+  if (!contains(entry.holders, endpoint_.context.self)) entry.holders.clear();
+  entries_.emplace(owner, std::move(entry));
+}
+
+void ReplicaStore::hand_over_records() {
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = hand_over_record(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+}
+
+bool ReplicaStore::hand_over_record(StableId owner, Entry& entry) {
+  const Context& context = endpoint_.context;
+  if (entry.expiry <= context.now) return false;
+  entry.publication.age = kRecordLifetime - (entry.expiry - context.now);
+  const Membership* group = groups_.find_group(entry.publication.group);
+  if (group == nullptr) {
+    return_to_group(entry.publication);
+    return false;
+  }
+  const std::vector<Incarnation> previous_holders = std::exchange(entry.holders, {});
+  for (const Route* route : select_replicas(*group, owner)) {
+    entry.holders.push_back(route->value);
+    if (route->value != context.self && !contains(previous_holders, route->value))
+      relay_.send_message(route->path, entry.publication);
+  }
+  return contains(entry.holders, context.self);
+}
+
+// A division can take both holders out of a group at once.
+void ReplicaStore::return_to_group(Publication publication) {
+  const Membership* home = find_own_group(groups_, kHomeLevel);
+  if (home == nullptr) return;
+  publication.is_for_replica = false;
+  for (const Route* route : home->routes.list_routes(DestinationKind::kChild)) {
+    if (route->value == publication.group) relay_.send_message(route->path, publication);
+  }
+}
+
+std::vector<Ipv6Address> ReplicaStore::find_locators(StableId owner) const {
+  std::vector<Ipv6Address> locators;
+  for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {
+    const Ipv6Address locator = get_current_locator(entry->second.publication);
+    if (entry->second.expiry > endpoint_.context.now && !contains(locators, locator))
+      locators.push_back(locator);
+  }
+  return locators;
+}
+
+Ipv6Address ReplicaStore::get_current_locator(const Publication& publication) const {
+  Ipv6Address locator = publication.record.locator;
+  const Membership* scope = groups_.find_group(publication.scope);
+  if (scope != nullptr && !scope->addresses.empty()) {
+    const Ipv6Prefix prefix = scope->addresses.front().prefix.to_ipv6();
+    std::copy_n(prefix.address.begin(), prefix.length / 8, locator.begin());
+  }
+  return locator;
+}
+
+}  // namespace vento

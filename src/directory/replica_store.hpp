@@ -1,0 +1,45 @@
+// The records that this node stores for its level 1 group. Two members hold each. When either leaves, or a
+// better member appears, a holder copies the record, so the group keeps it without the owner's help.
+//
+// A stored record is only a hint of where to forward a query. It may be stale, and is never an answer.
+#pragma once
+
+#include "directory/endpoint.hpp"
+
+namespace vento {
+
+class ReplicaStore {
+ public:
+  ReplicaStore(DirectoryEndpoint& endpoint, const GroupSet& groups, Relay& relay)
+      : endpoint_(endpoint), groups_(groups), relay_(relay) {}
+
+  void handle_publication(Publication publication);
+  /// Copies records to new replicas, and drops those that have expired or belong elsewhere.
+  void hand_over_records();
+
+  /// Returns the distinct locators at which `owner` may be.
+  [[nodiscard]] std::vector<Ipv6Address> find_locators(StableId owner) const;
+  [[nodiscard]] std::size_t get_record_count() const { return entries_.size(); }
+
+ private:
+  struct Entry {
+    Publication publication;
+    Instant expiry;
+    /// The members that are assumed to have the record.
+    std::vector<Incarnation> holders;
+  };
+
+  void store_record(const Publication& publication, const Membership& group);
+  /// Returns whether this node remains a replica.
+  bool hand_over_record(StableId owner, Entry& entry);
+  void return_to_group(Publication publication);
+  [[nodiscard]] Ipv6Address get_current_locator(const Publication& publication) const;
+
+  DirectoryEndpoint& endpoint_;
+  const GroupSet& groups_;
+  Relay& relay_;
+  /// The entries of one owner are in order of arrival.
+  std::multimap<StableId, Entry> entries_;
+};
+
+}  // namespace vento

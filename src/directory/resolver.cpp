@@ -1,0 +1,214 @@
+#include "directory/resolver.hpp"
+
+#include "directory/user_packet.hpp"
+
+namespace vento {
+
+bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
+  Entry* entry = find_or_add_entry(id);
+  if (entry == nullptr) return false;
+  entry->locator = locator;
+  entry->route_expiry = context_.now + kTunnelRouteLifetime;
+  entry->expiry = context_.now + kCorrespondentLifetime;
+  start_lookup(*entry, locator);
+  return true;
+}
+
+void Resolver::handle_user_packet(ByteSpan packet) {
+  const std::optional<StableId> id = parse_destination(packet);
+  if (!id) return;
+  ++endpoint_.counters.captured_packet_count;
+  Entry* entry = find_or_add_entry(*id);
+  if (entry == nullptr || (!entry->locator && !entry->lookup)) {
+    reject_packet(packet);
+  } else if (entry->locator) {
+    install_route(*id, *entry);
+    endpoint_.output.packets.emplace_back(packet.begin(), packet.end());
+  } else if (entry->packets.size() < kMaxBufferedPacketsPerLookup &&
+             buffered_size_ + packet.size() <= kMaxBufferedBytes) {
+    entry->packets.emplace_back(packet.begin(), packet.end());
+    buffered_size_ += packet.size();
+  } else {
+    ++endpoint_.counters.dropped_packet_count;
+  }
+}
+
+void Resolver::handle_query(const Query& query) {
+  if (Entry* entry = find_or_add_entry(query.requester)) {
+    const std::uint64_t query_id = query.nonce + query.attempt;
+    if (std::exchange(entry->answered_query, query_id) == query_id) return;
+    if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
+      entry->expiry = context_.now + kCorrespondentLifetime;
+    } else {
+      start_lookup(*entry, query.requester_locator);
+    }
+  }
+  endpoint_.send_datagram(query.requester_locator,
+                          {.answer = endpoint_.signer.sign_answer(context_.now, query.nonce)});
+}
+
+void Resolver::handle_answer(const LocatorRecord& answer) {
+  const auto found = entries_.find(answer.get_owner());
+  if (found == entries_.end()) return;
+  auto& [id, entry] = *found;
+  const bool is_duplicate = !entry.lookup && answer.incarnation == entry.incarnation;
+  if (answer.nonce != entry.nonce || is_duplicate || !endpoint_.verify_record(answer)) return;
+  if (!entry.lookup && entry.locator) {
+    endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
+    return;
+  }
+  entry.lookup.reset();
+  entry.next_confirmation = context_.now + context_.random.add_jitter(kConfirmInterval);
+  entry.expiry = context_.now + kCorrespondentLifetime;
+  accept_record(id, entry, answer);
+}
+
+void Resolver::handle_update(const LocatorRecord& update) {
+  if (!endpoint_.verify_record(update)) return;
+  if (const auto found = entries_.find(update.get_owner()); found != entries_.end()) {
+    auto& [id, entry] = *found;
+    // This may be a replay. A running sender repeats the update until its incarnation is proven.
+    if (update.incarnation != entry.incarnation) {
+      start_lookup(entry, update.locator);
+      return;
+    }
+    accept_record(id, entry, update);
+  }
+  const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
+  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment});
+}
+
+void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& record) {
+  if (record.incarnation == entry.incarnation && record.sequence <= entry.sequence) return;
+  entry.locator = record.locator;
+  entry.incarnation = record.incarnation;
+  entry.sequence = record.sequence;
+  if (entry.lookup) entry.lookup->hint = record.locator;
+  if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
+  for (Bytes& packet : take_packets(entry)) endpoint_.output.packets.push_back(std::move(packet));
+}
+
+void Resolver::install_route(StableId id, Entry& entry) {
+  endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
+  if (entry.route_expiry != kNever) return;
+  entry.route_expiry = context_.now + kTunnelRouteLifetime;
+  next_deadline_ = std::min(next_deadline_, entry.next_confirmation);
+}
+
+Resolution Resolver::resolve_id(StableId id) {
+  using State = Resolution::State;
+  if (id == endpoint_.signer.get_id() && endpoint_.signer.has_locator())
+    return {State::kResolved, endpoint_.signer.get_record().locator};
+  const Entry* entry = find_or_add_entry(id);
+  if (entry != nullptr && entry->locator) return {State::kResolved, *entry->locator};
+  return {entry != nullptr && entry->lookup ? State::kPending : State::kUnknown};
+}
+
+void Resolver::confirm_locator(StableId id) {
+  const auto found = entries_.find(id);
+  if (found != entries_.end() && !found->second.lookup) start_lookup(found->second, found->second.locator);
+}
+
+Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
+  if (id == endpoint_.signer.get_id()) return nullptr;
+  if (const auto found = entries_.find(id); found != entries_.end()) return &found->second;
+  if (entries_.size() >= kMaxCorrespondents) {
+    // Unproven entries go first, so that a scan of the stable space cannot displace correspondents.
+    const auto victim = std::ranges::min_element(entries_, {}, [](const auto& item) {
+      return std::tuple(item.second.route_expiry != kNever, item.second.locator.has_value(),
+                        item.second.expiry);
+    });
+    if (victim->second.route_expiry != kNever) return nullptr;
+    endpoint_.counters.dropped_packet_count += take_packets(victim->second).size();
+    entries_.erase(victim);
+  }
+  Entry& entry = entries_[id];
+  entry.expiry = context_.now;
+  start_lookup(entry, std::nullopt);
+  return &entry;
+}
+
+void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint) {
+  if (entry.lookup && entry.lookup->hint == hint) return;
+  if (!entry.lookup) {
+    entry.nonce = context_.random.draw_id();
+    entry.lookup = Lookup{.deadline = context_.now + kLookupTimeout};
+  }
+  entry.lookup->hint = hint;
+  entry.lookup->next_attempt = next_deadline_ = context_.now;
+}
+
+void Resolver::send_query(StableId id, Entry& entry) {
+  Lookup& lookup = *entry.lookup;
+  if (endpoint_.signer.has_locator()) {
+    const Query query = endpoint_.make_query(id, entry.nonce, lookup.attempt_count++);
+    if (lookup.hint) endpoint_.send_datagram(*lookup.hint, {.query = query});
+    if ((!lookup.hint || query.attempt > 0) && search_limiter_.take_token(context_.now))
+      endpoint_.searches.push_back(query);
+  }
+  lookup.next_attempt = context_.now + kLookupRetryInterval * std::max<int>(lookup.attempt_count, 1);
+  has_reached(lookup.next_attempt);
+}
+
+// A proven locator outlives a failed confirmation: the kernel of a stopped daemon still delivers packets.
+void Resolver::fail_lookup(Entry& entry) {
+  ++endpoint_.counters.failed_lookup_count;
+  entry.lookup.reset();
+  entry.next_confirmation = context_.now + kLookupTimeout;
+  if (!entry.locator) entry.expiry = context_.now + kNegativeCacheLifetime;
+  for (const Bytes& packet : take_packets(entry)) reject_packet(packet);
+}
+
+std::vector<Bytes> Resolver::take_packets(Entry& entry) {
+  for (const Bytes& packet : entry.packets) buffered_size_ -= packet.size();
+  return std::exchange(entry.packets, {});
+}
+
+void Resolver::reject_packet(ByteSpan packet) {
+  ++endpoint_.counters.dropped_packet_count;
+  if (!error_limiter_.take_token(context_.now)) return;
+  Bytes error = make_unreachable_error(get_stable_address(endpoint_.signer.get_id()), packet);
+  if (!error.empty()) endpoint_.output.packets.push_back(std::move(error));
+}
+
+void Resolver::poll() {
+  if (context_.now < next_deadline_) return;
+  next_deadline_ = kNever;
+  for (auto entry = entries_.begin(); entry != entries_.end();)
+    entry = poll_entry(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+}
+
+bool Resolver::poll_entry(StableId id, Entry& entry) {
+  if (entry.lookup && has_reached(entry.lookup->deadline)) fail_lookup(entry);
+  const bool has_expired = !entry.lookup && has_reached(entry.expiry);
+  if (entry.route_expiry != kNever && (has_expired || has_reached(entry.route_expiry))) {
+    entry.route_expiry = kNever;
+    endpoint_.output.routes[get_stable_prefix(id)] = std::nullopt;
+  }
+  if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry.next_confirmation))
+    start_lookup(entry, entry.locator);
+  if (entry.lookup && has_reached(entry.lookup->next_attempt)) send_query(id, entry);
+  return !has_expired;
+}
+
+bool Resolver::has_reached(Instant deadline) {
+  if (deadline > context_.now) next_deadline_ = std::min(next_deadline_, deadline);
+  return deadline <= context_.now;
+}
+
+std::optional<Ipv6Address> Resolver::find_locator(StableId id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return std::nullopt;
+  const Entry& entry = found->second;
+  return !entry.locator && entry.lookup ? entry.lookup->hint : entry.locator;
+}
+
+std::vector<StableId> Resolver::list_correspondents() const {
+  std::vector<StableId> ids;
+  for (const auto& [id, entry] : entries_) {
+    if (find_locator(id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace vento

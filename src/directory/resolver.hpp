@@ -1,0 +1,93 @@
+// The cache of correspondents: their proven locators, their kernel routes, and the packets that wait for
+// them.
+//
+// A locator is proven by an answer that signs this node's nonce, or by an update of the same incarnation with
+// a higher sequence number. A node that is queried resolves the requester in turn, so each end of a
+// connection knows whom to update when it moves.
+#pragma once
+
+#include "directory/endpoint.hpp"
+
+namespace vento {
+
+struct Resolution {
+  enum class State : std::uint8_t { kPending, kResolved, kUnknown };
+
+  State state{};
+  Ipv6Address locator{};
+};
+
+class Resolver {
+ public:
+  explicit Resolver(DirectoryEndpoint& endpoint) : endpoint_(endpoint), context_(endpoint.context) {}
+
+  /// Takes over a kernel route of a previous daemon. It stays in use while it is confirmed.
+  /// Returns false if the cache cannot take it.
+  bool adopt_route(StableId id, const Ipv6Address& locator);
+  void handle_user_packet(ByteSpan packet);
+  /// Answers `query`, whose target is this node.
+  void handle_query(const Query& query);
+  void handle_answer(const LocatorRecord& answer);
+  void handle_update(const LocatorRecord& update);
+  /// Starts a lookup unless the result is cached.
+  Resolution resolve_id(StableId id);
+  /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
+  void confirm_locator(StableId id);
+  void poll();
+
+  [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }
+  /// Returns the proven locator of `id`, or else the one that it claims.
+  [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
+  [[nodiscard]] std::vector<StableId> list_correspondents() const;
+
+ private:
+  struct Lookup {
+    /// Where to send the query directly. The first attempt goes nowhere else.
+    std::optional<Ipv6Address> hint;
+    Instant deadline;
+    Instant next_attempt;
+    std::uint8_t attempt_count = 0;
+  };
+
+  /// An entry with neither `locator` nor `lookup` caches a failure.
+  struct Entry {
+    std::optional<Ipv6Address> locator;
+    /// 0 until an answer arrives.
+    Incarnation incarnation = 0;
+    std::uint64_t sequence = 0;
+    std::optional<Lookup> lookup;
+    /// Of the latest lookup.
+    std::uint64_t nonce = 0;
+    /// Identifies the latest query from this correspondent, which arrives once per replica.
+    std::uint64_t answered_query = 0;
+    std::vector<Bytes> packets;
+    /// kNever while there is no kernel route.
+    Instant route_expiry = kNever;
+    Instant next_confirmation{};
+    Instant expiry{};
+  };
+
+  /// Returns null if the cache is full of entries that are in use.
+  Entry* find_or_add_entry(StableId id);
+  void start_lookup(Entry& entry, std::optional<Ipv6Address> hint);
+  void send_query(StableId id, Entry& entry);
+  void fail_lookup(Entry& entry);
+  void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
+  void install_route(StableId id, Entry& entry);
+  std::vector<Bytes> take_packets(Entry& entry);
+  void reject_packet(ByteSpan packet);
+  /// Returns false if the entry has expired.
+  bool poll_entry(StableId id, Entry& entry);
+  /// Returns whether `deadline` has passed. If it has not, poll runs when it does.
+  bool has_reached(Instant deadline);
+
+  DirectoryEndpoint& endpoint_;
+  Context& context_;
+  std::map<StableId, Entry> entries_;
+  std::size_t buffered_size_ = 0;
+  RateLimiter search_limiter_ = kSearchRate;
+  RateLimiter error_limiter_ = kErrorRate;
+  Instant next_deadline_ = kNever;
+};
+
+}  // namespace vento

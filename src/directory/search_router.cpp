@@ -1,0 +1,56 @@
+#include "directory/search_router.hpp"
+
+#include "directory/limits.hpp"
+#include "directory/rendezvous.hpp"
+
+namespace vento {
+
+void SearchRouter::start_search(const Query& query) {
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    if (to_stable_id(info.node_id) != query.target) continue;
+    relay_.send_message({info.incarnation}, Search{query});
+    if (query.attempt == 0) return;
+  }
+  if (const Membership* group = find_own_group(groups_, 1)) search_group(query, *group, true);
+  search_network(query);
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
+    if (!route->path.empty()) relay_.send_message(route->path, Search{query, 0, Search::kWholeNetwork});
+  }
+}
+
+void SearchRouter::forward_search(const Search& search) {
+  if (search.level == Search::kWholeNetwork) {
+    search_network(search.query);
+  } else if (const Membership* group = groups_.find_group(search.group);
+             group != nullptr && group->level == search.level) {
+    search_group(search.query, *group, true);
+  }
+}
+
+void SearchRouter::search_network(const Query& query) {
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (group.level >= kHomeLevel) search_group(query, group, false);
+  }
+}
+
+void SearchRouter::search_group(const Query& query, const Membership& group, bool includes_own_children) {
+  const auto child_level = static_cast<std::uint8_t>(group.level - 1);
+  if (group.level > kHomeLevel) {
+    for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
+      if (includes_own_children || !route->path.empty())
+        relay_.send_message(route->path, Search{query, route->value, child_level});
+    }
+    return;
+  }
+  const std::vector<const Route*> replicas = select_replicas(group, query.target);
+  if (group.level > 1) {
+    for (const Route* route : replicas)
+      relay_.send_message(route->path, Search{query, route->value, child_level});
+  } else if (!replicas.empty()) {
+    // Attempts alternate, because a replica may have died without its route being withdrawn yet.
+    relay_.send_message(replicas[query.attempt % replicas.size()]->path, Search{query});
+  }
+}
+
+}  // namespace vento

@@ -1,0 +1,26 @@
+// Sends a query to the replicas of its target in every home group, those of foreign networks included.
+// Above the home level a search branches to every child, so it enters each group once.
+#pragma once
+
+#include "directory/messages.hpp"
+
+namespace vento {
+
+class SearchRouter {
+ public:
+  SearchRouter(const LinkLayer& links, const GroupSet& groups, Relay& relay)
+      : links_(links), groups_(groups), relay_(relay) {}
+
+  void start_search(const Query& query);
+  void forward_search(const Search& search);
+
+ private:
+  void search_network(const Query& query);
+  void search_group(const Query& query, const Membership& group, bool includes_own_children);
+
+  const LinkLayer& links_;
+  const GroupSet& groups_;
+  Relay& relay_;
+};
+
+}  // namespace vento

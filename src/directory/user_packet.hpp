@@ -1,0 +1,15 @@
+// The IPv6 packets that reach the daemon because their stable destination has no kernel route.
+#pragma once
+
+#include "directory/record.hpp"
+
+namespace vento {
+
+/// Returns no value unless `packet` is an IPv6 packet to the stable space.
+std::optional<StableId> parse_destination(ByteSpan packet);
+
+/// Returns the ICMPv6 "address unreachable" error from `sender` for `packet`, which parse_destination has
+/// accepted. Returns no bytes where RFC 4443 forbids an error.
+Bytes make_unreachable_error(const Ipv6Address& sender, ByteSpan packet);
+
+}  // namespace vento
