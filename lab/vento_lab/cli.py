@@ -172,7 +172,7 @@ def _require_options(arguments: argparse.Namespace, *options: str) -> None:
         raise LabError(f"the following options are required: {', '.join(missing_options)}")
 
 
-def _create_daemon(arguments: argparse.Namespace) -> Daemon:
+def _create_daemon(arguments: argparse.Namespace, shard: Shard | None) -> Daemon:
     if arguments.daemon != "babeld":
         _reject_options(arguments, "only for --daemon babeld", "--hello-seconds")
     if arguments.daemon != "vento":
@@ -186,7 +186,8 @@ def _create_daemon(arguments: argparse.Namespace) -> Daemon:
         )
         return Babeld(arguments.hello_seconds) if arguments.daemon == "babeld" else Yggdrasil()
     options = _get_given_options(arguments, "--group-sizes", "--lease-seconds")
-    daemon = Ventod([f"{option}={value}" for option, value in options.items()], arguments.ventod)
+    key = shard.derive_mesh_key() if shard else None
+    daemon = Ventod([f"{option}={value}" for option, value in options.items()], arguments.ventod, key)
     if options:
         daemon.check_arguments()
     return daemon
@@ -228,14 +229,16 @@ def _run_command(arguments: argparse.Namespace) -> int:
         is_quiet=arguments.quiet,
         kills_coordinator=bool(arguments.kill_coordinator),
     )
+    daemon = _create_daemon(arguments, options.shard)
     if arguments.command == "demo":
-        return run_demo(_create_daemon(arguments), options)
-    return run_scenario(load_scenario(arguments.scenario), _create_daemon(arguments), options)
+        return run_demo(daemon, options)
+    return run_scenario(load_scenario(arguments.scenario), daemon, options)
 
 
 def main() -> int:
     arguments = _create_parser().parse_args()
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(signal_number, signal.default_int_handler)
     try:
         return _run_command(arguments)
     except KeyboardInterrupt:

@@ -53,9 +53,11 @@ class Daemon(ABC):
 class Ventod(Daemon):
     name = "vento"
 
-    def __init__(self, arguments: Sequence[str] = (), program: Path | None = None) -> None:
+    def __init__(
+        self, arguments: Sequence[str] = (), program: Path | None = None, key: bytes | None = None
+    ) -> None:
         self._command: Command = [program or get_program_path("ventod"), *arguments]
-        self._key = base64.b64encode(secrets.token_bytes(32))
+        self._key = base64.b64encode(key or secrets.token_bytes(32))
 
     def check_arguments(self) -> None:
         """Has ventod validate its arguments, before any namespace is created."""
@@ -110,8 +112,8 @@ class Yggdrasil(Daemon):
     name = "yggdrasil"
     address_space = IPv6Network("200::/7")
     # Each pair costs a session, and the relay cannot exempt encrypted probes from a link's rate.
-    probe_pair_count = 100
-    probe_rate_pps = 50
+    probe_pair_count = 40
+    probe_rate_pps = 20
     settle_hold_s = 5.0
 
     def __init__(self) -> None:

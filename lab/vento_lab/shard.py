@@ -1,5 +1,6 @@
 """The part of a scenario that one host plays. Every host computes the same assignment of nodes."""
 
+import hashlib
 import socket
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -18,6 +19,10 @@ class Shard:
     # VXLAN uses this UDP port, and the locator exchange the next one.
     port: int
     clock_uncertainty_s: float
+
+    def derive_mesh_key(self) -> bytes:
+        """Returns the same key on every host. It separates runs from each other, and is no secret."""
+        return hashlib.sha256(repr(self.start_time).encode()).digest()
 
 
 def resolve_hosts(names: Sequence[str]) -> list[str]:

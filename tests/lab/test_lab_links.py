@@ -1,0 +1,104 @@
+"""Link attributes and link operations, as programs inside the namespaces see them."""
+
+import socket
+import time
+
+import pytest
+from lab_fixtures import StaticChain, create_chain, get_address, read_lines
+from vento_lab import LabError, Mesh, Operation, parse_scenario
+
+PORT = 9000
+
+
+def create_pair(relayed_links=((0, 1),), **attributes):
+    return Mesh(parse_scenario(create_chain(2, attributes)), StaticChain(2), relayed_links=relayed_links)
+
+
+def open_socket(mesh, node, kind=socket.SOCK_DGRAM):
+    with mesh.network.namespaces[node].enter():
+        endpoint = socket.socket(socket.AF_INET6, kind)
+    endpoint.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"mesh0")
+    endpoint.bind(("::", PORT))
+    endpoint.settimeout(30)
+    return endpoint
+
+
+def count_multicast_deliveries(mesh, source, packet_count=5):
+    with open_socket(mesh, source) as sender, open_socket(mesh, 1 - source) as receiver:
+        for _ in range(packet_count):
+            sender.sendto(bytes(1000), ("ff02::1", PORT))
+        receiver.settimeout(1)
+        delivery_count = 0
+        with pytest.raises(TimeoutError):
+            while receiver.recv(1000):
+                delivery_count += 1
+        return delivery_count
+
+
+def has_carrier(mesh, node):
+    flags = mesh.run_process(node, ["ip", "link", "show", "mesh0"]).stdout
+    assert ",UP" in flags
+    return "LOWER_UP" in flags
+
+
+def test_tcp_transfer_is_intact_and_bounded_by_rate_and_delay():
+    content = bytes(range(256)) * 100
+    with create_pair(rate_kbit=256, delay_ms=100) as mesh:
+        assert mesh.wait_until_settled()
+        with open_socket(mesh, 0, socket.SOCK_STREAM) as client, open_socket(
+            mesh, 1, socket.SOCK_STREAM
+        ) as server:
+            server.listen()
+            start_s = time.monotonic()
+            client.connect((str(get_address(1)), PORT))
+            connected_s = time.monotonic()
+            client.sendall(content)
+            with server.accept()[0] as connection:
+                assert connection.recv(len(content), socket.MSG_WAITALL) == content
+        assert connected_s - start_s >= 0.2
+        assert time.monotonic() - connected_s >= len(content) * 8 / 256_000
+
+
+@pytest.mark.parametrize(
+    ("attribute", "expected_count"),
+    [("loss_percent", 0), ("multicast_loss_percent", 0), ("reorder_percent", 5), ("duplicate_percent", 10)],
+)
+def test_probabilistic_attribute_is_applied(attribute, expected_count):
+    with create_pair(**{attribute: 100}) as mesh:
+        assert count_multicast_deliveries(mesh, 0) == expected_count
+
+
+def test_link_cut_is_silent_and_can_be_one_way():
+    with create_pair() as mesh:
+        for operation, expected_counts in [
+            (Operation("link_cut", links=[(1, 0)], one_way=True), [5, 0]),
+            (Operation("link_cut", links=[(0, 1)]), [0, 0]),
+            (Operation("link_up", links=[(1, 0)]), [5, 5]),
+        ]:
+            mesh.apply_operation(operation)
+            assert has_carrier(mesh, 0) and has_carrier(mesh, 1)
+            assert [count_multicast_deliveries(mesh, source) for source in (0, 1)] == expected_counts
+
+
+def test_link_down_takes_the_carrier_from_both_ends():
+    with create_pair(up=False) as mesh:
+        assert not has_carrier(mesh, 0) and not has_carrier(mesh, 1)
+        for name in ("link_up", "link_down"):
+            mesh.apply_operation(Operation(name, links=[(0, 1)]))
+            assert has_carrier(mesh, 0) == has_carrier(mesh, 1) == (name == "link_up")
+
+
+def test_operation_on_a_direct_link_names_the_remedy():
+    with create_pair(relayed_links=()) as mesh, pytest.raises(LabError, match="relayed_links"):
+        mesh.apply_operation(Operation("link_cut", links=[(0, 1)]))
+
+
+def test_control_bytes_include_headers_and_exclude_probes():
+    with create_pair(rate_kbit=10_000) as mesh:
+        assert mesh.wait_until_settled()
+        assert count_multicast_deliveries(mesh, 0, packet_count=10) == 10
+        mesh.finish_record()
+        lines = read_lines(mesh.record.path, "control")
+    byte_count = sum(line["byte_count"] for line in lines if line["node"] == 0)
+    # The kernel adds a few multicast listener reports and neighbor discovery packets.
+    assert 10 * 1062 <= byte_count < 10 * 1062 + 2000

@@ -1,0 +1,79 @@
+"""Runs on several hosts. The hosts are three namespaces, of which the middle one routes IPv4."""
+
+import json
+import time
+from collections import Counter
+
+import pytest
+from lab_fixtures import LAB, StaticChain, create_chain, run_lab, write_scenario
+from vento_lab import Mesh, parse_scenario
+from vento_lab.shard import assign_hosts
+
+HOST_ADDRESSES = "192.0.2.1,192.0.2.2,192.0.2.6"
+HOST_SETUP_SCRIPTS = [
+    "ip address add 192.0.2.1/30 dev mesh0; ip route add 192.0.2.4/30 via 192.0.2.2",
+    "ip address add 192.0.2.2/30 dev mesh0; ip address add 192.0.2.5/30 dev mesh1;"
+    "echo 1 > /proc/sys/net/ipv4/ip_forward",
+    "ip address add 192.0.2.6/30 dev mesh1; ip route add 192.0.2.0/30 via 192.0.2.5",
+]
+SETUP_DURATION_S = 10
+TIME_ZERO_S = 15
+
+
+@pytest.fixture
+def hosts():
+    with Mesh(parse_scenario(create_chain(3)), StaticChain(3)) as mesh:
+        for host, script in enumerate(HOST_SETUP_SCRIPTS):
+            assert mesh.run_process(host, ["sh", "-ec", script]).returncode == 0
+        yield mesh
+
+
+def start_shard(hosts, directory, host_index, start_time, record_name):
+    command = [LAB, "run", "input.json", f"--hosts={HOST_ADDRESSES}", f"--host-index={host_index}"]
+    options = [f"--start-time={start_time}", f"--settle-timeout={TIME_ZERO_S}", f"--record-dir={record_name}"]
+    return hosts.start_process(host_index, [*command, *options, "--idle-seconds=0"], cwd=directory)
+
+
+def check_shards(directory, *record_names):
+    result = run_lab("check", *record_names, "--report=report.json", cwd=directory)
+    assert result.returncode == 0, result.stdout + result.stderr
+    return json.loads((directory / "report.json").read_text())
+
+
+def test_hosts_get_equal_connected_slices():
+    host_indexes = assign_hosts(parse_scenario(create_chain(10)), 3)
+    assert sorted(Counter(host_indexes.values()).values()) == [3, 3, 4]
+    assert sum(host_indexes[node] != host_indexes[node + 1] for node in range(9)) == 2
+
+
+def test_merge_over_a_bridge_between_hosts(hosts, tmp_path):
+    flows = [{"source": 3, "target": 8, "rate_pps": 100}, {"source": 8, "target": 0, "rate_pps": 20}]
+    document = create_chain(
+        9, events=[{"at_s": 1, "op": "link_up", "links": [[2, 3]]}], flows=flows, duration_s=20
+    )
+    document["links"][2].update(up=False, rate_kbit=256, delay_ms=25)
+    write_scenario(tmp_path, document)
+    start_time = time.time() + SETUP_DURATION_S
+    shards = [start_shard(hosts, tmp_path, index, start_time, f"host{index}") for index in range(3)]
+    assert [shard.wait(120) for shard in shards] == [0, 0, 0]
+    report = check_shards(tmp_path, "host0", "host1", "host2")
+    assert (report["node_count"], report["network_count"], report["renumbered_count"]) == (9, 1, 3)
+    assert report["bridge_control_bytes"] > 0
+    inside_flow, bridge_flow = report["flows"]
+    assert inside_flow["sent_count"] > 1900
+    assert inside_flow["lost_count"] == inside_flow["outage_packet_count"] == 0
+    assert 0 < bridge_flow["outage_packet_count"] < bridge_flow["sent_count"] / 2
+
+
+def test_host_that_dies_and_returns_is_a_power_loss(hosts, tmp_path):
+    write_scenario(tmp_path, create_chain(6, flows=[{"source": 0, "target": 5}], duration_s=45))
+    start_time = time.time() + SETUP_DURATION_S
+    shards = [start_shard(hosts, tmp_path, index, start_time, f"host{index}") for index in range(3)]
+    time.sleep(SETUP_DURATION_S + TIME_ZERO_S + 2)
+    shards.pop().kill()
+    time.sleep(5)
+    shards.append(start_shard(hosts, tmp_path, 2, start_time, "host2-restarted"))
+    assert [shard.wait(120) for shard in shards] == [0, 0, 0]
+    report = check_shards(tmp_path, "host0", "host1", "host2", "host2-restarted")
+    assert (report["node_count"], report["unaddressed_count"], report["restart_count"]) == (6, 0, 2)
+    assert report["flows"][0]["outage_packet_count"] > 0
