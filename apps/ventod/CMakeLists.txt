@@ -9,6 +9,8 @@ target_link_libraries(ventod PRIVATE vento_daemon)
 option(VENTO_STATIC_DAEMON "Link ventod as a static position-independent executable" OFF)
 if(VENTO_STATIC_DAEMON)
   target_link_options(ventod PRIVATE -static-pie)
+elseif(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
+  target_link_options(ventod PRIVATE -static-libstdc++ -static-libgcc)
 endif()
 
 # Resident memory is mostly mapped code. These modules wait for the kernel and gain nothing from -O3.
@@ -16,5 +18,4 @@ if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
     TARGET vento_config vento_control vento_daemon vento_gateway vento_kernel vento_linux vento_state
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
-  target_link_options(ventod PRIVATE -static-libstdc++ -static-libgcc)
 endif()
