@@ -1,0 +1,86 @@
+#include "group/gossip.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+constexpr GroupId kGroup = 7;
+
+/// A member of kGroup whose clock has an offset and a rate error against the true time.
+struct Member : TestLayers {
+  Member(Duration offset, std::int64_t drift_ppm) : offset(offset), drift_ppm(drift_ppm) {
+    groups.found_group(kGroup, 1);
+    gossip.update_summary(0);
+  }
+
+  [[nodiscard]] Instant read_clock(Duration time) const {
+    return Instant(offset + time + time * drift_ppm / 1'000'000);
+  }
+
+  /// Sends one message at `time`, and advances `time` by `delay`.
+  void send_gossip(Member& receiver, Duration& time, Duration delay) {
+    context.now = read_clock(time);
+    const Bytes message = gossip.produce_message(neighbor);
+    time += delay;
+    receiver.context.now = receiver.read_clock(time);
+    ASSERT_FALSE(message.empty());
+    ASSERT_TRUE(receiver.gossip.handle_message(receiver.neighbor, message));
+  }
+
+  void publish_lease(std::uint64_t term, GrantId grant, Instant deadline) {
+    groups.accept_view({kGroup, {term, 1}, {{{.parent = 8, .grant = grant, .deadline = deadline}}}}, 0);
+  }
+
+  Instant get_deadline() { return groups.find_group(kGroup)->view.holder.bindings.at(0).deadline; }
+
+  Duration offset;
+  std::int64_t drift_ppm;
+};
+
+TEST(Gossip, DelayAndDriftOnlyShortenALease) {
+  constexpr std::int64_t kMaxDriftPpm = 1'000'000 / kClockDriftDivisor;
+  for (std::uint64_t seed = 0; seed < 400; ++seed) {
+    SCOPED_TRACE(seed);
+    Random random(seed);
+    const auto draw_duration = [&](Duration limit) { return Duration(random.draw_below(limit.count())); };
+    Member sender(1h + draw_duration(1000h), seed % 2 == 0 ? kMaxDriftPpm : 0);
+    Member receiver(1h + draw_duration(1000h), seed % 4 < 2 ? kMaxDriftPpm : 0);
+    const Duration clock_delay = draw_duration(seed % 8 < 4 ? 1ms : 20s);
+
+    Duration time{};
+    receiver.send_gossip(sender, time, clock_delay);
+    time += draw_duration(600s);
+    const Duration lease_end = time + TestLayers::kLease;
+    sender.publish_lease(1, 1, sender.read_clock(lease_end));
+    sender.send_gossip(receiver, time, draw_duration(400s));
+
+    // get_reuse_delay allows for the drift during the lease itself.
+    const Duration extension = receiver.get_deadline() - receiver.read_clock(lease_end);
+    ASSERT_LE(extension, TestLayers::kLease * sender.drift_ppm / 1'000'000);
+    ASSERT_GE(extension, -clock_delay - 2 * lease_end / kClockDriftDivisor);
+  }
+}
+
+TEST(Gossip, NewerViewKeepsALaterDeadlineOnlyForTheSameGrant) {
+  Member member({}, 0);
+  member.publish_lease(1, 1, Instant(3h));
+  member.publish_lease(2, 1, Instant(2h));
+  EXPECT_EQ(member.get_deadline(), Instant(3h));
+  member.publish_lease(3, 2, Instant(2h));
+  EXPECT_EQ(member.get_deadline(), Instant(2h));
+  member.publish_lease(2, 1, Instant(4h));
+  EXPECT_EQ(member.get_deadline(), Instant(2h));
+}
+
+TEST(Gossip, RejectsAMembershipAboveTheTopLevel) {
+  TestLayers node;
+  const GossipMessage message{.summary = NodeSummary{{{kGroup, kTopLevel + 1}}}};
+  EXPECT_FALSE(node.gossip.handle_message(node.neighbor, encode_message(message)));
+  EXPECT_TRUE(node.groups.get_summaries().empty());
+}
+
+}  // namespace
+}  // namespace vento

@@ -1,0 +1,189 @@
+#include "placement/slot_allocator.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+using enum SlotRequest::Operation;
+using enum SlotReply::Result;
+using ReservationResult = ReservationReply::Result;
+
+/// The allocator of a level-1 group with four slots. Each holder uses its own ID as its grant.
+class SlotAllocatorTest : public testing::Test, public TestLayers {
+ public:
+  SlotAllocatorTest() {
+    group.addresses = {{.prefix = Prefix{9}.get_ancestor(1)}};
+    replace_coordinator();
+    relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path&) { immediate_reply = reply; });
+  }
+
+  void replace_coordinator() { allocator.emplace(services, group, table).poll(); }
+
+  SlotRequest make_request(SlotRequest::Operation operation, HolderId holder) {
+    return {operation, group.id, holder, 0, holder, context.now, kLease};
+  }
+
+  /// Returns the reply, and checks that it waits for a quorum round exactly if it depends on the table.
+  SlotReply send_request(const SlotRequest& request) {
+    immediate_reply.reset();
+    allocator->handle_request(request, {});
+    relay.poll();
+    const auto deferred = allocator->take_deferred_replies();
+    SlotReply reply =
+        deferred.empty() ? immediate_reply.value_or(SlotReply{kWaiting}) : deferred.back().reply;
+    EXPECT_EQ(!deferred.empty(), contains(std::array{kGranted, kRenewed, kNotHeld}, reply.result));
+    return reply;
+  }
+
+  SlotReply send_request(SlotRequest::Operation operation, HolderId holder) {
+    return send_request(make_request(operation, holder));
+  }
+
+  void fill_group() {
+    for (HolderId holder = 1; holder <= 4; ++holder) ASSERT_EQ(send_request(kJoin, holder).result, kGranted);
+  }
+
+  void advance_time(Duration duration) {
+    context.now += duration;
+    allocator->poll();
+    allocator->take_deferred_replies();
+  }
+
+  bool has_slot(HolderId holder) { return table.find_slot(&Slot::holder, holder) != nullptr; }
+
+  Membership& group = *groups.found_group(7, 1);
+  SlotTable table;
+  std::optional<SlotAllocator> allocator;
+  std::optional<SlotReply> immediate_reply;
+};
+
+TEST_F(SlotAllocatorTest, RepeatsAGrantAndReusesAFreedPositionLast) {
+  EXPECT_EQ(send_request(kJoin, 1).position, 0);
+  EXPECT_EQ(send_request(kJoin, 1).position, 0);
+  send_request(kRelease, 1);
+  EXPECT_EQ(send_request(kRenewNow, 1).result, kNotHeld);
+  for (HolderId holder = 2; holder <= 5; ++holder) {
+    EXPECT_EQ(send_request(kJoin, holder).position, (holder - 1) % 4);
+  }
+}
+
+TEST_F(SlotAllocatorTest, DelayedReleaseOfAnEarlierGrantFreesNothing) {
+  SlotRequest request = make_request(kJoin, 1);
+  request.grant = 2;
+  send_request(request);
+  send_request(kRelease, 1);
+  EXPECT_TRUE(has_slot(1));
+}
+
+TEST_F(SlotAllocatorTest, KeepsTheSlotOfALeavingHolderUntilTheMarginEnds) {
+  send_request(kJoin, 1);
+  advance_time(60s);
+  EXPECT_EQ(send_request(kRenew, 1).result, kRenewed);
+  send_request(kLeave, 1);
+  advance_time(333s - 1us);
+  EXPECT_TRUE(has_slot(1));
+  advance_time(1us);
+  EXPECT_FALSE(has_slot(1));
+}
+
+TEST_F(SlotAllocatorTest, NewCoordinatorRestartsTheLease) {
+  send_request(kJoin, 1);
+  advance_time(kLease);
+  replace_coordinator();
+  advance_time(get_reuse_delay(kLease) - 1us);
+  EXPECT_TRUE(has_slot(1));
+  advance_time(1us);
+  EXPECT_FALSE(has_slot(1));
+}
+
+TEST_F(SlotAllocatorTest, ReclaimNamesTheCurrentGrantAndAHintReplacesNone) {
+  send_request(kJoin, 1);
+  SlotRequest reclaim = make_request(kReclaim, 2);
+  SlotRequest clone = make_request(kJoin, 3);
+  reclaim.previous_locator = clone.previous_locator =
+      group.addresses[0].prefix.get_child(0).to_ipv6().address;
+  EXPECT_EQ(send_request(clone).position, 1);
+
+  const SlotReply reply = send_request(reclaim);
+  ASSERT_EQ(reply.result, kOccupied);
+  EXPECT_TRUE(has_slot(1));
+  reclaim.replaced_grant = reply.current_grant;
+  EXPECT_EQ(send_request(reclaim).result, kGranted);
+  EXPECT_EQ(table.find_slot(&Slot::position, Position{0})->holder, 2U);
+}
+
+TEST_F(SlotAllocatorTest, FreedSlotGoesToItsBeneficiaryAndThenToTheOldestNewcomer) {
+  fill_group();
+  EXPECT_EQ(send_request(kJoinIfFree, 5).result, kUnavailable);
+  for (const HolderId holder : {5, 6, 7}) EXPECT_EQ(send_request(kJoin, holder).result, kWaiting);
+  allocator->add_reservation({.beneficiary = 7, .outgoing = 1, .expiry = context.now + 1s});
+  send_request(kRelease, 1);
+  advance_time(1ms);
+  EXPECT_TRUE(has_slot(7));
+  send_request(kRelease, 2);
+  advance_time(1ms);
+  EXPECT_TRUE(has_slot(5));
+  EXPECT_FALSE(has_slot(6));
+}
+
+TEST_F(SlotAllocatorTest, ReservationExcludesOtherSearchesUntilItExpires) {
+  fill_group();
+  const auto reserve_slot = [&](std::uint64_t search, HolderId outgoing, Duration age) {
+    return allocator->handle_reservation({{8, search}, group.id, 10 + search, outgoing, age, 1s});
+  };
+  EXPECT_EQ(reserve_slot(1, 1, 2s), ReservationResult::kReserved);
+  EXPECT_EQ(reserve_slot(2, 1, 1s), ReservationResult::kHeldByOlder);
+  EXPECT_EQ(reserve_slot(2, 1, 3s), ReservationResult::kHeldByYounger);
+  EXPECT_EQ(reserve_slot(2, 9, 3s), ReservationResult::kOutdated);
+  advance_time(1s);
+  EXPECT_EQ(reserve_slot(2, 1, 1s), ReservationResult::kReserved);
+}
+
+TEST_F(SlotAllocatorTest, RevocationNeedsAConfirmationFromEveryHolder) {
+  constexpr GrantId kRevoked = 99;
+  fill_group();
+  for (HolderId holder = 1; holder <= 4; ++holder) {
+    EXPECT_FALSE(allocator->is_confirmed(table, kRevoked));
+    SlotRequest request = make_request(kRenewNow, holder);
+    request.confirmed_revocations = {kRevoked};
+    send_request(request);
+  }
+  EXPECT_TRUE(allocator->is_confirmed(table, kRevoked));
+  EXPECT_FALSE(allocator->is_confirmed(table, kRevoked + 1));
+  replace_coordinator();
+  EXPECT_FALSE(allocator->is_confirmed(table, kRevoked));
+}
+
+TEST_F(SlotAllocatorTest, NeverLeasesOnePositionToTwoHolders) {
+  Random random(1);
+  std::map<Position, std::pair<HolderId, Instant>> leases;
+  int expiry_count = 0;
+  for (int step = 0; step < 20000; ++step) {
+    advance_time(std::chrono::seconds(random.draw_below(10)));
+    if (random.draw_below(50) == 0) replace_coordinator();
+    const auto operation = std::array{kJoin, kJoinIfFree, kRenew, kLeave, kRelease}[random.draw_below(5)];
+    SlotRequest request = make_request(operation, 1 + random.draw_below(8));
+    request.lease_duration = std::chrono::seconds(10 + random.draw_below(60));
+    if (operation == kRelease) {
+      std::erase_if(leases, [&](const auto& lease) { return lease.second.first == request.holder; });
+    }
+    const SlotReply reply = send_request(request);
+    if (reply.result != kGranted && reply.result != kRenewed) continue;
+
+    ASSERT_LT(reply.position, 4);
+    auto& [holder, deadline] = leases[reply.position];
+    if (holder != 0 && holder != reply.holder) {
+      ASSERT_GE(context.now, deadline + kReuseMargin) << "step " << step;
+      ++expiry_count;
+    }
+    holder = reply.holder;
+    deadline = reply.send_time + reply.lease_duration;
+  }
+  EXPECT_GT(expiry_count, 100);
+}
+
+}  // namespace
+}  // namespace vento
