@@ -1,0 +1,52 @@
+#include "group/group_set.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+constexpr NetworkId kNetwork = 9;
+constexpr GroupId kGroup = 7;
+
+/// A node at position 3 of kGroup, which is the root of kNetwork for 100 s.
+class GroupSetTest : public testing::Test, public TestLayers {
+ public:
+  GroupSetTest() {
+    groups.found_group(kGroup, 1);
+    groups.accept_view(
+        {kGroup, {1, 1}, {{{.network_id = kNetwork, .grant = 1, .deadline = context.now + 100s}}}}, 0);
+    groups.get_own_state().add_binding(
+        {.parent = kGroup, .position = 3, .grant = 2, .deadline = context.now + kLease});
+  }
+
+  const std::vector<GroupAddress>& poll_addresses() {
+    groups.poll();
+    return groups.get_own_addresses();
+  }
+};
+
+TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
+  const GroupAddress address = poll_addresses().at(0);
+  EXPECT_EQ(address.prefix, Prefix{kNetwork}.get_ancestor(1).get_child(3));
+  EXPECT_EQ(address.deadline, context.now + 100s);
+  context.now = address.deadline;
+  EXPECT_TRUE(poll_addresses().empty());
+}
+
+TEST_F(GroupSetTest, RevocationAboveAFormerRootOverridesItsStaleView) {
+  ASSERT_EQ(poll_addresses().size(), 1U);
+  groups.get_own_state().revoked_grants = {derive_group_id(kNetwork, 3)};
+  EXPECT_TRUE(poll_addresses().empty());
+}
+
+TEST_F(GroupSetTest, RefusesInvalidAttachments) {
+  EXPECT_EQ(groups.attach_group(0, 1), nullptr);
+  EXPECT_EQ(groups.attach_group(context.self, 1), nullptr);
+  EXPECT_EQ(groups.attach_group(kGroup, 2), nullptr);
+  EXPECT_EQ(groups.attach_group(8, kTopLevel + 1), nullptr);
+}
+
+}  // namespace
+}  // namespace vento

@@ -1,0 +1,48 @@
+#include "group/waves.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+class WavesTest : public testing::Test, public TestLayers {
+ public:
+  WavesTest() {
+    groups.found_group(7, 1);
+    groups.set_summary(neighbor, {{{7, 1, 1}}});
+    wave = waves.start_wave(7, WaveKind::kBarrier);
+    waves.poll();
+  }
+
+  void acknowledge_wave() {
+    waves.handle_batch(neighbor, {.results = {{wave}}});
+    waves.poll();
+  }
+
+  Waves& waves = services.waves;
+  WaveId wave = 0;
+};
+
+TEST_F(WavesTest, CompletesOnceThePeerAnswers) {
+  EXPECT_FALSE(waves.take_result(wave));
+  acknowledge_wave();
+  EXPECT_FALSE(waves.take_result(wave).value().has_failed);
+}
+
+TEST_F(WavesTest, FailsIfThePeerIsLost) {
+  gossip.remove_neighbor(neighbor);
+  waves.poll();
+  EXPECT_TRUE(waves.take_result(wave).value().has_failed);
+}
+
+TEST_F(WavesTest, ExpiredResultReadsAsAFailure) {
+  acknowledge_wave();
+  context.now += 1h;
+  waves.poll();
+  EXPECT_TRUE(waves.take_result(wave).value().has_failed);
+}
+
+}  // namespace
+}  // namespace vento

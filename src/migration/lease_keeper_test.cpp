@@ -1,0 +1,72 @@
+#include "migration/lease_keeper.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+using enum SlotRequest::Operation;
+using enum SlotReply::Result;
+
+/// A level-1 group at position 2 of a parent that the same node coordinates.
+class LeaseKeeperTest : public testing::Test, public TestLayers {
+ public:
+  static constexpr GrantId kGrant = 5;
+
+  LeaseKeeperTest() {
+    Membership& parent = *groups.found_group(8, 2);
+    parent.routes.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1}.to_value()}, true);
+    state.add_binding(
+        {.parent = parent.id, .position = 2, .grant = kGrant, .deadline = context.now + kLease});
+    relay.set_handler<SlotRequest>([this](const SlotRequest& sent, const Path&) { request = sent; });
+    advance_time(kLease / kRenewalsPerLease);
+  }
+
+  void advance_time(Duration duration) {
+    context.now += duration;
+    keeper.poll({});
+    relay.poll();
+  }
+
+  HolderState state;
+  bool is_confirmed = false;
+  LeaseKeeper keeper{services, {7, 1, state}, [this](GrantId) { return is_confirmed; }};
+  SlotRequest request;
+};
+
+TEST_F(LeaseKeeperTest, LeaseCountsFromTheRequestAndThenExpires) {
+  ASSERT_EQ(request.operation, kRenew);
+  const Instant deadline = context.now + kLease;
+  context.now += 100s;
+  keeper.handle_reply({kRenewed, request.holder, kGrant, request.send_time, kLease, 2});
+  EXPECT_EQ(state.bindings.at(0).deadline, deadline);
+  advance_time(deadline - context.now);
+  EXPECT_TRUE(state.bindings.empty());
+}
+
+TEST_F(LeaseKeeperTest, RenewalOfAnotherPositionEndsTheBinding) {
+  keeper.handle_reply({kRenewed, request.holder, kGrant, request.send_time, kLease, 3});
+  EXPECT_TRUE(state.bindings.empty());
+}
+
+TEST_F(LeaseKeeperTest, ReleasesOnlyAfterEveryMemberConfirmed) {
+  state.change_state(BindingState::kActive, BindingState::kDropped);
+  advance_time(1ms);
+  EXPECT_EQ(request.operation, kLeave);
+  is_confirmed = true;
+  advance_time(1ms);
+  EXPECT_EQ(request.operation, kRelease);
+}
+
+TEST_F(LeaseKeeperTest, LetsTheSlotExpireIfAMemberIsAbsent) {
+  state.change_state(BindingState::kActive, BindingState::kDropped);
+  advance_time(1ms);
+  advance_time(kReleaseTimeout);
+  EXPECT_EQ(request.operation, kLeave);
+  EXPECT_TRUE(state.bindings.empty());
+}
+
+}  // namespace
+}  // namespace vento
