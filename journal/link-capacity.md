@@ -10,7 +10,7 @@ unit tests over 1,000 seeds) unless they say otherwise.
 | Sender times acknowledged bytes beyond a 4,096-byte burst (`e00d429`) | 200 kB in 17 ms on a quiet host. With process stalls of up to 100 ms, 50 kB offered over 2 s took 14.3 s (worst 16.5 s) |
 | The same with kernel receive timestamps | 2.06 s (worst 3.8 s). A shorter retransmission timeout (`f06870c`) made the worst 14.9 s: the acknowledgment timed a probe behind the train |
 | Also report the train's own delay and the real send time (`a1d492e`) | 2.06 s (worst 2.2 s). But with 50-150 ms between building and sending packets, as when routes are written first, no seed sped up: the delay inside the acknowledgment is stale too |
-| **Receiver measures the spacing of back-to-back packets** | 2.07 s (worst 2.16 s) with stalls and send delays of up to 50 ms; every seed speeds up at 50-150 ms |
+| **Receiver measures the spacing of back-to-back packets** | 2.07 s (worst 2.17 s) with stalls and send delays of up to 50 ms; every seed speeds up at 50-150 ms |
 
 The fourth option seemed to work for most seeds, because a bug corrected send times twice. Three fixes were guessed and failed
 before a trace of the samples showed negative round trips.
@@ -24,3 +24,14 @@ One padded packet goes first, and a link that really serializes at 256 kbit/s fa
 **Per neighbor or per interface.** The default capacity was per neighbor at first. With 40 real daemons on one segment with
 256 kbit/s ports, that collapsed: 130 MB and 507,000 retransmissions in 30 s. Dividing it by the neighbor count and sharing
 one trial schedule gave 12 MB and 10,400 in 28 s, with no adjacency lost (one run each).
+
+That ended the collapse, but did not make the segment settle: route updates alone used each neighbor's whole share. Further runs
+of 42 to 60 s with real daemons, on a host under other load and while the upper layers were changing:
+
+| Change | Result |
+|---|---|
+| Floor of 200 B/s per neighbor | 0 of 2 runs settled; 6 and 9 nodes had no locator |
+| Reserve a packet of the small bucket for control messages | Starved routes, so it was reverted (1 run) |
+| Floor of 400 B/s (kept) | 1 of 2 runs settled, at 20 s; the other left 2 nodes without a locator |
+| An extra burst for control messages at the floor (kept) | Every node addressed, but 10 to 19 networks remained (3 runs) |
+| A retransmission timeout that grows with the neighbor count (kept) | 7 and 209 retransmissions in the first second instead of 3,200 to 4,500; 12 and 15 networks remained (2 runs) |

@@ -222,7 +222,9 @@ void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
 }
 
 void Channel::record_transmission(Instant now, const ChannelFields& fields, std::size_t size) {
-  pacer_.charge_packet(now, size);
+  // The schedule limits the trials of a shared interface, where one would empty a neighbor's bucket for
+  // seconds.
+  pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
   if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
     return;
   }

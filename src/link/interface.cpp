@@ -58,7 +58,9 @@ void Interface::update_policy() {
   policy_.share_count = share_count;
   policy_.configured_capacity = std::min(std::int64_t{config_.rate_kbit} * 1000 / 8, kMaxCapacity);
   policy_.probing.idle_interval = kIdleProbeInterval * idle_interval_scale_;
-  policy_.probing.shared_retry_interval = kRetryIntervalPerNeighbor * (share_count - 1);
+  policy_.probing.shared_retry_interval =
+      std::min(kRetryIntervalPerNeighbor * (share_count - 1), kMaxCrowdedInterval);
+  policy_.probing.min_retry_interval = policy_.probing.shared_retry_interval / 2;
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
   policy_.probing.busy_interval =
       std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(kBusyProbePercent)) * share_count,

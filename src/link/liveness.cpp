@@ -24,7 +24,7 @@ void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
     waiting_since_ = now;
     reception_count_ = 0;
-    retry_at_ = now + std::min(quality_.get_retransmission_timeout(), kMaxFirstRetryDelay);
+    retry_at_ = now + std::min(get_retry_timeout(), kMaxFirstRetryDelay);
   }
 }
 
@@ -35,7 +35,7 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
-    const Duration timeout = quality_.get_retransmission_timeout();
+    const Duration timeout = get_retry_timeout();
     waiting_since_ = now;
     retry_at_ = std::min(std::max(oldest_sent_at + timeout, now + timeout / 2), now + kMaxFirstRetryDelay);
   }
@@ -46,7 +46,7 @@ void Liveness::record_probe(Instant now) {
     return;
   }
   ++retry_count_;
-  const Duration timeout = quality_.get_retransmission_timeout();
+  const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   retry_at_ = now + std::min(backoff, std::max(limit, policy_.shared_retry_interval));

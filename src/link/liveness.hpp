@@ -18,6 +18,8 @@ struct ProbePolicy {
   Duration busy_interval = kBusyProbeInterval;
   /// Retries may back off to this interval even if that delays a failure: neighbors may share a slow medium.
   Duration shared_retry_interval{};
+  /// A lower bound on the retransmission timeout, since other neighbors' bursts queue in front of this one.
+  Duration min_retry_interval{};
   Instant busy_until = Instant::min();
 };
 
@@ -42,6 +44,9 @@ class Liveness {
   [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
 
  private:
+  [[nodiscard]] Duration get_retry_timeout() const {
+    return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
+  }
   [[nodiscard]] Duration get_failure_timeout() const;
 
   const ProbePolicy& policy_;

@@ -8,13 +8,12 @@ namespace vento::link_detail {
 namespace {
 
 /// Exceeds the rate of idle probes, so that messages progress at any configured rate.
-constexpr std::int64_t kMinRate = 200;
+constexpr std::int64_t kMinRate = 400;
 /// Limits how long a run of probes or acknowledgments can hold back messages.
 constexpr std::int64_t kMaxDebt = kFullPacketSize * 3 / 2;
 constexpr std::int64_t kMinFlightLimit = 6 * kFullPacketSize;
 constexpr std::int64_t kMaxFlightLimit = 36 * kFullPacketSize;
-/// By priority.
-constexpr std::array<std::int64_t, kPriorityCount> kUsableBurstPercent{100, 88, 45};
+constexpr std::int64_t kRoutingBurstPercent = 88;
 
 }  // namespace
 
@@ -32,6 +31,11 @@ void Pacer::set_capacity(Instant now, std::int64_t capacity) {
   rate_ = std::max((budget - peak_size) / 5, kMinRate);
   // The last packet of a burst may overdraw the bucket.
   burst_size_ = std::max(peak_size - kMaxDebt, kFullPacketSize);
+  routing_burst_size_ = burst_size_ * kRoutingBurstPercent / 100;
+  if (rate_ == kMinRate) {
+    // Otherwise one packet of routes would hold back control messages for seconds.
+    burst_size_ += kMaxDebt;
+  }
   full_at_ = now + get_refill_time(std::min(used_size, burst_size_));
 }
 
@@ -41,8 +45,8 @@ void Pacer::charge_packet(Instant now, std::size_t size) {
 }
 
 Instant Pacer::get_release_time(Priority priority) const {
-  return full_at_ -
-         get_refill_time(burst_size_ * kUsableBurstPercent[static_cast<std::size_t>(priority)] / 100);
+  const std::array usable_sizes{burst_size_, routing_burst_size_, routing_burst_size_ / 2};
+  return full_at_ - get_refill_time(usable_sizes[static_cast<std::size_t>(priority)]);
 }
 
 std::size_t Pacer::get_flight_limit(Priority priority, Duration round_trip) const {

@@ -30,6 +30,7 @@ class Pacer {
   std::int64_t capacity_ = 0;
   std::int64_t rate_ = 1;
   std::int64_t burst_size_ = 0;
+  std::int64_t routing_burst_size_ = 0;
   /// When the bucket will be full if nothing more is sent.
   Instant full_at_;
 };
