@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <bit>
+
 #include "linux/clock.hpp"
 #include "linux/procfs.hpp"
 
@@ -61,7 +63,12 @@ void LinkDriver::receive_packets() {
   for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
     const std::optional<Datagram> packet = socket_.receive_packet();
     if (!packet) return;
-    const auto entry = active_interfaces_.find(packet->interface_index);
+    auto entry = active_interfaces_.find(packet->interface_index);
+    // qemu-user 7.2 byte-swaps a received scope ID as 16 bits, so a big-endian guest reads the index shifted.
+    if (std::endian::native == std::endian::big && (packet->interface_index & 0xffff) == 0 &&
+        entry == active_interfaces_.end()) {
+      entry = active_interfaces_.find(packet->interface_index >> 16);
+    }
     if (entry == active_interfaces_.end()) continue;
     if (packet->source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
