@@ -15,6 +15,7 @@ from .daemons import Babeld, Daemon, Ventod, Yggdrasil
 from .demo import DEMO_GROUP_SIZES, run_demo
 from .display import print_message
 from .errors import LabError
+from .nodes import DAEMON_NICE_INCREMENT
 from .runner import RunOptions, run_scenario
 from .scenario import load_scenario
 from .shard import Shard, resolve_hosts
@@ -230,6 +231,9 @@ def _run_command(arguments: argparse.Namespace) -> int:
         kills_coordinator=bool(arguments.kill_coordinator),
     )
     daemon = _create_daemon(arguments, options.shard)
+    # With this privilege the daemons keep the caller's priority, and do not yield to unrelated processes.
+    with contextlib.suppress(PermissionError):
+        os.nice(-DAEMON_NICE_INCREMENT)
     if arguments.command == "demo":
         return run_demo(daemon, options)
     return run_scenario(load_scenario(arguments.scenario), daemon, options)

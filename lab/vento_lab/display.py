@@ -5,6 +5,7 @@ import sys
 from .mesh import Mesh
 from .scenario import Operation
 
+_MIN_INTERVAL_S = 0.5
 _REPEAT_INTERVAL_S = 10
 _MAX_LISTED_OPERAND_COUNT = 5
 
@@ -30,10 +31,11 @@ class ProgressDisplay:
         self.print_line(f"{operation.name} {' '.join(operands[:_MAX_LISTED_OPERAND_COUNT])}{suffix}")
 
     def print_progress(self) -> None:
-        """Prints each change of state. A state that lasts is repeated, with the reason if it is unsettled."""
+        """Prints changes of state. A state that lasts is repeated, with the reason if it is unsettled."""
         progress = self._mesh.get_progress()
         state = progress.format_state()
-        if progress.t > 0 and state != self._last_state:
+        is_due = progress.t >= self._last_printed_s + _MIN_INTERVAL_S
+        if is_due and state != self._last_state:
             self.print_line(state)
         elif progress.t >= self._last_printed_s + _REPEAT_INTERVAL_S:
             self.print_line(f"{state} ({progress.reason})" if progress.reason else state)

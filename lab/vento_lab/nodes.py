@@ -21,7 +21,7 @@ from .storage import apply_state_operation
 
 _STOP_TIMEOUT_S = 10
 # Daemons yield the processors to the lab, so that operations and timestamps stay punctual.
-_DAEMON_NICE_INCREMENT = 10
+DAEMON_NICE_INCREMENT = 10
 # Blocks until standard input ends, so that many daemons start at the same instant.
 _BARRIER_COMMAND = ("/bin/sh", "-c", 'read -r _; exec "$@"', "sh")
 
@@ -139,7 +139,7 @@ class NodeSet:
                 )
         finally:
             os.close(output)
-        os.setpriority(os.PRIO_PROCESS, node.process.pid, os.nice(0) + _DAEMON_NICE_INCREMENT)
+        os.setpriority(os.PRIO_PROCESS, node.process.pid, os.nice(0) + DAEMON_NICE_INCREMENT)
         node.state = NodeState.RUNNING
 
     @staticmethod
