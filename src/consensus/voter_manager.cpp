@@ -35,8 +35,10 @@ void VoterManager::update_selection(const Membership& group) {
     const Route* route = group.routes.find_route({DestinationKind::kVoter, node});
     ConditionTimer& absence_timer = absence_timers_[node];
     absence_timer.update(context_, route == nullptr);
-    if (route != nullptr ? VoterState::from_value(route->value).is_departing
-                         : absence_timer.has_lasted(context_, kVoterTimeout)) {
+    if (route != nullptr
+            ? VoterState::from_value(route->value).is_departing
+            : absence_timer.has_lasted(
+                  context_, contains(replica_.get_voters(), node) ? kVoterTimeout : kRequestTimeout)) {
       excluded_nodes_[node] = context_.schedule_pass(kExclusionTime);
       needs_selection_ = true;
       if (route != nullptr) next_selection_ = {};
@@ -104,7 +106,10 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
     candidates.push_back(
         {vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent, endpoints[vertex].cost});
   }
-  std::vector<std::size_t> selected = select_voters(tree, std::move(candidates));
+  // A small group is cheap to renumber, and its committee would be most of its control traffic.
+  const std::uint64_t node_count = tree.get_vertices()[0].weight / kWeightScale;
+  const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
+  std::vector<std::size_t> selected = select_voters(tree, std::move(candidates), max_count);
 
   // Another coordinator would see another tree, so this one stays unless it is clearly off center.
   const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight;
@@ -165,7 +170,7 @@ void VoterManager::dismiss_former_voters(const RouteScope& routes) {
   std::erase_if(learners_, [&](Incarnation node) {
     if (!is_former(node)) return contains(replica_.get_voters(), node);
     replica_.dismiss_learner(node);
-    next_dismissal_ = context_.now + kRetryInterval;
+    next_dismissal_ = context_.now + kMaxRetryInterval;
     return true;
   });
   // A node that missed its dismissal still announces itself.

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/constants.hpp"
-
 namespace vento {
 
 std::uint64_t get_largest_component(const PathTree& tree, std::size_t vertex) {
@@ -14,7 +12,8 @@ std::uint64_t get_largest_component(const PathTree& tree, std::size_t vertex) {
   return largest;
 }
 
-std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCandidate> candidates) {
+std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCandidate> candidates,
+                                       std::size_t limit) {
   if (candidates.empty()) return {};
   const std::size_t centroid = tree.find_separator(tree.get_vertices()[0].weight / 2);
   std::vector<std::uint64_t> eccentricities(tree.get_vertices().size());
@@ -38,7 +37,7 @@ std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCa
     std::ranges::stable_sort(selected, {}, [&](std::size_t vertex) { return eccentricities[vertex]; });
     return selected;
   };
-  const std::size_t max_count = (std::min(candidates.size(), kMaxVoters) - 1) | 1;
+  const std::size_t max_count = (std::min(candidates.size(), limit) - 1) | 1;
   for (std::size_t voter_count = max_count; voter_count > 1; voter_count -= 2) {
     if (auto selected = select_balanced(voter_count, voter_count / 2); selected.size() == voter_count)
       return selected;

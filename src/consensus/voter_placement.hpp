@@ -2,6 +2,7 @@
 // near the centroid of the group, and fewer than half of them in any one branch of the centroid.
 #pragma once
 
+#include "protocol/constants.hpp"
 #include "routing/path.hpp"
 
 namespace vento {
@@ -16,8 +17,9 @@ struct VoterCandidate {
   std::uint32_t cost = 0;
 };
 
-/// Returns an odd number of vertices, at most kMaxVoters, most central first; none if there is no candidate.
-std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCandidate> candidates);
+/// Returns an odd number of vertices, at most `limit`, most central first; none if there is no candidate.
+std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCandidate> candidates,
+                                       std::size_t limit = kMaxVoters);
 
 /// Returns the weight of the heaviest component of `tree` without `vertex`.
 std::uint64_t get_largest_component(const PathTree& tree, std::size_t vertex);

@@ -44,7 +44,7 @@ void Relay::forward_envelope(Envelope envelope) {
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;
   if (is_directory) envelope.return_path.clear();
   links_.send_message(cheapest->second, is_directory ? Priority::kDirectory : Priority::kControl,
-                      encode_message(envelope));
+                      encode_message(envelope), envelope.replacement_key);
 }
 
 void Relay::poll() {

@@ -199,7 +199,9 @@ void Mover::poll_announcement() {
 
 void Mover::poll_switch() {
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
-  if (active == nullptr || run_wave(holder_.id, active->parent) || context_.has_reached(deadline_)) {
+  const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
+  if (active == nullptr || (parent != nullptr && parent->is_failed) || run_wave(holder_.id, active->parent) ||
+      context_.has_reached(deadline_)) {
     drain_end_ = context_.now + get_drain_time();
     enter_state(State::kIdle);
   }
