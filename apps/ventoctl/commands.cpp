@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "config/mesh_key.hpp"
 #include "control/control_client.hpp"
@@ -53,6 +54,23 @@ bool run_trace(const Invocation& invocation) {
   const Json hops = trace_path(*destination);
   print_table(invocation, hops);
   return hops.back().at("result") == "reached";
+}
+
+bool run_resolve(const Invocation& invocation) {
+  const auto address = parse_address(invocation.address);
+  if (!address || !kStableSpace.contains({*address, 128})) {
+    throw std::invalid_argument(fmt::format("ADDRESS: expected a stable address in {}, got '{}'",
+                                            format_prefix(kStableSpace), format_value(invocation.address)));
+  }
+  const std::string request = "resolve " + format_address(*address);
+  const Instant deadline = read_clock() + 5s;
+  Json report = fetch_report(invocation, request);
+  while (report.at("state") == "pending" && read_clock() < deadline) {
+    std::this_thread::sleep_for(10ms);
+    report = fetch_report(invocation, request);
+  }
+  print_report(invocation, report, [](const Json& row) { return format_table(Json::array({row}), ""); });
+  return report.at("state") == "resolved";
 }
 
 [[noreturn]] bool run_watch(const Invocation& invocation) {
@@ -118,6 +136,7 @@ constexpr auto kCommands = std::to_array<Command>({
      [](const Invocation& invocation) {
        return print_table(invocation, fetch_report(invocation, "status").at("migrations"), "No migrations.");
      }},
+    {"resolve", "Look up the locator of the stable address ADDRESS", run_resolve},
     {"trace", "Show the hops that packets take to ADDRESS", run_trace},
     {"watch", "Print the recent events, then new ones as they happen", run_watch},
     {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},

@@ -1,4 +1,4 @@
-vento_add_module(daemon vento_config vento_control vento_gateway vento_kernel vento_node vento_state)
+vento_add_module(daemon vento_config vento_control vento_gateway vento_kernel vento_node vento_state vento_tunnel)
 target_compile_definitions(vento_daemon PUBLIC VENTO_VERSION="${PROJECT_VERSION}")
 
 add_executable(ventod main.cpp)
@@ -17,5 +17,6 @@ endif()
 if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
     TARGET vento_config vento_control vento_daemon vento_gateway vento_kernel vento_linux vento_state
+      vento_directory vento_tunnel
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
 endif()

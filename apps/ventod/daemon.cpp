@@ -64,7 +64,8 @@ Node Daemon::create_node() {
                          .node_id = derive_node_id(state_store_.get_state().node_key),
                          .restart_hint = state_store_.get_state().restart_hint,
                          .inherited_locators = std::move(inherited.locators),
-                         .inherited_routes = std::move(inherited.routes)};
+                         .inherited_routes = std::move(inherited.routes),
+                         .node_key = state_store_.get_state().node_key};
   logger_.log_event(
       {"started", fmt::format("version {}, node {:016x}, inherited {} locators and {} routes", VENTO_VERSION,
                               node_config.node_id, node_config.inherited_locators.size(),
@@ -118,6 +119,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .node = node_,
                                 .link_layer = node_.get_link_layer(),
                                 .link_driver = link_driver_,
+                                .tunnel_driver = tunnel_driver_,
                                 .interface_table = kernel_.get_interface_table(),
                                 .kernel_counters = kernel_.get_counters(),
                                 .gateway_monitor = gateway_monitor_,
@@ -148,6 +150,7 @@ void Daemon::run_until_stopped() {
 void Daemon::poll_components() {
   if (gateway_monitor_.poll(read_clock())) update_announcements();
   link_driver_.poll(read_clock());
+  tunnel_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   if (const auto failure = kernel_.poll(read_clock())) logger_.log_warning(*failure + "; retrying");
   const Instant now = read_clock();
@@ -170,6 +173,8 @@ void Daemon::apply_output(Output output) {
   // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until that is
   // true.
   if (!kernel_.get_locator_table().is_removal_pending()) link_driver_.send_packets(output.packets);
+  tunnel_driver_.apply_output(output.directory);
+  if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));
 }
 
@@ -191,8 +196,9 @@ void Daemon::update_announcements() {
 
 Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
-                   gateway_monitor_.get_next_deadline(), state_store_.get_next_deadline(),
-                   service_notifier_.get_next_deadline(), shutdown_deadline_});
+                   tunnel_driver_.get_next_deadline(), gateway_monitor_.get_next_deadline(),
+                   state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
+                   shutdown_deadline_});
 }
 
 }  // namespace vento

@@ -42,6 +42,7 @@ class Daemon {
   Kernel kernel_;
   Node node_;
   LinkDriver link_driver_;
+  TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   GatewayMonitor gateway_monitor_{event_loop_};
   ServiceNotifier service_notifier_;
   std::string reload_error_;

@@ -110,6 +110,7 @@ std::string serialize_items(const Items& items, const ReportSources& sources) {
 }
 
 Json describe_counters(const ReportSources& sources) {
+  const DirectoryCounters directory = sources.tunnel_driver.get_directory().get_status().counters;
   const LinkCounters& link = sources.link_layer.get_counters();
   const KernelCounters& kernel = sources.kernel_counters;
   const auto values = std::to_array<std::pair<const char*, std::uint64_t>>({
@@ -130,6 +131,11 @@ Json describe_counters(const ReportSources& sources) {
       {"reconciliations", kernel.reconciliation_count},
       {"netlink_overruns", kernel.netlink_overrun_count},
       {"netlink_failures", kernel.netlink_failure_count},
+      {"directory_searches", directory.search_count},
+      {"directory_failed_lookups", directory.failed_lookup_count},
+      {"directory_refused_messages", directory.refused_message_count},
+      {"captured_packets", directory.captured_packet_count},
+      {"dropped_captured_packets", directory.dropped_packet_count},
   });
   Json counters;
   for (const auto& [name, value] : values) counters[name] = value;
@@ -144,7 +150,11 @@ Json describe_status(const ReportSources& sources) {
   report["positions"] = Json::array();
   report["group_ids"] = Json::array();
   report["locators"] = describe_items(status.locators, sources);
-  report["stable_address"] = nullptr;
+  const TunnelDriver& tunnel = sources.tunnel_driver;
+  const Directory& directory = tunnel.get_directory();
+  report["stable_address"] = describe_optional_text(
+      tunnel.is_active() ? format_address(get_stable_address(directory.get_id())) : "");
+  report["stable_address_error"] = describe_optional_text(tunnel.get_error());
   report["lease_remaining_s"] = nullptr;
   if (!status.locators.empty()) {
     const Locator& locator = status.locators.front();
@@ -162,6 +172,8 @@ Json describe_status(const ReportSources& sources) {
   report["mesh_key_count"] = sources.config.mesh_keys.size();
   report["neighbor_count"] = sources.link_layer.get_neighbors().size();
   report["route_count"] = sources.node.get_routes().size();
+  report["correspondent_count"] = directory.get_status().correspondent_count;
+  report["stored_record_count"] = directory.get_status().stored_record_count;
   report["state_error"] = describe_optional_text(sources.state_store.get_error());
   report["reload_error"] = describe_optional_text(sources.reload_error);
   report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);
@@ -173,6 +185,19 @@ Json describe_status(const ReportSources& sources) {
   report["event_counts"] = Json::object();
   for (const auto& [kind, count] : sources.logger.get_event_counts())
     report["event_counts"][std::string(kind)] = count;
+  return report;
+}
+
+/// Starts the lookup if necessary. The client repeats its request while the state is "pending".
+Json describe_resolution(const std::string& address, const TunnelDriver& tunnel) {
+  constexpr std::array kStateNames{"pending", "resolved", "unknown"};
+  Json report{{"address", address}, {"state", "unavailable"}, {"locator", nullptr}};
+  const std::optional<StableId> id = parse_stable_id(parse_address(address).value_or(Ipv6Address{}));
+  if (!id || !tunnel.is_active()) return report;
+  const Resolution resolution = tunnel.get_directory().resolve_id(read_clock(), *id);
+  report["state"] = kStateNames.at(static_cast<std::size_t>(resolution.state));
+  if (resolution.state == Resolution::State::kResolved)
+    report["locator"] = format_address(resolution.locator);
   return report;
 }
 
@@ -193,6 +218,9 @@ std::optional<std::string> build_report(std::string_view name, const ReportSourc
   if (name == "neighbors") return serialize_items(sources.link_layer.get_neighbors(), sources);
   if (name == "routes") return serialize_items(sources.node.get_routes(), sources);
   if (name == "interfaces") return serialize_items(sources.interface_table.get_interfaces(), sources);
+  if (const std::string_view prefix = "resolve "; name.starts_with(prefix))
+    return serialize_json(
+        describe_resolution(std::string(name.substr(prefix.size())), sources.tunnel_driver));
   if (name == "host") return serialize_json(describe_host());
   return std::nullopt;
 }

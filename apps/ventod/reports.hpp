@@ -6,6 +6,7 @@
 #include "link_driver.hpp"
 #include "node/node.hpp"
 #include "state/state_store.hpp"
+#include "tunnel_driver.hpp"
 
 namespace vento {
 
@@ -14,6 +15,7 @@ struct ReportSources {
   const Node& node;
   const LinkLayer& link_layer;
   const LinkDriver& link_driver;
+  const TunnelDriver& tunnel_driver;
   const KernelInterfaceTable& interface_table;
   const KernelCounters& kernel_counters;
   const GatewayMonitor& gateway_monitor;
@@ -23,7 +25,8 @@ struct ReportSources {
   Duration uptime;
 };
 
-/// Returns the report `name` ("status", "neighbors", "routes", "interfaces" or "host") as JSON, or no value.
+/// Returns the report `name` ("status", "neighbors", "routes", "interfaces", "host" or "resolve ADDRESS") as
+/// JSON, or no value.
 std::optional<std::string> build_report(std::string_view name, const ReportSources& sources);
 
 }  // namespace vento

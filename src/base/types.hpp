@@ -1,6 +1,7 @@
 // Time, byte and identifier types shared by every module.
 #pragma once
 
+#include <array>
 #include <chrono>
 #include <cstdint>
 #include <span>
@@ -19,6 +20,8 @@ inline constexpr Instant kNever = Instant::max();
 using Bytes = std::vector<std::uint8_t>;
 using ByteSpan = std::span<const std::uint8_t>;
 
+/// An Ed25519 seed.
+using NodeKey = std::array<std::uint8_t, 32>;
 /// Derived from the node key. It survives a restart, and two clones share it, so no safety rule uses it.
 using NodeId = std::uint64_t;
 /// Random and non-zero, drawn at every daemon start. The protocol names a running node by it.

@@ -42,6 +42,8 @@ struct Config {
   std::vector<InterfaceSetting> interface_costs;
   std::vector<Ipv6Prefix> announced_prefixes;
   std::vector<Ipv6Address> health_check_addresses;
+  bool has_stable_address = true;
+  std::string lan_interface;
   LogFormat log_format = LogFormat::kText;
 
   bool operator==(const Config&) const = default;

@@ -92,6 +92,8 @@ void check_consistency(const Config& config) {
   }
   if (!config.key_file.empty() && config.is_open) throw ConfigError("open: cannot be combined with key-file");
   if (config.interface_globs.empty()) throw ConfigError("interfaces: at least one name or glob is required");
+  if (!config.lan_interface.empty() && !config.has_stable_address)
+    throw ConfigError("lan-interface: cannot be combined with no-stable-address");
   for (const Ipv6Address& address : config.health_check_addresses) {
     const auto contains_address = [&](const Ipv6Prefix& prefix) { return prefix.contains({address, 128}); };
     if (std::none_of(config.announced_prefixes.begin(), config.announced_prefixes.end(), contains_address)) {

@@ -10,6 +10,7 @@ namespace vento {
 namespace {
 
 constexpr std::size_t kMaxSocketPathSize = 107;
+constexpr std::size_t kMaxInterfaceNameSize = 15;
 
 std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std::uint32_t maximum) {
   std::uint32_t value = 0;
@@ -121,6 +122,16 @@ constexpr auto kOptions = std::to_array<Option>({
     {"health-check", Kind::kList, "ADDRESS",
      "Address in an announced prefix that must answer ICMPv6 echo requests",
      apply_list<&Config::health_check_addresses, parse_probe_address>},
+    {"lan-interface", Kind::kScalar, "NAME", "Interface whose hosts get addresses in this node's stable /64",
+     [](Config& config, const OptionValues& values) {
+       if (values[0].size() > kMaxInterfaceNameSize)
+         throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxInterfaceNameSize));
+       config.lan_interface = values[0];
+     }},
+    {"no-stable-address", Kind::kSwitch, "", "Route locators only, and create no tunnel devices",
+     [](Config& config, const OptionValues& values) {
+       config.has_stable_address = parse_choice(values[0], "true", "false");
+     }},
     {"log-format", Kind::kScalar, "text|json", "Format of the log on standard error (default text)",
      [](Config& config, const OptionValues& values) {
        config.log_format = parse_choice(values[0], "text", "json") ? LogFormat::kJson : LogFormat::kText;

@@ -16,7 +16,7 @@ struct DirectDatagram {
 /// The host applies the fields in order: a datagram may acknowledge that a route has changed.
 struct DirectoryOutput {
   /// Another node has this node's key. The host stores this one instead, and changes the stable address.
-  std::optional<std::array<std::uint8_t, 32>> new_node_key;
+  std::optional<NodeKey> new_node_key;
   /// The locator to encapsulate to, by stable prefix. No value removes the route.
   std::map<Ipv6Prefix, std::optional<Ipv6Address>> routes;
   std::vector<DirectDatagram> datagrams;

@@ -10,8 +10,6 @@ namespace vento {
 
 /// The 56 bits that identify a stable /64.
 using StableId = std::uint64_t;
-/// An Ed25519 seed.
-using NodeKey = std::array<std::uint8_t, 32>;
 
 Ipv6Prefix get_stable_prefix(StableId id);
 Ipv6Address get_stable_address(StableId id);

@@ -7,6 +7,10 @@ namespace vento {
 bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
   Entry* entry = find_or_add_entry(id);
   if (entry == nullptr) return false;
+  if (entry->locator) {
+    install_route(id, *entry);
+    return true;
+  }
   entry->locator = locator;
   entry->route_expiry = context_.now + kTunnelRouteLifetime;
   entry->expiry = context_.now + kCorrespondentLifetime;

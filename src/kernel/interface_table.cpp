@@ -48,7 +48,8 @@ void KernelInterfaceTable::update_link(const LinkEntry& link) {
   const auto matches_name = [&](const std::string& glob) {
     return fnmatch(glob.c_str(), link.name.c_str(), 0) == 0;
   };
-  if (link.index == kLoopbackIndex || std::none_of(globs_.begin(), globs_.end(), matches_name)) {
+  const bool is_tunnel = link.name == kLookupDeviceName || link.name == kTunnelDeviceName;
+  if (link.index == kLoopbackIndex || is_tunnel || std::none_of(globs_.begin(), globs_.end(), matches_name)) {
     if (const MeshInterface* interface = find_interface(link.index))
       queue_address_change(Change::kRemove, *interface);
     remove_link(link.index);

@@ -75,10 +75,12 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
   switch (message.nlmsg_type) {
     case RTM_NEWLINK:
       if (const auto link = LinkEntry::parse_message(message)) interface_table_.update_link(*link);
+      ++counters_.link_change_count;
       have_links_changed_ = true;
       return false;
     case RTM_DELLINK:
       if (const auto link = LinkEntry::parse_message(message)) interface_table_.remove_link(link->index);
+      ++counters_.link_change_count;
       have_links_changed_ = true;
       return false;
     case RTM_NEWADDR:
@@ -87,6 +89,7 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
       if (!entry) return false;
       const bool is_present = message.nlmsg_type == RTM_NEWADDR;
       interface_table_.update_address(*entry, is_present);
+      if (!is_present && kStableSpace.contains({entry->address, 128})) return true;
       return KernelLocatorTable::is_locator(*entry) &&
              (is_present != locator_table_.has_locator(entry->address) ||
               (is_present && entry->valid_seconds == kInfiniteLifetime));
@@ -95,6 +98,7 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
     case RTM_DELROUTE: {
       const auto route = RouteEntry::parse_message(message);
       if (!route) return false;
+      if (message.nlmsg_type == RTM_DELROUTE && route->prefix == kStableSpace) return true;
       if (route->protocol == kRouteProtocol || route_table_.has_route(route->prefix)) return true;
       const MeshInterface* interface = interface_table_.find_interface(route->interface_index);
       return message.nlmsg_type == RTM_DELROUTE && route->protocol == RTPROT_KERNEL &&

@@ -21,6 +21,7 @@ struct KernelCounters {
   std::uint64_t reconciliation_count = 0;
   std::uint64_t netlink_overrun_count = 0;
   std::uint64_t netlink_failure_count = 0;
+  std::uint64_t link_change_count = 0;
 };
 
 class Kernel {

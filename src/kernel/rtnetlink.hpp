@@ -10,6 +10,8 @@ namespace vento {
 
 /// Marks the routes and rules of this daemon: `ip -6 route show proto 118`.
 inline constexpr std::uint8_t kRouteProtocol = 118;
+inline constexpr const char* kLookupDeviceName = "vento-lookup";
+inline constexpr const char* kTunnelDeviceName = "vento-stable";
 inline constexpr InterfaceIndex kLoopbackIndex = 1;
 inline constexpr std::uint32_t kInfiniteLifetime = UINT32_MAX;
 

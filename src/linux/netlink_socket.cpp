@@ -10,7 +10,7 @@
 namespace vento {
 namespace {
 
-constexpr std::size_t kMaxRequestSize = 256;
+constexpr std::size_t kMaxRequestSize = 768;
 /// The error replies to one batch must fit the default receive buffer.
 constexpr std::size_t kMaxBatchSize = 4096;
 /// The kernel fills at most 8 KiB per datagram unless the reader offers more.

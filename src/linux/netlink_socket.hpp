@@ -54,7 +54,7 @@ class NetlinkClient {
 
   [[nodiscard]] std::uint32_t get_port_id() const;
 
-  /// Queues a request of at most 256 bytes. The caller appends attributes before the next call.
+  /// Queues a request of at most 768 bytes. The caller appends attributes before the next call.
   template <typename Header>
   nlmsghdr& queue_request(std::uint16_t type, std::uint16_t flags, const Header& header) {
     nlmsghdr& message = start_message(type, flags);

@@ -26,8 +26,8 @@ struct NodeConfig {
   std::vector<Locator> inherited_locators;
   /// Routes that a previous daemon left in this kernel. The core replaces or removes each of them.
   std::vector<KernelRoute> inherited_routes;
-  /// An Ed25519 seed. Without it the node has no stable address and stores no directory records.
-  std::optional<std::array<std::uint8_t, 32>> node_key;
+  /// Without it the node has no stable address and stores no directory records.
+  std::optional<NodeKey> node_key;
 };
 
 /// The host applies the fields in order: a packet may acknowledge that a route or locator change is done.

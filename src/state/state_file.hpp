@@ -13,9 +13,6 @@
 
 namespace vento {
 
-/// An Ed25519 seed.
-using NodeKey = std::array<std::uint8_t, 32>;
-
 struct PersistentState {
   NodeKey node_key{};
   Bytes restart_hint;

@@ -48,6 +48,11 @@ void StateStore::set_restart_hint(Instant now, Bytes hint) {
   if (state_ != saved_state_) schedule_write(now + kHintWriteDelay);
 }
 
+void StateStore::set_node_key(Instant now, const NodeKey& node_key) {
+  state_.node_key = node_key;
+  schedule_write(now);
+}
+
 void StateStore::schedule_write(Instant earliest) {
   write_at_ =
       std::min(write_at_, std::max(earliest, bucket_full_at_ - (kWriteBurstSize - 1) * kWriteInterval));

@@ -14,6 +14,7 @@ class StateStore {
 
   [[nodiscard]] const PersistentState& get_state() const { return state_; }
   void set_restart_hint(Instant now, Bytes hint);
+  void set_node_key(Instant now, const NodeKey& node_key);
 
   /// Writes the file if that is due.
   void poll(Instant now);

@@ -1,0 +1,142 @@
+#include "tunnel_driver.hpp"
+
+#include "linux/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// A datagram may cost a signature, so a flood must not delay the link layer for long.
+constexpr int kMaxPacketsPerDispatch = 64;
+constexpr int kSocketBufferSize = 1 << 20;
+
+}  // namespace
+
+TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& kernel, EventLoop& event_loop,
+                           Logger& logger)
+    : directory_(directory),
+      config_(config),
+      kernel_(kernel),
+      event_loop_(event_loop),
+      logger_(logger),
+      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
+  set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  set_buffer_sizes(socket_, kSocketBufferSize);
+  check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
+                    "cannot bind UDP port " + std::to_string(kDirectoryPort));
+  event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
+}
+
+void TunnelDriver::poll(Instant now) {
+  const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
+  try {
+    if (std::exchange(needs_setup_, false) ||
+        previous.reconciliation_count != kernel_counters_.reconciliation_count) {
+      configure_kernel();
+    } else if (is_active() && previous.link_change_count != kernel_counters_.link_change_count) {
+      update_interfaces();
+      if (!config_.lan_interface.empty()) update_address();
+    }
+  } catch (const std::system_error& error) {
+    // A failure of a working tunnel may be a race with another program, so it gets one more attempt.
+    needs_setup_ = !std::exchange(has_failed_, true);
+    if (!needs_setup_) disable_tunnel(error.what());
+  }
+  if (advertiser_) advertiser_->poll(now);
+}
+
+Instant TunnelDriver::get_next_deadline() const {
+  if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
+    return {};
+  return advertiser_ ? advertiser_->get_next_deadline() : kNever;
+}
+
+void TunnelDriver::configure_kernel() {
+  if (!config_.has_stable_address) {
+    disable_tunnel("");
+    return;
+  }
+  // The filter precedes the tunnel device, which accepts packets as soon as it is up.
+  filter_ = std::make_unique<IngressFilter>();
+  update_interfaces();
+  close_lookup_device();
+  lookup_device_ = open_lookup_device(client_);
+  event_loop_.set_watch(lookup_device_.get(), POLLIN, [this] { receive_user_packets(); });
+  create_tunnel_device(client_);
+  table_.capture_stable_space();
+  update_address();
+  for (const auto& [prefix, locator] : table_.read_routes()) directory_.adopt_route(prefix, locator);
+  has_failed_ = false;
+  error_.clear();
+}
+
+void TunnelDriver::update_interfaces() {
+  std::set<InterfaceIndex> indexes;
+  for (const auto& [index, interface] : kernel_.get_interface_table().get_interfaces()) indexes.insert(index);
+  filter_->set_interfaces(std::move(indexes));
+}
+
+void TunnelDriver::update_address() {
+  const InterfaceIndex lan_index =
+      config_.lan_interface.empty() ? 0 : find_device(client_, config_.lan_interface);
+  table_.set_address(get_stable_address(directory_.get_id()), lan_index);
+  if (advertiser_ && advertiser_->get_index() != lan_index) advertiser_.reset();
+  if (lan_index == 0) {
+    if (!config_.lan_interface.empty())
+      logger_.log_warning("lan-interface: " + config_.lan_interface + " does not exist yet");
+    return;
+  }
+  if (!advertiser_) advertiser_ = std::make_unique<RouterAdvertiser>(event_loop_, lan_index);
+  advertiser_->set_prefix(get_stable_prefix(directory_.get_id()));
+}
+
+void TunnelDriver::close_lookup_device() {
+  event_loop_.remove_watch(lookup_device_.get());
+  lookup_device_ = FileDescriptor();
+}
+
+void TunnelDriver::disable_tunnel(const std::string& error) {
+  close_lookup_device();
+  advertiser_.reset();
+  remove_devices(client_);
+  if (std::exchange(error_, error) != error && !error.empty())
+    logger_.log_warning("stable addresses are unavailable, and locators are routed as usual: " + error);
+}
+
+void TunnelDriver::receive_user_packets() {
+  std::array<std::uint8_t, kTunnelMtu> buffer{};
+  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+    const ssize_t size = read(lookup_device_.get(), buffer.data(), buffer.size());
+    if (size < 0) {
+      needs_setup_ |= errno != EAGAIN;
+      return;
+    }
+    directory_.receive_user_packet(read_clock(), ByteSpan(buffer).first(size));
+  }
+}
+
+void TunnelDriver::receive_datagrams() {
+  std::array<std::uint8_t, kTunnelMtu> buffer{};
+  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+    const std::optional<Datagram> datagram = receive_datagram(socket_, buffer);
+    if (!datagram) return;
+    if (is_active()) directory_.receive_datagram(read_clock(), datagram->payload);
+  }
+}
+
+void TunnelDriver::apply_output(const DirectoryOutput& output) {
+  needs_setup_ |= output.new_node_key.has_value();
+  try {
+    if (is_active()) table_.change_routes(output.routes);
+  } catch (const std::system_error& error) {
+    logger_.log_warning(error.what());
+    needs_setup_ = true;
+    return;
+  }
+  // A failed send is a lost packet, which the directory or the transport protocol repeats.
+  for (const DirectDatagram& datagram : output.datagrams)
+    send_datagram(socket_, {.destination = datagram.locator, .payload = datagram.payload}, kDirectoryPort);
+  for (const Bytes& packet : output.packets)
+    std::ignore = write(lookup_device_.get(), packet.data(), packet.size());
+}
+
+}  // namespace vento

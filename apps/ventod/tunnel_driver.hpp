@@ -1,0 +1,60 @@
+// Connects the directory to the kernel: the devices, the ingress filter, the routes and the UDP socket.
+//
+// If the setup fails, the devices are removed and the node routes locators only. It still stores the records
+// of other nodes. Every reconciliation of the kernel state repeats the setup.
+#pragma once
+
+#include "config/config.hpp"
+#include "directory/directory.hpp"
+#include "kernel/kernel.hpp"
+#include "logger.hpp"
+#include "tunnel/ingress_filter.hpp"
+#include "tunnel/router_advertiser.hpp"
+#include "tunnel/tunnel_table.hpp"
+
+namespace vento {
+
+class TunnelDriver {
+ public:
+  /// Throws std::system_error if the directory's UDP port is in use.
+  TunnelDriver(Directory& directory, const Config& config, Kernel& kernel, EventLoop& event_loop,
+               Logger& logger);
+
+  /// Call before Node::poll.
+  void poll(Instant now);
+  void apply_output(const DirectoryOutput& output);
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
+  /// Says why the layer is not active although it is enabled.
+  [[nodiscard]] const std::string& get_error() const { return error_; }
+  [[nodiscard]] Directory& get_directory() const { return directory_; }
+
+ private:
+  void configure_kernel();
+  void update_interfaces();
+  void update_address();
+  void close_lookup_device();
+  void disable_tunnel(const std::string& error);
+  void receive_user_packets();
+  void receive_datagrams();
+
+  Directory& directory_;
+  const Config& config_;
+  Kernel& kernel_;
+  EventLoop& event_loop_;
+  Logger& logger_;
+  FileDescriptor socket_;
+  FileDescriptor lookup_device_;
+  NetlinkClient client_{NETLINK_ROUTE};
+  TunnelTable table_{client_};
+  std::unique_ptr<IngressFilter> filter_;
+  std::unique_ptr<RouterAdvertiser> advertiser_;
+  /// The values at the last poll.
+  KernelCounters kernel_counters_;
+  bool needs_setup_ = true;
+  bool has_failed_ = false;
+  std::string error_;
+};
+
+}  // namespace vento

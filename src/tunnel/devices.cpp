@@ -1,0 +1,95 @@
+#include "tunnel/devices.hpp"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <linux/if.h>
+#include <linux/if_tun.h>
+#include <sys/ioctl.h>
+
+namespace vento {
+namespace {
+
+/// Holds the burst of a fast TCP connection while its route is restored.
+constexpr std::uint32_t kLookupQueueLength = 4096;
+
+nlmsghdr& queue_link_request(NetlinkClient& client, std::uint16_t type, const char* name,
+                             std::uint16_t flags = 0, unsigned device_flags = 0) {
+  nlmsghdr& message =
+      client.queue_request(type, flags, ifinfomsg{.ifi_flags = device_flags, .ifi_change = device_flags});
+  mnl_attr_put_strz(&message, IFLA_IFNAME, name);
+  return message;
+}
+
+std::optional<LinkEntry> find_link(NetlinkClient& client, const char* name) {
+  std::optional<LinkEntry> link;
+  queue_link_request(client, RTM_GETLINK, name);
+  client.send_query([&](const nlmsghdr& reply) { link = LinkEntry::parse_message(reply); });
+  return link;
+}
+
+/// Without a link-local address the device sends no router solicitation and needs no duplicate detection.
+nlmsghdr& queue_activation(NetlinkClient& client, const char* name) {
+  nlmsghdr& message = queue_link_request(client, RTM_NEWLINK, name);
+  put_attribute(message, IFLA_MTU, kTunnelMtu);
+  nlattr* families = mnl_attr_nest_start(&message, IFLA_AF_SPEC);
+  nlattr* ipv6 = mnl_attr_nest_start(&message, AF_INET6);
+  put_attribute(message, IFLA_INET6_ADDR_GEN_MODE, std::uint8_t{IN6_ADDR_GEN_MODE_NONE});
+  mnl_attr_nest_end(&message, ipv6);
+  mnl_attr_nest_end(&message, families);
+  return queue_link_request(client, RTM_NEWLINK, name, 0, IFF_UP);
+}
+
+}  // namespace
+
+void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error) {
+  for (const int error : client.send_requests()) {
+    if (error != 0 && error != ignored_error)
+      throw std::system_error(error, std::generic_category(), context);
+  }
+}
+
+InterfaceIndex find_device(NetlinkClient& client, const std::string& name) {
+  return find_link(client, name.c_str()).value_or(LinkEntry{}).index;
+}
+
+FileDescriptor open_lookup_device(NetlinkClient& client) {
+  const std::string context = "cannot create a TUN device (needs CONFIG_TUN and access to /dev/net/tun)";
+  FileDescriptor device(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), context));
+  ifreq request{};
+  std::string_view(kLookupDeviceName).copy(request.ifr_name, IFNAMSIZ - 1);
+  request.ifr_flags = IFF_TUN | IFF_NO_PI;
+  check_system_call(ioctl(device.get(), TUNSETIFF, &request), context);
+  check_system_call(ioctl(device.get(), TUNSETPERSIST, 1), context);
+  put_attribute(queue_activation(client, kLookupDeviceName), IFLA_TXQLEN, kLookupQueueLength);
+  execute_requests(client, "cannot set the TUN device up");
+  return device;
+}
+
+void create_tunnel_device(NetlinkClient& client) {
+  const std::optional<LinkEntry> link = find_link(client, kTunnelDeviceName);
+  if (link && link->is_up) return;
+  if (!link) {
+    nlmsghdr& message = queue_link_request(client, RTM_NEWLINK, kTunnelDeviceName, NLM_F_CREATE);
+    nlattr* link_info = mnl_attr_nest_start(&message, IFLA_LINKINFO);
+    mnl_attr_put_strz(&message, IFLA_INFO_KIND, "vxlan");
+    nlattr* data = mnl_attr_nest_start(&message, IFLA_INFO_DATA);
+    put_attribute(message, IFLA_VXLAN_COLLECT_METADATA, std::uint8_t{1});
+    put_attribute(message, IFLA_VXLAN_LEARNING, std::uint8_t{0});
+    put_attribute(message, IFLA_VXLAN_UDP_ZERO_CSUM6_RX, std::uint8_t{1});
+    put_attribute(message, IFLA_VXLAN_PORT, htons(kTunnelPort));
+    mnl_attr_put(&message, IFLA_VXLAN_GPE, 0, "");
+    mnl_attr_nest_end(&message, data);
+    mnl_attr_nest_end(&message, link_info);
+    execute_requests(client, "cannot create a VXLAN-GPE device (needs CONFIG_VXLAN)");
+  }
+  queue_activation(client, kTunnelDeviceName);
+  execute_requests(client, "cannot set the VXLAN device up on UDP port " + std::to_string(kTunnelPort));
+}
+
+void remove_devices(NetlinkClient& client) {
+  for (const char* name : {kLookupDeviceName, kTunnelDeviceName})
+    queue_link_request(client, RTM_DELLINK, name);
+  client.send_requests();
+}
+
+}  // namespace vento

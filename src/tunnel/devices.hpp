@@ -1,0 +1,30 @@
+// The two devices of the stable address layer. Both outlive the daemon, so a restart interrupts no traffic.
+//
+//   vento-lookup  TUN. Receives the packets to stable addresses that have no route yet.
+//   vento-stable  VXLAN-GPE without a fixed peer. Each route through it names a locator.
+#pragma once
+
+#include "kernel/rtnetlink.hpp"
+
+namespace vento {
+
+inline constexpr std::uint16_t kDirectoryPort = kLinkPort + 1;
+inline constexpr std::uint16_t kTunnelPort = kLinkPort + 2;
+/// An Ethernet MTU less the IPv6, UDP and VXLAN headers. Path MTU discovery handles smaller links.
+inline constexpr std::uint32_t kTunnelMtu = 1500 - 56;
+
+/// Executes the queued requests. Throws std::system_error with `context` on any error but `ignored_error`.
+void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error = 0);
+
+/// Returns 0 if there is no such device.
+InterfaceIndex find_device(NetlinkClient& client, const std::string& name);
+
+/// These create their device if it is absent and set it up. They throw std::system_error with a message that
+/// names the missing kernel feature.
+FileDescriptor open_lookup_device(NetlinkClient& client);
+void create_tunnel_device(NetlinkClient& client);
+
+/// Removes both devices, and with them their addresses and routes.
+void remove_devices(NetlinkClient& client);
+
+}  // namespace vento

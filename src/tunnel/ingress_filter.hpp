@@ -1,0 +1,38 @@
+// The nftables table that keeps hosts outside the mesh away from the tunnel and the directory:
+//
+//   table inet vento {
+//     set mesh { type iface_index }
+//     chain input   { udp dport 26902-26903 iif != @mesh drop }
+//     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
+//     # In both chains, because VXLAN-GPE can also carry IPv4:
+//     meta nfproto ipv4 iifname "vento-stable" drop
+//   }
+#pragma once
+
+#include <set>
+
+#include "linux/netlink_socket.hpp"
+
+namespace vento {
+
+/// Every member throws std::system_error. The table stays in the kernel, like the tunnel that it protects.
+class IngressFilter {
+ public:
+  /// Atomically replaces the rules. The interfaces of a previous daemon stay until set_interfaces.
+  IngressFilter();
+
+  void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
+
+ private:
+  nlmsghdr& queue_request(int type, std::uint16_t flags);
+  void queue_batch_marker(std::uint16_t type);
+  void queue_chain(const char* name, std::uint32_t hook);
+  void read_interfaces();
+  void change_element(int type, InterfaceIndex index);
+  void commit_batch();
+
+  NetlinkClient client_;
+  std::set<InterfaceIndex> interfaces_;
+};
+
+}  // namespace vento

@@ -1,0 +1,34 @@
+// The addresses and routes of the stable address layer. Every member throws std::system_error.
+#pragma once
+
+#include <map>
+
+#include "tunnel/devices.hpp"
+
+namespace vento {
+
+/// `ip -6 route show proto 119`.
+inline constexpr std::uint8_t kTunnelRouteProtocol = kRouteProtocol + 1;
+
+class TunnelTable {
+ public:
+  explicit TunnelTable(NetlinkClient& client) : client_(client) {}
+
+  /// Finds the devices and routes the stable space to the lookup device. Call it before the other members.
+  void capture_stable_space();
+  /// Makes `address` the stable address, and routes its /64 to `lan_index` unless that is 0.
+  void set_address(const Ipv6Address& address, InterfaceIndex lan_index);
+  /// Returns the locator of each installed route.
+  std::map<Ipv6Prefix, Ipv6Address> read_routes();
+  /// No value removes a route.
+  void change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators);
+
+ private:
+  nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index);
+  void queue_address(std::uint16_t type, const AddressEntry& entry);
+
+  NetlinkClient& client_;
+  InterfaceIndex tunnel_index_ = 0;
+};
+
+}  // namespace vento
