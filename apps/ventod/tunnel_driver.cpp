@@ -8,6 +8,7 @@ namespace {
 /// A datagram may cost a signature, so a flood must not delay the link layer for long.
 constexpr int kMaxPacketsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
+constexpr Duration kFilterCheckInterval = 1s;
 
 }  // namespace
 
@@ -28,6 +29,10 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
 
 void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
+  if (is_active() && now >= next_filter_check_) {
+    next_filter_check_ = now + kFilterCheckInterval;
+    needs_setup_ |= !filter_->is_installed();
+  }
   try {
     if (std::exchange(needs_setup_, false) ||
         previous.reconciliation_count != kernel_counters_.reconciliation_count) {

@@ -52,6 +52,8 @@ class TunnelDriver {
   std::unique_ptr<RouterAdvertiser> advertiser_;
   /// The values at the last poll.
   KernelCounters kernel_counters_;
+  /// It is no deadline: the link layer wakes the daemon at least every 1.5 s.
+  Instant next_filter_check_{};
   bool needs_setup_ = true;
   bool has_failed_ = false;
   std::string error_;

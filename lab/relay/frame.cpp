@@ -39,6 +39,7 @@ FrameKind classify_packet(std::span<const std::uint8_t> packet) {
     return get_udp_port(quoted_header, packet) == kProbePort ? FrameKind::kProbe : FrameKind::kOther;
   }
   const auto port = get_udp_port(header, packet);
+  if (port == kDirectoryPort) return FrameKind::kControl;
   if (port == kFlowPort) return FrameKind::kFlow;
   return port == kProbePort ? FrameKind::kProbe : FrameKind::kOther;
 }

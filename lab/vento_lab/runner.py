@@ -1,7 +1,7 @@
 """Plays a scenario on a mesh from the cold start to the verdict."""
 
 from collections.abc import Callable
-from contextlib import closing
+from contextlib import ExitStack, closing
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -14,9 +14,11 @@ from .mesh import Mesh
 from .nodes import DaemonExitError
 from .scenario import Operation, Scenario
 from .shard import Shard, get_remote_hosts
+from .stable_probe import MergeProbe
 from .verdict import check_records
 
 _DISPLAY_INTERVAL_S = 0.25
+_MERGE_PROBE_POLL_INTERVAL_S = 0.01
 # Only the initial network namespace has this file. Its limit applies to all namespaces together.
 _NEIGHBOR_LIMIT_PATH = Path("/proc/sys/net/ipv6/neigh/default/gc_thresh3")
 # Each of a link's two interfaces has an entry for the peer and about three for multicast groups.
@@ -51,7 +53,7 @@ def _reject_remote_clones(scenario: Scenario, shard: Shard | None) -> None:
             raise LabError(f"clone_state at {event.at_s} s: its nodes are on different hosts")
 
 
-def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay) -> None:
+def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, resources: ExitStack) -> None:
     fault = CoordinatorFault(mesh) if options.kills_coordinator else None
     time_zero_s = options.settle_timeout_s if options.shard else mesh.record.get_time()
 
@@ -67,6 +69,11 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay) -> N
     max_delay_s = 0.0
     for event in mesh.scenario.events:
         wait_for_offset(event.at_s)
+        if event is mesh.scenario.events[-1] and not options.shard:
+            probe = resources.enter_context(closing(MergeProbe(mesh, event.operation)))
+            loop = BackgroundLoop(probe.exchange_packets, _MERGE_PROBE_POLL_INTERVAL_S)
+            resources.callback(loop.check_health)
+            resources.callback(loop.close)
         play_operation(event.operation)
         max_delay_s = max(max_delay_s, mesh.record.get_time() - time_zero_s - event.at_s)
     mesh.record.write_line("metric", name="max_event_delay_s", value=round(max_delay_s, 3))
@@ -95,7 +102,8 @@ def run_scenario(
             with closing(BackgroundLoop(display.print_progress, _DISPLAY_INTERVAL_S)):
                 mesh.wait_until_settled(options.settle_timeout_s - mesh.record.get_time())
                 inspect_mesh(mesh)
-                _play_events(mesh, options, display)
+                with ExitStack() as resources:
+                    _play_events(mesh, options, display, resources)
             inspect_mesh(mesh)
         except DaemonExitError as error:
             daemon_exit = error

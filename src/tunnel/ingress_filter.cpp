@@ -137,6 +137,11 @@ void IngressFilter::set_interfaces(std::set<InterfaceIndex> mesh_interfaces) {
   interfaces_ = std::move(mesh_interfaces);
 }
 
+bool IngressFilter::is_installed() {
+  queue_request(NFT_MSG_GETTABLE, 0);
+  return client_.send_query({}) != ENOENT;
+}
+
 nlmsghdr& IngressFilter::queue_request(int type, std::uint16_t flags) {
   nlmsghdr& message =
       client_.queue_request(NFNL_SUBSYS_NFTABLES << 8 | type, flags, nfgenmsg{.nfgen_family = NFPROTO_INET});

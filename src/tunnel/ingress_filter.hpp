@@ -22,6 +22,8 @@ class IngressFilter {
   IngressFilter();
 
   void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
+  /// A firewall reload may have removed the table.
+  bool is_installed();
 
  private:
   nlmsghdr& queue_request(int type, std::uint16_t flags);

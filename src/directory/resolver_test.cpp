@@ -1,0 +1,172 @@
+#include "directory/resolver.hpp"
+
+#include <gtest/gtest.h>
+
+#include "directory/clone_detector.hpp"
+#include "directory/move_notifier.hpp"
+#include "directory/user_packet.hpp"
+
+namespace vento {
+namespace {
+
+using State = Resolution::State;
+
+Ipv6Address make_locator(std::uint8_t position) { return {0xfd, 0x76, position}; }
+
+Bytes make_packet(StableId destination, std::size_t size = 100) {
+  Bytes packet(size, 0x60);
+  std::ranges::copy(get_stable_address(destination), &packet[24]);
+  return packet;
+}
+
+struct TestNode {
+  /// Nodes with equal `key` and different `position` are two incarnations of one owner.
+  TestNode(std::uint8_t key, std::uint8_t position)
+      : context(Instant(1s), kDefaultGroupSizes, 300s, {position}),
+        endpoint{context, {{key}, context.self, context.now}} {
+    endpoint.signer.set_locator(make_locator(position));
+  }
+
+  DirectoryOutput poll(Duration elapsed = {}) {
+    context.now += elapsed;
+    notifier.poll();
+    resolver.poll();
+    return std::exchange(endpoint.output, {});
+  }
+
+  /// Sends a packet to `owner` and returns its answer to the resulting search.
+  LocatorRecord request_answer(const TestNode& owner) {
+    resolver.handle_user_packet(make_packet(owner.id));
+    poll();
+    return owner.endpoint.signer.sign_answer(owner.context.now, endpoint.searches.back().nonce);
+  }
+
+  LocatorRecord move_to(std::uint8_t position) {
+    endpoint.signer.set_locator(make_locator(position));
+    notifier.start_updates();
+    return endpoint.signer.get_record();
+  }
+
+  Context context;
+  DirectoryEndpoint endpoint;
+  Resolver resolver{endpoint};
+  MoveNotifier notifier{endpoint, resolver};
+  CloneDetector clone_detector{endpoint};
+  StableId id = endpoint.signer.get_id();
+};
+
+struct ResolverTest : testing::Test {
+  TestNode client{1, 1};
+  TestNode server{2, 2};
+};
+
+TEST_F(ResolverTest, BufferedPacketsFollowTheRouteInOrder) {
+  const LocatorRecord answer = client.request_answer(server);
+  client.resolver.handle_user_packet(make_packet(server.id, 200));
+  client.resolver.handle_answer(answer);
+  const DirectoryOutput output = client.poll();
+  EXPECT_EQ(output.routes.at(get_stable_prefix(server.id)), make_locator(2));
+  EXPECT_EQ(output.packets, (std::vector{make_packet(server.id), make_packet(server.id, 200)}));
+}
+
+TEST_F(ResolverTest, AnswerWithAnyChangedByteIsRefused) {
+  const Bytes encoded = encode_message(client.request_answer(server));
+  for (std::size_t index = 0; index < encoded.size(); ++index) {
+    Bytes changed = encoded;
+    changed[index] ^= 1;
+    if (const auto answer = decode_message<LocatorRecord>(changed)) client.resolver.handle_answer(*answer);
+  }
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
+  EXPECT_GE(client.endpoint.counters.refused_message_count, 64U);
+}
+
+TEST_F(ResolverTest, AnswerSignedByAnotherKeyIsRefused) {
+  const LocatorRecord genuine = client.request_answer(server);
+  LocatorRecord answer = TestNode(3, 3).endpoint.signer.sign_answer(client.context.now, genuine.nonce);
+  client.resolver.handle_answer(answer);
+  answer.public_key = genuine.public_key;
+  client.resolver.handle_answer(answer);
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
+}
+
+TEST_F(ResolverTest, ReplayedRecordsChangeNothing) {
+  TestNode previous_server(2, 7);
+  const LocatorRecord old_answer = TestNode(3, 3).request_answer(previous_server);
+  const LocatorRecord answer = client.request_answer(server);
+  client.resolver.handle_answer(old_answer);
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
+
+  client.resolver.handle_answer(answer);
+  const LocatorRecord old_update = server.move_to(4);
+  client.resolver.handle_update(server.move_to(5));
+  client.resolver.handle_update(old_update);
+  for (int count = 0; count < 5; ++count) client.resolver.handle_update(previous_server.move_to(8));
+  EXPECT_EQ(client.poll().routes.at(get_stable_prefix(server.id)), make_locator(5));
+}
+
+TEST_F(ResolverTest, UnknownDestinationGetsAnErrorThatFitsTheMinimumMtu) {
+  client.resolver.handle_user_packet(make_packet(9, 1444));
+  EXPECT_TRUE(client.poll().packets.empty());
+  const std::vector<Bytes> errors = client.poll(kLookupTimeout).packets;
+  ASSERT_EQ(errors.size(), 1U);
+  EXPECT_EQ(errors[0].size(), 1280U);
+  EXPECT_TRUE(make_unreachable_error({}, errors[0]).empty());
+  EXPECT_EQ(client.resolver.resolve_id(9).state, State::kUnknown);
+}
+
+TEST_F(ResolverTest, ScanIsBoundedAndDisplacesNoCorrespondent) {
+  client.resolver.handle_answer(client.request_answer(server));
+  const std::size_t scan_size = kMaxCorrespondents + 100;
+  for (StableId id = 1; id <= scan_size; ++id) client.resolver.handle_user_packet(make_packet(id, 1024));
+  client.poll();
+  EXPECT_LE(client.endpoint.searches.size(), 256U);
+  EXPECT_GE(client.endpoint.counters.dropped_packet_count, scan_size - kMaxBufferedBytes / 1024);
+  client.poll(kLookupTimeout);
+  EXPECT_EQ(client.endpoint.counters.failed_lookup_count, kMaxCorrespondents - 1);
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kResolved);
+}
+
+TEST_F(ResolverTest, IdleEntryExpiresAlthoughItsOwnerAnswers) {
+  client.resolver.handle_answer(client.request_answer(server));
+  bool has_route = false;
+  for (Duration elapsed{}; elapsed <= kTunnelRouteLifetime + kCorrespondentLifetime; elapsed += 1s) {
+    const DirectoryOutput output = client.poll(1s);
+    for (const auto& [prefix, locator] : output.routes) has_route = locator.has_value();
+    ASSERT_EQ(has_route, elapsed + 1s < kTunnelRouteLifetime);
+    for (const DirectDatagram& datagram : output.datagrams) {
+      const auto message = decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{});
+      client.resolver.handle_answer(
+          server.endpoint.signer.sign_answer(server.context.now, message.query.value_or(Query{}).nonce));
+    }
+  }
+  EXPECT_TRUE(client.resolver.list_correspondents().empty());
+  EXPECT_EQ(client.resolver.get_next_deadline(), kNever);
+}
+
+TEST_F(ResolverTest, DrainIsHeldUntilTheCurrentRecordIsAcknowledged) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  server.poll();
+  const LocatorRecord update = server.move_to(4);
+  EXPECT_EQ(server.poll().datagrams.size(), 1U);
+  EXPECT_EQ(server.poll(kUpdateRetryInterval).datagrams.size(), 1U);
+  server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence - 1});
+  EXPECT_EQ(server.context.drain_hold_end, server.context.start_time + kMaxDrainHold);
+  server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence});
+  EXPECT_LE(server.context.drain_hold_end, server.context.now);
+}
+
+TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
+  TestNode clone(2, 9);
+  server.context.now += 10s;
+  const auto probe_node = [](TestNode& prober, const TestNode& other) {
+    prober.clone_detector.start_search();
+    return prober.clone_detector.handle_answer(
+        other.endpoint.signer.sign_answer(other.context.now, prober.endpoint.searches.back().nonce));
+  };
+  EXPECT_FALSE(probe_node(server, server));
+  EXPECT_FALSE(probe_node(server, clone));
+  EXPECT_TRUE(probe_node(clone, server));
+}
+
+}  // namespace
+}  // namespace vento

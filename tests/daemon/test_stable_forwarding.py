@@ -1,0 +1,128 @@
+"""Stable addresses in the kernel: devices, routes, the ingress filter and what happens without them."""
+
+import shutil
+import signal
+import subprocess
+
+import pytest
+from daemon_network import start_mesh, wait_until, wait_until_settled
+
+
+def get_stable_address(host):
+    return host.get_report("status")["stable_address"]
+
+
+def wait_until_reachable(source, target):
+    wait_until(lambda: source.send_ping(get_stable_address(target)))
+
+
+def test_only_first_packets_reach_the_daemon(chain):
+    wait_until_reachable(chain[0], chain[2])
+    captured_count = chain[0].get_counter("captured_packets")
+    assert " 0% packet loss" in chain[0].run_command(f"ping -Ac 20 {get_stable_address(chain[2])}").stdout
+    assert chain[0].get_counter("captured_packets") == captured_count > 0
+
+
+def test_stable_address_is_the_source_except_towards_locators(pair):
+    def get_source(destination):
+        return pair[0].query_ip(f"route get {destination}")[0]["prefsrc"]
+
+    pair[0].run_command("ip route add 2001:db8::/32 dev mesh-1")
+    assert get_source(get_stable_address(pair[1])) == get_source("2001:db8::1") == get_stable_address(pair[0])
+    assert get_source(pair[1].get_locator()) == pair[0].get_locator()
+
+
+def test_resolve_and_unknown_destination(chain):
+    wait_until_reachable(chain[0], chain[2])
+    assert chain[0].get_report("resolve", get_stable_address(chain[2]))["locator"] == chain[2].get_locator()
+    unknown = chain[0].run_ventoctl("resolve", "fc11::1")
+    assert unknown.returncode == 1 and "unknown" in unknown.stdout
+    invalid = chain[0].run_ventoctl("resolve", "fd76::1")
+    assert invalid.returncode == 2 and "ADDRESS: expected a stable address" in invalid.stderr
+    assert "Address unreachable" in chain[0].run_command("ping -c 1 fc12::1", check=False).stdout
+
+
+@pytest.mark.parametrize("link_index", [0, 1])
+def test_path_mtu_is_discovered(chain, link_index):
+    chain[link_index].run_command(f"ip link set mesh-{link_index + 1} mtu 1400")
+    chain[link_index + 1].run_command(f"ip link set mesh-{link_index} mtu 1400")
+    wait_until_reachable(chain[0], chain[2])
+    address = get_stable_address(chain[2])
+    wait_until(lambda: chain[0].send_ping(f"-s 1390 {address}"))
+    assert "mtu 1344" in chain[0].run_command(f"ip route get {address}").stdout
+
+
+def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pair):
+    outsider = network.add_host()
+    network.add_link(pair[0], outsider, "wan")
+    pair[0].run_command("ip address add 2001:db8::1/64 dev wan-2 nodad")
+    outsider.run_command("ip address add 2001:db8::2/64 dev wan-0 nodad")
+    outsider.run_command("ip route add fd76::/16 via 2001:db8::1")
+    outsider.run_command("ip link add name tunnel up type vxlan external gpe dstport 26903")
+    wait_until(lambda: outsider.send_ping(pair[0].get_locator()))
+
+    def count_accepted_packets(target):
+        address = get_stable_address(target)
+        encapsulation = f"encap ip6 id 1 dst {target.get_locator()} hoplimit 9"
+        outsider.run_command(f"ip route replace {address} {encapsulation} dev tunnel")
+        outsider.send_ping(address)
+        return target.query_ip("-s link show vento-stable")[0]["stats64"]["rx"]["packets"]
+
+    assert [count_accepted_packets(host) for host in pair] == [0, 0]
+    pair[0].stop_daemon()
+    pair[0].start_daemon("wan*")
+    wait_until(lambda: all(count_accepted_packets(host) for host in pair))
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "ip -6 route flush proto 119",
+        "ip address flush dev vento-stable",
+        "ip link set vento-stable down",
+        "ip link delete vento-stable",
+        "ip link delete vento-lookup",
+    ],
+)
+def test_removed_kernel_state_is_restored(pair, command):
+    wait_until_reachable(*pair)
+    pair[0].run_command(command)
+    wait_until_reachable(pair[1], pair[0])
+
+
+def test_flushed_ingress_filter_is_restored(pair):
+    pair[0].run_command("nft flush ruleset")
+    wait_until(lambda: "mesh-1" in pair[0].run_command("nft list ruleset").stdout)
+
+
+def test_missing_tun_device_is_reported_and_locators_work(network):
+    hosts = network.add_chain(2)
+    subprocess.run([*network.command_prefix, "mount", "-t", "tmpfs", "none", "/dev/net"], check=True)
+    start_mesh(hosts)
+    status = hosts[0].get_report("status")
+    assert status["stable_address"] is None and "CONFIG_TUN" in status["stable_address_error"]
+    assert any("CONFIG_TUN" in warning for warning in hosts[0].get_events("warning"))
+
+
+def test_layer_is_switched_off_and_on_by_reload(pair):
+    assert pair[0].reload_daemon("no-stable-address = true") is None
+    wait_until(lambda: "vento" not in pair[0].run_command("ip link").stdout)
+    assert get_stable_address(pair[0]) is None
+    assert pair[0].reload_daemon() is None
+    wait_until_reachable(*pair)
+
+
+def test_clone_gets_its_own_stable_address_and_keeps_it(network):
+    original, middle, clone = hosts = network.add_chain(3)
+    start_mesh([original, middle])
+    address = get_stable_address(original)
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    clone.start_daemon()
+    assert address in wait_until(lambda: clone.get_events("clone_detected"))[0]
+    new_address = get_stable_address(clone)
+    assert get_stable_address(original) == address != new_address
+    wait_until_reachable(original, clone)
+    clone.stop_daemon(signal.SIGKILL)
+    clone.start_daemon()
+    wait_until_settled(hosts)
+    assert get_stable_address(clone) == new_address

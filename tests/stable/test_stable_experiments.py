@@ -1,0 +1,36 @@
+"""Small versions of bench/run-stable. Each experiment raises an error if a connection is reset."""
+
+import pytest
+import stable_cases
+
+
+def test_connections_survive_migrations_and_divisions():
+    assert stable_cases.run_growth(1, endpoint_count=6, newcomer_count=24)["endpoint_moves"]
+
+
+def test_connections_survive_a_merge_that_moves_both_ends():
+    assert stable_cases.run_merge(1, (20, 8))["moved_endpoint_count"] == 4
+
+
+def test_connections_survive_a_split_repair():
+    assert stable_cases.run_split(1)["has_moved"]
+
+
+def test_connections_and_correspondents_survive_restarts():
+    assert stable_cases.run_restart(1)["correspondent_counts"] == [1, 1]
+
+
+def test_first_packets_arrive():
+    assert stable_cases.run_first_packet(1, 20)["lost_count"] == 0
+
+
+def test_server_moves_without_loss():
+    result = stable_cases.run_server_move(1, correspondent_count=20, group_size=8)
+    assert (result["has_moved"], result["correspondent_count"], result["lost_count"]) == (True, 20, 0)
+
+
+@pytest.mark.parametrize("kills_group", [False, True])
+def test_lookups_survive_the_loss_of_replicas(kills_group):
+    result = stable_cases.run_replica_failure(1, kills_group, node_count=16)
+    assert result["destroyed_record_count"] > 0
+    assert result["failed_count"] == 0
