@@ -48,9 +48,10 @@ void VoterManager::update_selection(const Membership& group) {
   if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
   if (is_rebalance) rebalance_time_ = kNever;
   needs_selection_ = false;
-  has_selected_ = true;
-  next_selection_ = context_.now + kVoterSelectionInterval;
+
   select_committee(group, !is_rebalance);
+  // A committee of one survives no failure, so it grows at the first opportunity.
+  next_selection_ = context_.now + (selected_paths_.size() > 1 ? kVoterSelectionInterval : Duration{});
   std::erase_if(absence_timers_, [&](const auto& entry) { return !is_selected(entry.first); });
   context_.request_pass();
 }

@@ -28,7 +28,7 @@ class VoterManager {
   /// A hand-over waits for `hand_over_delay`, which grows with the work that it would lose.
   void poll(const Membership& group, Duration hand_over_delay);
   /// Returns whether no other node could take this node's seat.
-  [[nodiscard]] bool is_irreplaceable() const { return has_selected_ && selected_paths_.empty(); }
+  [[nodiscard]] bool is_irreplaceable() const { return !needs_selection_ && selected_paths_.empty(); }
 
  private:
   /// A vertex at which the path to a child ends.
@@ -67,7 +67,6 @@ class VoterManager {
   Instant next_selection_{};
   Instant next_dismissal_{};
   bool needs_selection_ = true;
-  bool has_selected_ = false;
 };
 
 }  // namespace vento

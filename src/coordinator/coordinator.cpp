@@ -185,7 +185,8 @@ GroupView Coordinator::build_view() const {
                  .free_slot_count = static_cast<std::uint16_t>(allocator_.count_free_slots()),
                  .is_sparse = is_sparse(),
                  .is_minority = split_detector_.is_minority(),
-                 .is_closed = committed_table_.is_closed};
+                 .is_closed = committed_table_.is_closed,
+                 .lease_duration = services_.groups.get_longest_lease()};
   view.holder.merge_deadlines(table_.holder);
   return view;
 }

@@ -37,8 +37,8 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   }
   if (view.version <= group->view.version) return;
   view.holder.merge_deadlines(group->view.holder);
-  for (const Binding& binding : view.holder.bindings)
-    longest_lease_ = std::max(longest_lease_, binding.deadline - context_.now);
+  longest_lease_ =
+      std::clamp(view.lease_duration, longest_lease_, std::max(longest_lease_, kMaxLeaseDuration));
   group->view = std::move(view);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     if (neighbor != source) links_.request_transmission(neighbor);
@@ -48,6 +48,8 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
 
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
   for (auto& [id, group] : memberships_) {
+    // Links tend to return together, and the next may revive the group.
+    if (group.is_failed && !summaries_.contains(neighbor)) attach_group(id, group.level, kGrantPinTime);
     const MembershipSummary* peer = summary.find_membership(id);
     if (peer != nullptr ? group.routes.set_peer(neighbor, peer->handle)
                         : group.routes.remove_peer(neighbor)) {
@@ -162,9 +164,11 @@ void GroupSet::update_readiness(Membership& group) {
 }
 
 void GroupSet::update_failure(Membership& group) {
-  group.failure_timer.update(context_, group.routes.find_coordinator() == nullptr);
+  group.failure_timer.update(context_, !group.routes.has_quorum());
+  group.election_timer.update(context_, group.routes.find_coordinator() == nullptr);
   group.is_failed = group.view.is_minority || group.view.is_closed ||
-                    group.failure_timer.has_lasted(context_, kFailureDelay);
+                    group.failure_timer.has_lasted(context_, kFailureDelay) ||
+                    group.election_timer.has_lasted(context_, kMoveTimeout);
 }
 
 void GroupSet::originate_routes() {

@@ -37,11 +37,12 @@ struct Membership {
   bool is_real = false;
   /// A binding of this node or of another membership names this group.
   bool is_implied = false;
-  /// No coordinator is reachable, or it has given up the prefix.
+  /// No quorum is reachable, or the coordinator has given up the prefix.
   bool is_failed = false;
   bool has_had_peer = false;
   Instant pinned_until{};
   ConditionTimer failure_timer;
+  ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
 };

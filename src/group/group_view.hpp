@@ -80,9 +80,11 @@ struct GroupView {
   bool is_minority = false;
   /// The group grants and renews nothing any more.
   bool is_closed = false;
+  /// The longest lease that the coordinator knows of.
+  Duration lease_duration{};
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
-               is_closed)
+               is_closed, lease_duration)
 };
 
 struct MembershipSummary {

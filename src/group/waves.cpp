@@ -136,16 +136,17 @@ void Waves::add_local_contacts(const Membership& group, std::vector<Contact>& co
   const bool needs_identity =
       child == 0 || (group.level == 1 && !group.routes.is_bypassed(kAnchorDestination));
   const NetworkId network_id = groups_.get_ancestry(group.id).network.id;
-  const auto add_contacts = [&](const NodeSummary& summary, const Path& path) {
+  const auto add_contacts = [&](const NodeSummary& summary, const Path& path, bool is_slow) {
     if (summary.network.id != network_id) return;
     for (const MembershipSummary& other : summary.memberships) {
       if (other.level != group.level || other.id == group.id || !other.is_joinable) continue;
-      merge_contact(contacts, {other.id, other.free_slot_count, path, child, 0, needs_identity});
+      merge_contact(contacts, {other.id, other.free_slot_count, path, child, 0, needs_identity, is_slow});
     }
   };
-  add_contacts(own_summary_, {});
+  add_contacts(own_summary_, {}, false);
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
-    add_contacts(summary, {links_.get_neighbor(neighbor).incarnation});
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    add_contacts(summary, {info.incarnation}, info.round_trip_time >= kSlowRoundTrip);
   }
 }
 

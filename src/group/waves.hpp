@@ -31,9 +31,11 @@ struct Contact {
   std::uint8_t child_distance = 0;
   /// The move would probably leave a connectivity identity.
   bool needs_identity = false;
+  /// The last link of `path` is slow, so a move would put it inside a group.
+  bool is_slow = false;
 
   [[nodiscard]] bool is_valid() const { return child_distance <= path.size(); }
-  VENTO_FIELDS(group, free_slot_count, path, child, child_distance, needs_identity)
+  VENTO_FIELDS(group, free_slot_count, path, child, child_distance, needs_identity, is_slow)
 };
 
 struct WaveRequest {

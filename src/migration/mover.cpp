@@ -10,7 +10,7 @@ using Result = SlotReply::Result;
 void Mover::handle_order(MoveOrder order, const Path& return_path) {
   order.path = join_paths(context_.self, return_path, order.path);
   pending_order_ = std::move(order);
-  pending_order_expiry_ = context_.now + kRequestTimeout;
+  order_time_ = context_.now;
   context_.request_pass();
 }
 
@@ -50,7 +50,7 @@ void Mover::poll_order() {
   if (!pending_order_) return;
   const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
   if (!redirects_request && !(can_start() && context_.has_reached(next_request_))) {
-    if (context_.has_reached(pending_order_expiry_)) pending_order_.reset();
+    if (!was_ordered_within(kRequestTimeout)) pending_order_.reset();
     return;
   }
   MoveOrder order = *std::exchange(pending_order_, std::nullopt);

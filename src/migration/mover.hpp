@@ -63,6 +63,9 @@ class Mover {
   [[nodiscard]] std::string_view get_reason_name() const;
   /// Returns whether the last request ended with an exhausted address space, less than `interval` ago.
   [[nodiscard]] bool was_refused_within(Duration interval) const;
+  [[nodiscard]] bool was_ordered_within(Duration interval) const {
+    return order_time_ && !context_.has_reached(*order_time_ + interval);
+  }
   [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
 
  private:
@@ -89,7 +92,7 @@ class Mover {
   State state_ = State::kIdle;
   MoveOrder order_;
   std::optional<MoveOrder> pending_order_;
-  Instant pending_order_expiry_{};
+  std::optional<Instant> order_time_;
   SlotRequest request_;
   std::optional<PreviousLocator> next_previous_locator_;
   Instant reclaim_deadline_{};

@@ -20,7 +20,11 @@ bool RepairTimer::poll() {
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);
   }
-  // A node that was refused has a network next to it, and a second one would only be refused as well.
+  // A holder with a network next to it would have to merge again. A node that was refused there would be
+  // refused again.
+  if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
+      !failure_timer_.has_lasted(context_, kRepairDelay))
+    return false;
   if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {
     return false;

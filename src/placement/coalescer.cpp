@@ -32,7 +32,8 @@ void Coalescer::order_moves(const std::vector<Contact>& contacts) {
     const bool is_fuller =
         std::pair(free_count, contact.group) < std::pair(capacity - slot_count_, group_.id);
     const bool keeps_room = free_count >= slot_count_ + (capacity + 7) / 8;
-    if (is_fuller && keeps_room && (target == nullptr || free_count > target->free_slot_count))
+    if (!contact.is_slow && is_fuller && keeps_room &&
+        (target == nullptr || free_count > target->free_slot_count))
       target = &contact;
   }
   if (target == nullptr) return;

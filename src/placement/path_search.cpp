@@ -25,7 +25,8 @@ void PathSearch::handle_survey_reply(const SurveyReply& reply) {
   const std::size_t index = find_step(reply.group);
   for (const Contact& contact : reply.contacts) {
     // While division is possible, it is better than a move that leaves a connectivity identity.
-    const bool is_allowed = contact.child != 0 && (!contact.needs_identity || max_length_ > kShortPathLength);
+    const bool is_allowed = contact.child != 0 &&
+                            (!(contact.needs_identity || contact.is_slow) || max_length_ > kShortPathLength);
     if (is_allowed && find_step(contact.group) == steps_.size() && steps_.size() < kMaxSearchedGroups) {
       steps_.push_back({contact, index, join_paths(context_.self, steps_[index].path, contact.path)});
     }

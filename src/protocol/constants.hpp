@@ -83,7 +83,7 @@ inline constexpr std::size_t kLongPathLength = 32;
 inline constexpr std::size_t kMaxSearchedGroups = 1024;
 /// How long a coordinator assumes that a refusal still holds.
 inline constexpr Duration kRefusalLifetime = 3s;
-inline constexpr Duration kCoalesceDelay = 15s;
+inline constexpr Duration kCoalesceDelay = 600s;
 inline constexpr Duration kCoalesceInterval = 1800s;
 
 // Start, merge and split.

@@ -148,9 +148,9 @@ void RouteScope::replace_best(Destination destination, Entry& entry, std::option
   if (destination.kind == DestinationKind::kVoter) {
     const auto voters = list_routes(DestinationKind::kVoter);
     const auto highest = std::ranges::max_element(voters, {}, &Route::value);
-    coordinator_ = highest != voters.end() && VoterState::from_value((*highest)->value).coordinator_term != 0
-                       ? *highest
-                       : nullptr;
+    const auto state = VoterState::from_value(highest != voters.end() ? (*highest)->value : 0);
+    coordinator_ = state.coordinator_term != 0 ? *highest : nullptr;
+    has_quorum_ = state.has_quorum;
   }
   context_.request_pass();
 }

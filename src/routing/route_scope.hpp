@@ -100,6 +100,8 @@ class RouteScope {
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
+  /// Returns whether a reachable voter has a quorum.
+  [[nodiscard]] bool has_quorum() const { return has_quorum_; }
   /// Returns the paths that peers advertise. A peer has none if its own path leads through this node.
   [[nodiscard]] std::span<const Route> get_candidates(Destination destination) const;
   /// Returns whether every peer has a path to `destination` that avoids this node.
@@ -133,6 +135,7 @@ class RouteScope {
   std::vector<Route> origins_;
   /// Points into entries_.
   const Route* coordinator_ = nullptr;
+  bool has_quorum_ = false;
   /// Destinations to select again when their hold time ends.
   std::map<Destination, Instant> held_;
   std::map<NeighborId, Peer> peers_;
@@ -152,9 +155,15 @@ struct VoterState {
   std::uint64_t coordinator_term = 0;
   /// The voter asks to be replaced.
   bool is_departing = false;
+  /// The voter has routes to a majority, so a coordinator exists or can be elected.
+  bool has_quorum = false;
 
-  [[nodiscard]] std::uint64_t to_value() const { return coordinator_term << 1 | (is_departing ? 1 : 0); }
-  static VoterState from_value(std::uint64_t value) { return {value >> 1, (value & 1) != 0}; }
+  [[nodiscard]] std::uint64_t to_value() const {
+    return coordinator_term << 2 | (has_quorum ? 2 : 0) | (is_departing ? 1 : 0);
+  }
+  static VoterState from_value(std::uint64_t value) {
+    return {value >> 2, (value & 1) != 0, (value & 2) != 0};
+  }
 };
 
 }  // namespace vento
