@@ -24,8 +24,10 @@ struct Query {
 /// Carries a query down the hierarchy to the replicas of its target.
 struct Search {
   static constexpr MessageType kType = MessageType::kDirectorySearch;
-  /// The `level` that stands for all groups of the receiver. Level 0 is the receiver alone.
+  /// The `level` that stands for all groups of the receiver. Level 0 is the receiver and its neighbors.
   static constexpr std::uint8_t kWholeNetwork = kTopLevel + 1;
+  /// The `level` of a search that is not passed on.
+  static constexpr std::uint8_t kOwner = kTopLevel + 2;
 
   Query query;
   GroupId group = 0;

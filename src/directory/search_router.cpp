@@ -4,15 +4,15 @@
 #include "directory/rendezvous.hpp"
 
 namespace vento {
+namespace {
+
+constexpr int kMaxQueriedNeighbors = 4;
+
+}  // namespace
 
 void SearchRouter::start_search(const Query& query) {
-  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
-    const NeighborInfo& info = links_.get_neighbor(neighbor);
-    if (to_stable_id(info.node_id) != query.target) continue;
-    relay_.send_message({info.incarnation}, Search{query});
-    if (query.attempt == 0) return;
-  }
-  if (const Membership* group = find_own_group(groups_, 1)) search_group(query, *group, true);
+  if (send_to_adjacent_owner(query) && query.attempt == 0) return;
+  search_nearby_groups(query);
   search_network(query);
   for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
     if (!route->path.empty()) relay_.send_message(route->path, Search{query, 0, Search::kWholeNetwork});
@@ -20,11 +20,44 @@ void SearchRouter::start_search(const Query& query) {
 }
 
 void SearchRouter::forward_search(const Search& search) {
+  send_to_adjacent_owner(search.query);
   if (search.level == Search::kWholeNetwork) {
     search_network(search.query);
   } else if (const Membership* group = groups_.find_group(search.group);
              group != nullptr && group->level == search.level) {
     search_group(search.query, *group, true);
+  }
+}
+
+bool SearchRouter::send_to_adjacent_owner(const Query& query) {
+  bool has_sent = false;
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    if (to_stable_id(info.node_id) != query.target) continue;
+    relay_.send_message({info.incarnation}, Search{query, 0, Search::kOwner});
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+// The detour to a replica matters most where the path to the owner is short.
+void SearchRouter::search_nearby_groups(const Query& query) {
+  std::vector<GroupId> searched_groups;
+  if (const Membership* group = find_own_group(groups_, 1)) {
+    search_group(query, *group, true);
+    searched_groups.push_back(group->id);
+  }
+  int neighbor_count = 0;
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    if (summary.is_leaf) continue;
+    if (++neighbor_count > kMaxQueriedNeighbors) break;
+    Search search{query};
+    for (const MembershipSummary& group : summary.memberships) {
+      if (group.level != 1 || !group.is_preferred || contains(searched_groups, group.id)) continue;
+      search = {query, group.id, group.level};
+      searched_groups.push_back(group.id);
+    }
+    relay_.send_message({links_.get_neighbor(neighbor).incarnation}, search);
   }
 }
 

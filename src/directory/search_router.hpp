@@ -15,6 +15,8 @@ class SearchRouter {
   void forward_search(const Search& search);
 
  private:
+  bool send_to_adjacent_owner(const Query& query);
+  void search_nearby_groups(const Query& query);
   void search_network(const Query& query);
   void search_group(const Query& query, const Membership& group, bool includes_own_children);
 

@@ -112,6 +112,7 @@ void Host::start_daemon() {
   config.link.idle_interval_scale = settings_.idle_interval_scale;
   config.lease_duration = settings_.lease_duration;
   config.node_id = *disk_.node_id;
+  config.node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
   config.restart_hint = disk_.restart_hint;
   config.inherited_locators = kernel_.get_locators();
   config.inherited_routes = kernel_.get_routes();
