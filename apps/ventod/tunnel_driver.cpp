@@ -6,7 +6,7 @@ namespace vento {
 namespace {
 
 /// A datagram may cost a signature, so a flood must not delay the link layer for long.
-constexpr int kMaxPacketsPerDispatch = 64;
+constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
 
@@ -109,7 +109,7 @@ void TunnelDriver::disable_tunnel(const std::string& error) {
 
 void TunnelDriver::receive_user_packets() {
   std::array<std::uint8_t, kTunnelMtu> buffer{};
-  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+  for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
     const ssize_t size = read(lookup_device_.get(), buffer.data(), buffer.size());
     if (size < 0) {
       needs_setup_ |= errno != EAGAIN;
@@ -121,7 +121,7 @@ void TunnelDriver::receive_user_packets() {
 
 void TunnelDriver::receive_datagrams() {
   std::array<std::uint8_t, kTunnelMtu> buffer{};
-  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+  for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
     const std::optional<Datagram> datagram = receive_datagram(socket_, buffer);
     if (!datagram) return;
     if (is_active()) directory_.receive_datagram(read_clock(), datagram->payload);
