@@ -16,6 +16,11 @@ constexpr int kMaxClockDriftPercent = 1;
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
 constexpr std::uint32_t kMaxTailRepeatCount = 4;
+/// Below the acknowledgment delay of a fast link, so that a batch acknowledges the neighbor's batch.
+constexpr Duration kBatchInterval = 10ms;
+/// A quiet channel sends two messages at once. One message per interval keeps it busy.
+constexpr Duration kBacklogPerMessage = 2 * kBatchInterval;
+constexpr Duration kUnbatchedBacklog = 3 * kBatchInterval;
 
 }  // namespace
 
@@ -30,12 +35,23 @@ Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, boo
       pacer_(now, kDefaultCapacity),
       largest_received_at_(now),
       flush_at_(now),
+      backlog_end_(now),
       neighbor_(neighbor) {}
 
 bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key) {
   const bool is_accepted = get_sender(priority).enqueue_message(std::move(message), replacement_key);
   counters_.refused_message_count += is_accepted ? 0 : 1;
   return is_accepted;
+}
+
+bool Channel::request_transmission(Instant time) {
+  return time < std::exchange(produce_at_, std::min(produce_at_, time));
+}
+
+bool Channel::request_batched_transmission(Instant now) {
+  // Intervals end at the same instants on all channels, so that one poll serves them all.
+  const Instant interval_end = now + kBatchInterval - now.time_since_epoch() % kBatchInterval;
+  return request_transmission(backlog_end_ > now + kUnbatchedBacklog ? interval_end : Instant::min());
 }
 
 void Channel::request_probe(Instant now) {
@@ -91,7 +107,7 @@ void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, 
   if (fields.is_probe || !fields.segments.empty()) {
     const bool is_urgent =
         ++unacknowledged_packet_count_ >= kPacketsPerAcknowledgment || fields.is_probe || follows_gap;
-    flush_at_ = std::min(flush_at_, is_urgent ? now : now + kAckDelay);
+    flush_at_ = std::min(flush_at_, is_urgent ? now : now + quality_.get_ack_delay());
   }
 }
 
@@ -123,8 +139,9 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       quality_.record_round_trip(now, round_trip);
       capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
-      const Duration excluded_delay =
-          received_.contains(fields.number - 1) ? std::min(fields.ack_delay, kAckDelay) : fields.ack_delay;
+      const Duration excluded_delay = received_.contains(fields.number - 1)
+                                          ? std::min(fields.ack_delay, quality_.get_ack_delay())
+                                          : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
   }
@@ -183,13 +200,13 @@ void Channel::select_segments(Instant now, bool is_trial, SegmentBatch& batch) {
   bool is_higher_priority_due = false;
   for (const Priority priority : kPriorities) {
     if (is_higher_priority_due && credits_.is_starved(priority)) {
-      fill_batch(priority, batch);
+      fill_batch(now, priority, batch);
     }
     is_higher_priority_due |= get_send_time(priority) <= now;
   }
   for (const Priority priority : kPriorities) {
     if (is_trial || get_send_time(priority) <= now) {
-      fill_batch(priority, batch);
+      fill_batch(now, priority, batch);
       // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
       is_probe_due_ |=
           get_sender(priority).has_sendable_segment() &&
@@ -198,24 +215,25 @@ void Channel::select_segments(Instant now, bool is_trial, SegmentBatch& batch) {
   }
 }
 
-void Channel::fill_batch(Priority priority, SegmentBatch& batch) {
+void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   StreamSender& sender = get_sender(priority);
   const std::size_t initial_free_size = batch.free_size;
   sender.fill_batch(batch);
-  while (priority == Priority::kRouting && sender.is_drained() &&
-         std::exchange(is_transmission_requested_, false)) {
+  while (priority == Priority::kRouting && sender.is_drained() && produce_at_ <= now) {
+    produce_at_ = kNever;
     Bytes message = listener_.produce_message(neighbor_);
     if (message.empty()) {
       break;
     }
-    is_transmission_requested_ = true;
+    produce_at_ = Instant::min();
+    backlog_end_ = std::clamp(backlog_end_, now, now + kUnbatchedBacklog) + kBacklogPerMessage;
     enqueue_message(priority, std::move(message), 0);
     sender.fill_batch(batch);
   }
   const std::size_t size = initial_free_size - batch.free_size;
   credits_.spend_credit(priority, size);
   for (const Priority other : kPriorities) {
-    if (other > priority && has_data(other)) {
+    if (other > priority && get_data_time(other) <= now) {
       credits_.add_credit(other, size);
     }
   }
@@ -241,18 +259,21 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   }
 }
 
-bool Channel::has_data(Priority priority) const {
+Instant Channel::get_data_time(Priority priority) const {
   const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
-  return sender.has_sendable_segment() ||
-         (priority == Priority::kRouting && is_transmission_requested_ && sender.is_drained());
+  if (sender.has_sendable_segment()) {
+    return Instant::min();
+  }
+  return priority == Priority::kRouting && sender.is_drained() ? produce_at_ : kNever;
 }
 
 Instant Channel::get_send_time(Priority priority) const {
-  if (!has_data(priority) || flight_.size() >= kMaxFlightPacketCount ||
+  const Instant data_time = get_data_time(priority);
+  if (data_time == kNever || flight_.size() >= kMaxFlightPacketCount ||
       flight_size_ >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
     return kNever;
   }
-  return pacer_.get_release_time(priority);
+  return std::max(data_time, pacer_.get_release_time(priority));
 }
 
 Instant Channel::get_deadline() const {

@@ -29,7 +29,9 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
 
   bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key);
-  void request_transmission() { is_transmission_requested_ = true; }
+  /// Both return whether the time at which the listener is asked for a message became earlier.
+  bool request_transmission(Instant time);
+  bool request_batched_transmission(Instant now);
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
   void request_hello_report(Instant now);
@@ -65,8 +67,9 @@ class Channel {
   void update_pacer(Instant now);
   /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
-  void fill_batch(Priority priority, SegmentBatch& batch);
-  [[nodiscard]] bool has_data(Priority priority) const;
+  void fill_batch(Instant now, Priority priority, SegmentBatch& batch);
+  /// Returns from when `priority` has something to send.
+  [[nodiscard]] Instant get_data_time(Priority priority) const;
   /// Returns when `priority` may send its next segment; kNever if it has none or awaits an acknowledgment.
   [[nodiscard]] Instant get_send_time(Priority priority) const;
   StreamSender& get_sender(Priority priority) { return senders_[static_cast<std::size_t>(priority)]; }
@@ -92,13 +95,16 @@ class Channel {
   Instant largest_received_at_;
   /// When a packet is due even if it has no segment.
   Instant flush_at_;
+  /// From this time on, the listener is asked for kRouting messages.
+  Instant produce_at_ = kNever;
+  /// When a leaky bucket that counts the produced messages will be empty.
+  Instant backlog_end_;
   NeighborId neighbor_;
   int unacknowledged_packet_count_ = 0;
   int trial_packet_count_ = 0;
   /// The first packet is a probe, which completes the neighbor's handshake.
   bool is_probe_due_ = true;
   bool is_hello_report_due_ = false;
-  bool is_transmission_requested_ = false;
   bool has_stream_error_ = false;
 };
 

@@ -210,8 +210,15 @@ bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes messa
 }
 
 void LinkLayer::request_transmission(NeighborId neighbor) {
-  if (Peer* peer = state_->find_neighbor(neighbor)) {
-    peer->get_channel().request_transmission();
+  Peer* peer = state_->find_neighbor(neighbor);
+  if (peer != nullptr && peer->get_channel().request_transmission(Instant::min())) {
+    peer->update_deadline(state_->now);
+  }
+}
+
+void LinkLayer::request_batched_transmission(NeighborId neighbor) {
+  Peer* peer = state_->find_neighbor(neighbor);
+  if (peer != nullptr && peer->get_channel().request_batched_transmission(state_->now)) {
     peer->update_deadline(state_->now);
   }
 }

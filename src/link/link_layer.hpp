@@ -64,6 +64,9 @@ class LinkLayer {
   /// takes its position in the queue.
   bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0);
   void request_transmission(NeighborId neighbor);
+  /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
+  /// busy one it waits for the end of a batch interval, so that many changes share one packet.
+  void request_batched_transmission(NeighborId neighbor);
   /// `neighbor` must be up.
   [[nodiscard]] const NeighborInfo& get_neighbor(NeighborId neighbor) const;
 

@@ -110,6 +110,10 @@ Duration LinkQuality::get_retransmission_timeout() const {
                     kMaxRetransmissionTimeout);
 }
 
+Duration LinkQuality::get_ack_delay() const {
+  return std::max(kAckDelay, kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
+}
+
 float LinkQuality::get_round_trip_loss() const {
   return 1 - (1 - inbound_loss_.get_ratio()) * (1 - outbound_loss_.get_ratio());
 }

@@ -44,6 +44,8 @@ class LinkQuality {
   [[nodiscard]] Duration get_smoothed_round_trip() const { return smoothed_round_trip_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   [[nodiscard]] Duration get_retransmission_timeout() const;
+  /// Returns kAckDelay, or more if the neighbor's minimum retransmission timeout allows it.
+  [[nodiscard]] Duration get_ack_delay() const;
   /// The probability that a packet or its reply is lost.
   [[nodiscard]] float get_round_trip_loss() const;
   /// Whether enough packets were exchanged to tell a clean link from a lossy one.

@@ -157,7 +157,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, std::option
 
 void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination) {
   if (!is_exporting_) return;
-  if (peer.dirty.empty()) links_.request_transmission(neighbor);
+  if (peer.dirty.empty()) links_.request_batched_transmission(neighbor);
   const auto next = std::ranges::lower_bound(peer.dirty, destination);
   if (next == peer.dirty.end() || *next != destination) peer.dirty.insert(next, destination);
 }
