@@ -28,7 +28,7 @@ Route make_gateway_route(const Ipv6Prefix& prefix) {
   return route;
 }
 
-KernelTable::KernelTable(Context& context, const LinkLayer& links, const GroupSet& groups,
+KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
                          const std::vector<KernelRoute>& inherited_routes)
     : context_(context), links_(links), groups_(groups) {
   for (const KernelRoute& route : inherited_routes)
@@ -36,14 +36,17 @@ KernelTable::KernelTable(Context& context, const LinkLayer& links, const GroupSe
   std::ranges::sort(installed_routes_, {}, kGetPrefix);
 }
 
+KernelRoute KernelTable::make_route(const Ipv6Prefix& prefix, const Route& route) const {
+  if (route.next_hop == 0) return {prefix};
+  const NeighborInfo& neighbor = links_.get_neighbor(route.next_hop);
+  return {prefix, neighbor.interface_index, neighbor.address};
+}
+
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   std::vector<Entry> entries;
+  entries.reserve(installed_routes_.size());
   const auto add_entry = [&](const Ipv6Prefix& prefix, const Route& route) {
-    Entry& entry = entries.emplace_back(Entry{{prefix}, route.cost});
-    if (route.next_hop == 0) return;
-    const NeighborInfo& neighbor = links_.get_neighbor(route.next_hop);
-    entry.route.interface_index = neighbor.interface_index;
-    entry.route.gateway = neighbor.address;
+    entries.push_back({make_route(prefix, route), route.cost});
   };
   for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
     add_entry(Prefix{route->destination.id}.to_ipv6(), *route);
@@ -75,36 +78,94 @@ bool KernelTable::may_become_stale(const KernelRoute& route) const {
   if (!prefix || route.interface_index == 0) return false;
   if (prefix->level == kTopLevel) return true;
   const Prefix parent = prefix->get_ancestor(prefix->level + 1);
-  return std::ranges::any_of(inputs_, [&](const auto& input) { return std::get<Prefix>(input) == parent; });
+  return std::ranges::find(inputs_, parent, &Input::prefix) != inputs_.end();
 }
 
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
-  decltype(inputs_) inputs{{Prefix{}, 0, groups_.get_global_routes().get_forwarding_version()}};
+  const bool needs_full_update = update_inputs() || next_expiry_ <= context_.now;
+  for (auto& [id, group] : groups_.get_memberships()) {
+    const PositionSet changed = group.routes.take_changed_children();
+    if (needs_full_update || !group.is_ready || changed.none()) continue;
+    for (std::size_t position = 0; position < changed.size(); ++position) {
+      if (!changed[position]) continue;
+      for (const GroupAddress& address : group.addresses)
+        update_child(address.prefix, static_cast<Position>(position), replaced_routes, removed_routes);
+    }
+  }
+  if (needs_full_update) update_all_routes(replaced_routes, removed_routes);
+  context_.has_reached(next_expiry_);
+}
+
+bool KernelTable::update_inputs() {
+  const std::uint64_t version = groups_.get_global_routes().get_forwarding_version();
+  bool has_changed = std::exchange(global_version_, version) != version;
+  std::size_t count = 0;
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_ready) continue;
     for (const GroupAddress& address : group.addresses) {
-      inputs.emplace_back(address.prefix, group.handle, group.routes.get_forwarding_version());
+      const Input input{address.prefix, id, group.handle};
+      if (count == inputs_.size()) inputs_.emplace_back();
+      has_changed |= std::exchange(inputs_[count++], input) != input;
     }
   }
-  if (inputs == inputs_ && !context_.has_reached(next_expiry_)) return;
-  inputs_ = std::move(inputs);
-  next_expiry_ = kNever;
+  has_changed |= count != inputs_.size();
+  inputs_.resize(count);
+  return has_changed;
+}
 
+const Route* KernelTable::find_child_route(const Prefix& parent, Position position) const {
+  const Route* best = nullptr;
+  for (const Input& input : inputs_) {
+    if (input.prefix != parent) continue;
+    const Route* route =
+        groups_.find_group(input.group)->routes.find_route({DestinationKind::kChild, position});
+    if (route == nullptr || (parent.level == 1 && route->next_hop == 0)) continue;
+    if (best == nullptr || route->cost < best->cost) best = route;
+  }
+  return best;
+}
+
+void KernelTable::update_child(const Prefix& parent, Position position,
+                               std::vector<KernelRoute>& replaced_routes,
+                               std::vector<Ipv6Prefix>& removed_routes) {
+  const Ipv6Prefix prefix = parent.get_child(position).to_ipv6();
+  auto installed = std::ranges::lower_bound(installed_routes_, prefix, {}, kGetPrefix);
+  const bool is_known = installed != installed_routes_.end() && installed->route.prefix == prefix;
+  if (const Route* best = find_child_route(parent, position)) {
+    const KernelRoute route = make_route(prefix, *best);
+    if (!is_known) installed = installed_routes_.emplace(installed);
+    if (installed->route != route) replaced_routes.push_back(route);
+    *installed = {route};
+  } else if (is_known && (installed->is_inherited || may_become_stale(installed->route))) {
+    mark_stale(*installed);
+  } else if (is_known) {
+    removed_routes.push_back(prefix);
+    installed_routes_.erase(installed);
+  }
+}
+
+void KernelTable::mark_stale(InstalledRoute& installed) {
+  installed.expiry = std::min(installed.expiry, context_.now + kStaleRouteLifetime);
+  // Expiries are rounded up so that they share recomputations.
+  next_expiry_ = std::min(next_expiry_, installed.expiry + kStaleRouteLifetime / 8);
+}
+
+void KernelTable::update_all_routes(std::vector<KernelRoute>& replaced_routes,
+                                    std::vector<Ipv6Prefix>& removed_routes) {
+  next_expiry_ = kNever;
+  const std::vector<Entry> entries = compute_routes();
   const std::vector<InstalledRoute> previous_routes = std::exchange(installed_routes_, {});
-  installed_routes_.reserve(previous_routes.size());
-  const auto withdraw_route = [&](InstalledRoute installed) {
-    installed.expiry = std::min(installed.expiry, context_.now + kStaleRouteLifetime);
+  installed_routes_.reserve(entries.size());
+  const auto withdraw_route = [&](const InstalledRoute& installed) {
     if (installed.expiry > context_.now && (installed.is_inherited || may_become_stale(installed.route))) {
-      // Expiries are rounded up so that they share recomputations.
-      next_expiry_ = std::min(next_expiry_, installed.expiry + kStaleRouteLifetime / 8);
-      installed_routes_.push_back(installed);
+      mark_stale(installed_routes_.emplace_back(installed));
     } else {
       removed_routes.push_back(installed.route.prefix);
     }
   };
   auto previous = previous_routes.begin();
-  for (const Entry& entry : compute_routes()) {
+  for (const Entry& entry : entries) {
     for (; previous != previous_routes.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_route(*previous);
     const bool is_known = previous != previous_routes.end() && previous->route.prefix == entry.route.prefix;
@@ -113,7 +174,6 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
     installed_routes_.push_back({entry.route});
   }
   std::for_each(previous, previous_routes.end(), withdraw_route);
-  context_.has_reached(next_expiry_);
 }
 
 }  // namespace vento

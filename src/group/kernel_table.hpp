@@ -17,7 +17,7 @@ class KernelTable {
     std::uint32_t cost = 0;
   };
 
-  KernelTable(Context& context, const LinkLayer& links, const GroupSet& groups,
+  KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
               const std::vector<KernelRoute>& inherited_routes);
 
   /// Appends the changes since the last call.
@@ -33,15 +33,33 @@ class KernelTable {
     bool is_inherited = false;
   };
 
+  /// A prefix under which the children of a group are installed.
+  struct Input {
+    Prefix prefix;
+    GroupId group = 0;
+    std::uint32_t handle = 0;
+
+    bool operator==(const Input&) const = default;
+  };
+
+  [[nodiscard]] KernelRoute make_route(const Ipv6Prefix& prefix, const Route& route) const;
   [[nodiscard]] bool may_become_stale(const KernelRoute& route) const;
+  /// Returns whether the inputs changed.
+  bool update_inputs();
+  /// Returns the cheapest route to the child `position` of `parent` in any group that has this prefix.
+  [[nodiscard]] const Route* find_child_route(const Prefix& parent, Position position) const;
+  void update_child(const Prefix& parent, Position position, std::vector<KernelRoute>& replaced_routes,
+                    std::vector<Ipv6Prefix>& removed_routes);
+  void update_all_routes(std::vector<KernelRoute>& replaced_routes, std::vector<Ipv6Prefix>& removed_routes);
+  void mark_stale(InstalledRoute& installed);
 
   Context& context_;
   const LinkLayer& links_;
-  const GroupSet& groups_;
+  GroupSet& groups_;
   /// Sorted by prefix.
   std::vector<InstalledRoute> installed_routes_;
-  /// The input of the last computation: each prefix with the handle and forwarding version of its scope.
-  std::vector<std::tuple<Prefix, std::uint32_t, std::uint64_t>> inputs_;
+  std::vector<Input> inputs_;
+  std::uint64_t global_version_ = 0;
   Instant next_expiry_{};
 };
 

@@ -144,6 +144,8 @@ void RouteScope::replace_best(Destination destination, Entry& entry, std::option
   const bool has_same_hop =
       best && entry.best && best->next_hop == entry.best->next_hop && best->value == entry.best->value;
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
+  if (destination.kind == DestinationKind::kChild && !has_same_hop)
+    changed_children_.set(static_cast<Position>(destination.id));
   entry.best = std::move(best);
   if (destination.kind == DestinationKind::kVoter) {
     const auto voters = list_routes(DestinationKind::kVoter);

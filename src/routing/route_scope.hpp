@@ -8,6 +8,7 @@
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
 #pragma once
 
+#include <bitset>
 #include <map>
 #include <optional>
 
@@ -63,6 +64,8 @@ struct ScopeUpdate {
   VENTO_FIELDS(handle, routes, is_complete)
 };
 
+using PositionSet = std::bitset<1U << 8 * sizeof(Position)>;
+
 class RouteScope {
  public:
   struct Peer {
@@ -95,6 +98,8 @@ class RouteScope {
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
+  /// Returns the positions of the children whose next hop or holder has changed since the last call.
+  PositionSet take_changed_children() { return std::exchange(changed_children_, {}); }
 
   [[nodiscard]] const Route* find_route(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
@@ -142,6 +147,7 @@ class RouteScope {
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
+  PositionSet changed_children_;
   bool is_exporting_ = false;
   bool is_synchronized_ = false;
 };
