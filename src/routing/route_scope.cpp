@@ -7,8 +7,12 @@ std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
 
+bool is_exportable(const Route& route, const RouteScope::Peer& peer) {
+  return route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
+}
+
 bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& peer) {
-  return route && route->path.size() < kMaxPathLength && !contains(route->path, peer.incarnation);
+  return route && is_exportable(*route, peer);
 }
 
 }  // namespace
@@ -26,8 +30,9 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
 bool RouteScope::remove_peer(NeighborId neighbor) {
   if (peers_.erase(neighbor) == 0) return false;
   for (auto& [destination, entry] : entries_) {
-    if (std::erase_if(entry.candidates, [&](const Route& route) { return route.next_hop == neighbor; }) > 0) {
-      select_route(destination);
+    if (std::erase_if(entry->candidates, [&](const Route& route) { return route.next_hop == neighbor; }) >
+        0) {
+      select_route(destination, *entry);
     }
   }
   return true;
@@ -37,7 +42,7 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
   peer->second.link_cost = links_.get_neighbor(neighbor).cost;
-  for (const auto& [destination, entry] : entries_) select_route(destination);
+  for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }
 
 void RouteScope::enable_export() {
@@ -47,7 +52,7 @@ void RouteScope::enable_export() {
 
 void RouteScope::start_export(NeighborId neighbor, Peer& peer) {
   for (const auto& [destination, entry] : entries_) {
-    if (is_exportable(entry.best, peer)) peer.dirty.push_back(destination);
+    if (is_exportable(entry->best, peer)) peer.dirty.push_back(destination);
   }
   links_.request_transmission(neighbor);
 }
@@ -64,7 +69,7 @@ void RouteScope::set_origins(DestinationKind kind, std::span<const Route> origin
     origins_.push_back(origin);
     changed.push_back(origin.destination);
   }
-  for (const Destination destination : changed) select_route(destination);
+  for (const Destination destination : changed) select_route(destination, add_entry(destination));
 }
 
 void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t transit_penalty) {
@@ -74,7 +79,7 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   for (const auto& [destination, entry] : entries_) {
     if (!(destination == kAnchorDestination ? anchor_changed : transit_changed)) continue;
     for (auto& [neighbor, peer] : peers_) {
-      if (is_exportable(entry.best, peer)) mark_dirty(neighbor, peer, destination);
+      if (is_exportable(entry->best, peer)) mark_dirty(neighbor, peer, destination);
     }
   }
 }
@@ -86,22 +91,31 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
-    if (!entries_.contains(destination) && (!is_usable || entries_.size() >= kMaxDestinationsPerScope))
+    if ((!is_usable || entries_.size() >= kMaxDestinationsPerScope) && !entries_.contains(destination))
       continue;
-    auto& candidates = entries_[destination].candidates;
-    std::erase_if(candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
+    Entry& entry = add_entry(destination);
+    std::erase_if(entry.candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
     if (is_usable) {
       route.next_hop = neighbor;
-      route.path.reserve(route.path.size() + 1);
       route.path.insert(route.path.begin(), peer->second.incarnation);
-      candidates.push_back(std::move(route));
+      entry.candidates.push_back(std::move(route));
     }
-    select_route(destination);
+    select_route(destination, entry);
   }
 }
 
-void RouteScope::select_route(Destination destination) {
-  Entry& entry = entries_[destination];
+RouteScope::Entry* RouteScope::find_entry(Destination destination) const {
+  const auto entry = entries_.find(destination);
+  return entry != entries_.end() ? entry->second.get() : nullptr;
+}
+
+RouteScope::Entry& RouteScope::add_entry(Destination destination) {
+  std::unique_ptr<Entry>& entry = entries_[destination];
+  if (!entry) entry = std::make_unique<Entry>();
+  return *entry;
+}
+
+void RouteScope::select_route(Destination destination, Entry& entry) {
   const std::uint32_t previous_cost = entry.best ? entry.best->cost : kMaxCost;
   const NeighborId previous_hop = entry.best ? entry.best->next_hop : 0;
   if (context_.now >= entry.hold_end) entry.feasible_cost = previous_cost;
@@ -127,34 +141,42 @@ void RouteScope::select_route(Destination destination) {
 
   if (selected_cost > previous_cost) entry.hold_end = context_.now + kRouteHoldTime;
   if (infeasible_cost < selected_cost || selected == nullptr) held_[destination] = entry.hold_end;
-  std::optional<Route> best;
   if (selected != nullptr) {
-    best = *selected;
-    best->cost = selected_cost;
     entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
     entry.feasible_value = selected->value;
   }
-  if (best != entry.best) replace_best(destination, entry, std::move(best));
+  if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
 }
 
-void RouteScope::replace_best(Destination destination, Entry& entry, std::optional<Route> best) {
+void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost) {
+  const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
+                            best->value == entry.best->value;
+  if (has_same_hop && cost == entry.best->cost && best->path == entry.best->path &&
+      best->detail == entry.best->detail)
+    return;
   for (auto& [neighbor, peer] : peers_) {
-    if (is_exportable(entry.best, peer) || is_exportable(best, peer)) mark_dirty(neighbor, peer, destination);
+    if (is_exportable(entry.best, peer) || (best != nullptr && is_exportable(*best, peer)))
+      mark_dirty(neighbor, peer, destination);
   }
-  const bool has_same_hop =
-      best && entry.best && best->next_hop == entry.best->next_hop && best->value == entry.best->value;
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_hop)
     changed_children_.set(static_cast<Position>(destination.id));
-  entry.best = std::move(best);
-  if (destination.kind == DestinationKind::kVoter) {
-    const auto voters = list_routes(DestinationKind::kVoter);
-    const auto highest = std::ranges::max_element(voters, {}, &Route::value);
-    const auto state = VoterState::from_value(highest != voters.end() ? (*highest)->value : 0);
-    coordinator_ = state.coordinator_term != 0 ? *highest : nullptr;
-    has_quorum_ = state.has_quorum;
+  if (best != nullptr) {
+    entry.best = *best;
+    entry.best->cost = cost;
+  } else {
+    entry.best.reset();
   }
+  if (destination.kind == DestinationKind::kVoter) select_coordinator();
   context_.request_pass();
+}
+
+void RouteScope::select_coordinator() {
+  const auto voters = list_routes(DestinationKind::kVoter);
+  const auto highest = std::ranges::max_element(voters, {}, &Route::value);
+  const auto state = VoterState::from_value(highest != voters.end() ? (*highest)->value : 0);
+  coordinator_ = state.coordinator_term != 0 ? *highest : nullptr;
+  has_quorum_ = state.has_quorum;
 }
 
 void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination) {
@@ -169,11 +191,13 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_exporting_ || found == peers_.end()) return true;
   Peer& peer = found->second;
+  if (peer.dirty.empty() && peer.is_complete) return true;
   ScopeUpdate update{.handle = peer.handle};
+  update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
-    const auto entry = entries_.find(peer.dirty.back());
-    if (entry != entries_.end() && is_exportable(entry->second.best, peer)) {
-      Route& route = update.routes.emplace_back(*entry->second.best);
+    const Route* best = find_route(peer.dirty.back());
+    if (best != nullptr && is_exportable(*best, peer)) {
+      Route& route = update.routes.emplace_back(*best);
       route.cost =
           add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
     } else {
@@ -195,8 +219,8 @@ void RouteScope::poll() {
     if (context_.has_reached(hold_end)) expired.push_back(destination);
   }
   for (const Destination destination : expired) {
-    select_route(destination);
-    const Entry& entry = entries_.at(destination);
+    Entry& entry = add_entry(destination);
+    select_route(destination, entry);
     if (!context_.has_reached(entry.hold_end)) continue;
     held_.erase(destination);
     if (!entry.best && entry.candidates.empty()) entries_.erase(destination);
@@ -204,8 +228,8 @@ void RouteScope::poll() {
 }
 
 const Route* RouteScope::find_route(Destination destination) const {
-  const auto entry = entries_.find(destination);
-  return entry != entries_.end() && entry->second.best ? &*entry->second.best : nullptr;
+  const Entry* entry = find_entry(destination);
+  return entry != nullptr && entry->best ? &*entry->best : nullptr;
 }
 
 std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
@@ -213,14 +237,14 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
   routes.reserve(kMaxVoters + 1);
   for (auto entry = entries_.lower_bound({kind}); entry != entries_.end() && entry->first.kind == kind;
        ++entry) {
-    if (entry->second.best) routes.push_back(&*entry->second.best);
+    if (entry->second->best) routes.push_back(&*entry->second->best);
   }
   return routes;
 }
 
 std::span<const Route> RouteScope::get_candidates(Destination destination) const {
-  const auto entry = entries_.find(destination);
-  return entry == entries_.end() ? std::span<const Route>() : entry->second.candidates;
+  const Entry* entry = find_entry(destination);
+  return entry == nullptr ? std::span<const Route>() : entry->candidates;
 }
 
 }  // namespace vento

@@ -9,7 +9,8 @@
 #pragma once
 
 #include <bitset>
-#include <map>
+#include <boost/container/flat_map.hpp>
+#include <memory>
 #include <optional>
 
 #include "address/ipv6.hpp"
@@ -77,6 +78,8 @@ class RouteScope {
     bool is_complete = false;
   };
 
+  using PeerMap = boost::container::flat_map<NeighborId, Peer>;
+
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
 
   /// Adds a peer, or restarts the exchange if its `handle` changed. Returns whether it did either.
@@ -113,7 +116,7 @@ class RouteScope {
   [[nodiscard]] bool is_bypassed(Destination destination) const {
     return get_candidates(destination).size() == peers_.size();
   }
-  [[nodiscard]] const std::map<NeighborId, Peer>& get_peers() const { return peers_; }
+  [[nodiscard]] const PeerMap& get_peers() const { return peers_; }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Changes whenever the next hop or holder of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
@@ -129,21 +132,24 @@ class RouteScope {
     Instant hold_end{};
   };
 
-  void select_route(Destination destination);
-  void replace_best(Destination destination, Entry& entry, std::optional<Route> best);
+  [[nodiscard]] Entry* find_entry(Destination destination) const;
+  Entry& add_entry(Destination destination);
+  void select_route(Destination destination, Entry& entry);
+  void select_coordinator();
+  void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
   void start_export(NeighborId neighbor, Peer& peer);
 
   Context& context_;
   LinkLayer& links_;
-  std::map<Destination, Entry> entries_;
+  boost::container::flat_map<Destination, std::unique_ptr<Entry>> entries_;
   std::vector<Route> origins_;
   /// Points into entries_.
   const Route* coordinator_ = nullptr;
   bool has_quorum_ = false;
   /// Destinations to select again when their hold time ends.
-  std::map<Destination, Instant> held_;
-  std::map<NeighborId, Peer> peers_;
+  boost::container::flat_map<Destination, Instant> held_;
+  PeerMap peers_;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;

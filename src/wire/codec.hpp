@@ -36,6 +36,8 @@ using Tag = protozero::pbf_tag_type;
 /// Larger times are malformed, so that arithmetic on a decoded time cannot overflow.
 inline constexpr std::uint64_t kMaxMicroseconds = 1ULL << 56;
 
+inline constexpr std::size_t kInitialBufferSize = 256;
+
 template <Record T>
 void write_fields(pbf_writer& writer, const T& record);
 template <Record T>
@@ -70,6 +72,7 @@ template <Record T>
 void write_field(pbf_writer& writer, Tag tag, const T& field) {
   // A nested pbf_writer would omit a record whose members are all zero.
   std::string buffer;
+  buffer.reserve(codec::kInitialBufferSize);
   pbf_writer nested(buffer);
   write_fields(nested, field);
   writer.add_message(tag, buffer);
@@ -119,6 +122,8 @@ void read_field(pbf_reader& reader, std::array<std::uint8_t, Size>& field) {
 inline void read_field(pbf_reader& reader, std::vector<std::uint64_t>& field) {
   require(reader.wire_type() == pbf_wire_type::length_delimited);
   const auto range = reader.get_packed_fixed64();
+  // The receiver of a path prepends the sender.
+  field.reserve(range.size() + 1);
   field.assign(range.begin(), range.end());
 }
 template <Record T>
@@ -159,6 +164,7 @@ void read_fields(pbf_reader reader, T& record) {
 template <codec::Record T>
 Bytes encode_message(const T& message) {
   std::string buffer;
+  buffer.reserve(codec::kInitialBufferSize);
   protozero::pbf_writer writer(buffer);
   codec::write_fields(writer, message);
   return {buffer.begin(), buffer.end()};
