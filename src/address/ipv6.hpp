@@ -2,10 +2,12 @@
 #pragma once
 
 #include <array>
+#include <boost/endian/conversion.hpp>
 #include <compare>
 #include <cstdint>
 #include <optional>
 #include <string>
+#include <tuple>
 
 namespace vento {
 
@@ -16,7 +18,13 @@ struct Ipv6Prefix {
   std::uint8_t length = 0;
 
   [[nodiscard]] bool contains(const Ipv6Prefix& other) const;
-  auto operator<=>(const Ipv6Prefix&) const = default;
+  /// Orders like the bytes, without a call to memcmp.
+  [[nodiscard]] auto get_sort_key() const {
+    return std::tuple(boost::endian::load_big_u64(address.data()), boost::endian::load_big_u64(&address[8]),
+                      length);
+  }
+  bool operator==(const Ipv6Prefix&) const = default;
+  auto operator<=>(const Ipv6Prefix& other) const { return get_sort_key() <=> other.get_sort_key(); }
 };
 
 /// All locators: fd76::/16.
