@@ -2,6 +2,8 @@
 
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
+# One translation unit per module. OFF makes a rebuild after a small edit faster, and a full build slower.
+UNITY_BUILD ?= ON
 # Debian's python3-* packages are visible only to Debian's interpreter.
 PYTHON ?= /usr/bin/python3
 # Clang 14, Debian's default, cannot compile the <ranges> header of libstdc++ 12.
@@ -25,14 +27,14 @@ CLANG_FORMAT_FILES = $(call list_files,'*.cpp' '*.hpp' '*.js')
 PYTHON_FILES = $(sort $(call list_files,'*.py') $(filter-out %.in,$(call list_scripts,python)))
 SHELL_FILES = $(call list_scripts,sh)
 
-configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING
+configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD)
 CLANG_OPTIONS := -DCMAKE_CXX_COMPILER=clang++-$(CLANG_VERSION) -DCMAKE_BUILD_TYPE=Debug \
 	-DCMAKE_CXX_FLAGS_DEBUG=-g1 -DVENTO_SANITIZE=ON -DCMAKE_COMPILE_WARNING_AS_ERROR=ON
 CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 
 .NOTPARALLEL:
 .PHONY: build demo bench package router-build format lint fuzz clean build-packages configure-fuzz build-tests \
-	test test-unit test-sanitize test-models test-system
+	router-packages test test-unit test-sanitize test-models test-system
 
 build: build-packages
 	$(call configure,build) -DBUILD_TESTING=OFF
@@ -52,9 +54,8 @@ package: build
 	cpack --config build/CPackConfig.cmake -B build/package
 	mkdir -p build/dist && mv build/package/*.deb build/dist/
 
-router-build: build-packages
-	@tools/install-packages $(ROUTER_PACKAGES)
-	JOBS=$(JOBS) packaging/router/build mips aarch64
+router-build: router-packages
+	JOBS=$(JOBS) packaging/router/build
 
 format:
 	@tools/install-packages $(FORMAT_PACKAGES)
@@ -67,11 +68,15 @@ lint: configure-fuzz
 	@echo shellcheck && shellcheck $(SHELL_FILES)
 	@echo flake8 && $(PYTHON) -m flake8 $(PYTHON_FILES)
 	@echo mypy && $(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
-	@echo clang-tidy && ls -S $(filter %.cpp,$(CLANG_FORMAT_FILES)) | xargs -n 1 -P $(JOBS) \
-		clang-tidy-$(CLANG_VERSION) -p build/fuzz --quiet --extra-arg=-fno-caret-diagnostics
+	run-clang-tidy-$(CLANG_VERSION) -j $(JOBS) -p build/fuzz -quiet -extra-arg=-fno-caret-diagnostics
 
-test: FUZZ_SECONDS = 10
-test: lint test-unit test-sanitize fuzz test-models test-system
+# The router build mostly waits for downloads and configure scripts, so it overlaps the other steps.
+test: router-packages
+	mkdir -p build
+	$(MAKE) router-build >build/router.log 2>&1 & \
+	$(MAKE) lint test-unit test-sanitize fuzz test-models FUZZ_SECONDS=10; exit_status=$$?; \
+	wait $$! || { cat build/router.log; exit 1; }; exit $$exit_status
+	$(MAKE) test-system
 
 test-unit: build-tests
 	$(CTEST) build
@@ -91,13 +96,16 @@ test-models:
 	models/check
 
 test-system: package router-build build-tests
-	$(PYTHON) -m pytest $(PYTEST_OPTIONS)
+	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 12 $(PYTEST_OPTIONS)
 
 clean:
 	rm -rf build
 
 build-packages:
 	@tools/install-packages $(BUILD_PACKAGES)
+
+router-packages: build-packages
+	@tools/install-packages $(ROUTER_PACKAGES)
 
 build-tests: build-packages
 	@tools/install-packages $(TEST_PACKAGES)
