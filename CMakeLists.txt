@@ -11,6 +11,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 
 option(BUILD_TESTING "Build the unit tests" ON)
+option(CMAKE_UNITY_BUILD "Compile each module as one translation unit" ON)
 option(VENTO_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(VENTO_FUZZ "Build the libFuzzer targets (requires Clang)" OFF)
 

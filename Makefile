@@ -2,8 +2,6 @@
 
 JOBS ?= $(shell nproc)
 FUZZ_SECONDS ?= 60
-# One translation unit per module. OFF makes a rebuild after a small edit faster, and a full build slower.
-UNITY_BUILD ?= ON
 # Debian's python3-* packages are visible only to Debian's interpreter.
 PYTHON ?= /usr/bin/python3
 # Clang 14, Debian's default, cannot compile the <ranges> header of libstdc++ 12.
@@ -27,7 +25,7 @@ CLANG_FORMAT_FILES = $(call list_files,'*.cpp' '*.hpp' '*.js')
 PYTHON_FILES = $(sort $(call list_files,'*.py') $(filter-out %.in,$(call list_scripts,python)))
 SHELL_FILES = $(call list_scripts,sh)
 
-configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING -DCMAKE_UNITY_BUILD=$(UNITY_BUILD)
+configure = cmake -S . -B $(1) -G Ninja --log-level=WARNING
 CLANG_OPTIONS := -DCMAKE_CXX_COMPILER=clang++-$(CLANG_VERSION) -DCMAKE_BUILD_TYPE=Debug \
 	-DCMAKE_CXX_FLAGS_DEBUG=-g1 -DVENTO_SANITIZE=ON -DCMAKE_COMPILE_WARNING_AS_ERROR=ON
 CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
