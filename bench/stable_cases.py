@@ -226,7 +226,7 @@ def run_first_packet(seed: int, node_count: int = 1000) -> Document:
 
 
 def run_server_move(seed: int, correspondent_count: int = 1000, group_size: int = 64) -> Document:
-    """Newcomers join at a server until it moves. Each correspondent exchanges 2 packets per second with it."""
+    """Newcomers join at a server until it moves, while every correspondent exchanges packets with it."""
     document = generate_document(f"cold-start --nodes={correspondent_count}", seed)
     server = _add_newcomers(document, 1, [correspondent_count - 1], seed)[0]
     document["nodes"][server]["up"] = True

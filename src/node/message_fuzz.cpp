@@ -9,6 +9,7 @@
 #include <stdexcept>
 
 #include "consensus/committee_seat.hpp"
+#include "directory/directory.hpp"
 #include "group/gossip.hpp"
 #include "migration/retirement.hpp"
 #include "node/node.hpp"
@@ -50,7 +51,7 @@ class Mutator {
   void mutate_field(Envelope& envelope) {
     if (draw_index(4) == 3) return mutate_member(envelope);
     mutate_payload<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
-                   ReservationRequest, ReservationReply, Probe, ProbeReply>(envelope);
+                   ReservationRequest, ReservationReply, Probe, ProbeReply, Search, Publication>(envelope);
   }
 
   void mutate_field(ReplicaMessage& message) {
@@ -137,7 +138,11 @@ class Chain {
  public:
   Chain() {
     for (std::uint8_t id = 1; id <= 3; ++id) {
-      nodes_.emplace_back(now_, NodeConfig{make_link_config(), 20s, id}, Random::Seed{id});
+      nodes_.emplace_back(
+          now_,
+          NodeConfig{
+              .link = make_link_config(), .lease_duration = 20s, .node_id = id, .node_key = NodeKey{id}},
+          Random::Seed{id});
     }
     for (InterfaceIndex index = 1; index < nodes_.size(); ++index) {
       Proxy& left =
@@ -179,6 +184,17 @@ class Chain {
     messages.emplace_back(priority, std::move(bytes));
   }
 
+  /// Starts a lookup, and sends the latest directory datagram again with one field changed.
+  void inject_datagram(FuzzedDataProvider& input) {
+    const auto draw_directory = [&]() -> Directory& {
+      return nodes_[input.ConsumeIntegral<std::uint8_t>() % nodes_.size()].get_directory();
+    };
+    const StableId target = draw_directory().get_id();
+    draw_directory().resolve_id(now_, target);
+    Mutator(input, list_ids()).mutate_bytes<DirectMessage>(datagram_);
+    draw_directory().receive_datagram(now_, datagram_);
+  }
+
   [[nodiscard]] bool is_addressed() const {
     return std::ranges::none_of(nodes_, [](const Node& node) { return node.get_status().locators.empty(); });
   }
@@ -186,7 +202,15 @@ class Chain {
  private:
   void poll_node(Node& node) {
     if (node.get_next_deadline() > now_) return;
-    for (const Packet& packet : node.poll(now_).packets) {
+    const Output output = node.poll(now_);
+    for (const DirectDatagram& datagram : output.directory.datagrams) {
+      datagram_ = datagram.payload;
+      for (Node& receiver : nodes_) {
+        if (std::ranges::count(receiver.get_status().locators, datagram.locator, &Locator::address) > 0)
+          receiver.get_directory().receive_datagram(now_, datagram_);
+      }
+    }
+    for (const Packet& packet : output.packets) {
       for (Proxy& proxy : proxies_) {
         if (&proxy.node != &node || proxy.interface != packet.interface_index) continue;
         proxy.link.receive_packet(now_, proxy.interface, Proxy::kNodeAddress, packet.payload);
@@ -210,6 +234,7 @@ class Chain {
   Random random_{1};
   std::deque<Node> nodes_;
   std::deque<Proxy> proxies_;
+  Bytes datagram_;
 };
 
 }  // namespace
@@ -239,6 +264,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   for (int count = 0; count < 64 && input.remaining_bytes() > 0; ++count) {
     if (count % 4 == 0) chain.run_for(std::chrono::milliseconds(1 << input.ConsumeIntegralInRange(0, 13)));
     chain.inject_message(input);
+    if (count % 4 == 0) chain.inject_datagram(input);
   }
   chain.run_for(std::chrono::seconds(2));
   return 0;
