@@ -62,6 +62,7 @@ void Resolver::handle_answer(const LocatorRecord& answer) {
     return;
   }
   entry.lookup.reset();
+  entry.failure_delay = {};
   entry.next_confirmation = context_.now + context_.random.add_jitter(kConfirmInterval);
   entry.expiry = context_.now + kCorrespondentLifetime;
   accept_record(id, entry, answer);
@@ -158,7 +159,8 @@ void Resolver::send_query(StableId id, Entry& entry) {
 void Resolver::fail_lookup(Entry& entry) {
   ++endpoint_.counters.failed_lookup_count;
   entry.lookup.reset();
-  entry.next_confirmation = context_.now + kLookupTimeout;
+  entry.failure_delay = std::clamp(2 * entry.failure_delay, kLookupTimeout, kConfirmInterval);
+  entry.next_confirmation = context_.now + entry.failure_delay;
   if (!entry.locator) entry.expiry = context_.now + kNegativeCacheLifetime;
   for (const Bytes& packet : take_packets(entry)) reject_packet(packet);
 }

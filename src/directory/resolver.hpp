@@ -64,6 +64,8 @@ class Resolver {
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
     Instant next_confirmation{};
+    /// Doubles with each failed confirmation.
+    Duration failure_delay{};
     Instant expiry{};
   };
 

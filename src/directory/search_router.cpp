@@ -20,6 +20,8 @@ void SearchRouter::start_search(const Query& query) {
 }
 
 void SearchRouter::forward_search(const Search& search) {
+  // Two adjacent clones would otherwise pass it back and forth forever.
+  if (search.level == Search::kOwner) return;
   send_to_adjacent_owner(search.query);
   if (search.level == Search::kWholeNetwork) {
     search_network(search.query);

@@ -5,6 +5,8 @@ namespace {
 
 /// Two nodes may briefly each take the other for the coordinator.
 constexpr int kMaxRedirects = 6;
+/// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
+constexpr std::uint32_t kMaxQueuedSearches = 64;
 
 }  // namespace
 
@@ -13,6 +15,7 @@ void Relay::add_neighbor(NeighborId neighbor) {
 }
 
 void Relay::remove_neighbor(NeighborId neighbor) {
+  search_counts_.erase(neighbor);
   std::erase_if(neighbors_, [&](const auto& entry) { return entry.second == neighbor; });
 }
 
@@ -43,8 +46,11 @@ void Relay::forward_envelope(Envelope envelope) {
   envelope.forward_path.erase(envelope.forward_path.begin());
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;
   if (is_directory) envelope.return_path.clear();
+  std::uint64_t replacement_key = envelope.replacement_key;
+  if (envelope.type == MessageType::kDirectorySearch)
+    replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches};
   links_.send_message(cheapest->second, is_directory ? Priority::kDirectory : Priority::kControl,
-                      encode_message(envelope), envelope.replacement_key);
+                      encode_message(envelope), replacement_key);
 }
 
 void Relay::poll() {

@@ -95,6 +95,7 @@ class Relay {
   LinkLayer& links_;
   GroupSet& groups_;
   std::multimap<Incarnation, NeighborId> neighbors_;
+  std::map<NeighborId, std::uint32_t> search_counts_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
   /// The node stays in a group until the neighbor that it told to attach has done so, or the time given.
   std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;
