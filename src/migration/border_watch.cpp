@@ -36,7 +36,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                      group.is_preferred,
                                      group.free_slot_count};
       if (best && rank <= best_rank) continue;
-      best = {info.incarnation, &summary, &group, info.round_trip_time};
+      best = {info.incarnation, &summary, &group, info.round_trip_time, info.interface_index};
       best_rank = rank;
     }
   }
@@ -46,8 +46,10 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
 bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTarget& target) {
   return target.round_trip_time >= kSlowRoundTrip &&
          std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
+           const NeighborInfo& info = links.get_neighbor(neighbor.first);
            return neighbor.second.network.id != target.summary->network.id &&
-                  4 * links.get_neighbor(neighbor.first).round_trip_time < target.round_trip_time;
+                  info.interface_index != target.interface_index &&
+                  4 * info.round_trip_time < target.round_trip_time;
          });
 }
 

@@ -16,9 +16,12 @@ struct JoinTarget {
   const NodeSummary* summary = nullptr;
   const MembershipSummary* group = nullptr;
   Duration round_trip_time{};
+  InterfaceIndex interface_index = 0;
 };
 
 /// Returns whether the link to `target` is slow, and much slower than one to a neighbor outside its network.
+/// Neighbors on the same interface do not count: their round trips differ by the time spent in one shared
+/// queue.
 bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTarget& target);
 
 /// Returns the best level-1 group in the greatest adjacent network other than `excluded_network`.
