@@ -16,6 +16,7 @@ namespace {
 
 /// How long the core may take to hand its committee seats over.
 constexpr Duration kShutdownTimeout = 2s;
+constexpr Duration kFirstInterfaceTimeout = 30s;
 
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -129,12 +130,35 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .uptime = read_clock() - started_at_});
 }
 
+// A node that hears nobody founds a network. That timer starts with the core's first poll, which therefore
+// waits while a busy kernel has yet to activate the first link-local address.
+void Daemon::wait_for_first_interface() {
+  const auto has_interface = [this](std::string_view state) {
+    return std::ranges::any_of(kernel_.get_interface_table().get_interfaces(),
+                               [state](const auto& entry) { return entry.second.get_state() == state; });
+  };
+  const Instant deadline = read_clock() + kFirstInterfaceTimeout;
+  while (poll_kernel() && has_interface("no_address") && !has_interface("up") && read_clock() < deadline &&
+         shutdown_deadline_ == kNever) {
+    event_loop_.dispatch_events(std::min(deadline, kernel_.get_next_deadline()));
+  }
+}
+
+bool Daemon::poll_kernel() {
+  const auto failure = kernel_.poll(read_clock());
+  if (failure) logger_.log_warning(*failure + "; retrying");
+  link_driver_.update_interfaces(read_clock(), config_);
+  return !failure;
+}
+
 void Daemon::run_until_stopped() {
   report_state_error();
   if (kernel_.get_interface_table().get_interfaces().empty()) {
     logger_.log_warning(
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
+  tunnel_driver_.poll(read_clock());
+  wait_for_first_interface();
   poll_components();
   service_notifier_.send_state("READY=1");
   while (shutdown_deadline_ == kNever ||
@@ -152,9 +176,8 @@ void Daemon::poll_components() {
   link_driver_.poll(read_clock());
   tunnel_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
-  if (const auto failure = kernel_.poll(read_clock())) logger_.log_warning(*failure + "; retrying");
+  poll_kernel();
   const Instant now = read_clock();
-  link_driver_.update_interfaces(now, config_);
   service_notifier_.poll(now);
   state_store_.poll(now);
   report_state_error();

@@ -23,6 +23,9 @@ class Daemon {
   void handle_signals();
   std::optional<std::string> handle_command(std::string_view command);
 
+  void wait_for_first_interface();
+  /// Returns false after a failed kernel change.
+  bool poll_kernel();
   void poll_components();
   void apply_output(Output output);
   void report_state_error();

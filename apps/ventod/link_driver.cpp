@@ -73,7 +73,7 @@ void LinkDriver::receive_packets() {
     if (packet->source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
     } else {
-      link_layer_.receive_packet(read_clock(), packet->interface_index, packet->source, packet->payload,
+      link_layer_.receive_packet(read_clock(), entry->first, packet->source, packet->payload,
                                  packet->socket_delay);
     }
   }

@@ -42,16 +42,16 @@ Kernel::Kernel()
 
 InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs) {
   interface_table_.set_globs(std::move(interface_globs));
-  rtnetlink_.queue_link_up(kLoopbackIndex);
-  if (!rtnetlink_.commit_changes()) {
-    throw std::system_error(rtnetlink_.take_failure()->code(),
-                            "cannot configure the network (ventod needs CAP_NET_ADMIN)");
-  }
   const std::optional<Snapshot> snapshot = dump_tables();
   if (!snapshot) throw std::system_error(*rtnetlink_.take_failure());
   InheritedState state{locator_table_.adopt_locators(started_at_, snapshot->addresses),
                        route_table_.adopt_routes(snapshot->routes)};
   reconcile_tables(started_at_, *snapshot);
+  if (rtnetlink_.get_failure_code() == EPERM) {
+    throw std::system_error(EPERM, std::generic_category(),
+                            "cannot configure the network (ventod needs CAP_NET_ADMIN)");
+  }
+  enable_forwarding(snapshot->links, snapshot->routes);
   return state;
 }
 
@@ -124,7 +124,11 @@ std::optional<std::string> Kernel::poll(Instant now) {
   if (now >= reconcile_at_) {
     reconcile_at_ = kNever;
     try {
-      if (const std::optional<Snapshot> snapshot = dump_tables()) reconcile_tables(now, *snapshot);
+      if (const std::optional<Snapshot> snapshot = dump_tables()) {
+        reconcile_tables(now, *snapshot);
+        update_transit_rules();
+        enable_forwarding(snapshot->links, snapshot->routes);
+      }
     } catch (const std::system_error& error) {
       failure = error.what();
     }
@@ -148,6 +152,9 @@ std::optional<Kernel::Snapshot> Kernel::dump_tables() {
   auto addresses = rtnetlink_.dump_entries<AddressEntry>();
   auto routes = rtnetlink_.dump_entries<RouteEntry>();
   if (!links || !addresses || !routes) return std::nullopt;
+  for (const LinkEntry& link : *links) {
+    if (link.is_carrier_pending) rtnetlink_.synchronize_carrier(link.index);
+  }
   return Snapshot{std::move(*links), std::move(*addresses), std::move(*routes)};
 }
 
@@ -163,8 +170,6 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
   neighbor_cache_.reconcile_entries(now - started_at_ > kInheritedNeighborLifetime);
   route_table_.reconcile_routes(snapshot.routes);
   locator_table_.reconcile_locators(snapshot.addresses);
-  update_transit_rules();
-  enable_forwarding(snapshot.links, snapshot.routes);
 }
 
 void Kernel::update_transit_rules() {

@@ -34,6 +34,7 @@ std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
       .name = attributes.get_string(IFLA_IFNAME),
       .is_up = (header.ifi_flags & IFF_UP) != 0,
       .has_carrier = (header.ifi_flags & IFF_RUNNING) != 0 && (header.ifi_flags & IFF_LOWER_UP) != 0,
+      .is_carrier_pending = (header.ifi_flags & (IFF_RUNNING | IFF_LOWER_UP)) == IFF_LOWER_UP,
       .is_port = attributes.get_value<std::uint32_t>(IFLA_MASTER).has_value(),
       .mtu = *mtu,
       .mac_address = attributes.get_value<MacAddress>(IFLA_ADDRESS).value_or(MacAddress{})};
@@ -189,6 +190,11 @@ bool Rtnetlink::dump_messages(std::uint16_t type, const NetlinkHandler& handler,
   if (error == 0 || is_unsupported_error(error)) return true;
   record_failure(error, fmt::format("rtnetlink dump of type {} failed", type));
   return false;
+}
+
+void Rtnetlink::synchronize_carrier(InterfaceIndex index) {
+  client_.queue_request(RTM_GETLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(index)});
+  client_.send_requests();
 }
 
 bool Rtnetlink::is_local_address(const Ipv6Address& address) {

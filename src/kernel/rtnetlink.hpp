@@ -23,6 +23,8 @@ struct LinkEntry {
   std::string name;
   bool is_up = false;
   bool has_carrier = false;
+  /// The driver reports carrier, and the kernel has not marked the link as running.
+  bool is_carrier_pending = false;
   /// A port of a bridge or bond. Its master receives its packets.
   bool is_port = false;
   std::uint32_t mtu = 0;
@@ -107,11 +109,16 @@ class Rtnetlink {
     if (!dump_messages(Entry::kDumpType, add_entry, [&] { entries.clear(); })) return std::nullopt;
     return entries;
   }
+  /// The kernel processes most carrier changes once a second. On recent kernels, querying a link does it at
+  /// once.
+  void synchronize_carrier(InterfaceIndex index);
   /// Returns true if the kernel delivers packets for `address` to this host.
   bool is_local_address(const Ipv6Address& address);
 
   /// Returns the first failure since the last call.
   std::optional<std::system_error> take_failure() { return std::exchange(failure_, {}); }
+  /// Returns the errno value of that failure, or 0.
+  [[nodiscard]] int get_failure_code() const { return failure_ ? failure_->code().value() : 0; }
 
  private:
   struct QueuedChange {

@@ -20,6 +20,14 @@ def test_bad_arguments(network, arguments, message):
     assert message in result.stderr
 
 
+def test_missing_privilege(network):
+    host = network.add_host()
+    arguments = [VENTOD, "--open", "--socket", host.socket_path, "--state-dir", host.state_directory, "mesh*"]
+    result = host.run_command(["setpriv", "--bounding-set=-net_admin", *arguments], check=False)
+    assert result.returncode == 1
+    assert "needs CAP_NET_ADMIN" in result.stderr
+
+
 def test_reload_applies_rate_and_cost_and_refuses_bad_files(pair):
     first = pair[0]
     assert first.reload_daemon('interface-rate = ["mesh*=256"]\ninterface-cost = ["mesh-1=500"]') is None
