@@ -73,7 +73,7 @@ CASES = [
         "reference-merge-kill",
         "merge --duration-s 45",
         _REFERENCE_ISLANDS,
-        ("reachable_s", "settled_s"),
+        ("coordinator_kill_delay_s", "settled_s"),
         is_vento_only=True,
         lab_options=["--idle-seconds=0", "--kill-coordinator"],
     ),

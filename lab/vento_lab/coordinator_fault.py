@@ -26,8 +26,12 @@ class CoordinatorFault:
         self._initial_locators = statuses[self.node]["locators"]
 
     def wait_for_move(self) -> None:
+        """Records the wait, because the report's times count from the kill and not from the merge."""
+        start_s = self._mesh.record.get_time()
         if not self._mesh.wait_until(self._has_started_moving, _MOVE_TIMEOUT_S):
             raise LabError(f"--kill-coordinator: node {self.node} began no move within {_MOVE_TIMEOUT_S} s")
+        delay_s = round(self._mesh.record.get_time() - start_s, 3)
+        self._mesh.record.write_line("metric", name="coordinator_kill_delay_s", value=delay_s)
 
     def _has_started_moving(self) -> bool:
         status = self._mesh.run_ventoctl(self.node, "status")

@@ -14,6 +14,7 @@ import os
 import socket
 import time
 from collections.abc import Iterable
+from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
 
@@ -65,6 +66,8 @@ class Network:
         self.ip_program = find_system_program("ip", "iproute2")
         self._resources = ExitStack()
         self._node_links: dict[int, list[Link]] = {node: [] for node in self.nodes}
+        self._deletion_executor = ThreadPoolExecutor(1)
+        self._device_deletions: dict[int, Future[None]] = {}
         # By link index.
         self._link_relays: dict[int, tuple[Namespace, Worker]] = {}
 
@@ -135,9 +138,12 @@ class Network:
         for node in nodes:
             # This removes all addresses, routes and neighbor entries, and discards every packet.
             self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 1})
-        run_concurrently(self._delete_daemon_devices, nodes)
+        # Deleting a device takes tens of milliseconds, which must not delay the next event.
+        deletion = self._deletion_executor.submit(run_concurrently, self._delete_daemon_devices, nodes)
+        self._device_deletions.update(dict.fromkeys(nodes, deletion))
 
     def power_on_node(self, node: int) -> None:
+        self._device_deletions.pop(node).result()
         self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 0})
 
     def read_sent_byte_counts(self) -> dict[tuple[int, int], int]:
@@ -153,6 +159,7 @@ class Network:
         return byte_counts
 
     def close(self) -> None:
+        self._deletion_executor.shutdown(cancel_futures=True)
         self._resources.close()
 
     def create_namespace(self, settings: dict[str, int]) -> Namespace:

@@ -27,9 +27,8 @@ class StaticChain(Daemon):
         commands = [f"ip address replace fe80::{node + 1}/64 dev {name}" for name in interfaces]
         for target in set(range(self.node_count)) - {node}:
             neighbor = node + 1 if target > node else node - 1
-            commands.append(
-                f"ip route replace {get_address(target)} via fe80::{neighbor + 1} dev mesh{min(node, neighbor)}"
-            )
+            next_hop = f"via fe80::{neighbor + 1} dev mesh{min(node, neighbor)}"
+            commands.append(f"ip route replace {get_address(target)} {next_hop}")
         return ["sh", "-ec", "; ".join([*commands, "exec sleep infinity"])]
 
 

@@ -41,8 +41,8 @@ def test_power_off_clears_the_kernel_until_start(mesh):
     assert not can_cross_middle_node(mesh)
     for table in (["address"], ["route", "show", "table", "all"], ["neighbor"]):
         assert mesh.run_process(1, ["ip", "-6", *table]).stdout == ""
-    assert "extra0" not in mesh.run_process(1, ["ip", "link"]).stdout
     mesh.apply_operation(Operation("start", [1]))
+    assert "extra0" not in mesh.run_process(1, ["ip", "link"]).stdout
     assert mesh.wait_until(lambda: can_cross_middle_node(mesh), 20)
 
 

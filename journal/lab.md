@@ -1,0 +1,49 @@
+# Observing thousands of real daemons on one host
+
+All figures come from a 32-core virtual machine that other jobs were using, so they are single, noisy runs.
+
+## Set-up time
+
+The lab drives `ip -batch` instead of framing rtnetlink itself. That was expected to be the bottleneck and was not:
+with one queue per veth, about 5,500 links take 2.3 to 3.7 s.
+
+| Version, 3,700 nodes | Set-up |
+|---|--:|
+| Namespaces, sysctls and daemons one after the other | 45 s |
+| Namespaces and sysctls from 8 threads | 80 s |
+| Sysctls serial, with one path lookup per namespace; processes from 8 threads | 27, 37 and 53 s, depending on the other load |
+
+Opening a path under `/proc/sys/net` takes 1 ms with 3,600 namespaces. Starting a process takes 3.6 ms from one
+thread and 0.7 ms from eight. Threads made the sysctls much slower; the likely cause is that writers retry the RTNL
+lock instead of sleeping on it.
+
+`power_off` of 70 nodes first delayed the next event by 1.95 s. The daemons' devices are now deleted in the background.
+
+## Kernel events
+
+One `NETLINK_LISTEN_ALL_NSID` socket replaced a socket per namespace, on the guess that it would make the recorder
+nearly free. It does not: the kernel finds the namespace's ID by a linear search, for every event. In a cold start of
+3,700 daemons that search took 14% of the host, the walk over the daemons' own subscriptions 16%, and the daemons'
+user code 8%. The single socket stays because it keeps the events of all nodes in order. The remedy is to write fewer
+routes: in that run, 1.55 of 1.68 million writes were prefixes of short-lived foreign networks, and it never settled.
+
+Notifications have no timestamp, so the recorder polls every 2 ms and reports the longest possible delay. That was
+17 ms with 1,000 daemons and 82 ms with 3,700 on a saturated host.
+
+## Priorities
+
+Daemons first ran at nice 10, to keep the lab punctual. They then had to yield to every unrelated compiler on the
+host. As root, the lab now raises its own priority instead.
+
+## Link attributes
+
+The test kernel has no netem. tbf with nftables could apply rate and loss but not delay, and nft is missing on some
+hosts, so one packet-socket relay applies everything. It also sees each frame, which gives exact control byte counts
+and lets it exempt flows from configured loss. Probes bypass the rate too: 2,000 rounds a second are ten times a
+256 kbit/s bridge. Yggdrasil's probes cannot be told apart, and at 50 a second its traffic took 73% of that bridge,
+so it gets 20.
+
+## Flow loss across hosts
+
+Receipts sent back to the source could be lost themselves and would count as flow loss. Source and target therefore
+log their own counts per 100 ms, and the counts are joined after the run, on one host as on many.
