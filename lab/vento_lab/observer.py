@@ -44,7 +44,7 @@ class Observer:
         traffic_config["flow_counts"] = str(record.directory / FLOW_COUNTS_FILE)
         self._traffic = Worker(sandbox, "traffic", common_config | traffic_config)
         recorder_config = {
-            "header": {"type": "run", **header},
+            "header": dict(header, type="run"),
             "address_feed": self._traffic.input_path,
             "address_space": str(daemon.address_space.network_address),
             "address_space_length": daemon.address_space.prefixlen,
