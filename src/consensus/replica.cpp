@@ -82,7 +82,12 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       }
       break;
     case Kind::kHandOver:
-      if (contains(voters_, context_.self)) start_election();
+      // The other voters enter the next term too, so that they wait for its election.
+      if (contains(message.voters, context_.self) && contains(voters_, context_.self)) {
+        start_election();
+      } else {
+        observe_term(term_ + 1);
+      }
       break;
   }
 }
@@ -128,8 +133,9 @@ void Replica::dismiss_learner(Incarnation node) {
 }
 
 void Replica::hand_over(Incarnation voter) {
-  send_message(voter, {Kind::kHandOver});
-  step_down();
+  for (const auto& [node, follower] : followers_)
+    send_message(node, {.kind = Kind::kHandOver, .voters = {voter}});
+  observe_term(term_ + 1);
   context_.request_pass();
 }
 

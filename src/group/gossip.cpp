@@ -78,14 +78,21 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   return encode_message(message);
 }
 
+// A view is followed by those of the ancestors that the neighbor is not in yet. It may be the first view
+// after a partition, which replaces every binding that the neighbor knows.
 void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views) {
   for (auto& [id, group] : groups_.get_memberships()) {
-    if (views.size() == kMaxViewsPerMessage || !group.routes.get_peers().contains(neighbor)) continue;
+    if (views.size() >= kMaxViewsPerMessage || !group.routes.get_peers().contains(neighbor)) continue;
     ViewVersion& peer_version = group.peer_versions[neighbor];
     if (peer_version >= group.view.version) continue;
     peer_version = group.view.version;
-    for (Binding& binding : views.emplace_back(group.view).holder.bindings) {
-      binding.deadline = remote_now + (binding.deadline - context_.now);
+    for (const Membership* ancestor : groups_.list_ancestors(group)) {
+      const bool is_missing = !ancestor->routes.get_peers().contains(neighbor) &&
+                              std::ranges::find(views, ancestor->id, &GroupView::id) == views.end();
+      if (!ancestor->has_view() || (ancestor != &group && !is_missing)) continue;
+      for (Binding& binding : views.emplace_back(ancestor->view).holder.bindings) {
+        binding.deadline = remote_now + (binding.deadline - context_.now);
+      }
     }
   }
 }

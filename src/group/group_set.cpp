@@ -1,5 +1,7 @@
 #include "group/group_set.hpp"
 
+#include <bit>
+
 namespace vento {
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
@@ -32,14 +34,13 @@ void GroupSet::detach_group(GroupId id) {
 void GroupSet::accept_view(GroupView view, NeighborId source) {
   Membership* group = find_group(view.id);
   if (group == nullptr) return;
-  if (group->routes.get_peers().contains(source)) {
-    group->peer_versions[source] = std::max(group->peer_versions[source], view.version);
-  }
+  if (source != 0) group->peer_versions[source] = std::max(group->peer_versions[source], view.version);
   if (view.version <= group->view.version) return;
   view.holder.merge_deadlines(group->view.holder);
   longest_lease_ =
       std::clamp(view.lease_duration, longest_lease_, std::max(longest_lease_, kMaxLeaseDuration));
   group->view = std::move(view);
+  attach_parents(group->view.holder, group->level, false);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     if (neighbor != source) links_.request_transmission(neighbor);
   }
@@ -75,7 +76,8 @@ void GroupSet::poll() {
   for (auto& [id, group] : memberships_) {
     group.routes.poll();
     group.is_real = group.is_implied = false;
-    group.has_had_peer |= !group.routes.get_peers().empty();
+    if (!group.routes.get_peers().empty())
+      group.first_peer_time = std::min(group.first_peer_time, context_.now);
     const auto& revoked = group.view.holder.revoked_grants;
     revoked_grants_.insert(revoked_grants_.end(), revoked.begin(), revoked.end());
   }
@@ -91,6 +93,7 @@ void GroupSet::poll() {
       derive_addresses(group.view.holder, id, level, group.addresses);
       update_readiness(group);
       update_failure(group);
+      group.hop_limit = std::max(group.hop_limit, get_hop_limit(group));
     }
   }
   derive_addresses(own_state_, context_.self, 0, own_addresses_);
@@ -113,7 +116,8 @@ bool GroupSet::is_usable(const Binding& binding, int holder_level) const {
        ++level) {
     if (contains(revoked_grants_, derive_group_id(binding.network_id, level))) return false;
   }
-  return binding.state != BindingState::kDropped && !context_.has_reached(binding.deadline) &&
+  return binding.state != BindingState::kDropped &&
+         !context_.has_reached(binding.deadline + kExpiredRouteLifetime) &&
          !contains(revoked_grants_, binding.grant);
 }
 
@@ -122,13 +126,14 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
   addresses.clear();
   const auto add_address = [&](const Binding& binding, GroupAddress address) {
     address.deadline = std::min(address.deadline, binding.deadline);
-    address.is_removing |= binding.state == BindingState::kRemoving;
+    address.is_removing |= binding.state == BindingState::kRemoving || context_.has_reached(binding.deadline);
     if (level == 0 && address.is_removing) return;
     if (level > 0) address.group_ids[level - 1] = id;
     // A sealed root binding and position 0 in the new parent give the same prefix.
     const auto same = std::ranges::find(addresses, address.prefix, &GroupAddress::prefix);
     if (same != addresses.end()) {
-      same->deadline = std::max(same->deadline, address.deadline);
+      if (std::pair(!address.is_removing, address.deadline) > std::pair(!same->is_removing, same->deadline))
+        *same = address;
     } else if (addresses.size() < kMaxAddressesPerGroup) {
       addresses.push_back(address);
     }
@@ -171,26 +176,38 @@ void GroupSet::update_failure(Membership& group) {
                     group.election_timer.has_lasted(context_, kMoveTimeout);
 }
 
+// Hundreds of tiny networks appear during a mass start or when a hub returns. A route to each on every node
+// would delay the merges that remove them, so a tiny network is announced late and only nearby, a single node
+// not at all.
+std::uint64_t GroupSet::get_hop_limit(const Membership& root) const {
+  if (root.view.node_count >= kSmallNetworkSize) return kMaxPathLength;
+  const bool is_established =
+      root.first_peer_time != kNever && context_.has_reached(root.first_peer_time + kLazyPublishDelay);
+  return is_established ? 2 * std::bit_ceil(root.view.node_count + 1) : 0;
+}
+
 void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
   const auto add_origins = [&](const HolderState& holder, HolderId id, int level, std::uint32_t cost,
-                               bool exports_network) {
+                               std::uint64_t hop_limit) {
     for (const Binding& binding : holder.bindings) {
       if (!is_usable(binding, level)) continue;
       if (!binding.is_root()) {
         origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, cost, id});
-      } else if (exports_network) {
-        origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id}, cost});
+      } else if (hop_limit > 0) {
+        // An origin without a hop limit wins over nearer ones that have one.
+        origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id},
+                                      cost + (hop_limit < kMaxPathLength ? kDrainPenalty : 0),
+                                      hop_limit});
       }
     }
   };
   origins.reserve(memberships_.size() + kMaxBindings);
-  add_origins(own_state_, context_.self, 0, 0, false);
+  add_origins(own_state_, context_.self, 0, 0, 0);
   for (const auto& [id, group] : memberships_) {
-    // A network of one node is not announced: hundreds appear at once when a hub returns.
     if (group.is_ready)
       add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
-                  group.has_had_peer);
+                  group.hop_limit);
   }
   std::vector<Route> selected;
   const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
@@ -228,7 +245,9 @@ Ancestry GroupSet::get_ancestry(HolderId holder) const {
   while (true) {
     const Binding* binding =
         (group != nullptr ? group->view.holder : own_state_).find_binding(BindingState::kActive);
-    if (binding == nullptr || !is_usable(*binding, group != nullptr ? group->level : 0)) return ancestry;
+    if (binding == nullptr || context_.has_reached(binding->deadline) ||
+        !is_usable(*binding, group != nullptr ? group->level : 0))
+      return ancestry;
     if (binding->is_root() && group != nullptr) {
       ancestry.network = {group->view.node_count, binding->network_id};
       return ancestry;
@@ -256,6 +275,14 @@ std::vector<const Membership*> GroupSet::list_ancestors(const Membership& group)
     }
   }
   return ancestors;
+}
+
+const Membership* GroupSet::find_former_root(const Membership& parent) const {
+  for (const auto& [id, group] : memberships_) {
+    const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+    if (active != nullptr && active->grant == parent.id && group.level < parent.level) return &group;
+  }
+  return nullptr;
 }
 
 bool GroupSet::has_dependent_leaf(const Membership& group) const {

@@ -39,7 +39,9 @@ struct Membership {
   bool is_implied = false;
   /// No quorum is reachable, or the coordinator has given up the prefix.
   bool is_failed = false;
-  bool has_had_peer = false;
+  Instant first_peer_time = kNever;
+  /// How far the network is announced while this group is its root. Never lowered.
+  std::uint64_t hop_limit = 0;
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
@@ -96,6 +98,9 @@ class GroupSet {
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
   /// Returns `group` and the groups above it along all bindings that are not dropped.
   [[nodiscard]] std::vector<const Membership*> list_ancestors(const Membership& group) const;
+  /// Returns the child above which `parent` was founded, if this node is in it and it is still there, or
+  /// null.
+  [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
@@ -107,6 +112,7 @@ class GroupSet {
                         std::vector<GroupAddress>& addresses);
   void update_readiness(Membership& group);
   void update_failure(Membership& group);
+  [[nodiscard]] std::uint64_t get_hop_limit(const Membership& root) const;
   void originate_routes();
 
   Context& context_;

@@ -101,11 +101,12 @@ void Waves::forward_wave(Wave& wave) {
   const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
-  if (group == nullptr) return;
-  for (const auto& [neighbor, peer] : group->routes.get_peers()) {
-    if (senders.contains(neighbor)) continue;
-    wave.neighbors.insert(neighbor);
-    get_outbox(neighbor).requests.push_back(wave.request);
+  // The members of a former root belong to its new parent before they have heard of it.
+  for (; group != nullptr; group = groups_.find_former_root(*group)) {
+    for (const auto& [neighbor, peer] : group->routes.get_peers()) {
+      if (!senders.contains(neighbor) && wave.neighbors.insert(neighbor).second)
+        get_outbox(neighbor).requests.push_back(wave.request);
+    }
   }
 }
 

@@ -82,6 +82,8 @@ class Channel {
   CapacityEstimator capacity_estimator_;
   TrainMeter train_meter_;
   Pacer pacer_;
+  Instant exhaustion_start_{};
+  Instant exhaustion_end_{};
   PriorityCredits credits_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};

@@ -279,7 +279,7 @@ std::uint32_t Peer::get_cost() const {
 
 void Peer::refresh_state(Instant now) {
   if (session_) {
-    session_->info.round_trip_time = session_->channel.get_quality().get_smoothed_round_trip();
+    session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
     if (session_->info.cost != get_cost()) {
       session_->info.cost = get_cost();
       context_.listener.handle_cost_change(session_->id);

@@ -38,7 +38,8 @@ void LeaseKeeper::poll(NodeCounts counts) {
   const auto removed_count = std::erase_if(holder_.state.bindings, [&](const Binding& binding) {
     // A new coordinator may not know the latest deadline, so it first tries to renew.
     const bool has_expired =
-        context_.has_reached(binding.deadline) && context_.has_reached(start_time_ + kRequestTimeout);
+        context_.has_reached(binding.deadline + (holder_.level > 0 ? kExpiredRouteLifetime : Duration{})) &&
+        context_.has_reached(start_time_ + kRequestTimeout);
     if (binding.is_root()) return binding.is_sealed && has_expired;
     Lease& lease = leases_
                        .try_emplace(binding.grant,

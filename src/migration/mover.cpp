@@ -37,6 +37,7 @@ void Mover::poll(NodeCounts counts) {
     case State::kAttach:
     case State::kAnnounce:
     case State::kConfirm:
+    case State::kNotify:
       poll_announcement();
       break;
     case State::kSwitch:
@@ -78,6 +79,7 @@ bool Mover::is_applicable(const MoveOrder& order) const {
   if (active != nullptr && active->parent == order.destination) return false;
   switch (order.reason) {
     case MoveReason::kJoin:
+    case MoveReason::kSplit:
       return !groups_.get_ancestry(holder_.id).is_complete();
     case MoveReason::kMerge: {
       const NetworkRank network = groups_.get_ancestry(holder_.id).network;
@@ -95,6 +97,7 @@ bool Mover::is_applicable(const MoveOrder& order) const {
 void Mover::poll_commit(NodeCounts counts) {
   if (context_.has_reached(deadline_)) {
     withdraw_request();
+    request_timeout_ = std::min(2 * request_timeout_, kMoveTimeout);
     enter_state(State::kIdle);
   } else if (retry_timer_.take_attempt(context_)) {
     request_.send_time = context_.now;
@@ -119,7 +122,7 @@ void Mover::handle_reply(const SlotReply& reply) {
   if (reply.result == Result::kGranted) {
     accept_grant(reply);
   } else if (reply.result == Result::kWaiting) {
-    deadline_ = std::min(context_.now + kRequestTimeout, state_time_ + 2 * kMoveTimeout);
+    deadline_ = std::min(context_.now + request_timeout_, state_time_ + 2 * kMoveTimeout);
   } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
     request_.replaced_grant = reply.current_grant;
     retry_timer_ = {};
@@ -148,6 +151,7 @@ void Mover::accept_grant(const SlotReply& reply) {
                              .state = is_first ? BindingState::kActive : BindingState::kAnnounced,
                              .deadline = reply.send_time + reply.lease_duration});
   refusal_time_.reset();
+  request_timeout_ = kRequestTimeout;
   enter_state(is_first ? State::kIdle : State::kAttach);
 }
 
@@ -190,11 +194,27 @@ void Mover::poll_announcement() {
   if (state_ == State::kAttach && (destination == nullptr || destination->is_ready))
     enter_state(State::kAnnounce);
   if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
-  if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) {
+  if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
+  if (state_ == State::kNotify && notify_old_network(*binding)) {
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
+}
+
+bool Mover::notify_old_network(const Binding& binding) {
+  const auto find_root = [&](GroupId id) {
+    const Membership* group = groups_.find_group(id);
+    return group != nullptr ? groups_.find_group(groups_.list_ancestors(*group).back()->id) : nullptr;
+  };
+  const Binding* active = holder_.state.find_binding(BindingState::kActive);
+  const Membership* old_root = active != nullptr ? find_root(active->parent) : nullptr;
+  Membership* new_root = find_root(binding.is_root() ? holder_.id : binding.parent);
+  if (old_root == nullptr || new_root == nullptr || old_root == new_root ||
+      old_root->routes.get_peers().empty())
+    return true;
+  if (old_root->hop_limit > 0) new_root->hop_limit = kMaxPathLength;
+  return run_wave(old_root->id, 0);
 }
 
 void Mover::poll_switch() {
@@ -257,14 +277,14 @@ void Mover::enter_state(State state) {
   state_time_ = context_.now;
   wave_ = 0;
   retry_timer_ = {};
-  deadline_ = context_.now + (state == State::kCommit ? kRequestTimeout : kMoveTimeout);
+  deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : kMoveTimeout);
   if (state == State::kAttach) {
     grant_time_ = context_.now;
     failure_timer_.reset();
   }
   if (state == State::kSwitch) drain_end_ = kNever;
   context_.request_pass();
-  if (state == State::kIdle) return;
+  if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event("move_step",
                      fmt::format("{}: level {} holder {:016x} to group {:016x} ({})", get_step_name(),
                                  holder_.level, holder_.id, order_.destination, get_reason_name()),
@@ -276,7 +296,7 @@ bool Mover::was_refused_within(Duration interval) const {
 }
 
 std::string_view Mover::get_step_name() const {
-  constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "drain"};
+  constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "confirm", "drain"};
   return kNames.at(static_cast<std::size_t>(state_));
 }
 

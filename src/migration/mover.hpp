@@ -5,6 +5,7 @@
 //   kAttach    Publish the binding. The members join the destination's scope and learn its routes.
 //   kAnnounce  A wave through the mover: every member has the new locator and originates the new prefix.
 //   kConfirm   A wave through the destination: every member routes the new prefix.
+//   kNotify    If part of a network leaves it, a wave through the rest: every member routes the new network.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
 //   kIdle      Older bindings drain, lose their locators, then their routes. LeaseKeeper releases them.
 //
@@ -32,7 +33,7 @@ struct PreviousLocator {
 
 class Mover {
  public:
-  enum class State : std::uint8_t { kIdle, kCommit, kAttach, kAnnounce, kConfirm, kSwitch };
+  enum class State : std::uint8_t { kIdle, kCommit, kAttach, kAnnounce, kConfirm, kNotify, kSwitch };
 
   Mover(const Services& services, const Holder& holder)
       : context_(services.context),
@@ -75,6 +76,8 @@ class Mover {
   void accept_grant(const SlotReply& reply);
   void withdraw_request();
   void poll_announcement();
+  /// Returns whether the step kNotify is complete.
+  bool notify_old_network(const Binding& binding);
   void poll_switch();
   void poll_drain();
   void poll_removal();
@@ -104,6 +107,8 @@ class Mover {
   Instant state_time_{};
   /// The timeout of the current state.
   Instant deadline_{};
+  /// Doubles with each timeout, or a congested link would make every grant arrive too late.
+  Duration request_timeout_ = kRequestTimeout;
   Instant drain_end_ = kNever;
   Instant next_request_{};
   std::optional<Instant> refusal_time_;

@@ -14,7 +14,9 @@ void Bootstrap::poll() {
   });
   restore_memberships();
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
-    mover_.handle_order({MoveReason::kJoin, context_.self, 0, std::exchange(founded_group_, 0)}, {});
+    mover_.handle_order({has_binding ? MoveReason::kSplit : MoveReason::kJoin, context_.self, 0,
+                         std::exchange(founded_group_, 0)},
+                        {});
   }
   if (has_binding) {
     founder_ = 0;

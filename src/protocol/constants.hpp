@@ -11,6 +11,8 @@ namespace vento {
 inline constexpr Duration kReuseMargin = 30s;
 /// Any two elapsed-time clocks run within 1 / kClockDriftDivisor of each other.
 inline constexpr int kClockDriftDivisor = 100;
+/// How long a prefix stays routed after its lease, since kernels remove its locators at different times.
+inline constexpr Duration kExpiredRouteLifetime = 8s;
 inline constexpr Duration kMaxLeaseDuration = 24h;
 inline constexpr int kRenewalsPerLease = 5;
 /// Routine renewals wait up to lease / kRenewalBatchDivisor to share one quorum round.
@@ -29,6 +31,8 @@ inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
 /// Cost at which the part of a group without a coordinator advertises the group's prefix.
 inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
 inline constexpr std::uint32_t kMaxCost = 1U << 30;
+/// Smaller networks are announced only nearby.
+inline constexpr std::uint32_t kSmallNetworkSize = 32;
 inline constexpr std::size_t kMaxPathLength = 255;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// Route updates are added to a message until it has about this size.

@@ -8,7 +8,9 @@ std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
 }
 
 bool is_exportable(const Route& route, const RouteScope::Peer& peer) {
-  return route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
+  const bool is_past_hop_limit =
+      route.destination.kind == DestinationKind::kNetwork && route.path.size() >= route.value;
+  return !is_past_hop_limit && route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
 }
 
 bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& peer) {

@@ -23,7 +23,7 @@ namespace vento {
 
 enum class DestinationKind : std::uint8_t {
   kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
-  kNetwork,  ///< `id` is a network ID. Global scope only.
+  kNetwork,  ///< `id` is a network ID and `value` a hop limit. Global scope only.
   kGateway,  ///< `id` is a hash of the external prefix in `detail`. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
