@@ -17,7 +17,9 @@ Opening a path under `/proc/sys/net` takes 1 ms with 3,600 namespaces. Starting 
 thread and 0.7 ms from eight. Threads made the sysctls much slower; the likely cause is that writers retry the RTNL
 lock instead of sleeping on it.
 
-`power_off` of 70 nodes first delayed the next event by 1.95 s. The daemons' devices are now deleted in the background.
+`power_off` of 70 nodes first delayed the next event by 1.95 s. Deleting the daemons' devices in the background
+gained less than expected: 1.58 s in the same scenario, and 0.45 s in a mesh of 80. Half of the latter is the exit of
+the daemons and half the sysctl writes.
 
 ## Kernel events
 
