@@ -32,10 +32,9 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
 bool RouteScope::remove_peer(NeighborId neighbor) {
   if (peers_.erase(neighbor) == 0) return false;
   for (auto& [destination, entry] : entries_) {
-    if (std::erase_if(entry->candidates, [&](const Route& route) { return route.next_hop == neighbor; }) >
-        0) {
-      select_route(destination, *entry);
-    }
+    std::erase_if(entry->candidates, [&](const Route& route) { return route.next_hop == neighbor; });
+    // Even without a path of its own, the peer may have contradicted another.
+    select_route(destination, *entry);
   }
   return true;
 }
@@ -90,6 +89,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
   is_synchronized_ |= update.is_complete;
+  peer->second.is_synchronized |= update.is_complete;
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
@@ -135,7 +135,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if (!is_current && !has_new_holder && candidate.cost >= entry.feasible_cost &&
         candidate.path.size() > 1) {
       infeasible_cost = std::min(infeasible_cost, cost);
-    } else if (cost < selected_cost || (cost == selected_cost && is_current)) {
+    } else if (is_current ? cost <= selected_cost
+                          : cost < selected_cost && !is_contradicted(entry, candidate)) {
       selected = &candidate;
       selected_cost = cost;
     }
@@ -148,6 +149,18 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.feasible_value = selected->value;
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
+}
+
+bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) const {
+  const Path& path = candidate.path;
+  return path.size() > 1 && std::ranges::any_of(peers_, [&](const auto& item) {
+           const Peer& peer = item.second;
+           const std::span remainder(std::find(path.begin() + 1, path.end(), peer.incarnation), path.end());
+           return !remainder.empty() && peer.is_synchronized &&
+                  std::ranges::none_of(entry.candidates, [&](const Route& own) {
+                    return std::ranges::equal(own.path, remainder);
+                  });
+         });
 }
 
 void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost) {

@@ -6,6 +6,8 @@
 //
 // When a route gets worse, only alternatives that were already closer to the destination are used during
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
+// On a slow shared segment it takes longer than that, so a node also never switches to a path that a peer on
+// that path contradicts.
 #pragma once
 
 #include <bitset>
@@ -75,7 +77,9 @@ class RouteScope {
     std::uint32_t link_cost = 0;
     /// Sorted.
     std::vector<Destination> dirty;
+    /// The peer has been sent all routes, and has sent all of its own.
     bool is_complete = false;
+    bool is_synchronized = false;
   };
 
   using PeerMap = boost::container::flat_map<NeighborId, Peer>;
@@ -135,6 +139,9 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
+  /// Returns whether the path of `candidate` leads through another peer that advertises a different one or
+  /// none.
+  [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
