@@ -156,8 +156,9 @@ void Channel::update_pacer(Instant now) {
   constexpr int kBacklogFactor = 3;
   // A standing backlog makes the upper layers time out, which adds to it. Unless the operator has set the
   // rate or the interface is shared, the backlog then gets about half of the estimated capacity.
-  const bool has_backlog = (has_data(Priority::kControl) || has_data(Priority::kRouting)) &&
-                           pacer_.get_release_time(Priority::kRouting) > now;
+  const bool has_backlog =
+      std::min(get_data_time(Priority::kControl), get_data_time(Priority::kRouting)) <= now &&
+      pacer_.get_release_time(Priority::kRouting) > now;
   if (has_backlog) {
     if (now - exhaustion_end_ > kBacklogTime) exhaustion_start_ = now;
     exhaustion_end_ = now;
