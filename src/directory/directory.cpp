@@ -94,12 +94,14 @@ void Directory::update_placement() {
     next_clone_search_ =
         context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
   }
-  if (next_republication_ == kNever || context_.now >= next_republication_) {
+  if (context_.now >= next_republication_) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepublishInterval);
     publisher_.forget_placements();
+    publisher_.publish_record();
+  } else if (publisher_.publish_record()) {
+    next_republication_ = context_.now + context_.random.add_jitter(kRepeatDelay);
   }
-  publisher_.publish_record();
-  store_.hand_over_records();
+  if (!store_.hand_over_records()) schedule_placement();
 }
 
 void Directory::replace_key(const Ipv6Address& clone_locator) {

@@ -16,6 +16,8 @@ inline constexpr std::size_t kReplicaCount = 2;
 inline constexpr Duration kPlacementDelay = 300ms;
 /// The same for a node that has not published yet, which keeps the directory out of a cold start.
 inline constexpr Duration kFirstPlacementDelay = 1s;
+/// Publications are not acknowledged, and follow changes that may lose them, so each is repeated once.
+inline constexpr Duration kRepeatDelay = 4s;
 inline constexpr Duration kRepublishInterval = 30min;
 inline constexpr Duration kRecordLifetime = 80min;
 inline constexpr std::size_t kMaxStoredRecords = 4096;

@@ -4,7 +4,7 @@
 
 namespace vento {
 
-void Publisher::publish_record() {
+bool Publisher::publish_record() {
   const LocatorRecord& record = endpoint_.signer.get_record();
   const std::vector<Placement> previous = std::exchange(placements_, {});
   const auto add_placement = [&](GroupId group, const Membership& scope, const Path& path) {
@@ -17,6 +17,8 @@ void Publisher::publish_record() {
     for (const Route* route : select_replicas(*home, endpoint_.signer.get_id()))
       add_placement(route->value, *home, route->path);
   }
+  return !std::ranges::all_of(placements_,
+                              [&](const Placement& placement) { return contains(previous, placement); });
 }
 
 }  // namespace vento

@@ -11,8 +11,8 @@ class Publisher {
   Publisher(DirectoryEndpoint& endpoint, const GroupSet& groups, Relay& relay)
       : endpoint_(endpoint), groups_(groups), relay_(relay) {}
 
-  /// Sends the record to each group that lacks a usable one.
-  void publish_record();
+  /// Sends the record to each group that lacks a usable one. Returns whether there was such a group.
+  bool publish_record();
   /// Makes the next publish_record send to every group.
   void forget_placements() { placements_.clear(); }
 

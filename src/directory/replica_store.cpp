@@ -6,16 +6,19 @@ namespace vento {
 
 void ReplicaStore::handle_publication(Publication publication) {
   const Membership* group = groups_.find_group(publication.group);
-  if (group == nullptr || group->level != 1) return;
-  if (std::exchange(publication.is_for_replica, true)) {
-    if (endpoint_.verify_record(publication.record)) store_record(publication, *group);
+  if (group != nullptr && group->level != 1) return;
+  std::vector<const Route*> replicas;
+  if (group != nullptr) replicas = select_replicas(*group, publication.record.get_owner());
+  // If the group is new and still empty, or this node has just left it, the record waits here for a
+  // hand-over.
+  if (std::exchange(publication.is_for_replica, true) || replicas.empty()) {
+    if (endpoint_.verify_record(publication.record)) store_record(publication, replicas);
     return;
   }
-  for (const Route* route : select_replicas(*group, publication.record.get_owner()))
-    relay_.send_message(route->path, publication);
+  for (const Route* route : replicas) relay_.send_message(route->path, publication);
 }
 
-void ReplicaStore::store_record(const Publication& publication, const Membership& group) {
+void ReplicaStore::store_record(const Publication& publication, const std::vector<const Route*>& replicas) {
   const LocatorRecord& record = publication.record;
   const StableId owner = record.get_owner();
   const Ipv6Address locator = get_current_locator(publication);
@@ -35,15 +38,16 @@ void ReplicaStore::store_record(const Publication& publication, const Membership
   if (entries_.size() >= kMaxStoredRecords) return;
 
   Entry entry{publication, endpoint_.context.now + kRecordLifetime - publication.age};
-  for (const Route* route : select_replicas(group, owner)) entry.holders.push_back(route->value);
+  for (const Route* route : replicas) entry.holders.push_back(route->value);
   // The sender had other routes, so the replicas that this node sees may not have the record.
   if (!contains(entry.holders, endpoint_.context.self)) entry.holders.clear();
   entries_.emplace(owner, std::move(entry));
 }
 
-void ReplicaStore::hand_over_records() {
+bool ReplicaStore::hand_over_records() {
   for (auto entry = entries_.begin(); entry != entries_.end();)
     entry = hand_over_record(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+  return std::ranges::none_of(entries_, [](const auto& entry) { return entry.second.holders.empty(); });
 }
 
 bool ReplicaStore::hand_over_record(StableId owner, Entry& entry) {
@@ -61,7 +65,7 @@ bool ReplicaStore::hand_over_record(StableId owner, Entry& entry) {
     if (route->value != context.self && !contains(previous_holders, route->value))
       relay_.send_message(route->path, entry.publication);
   }
-  return contains(entry.holders, context.self);
+  return entry.holders.empty() || contains(entry.holders, context.self);
 }
 
 // A division can take both holders out of a group at once.

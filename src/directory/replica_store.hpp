@@ -15,7 +15,8 @@ class ReplicaStore {
 
   void handle_publication(Publication publication);
   /// Copies records to new replicas, and drops those that have expired or belong elsewhere.
-  void hand_over_records();
+  /// Returns false if a record waits for its group to get members.
+  bool hand_over_records();
 
   /// Returns the distinct locators at which `owner` may be.
   [[nodiscard]] std::vector<Ipv6Address> find_locators(StableId owner) const;
@@ -29,7 +30,7 @@ class ReplicaStore {
     std::vector<Incarnation> holders;
   };
 
-  void store_record(const Publication& publication, const Membership& group);
+  void store_record(const Publication& publication, const std::vector<const Route*>& replicas);
   /// Returns whether this node remains a replica.
   bool hand_over_record(StableId owner, Entry& entry);
   void return_to_group(Publication publication);
