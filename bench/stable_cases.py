@@ -53,6 +53,10 @@ def start_mesh(
     relayed_links = [link.ends for link in scenario.links if is_relayed]
     with Mesh(scenario, daemon or Ventod(flags), relayed_links=relayed_links) as mesh:
         wait_for_moves(mesh)
+        for node in [] if daemon else scenario.initial_nodes:
+            require(
+                mesh.wait_until(lambda: read_stable_address(mesh, node), 70), f"node {node} has no tunnel"
+            )
         yield mesh
 
 

@@ -152,8 +152,10 @@ Json describe_status(const ReportSources& sources) {
   report["locators"] = describe_items(status.locators, sources);
   const TunnelDriver& tunnel = sources.tunnel_driver;
   const Directory& directory = tunnel.get_directory();
-  report["stable_address"] = describe_optional_text(
-      tunnel.is_active() ? format_address(get_stable_address(directory.get_id())) : "");
+  report["stable_address"] =
+      describe_optional_text(sources.config.has_stable_address && tunnel.get_error().empty()
+                                 ? format_address(get_stable_address(directory.get_id()))
+                                 : "");
   report["stable_address_error"] = describe_optional_text(tunnel.get_error());
   report["lease_remaining_s"] = nullptr;
   if (!status.locators.empty()) {

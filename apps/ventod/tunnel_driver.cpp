@@ -1,5 +1,7 @@
 #include "tunnel_driver.hpp"
 
+#include <sodium.h>
+
 #include "linux/clock.hpp"
 
 namespace vento {
@@ -9,6 +11,10 @@ namespace {
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
+/// A link query that takes longer than this has waited for the RTNL lock.
+constexpr Duration kContentionThreshold = 3ms;
+constexpr Duration kMaxSetupBackoff = 4s;
+constexpr Duration kMaxSetupDelay = 60s;
 
 }  // namespace
 
@@ -19,7 +25,8 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
       kernel_(kernel),
       event_loop_(event_loop),
       logger_(logger),
-      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
+      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),
+      started_at_(read_clock()) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   set_buffer_sizes(socket_, kSocketBufferSize);
   check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
@@ -29,6 +36,7 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
 
 void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
+  if (is_setup_deferred(now)) return;
   if (is_active() && now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
     needs_setup_ |= !filter_->is_installed();
@@ -50,9 +58,25 @@ void TunnelDriver::poll(Instant now) {
 }
 
 Instant TunnelDriver::get_next_deadline() const {
+  if (first_setup_at_) return *first_setup_at_;
   if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   return advertiser_ ? advertiser_->get_next_deadline() : kNever;
+}
+
+// Creating a device holds the RTNL lock, which all network namespaces of a host share. While many daemons
+// start on one host, their addresses and routes come first.
+bool TunnelDriver::is_setup_deferred(Instant now) {
+  if (first_setup_at_ && now >= *first_setup_at_) {
+    first_setup_at_.reset();
+    const bool needs_devices = config_.has_stable_address && find_device(client_, kTunnelDeviceName) == 0;
+    const Duration wait_time = read_clock() - now;
+    if (needs_devices && wait_time > kContentionThreshold && now < started_at_ + kMaxSetupDelay) {
+      const Duration backoff = std::min(200 * wait_time, kMaxSetupBackoff);
+      first_setup_at_ = now + backoff / 2 + Duration(randombytes_uniform(backoff.count() / 2));
+    }
+  }
+  return first_setup_at_.has_value();
 }
 
 void TunnelDriver::configure_kernel() {

@@ -31,6 +31,7 @@ class TunnelDriver {
   [[nodiscard]] Directory& get_directory() const { return directory_; }
 
  private:
+  bool is_setup_deferred(Instant now);
   void configure_kernel();
   void update_interfaces();
   void update_address();
@@ -45,6 +46,9 @@ class TunnelDriver {
   EventLoop& event_loop_;
   Logger& logger_;
   FileDescriptor socket_;
+  Instant started_at_;
+  /// No value once the first setup has begun.
+  std::optional<Instant> first_setup_at_ = started_at_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
   TunnelTable table_{client_};

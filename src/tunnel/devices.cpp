@@ -60,7 +60,9 @@ FileDescriptor open_lookup_device(NetlinkClient& client) {
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   check_system_call(ioctl(device.get(), TUNSETIFF, &request), context);
   check_system_call(ioctl(device.get(), TUNSETPERSIST, 1), context);
-  put_attribute(queue_activation(client, kLookupDeviceName), IFLA_TXQLEN, kLookupQueueLength);
+  // On a device that is up, this change waits for an RCU grace period under the host-wide rtnetlink lock.
+  put_attribute(queue_link_request(client, RTM_NEWLINK, kLookupDeviceName), IFLA_TXQLEN, kLookupQueueLength);
+  queue_activation(client, kLookupDeviceName);
   execute_requests(client, "cannot set the TUN device up");
   return device;
 }

@@ -27,6 +27,7 @@ def test_stable_address_is_the_source_except_towards_locators(pair):
     def get_source(destination):
         return pair[0].query_ip(f"route get {destination}")[0]["prefsrc"]
 
+    wait_until_reachable(*pair)
     pair[0].run_command("ip route add 2001:db8::/32 dev mesh-1")
     assert get_source(get_stable_address(pair[1])) == get_source("2001:db8::1") == get_stable_address(pair[0])
     assert get_source(pair[1].get_locator()) == pair[0].get_locator()
@@ -53,6 +54,8 @@ def test_path_mtu_is_discovered(chain, link_index):
 
 
 def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pair):
+    for host in pair:
+        wait_until(lambda: host.send_ping(get_stable_address(host)))
     outsider = network.add_host()
     network.add_link(pair[0], outsider, "wan")
     pair[0].run_command("ip address add 2001:db8::1/64 dev wan-2 nodad")
@@ -99,8 +102,9 @@ def test_missing_tun_device_is_reported_and_locators_work(network):
     hosts = network.add_chain(2)
     subprocess.run([*network.command_prefix, "mount", "-t", "tmpfs", "none", "/dev/net"], check=True)
     start_mesh(hosts)
+    wait_until(lambda: get_stable_address(hosts[0]) is None)
     status = hosts[0].get_report("status")
-    assert status["stable_address"] is None and "CONFIG_TUN" in status["stable_address_error"]
+    assert "CONFIG_TUN" in status["stable_address_error"]
     assert any("CONFIG_TUN" in warning for warning in hosts[0].get_events("warning"))
 
 
