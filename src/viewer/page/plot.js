@@ -40,7 +40,7 @@ class Plot {
 function listPlotSeries(data, timeline) {
   const series = [{
     id: 'moving-plot',
-    title: 'Moving nodes',
+    title: `Moving nodes, maximum per ${data.bin_width} s`,
     unit: '',
     color: '#e9a820',
     values: timeline.countMovingNodes(data.bin_width, data.sent_packets.length),
