@@ -29,3 +29,13 @@ killed a daemon 1 s after its first start, and it came back with another node ID
 
 **Gateway failover** after a silent upstream failure took 3.09, 3.09 and 3.11 s in a chain of three nodes. The health check's
 timeout accounts for 3 s of that.
+
+**3,700 daemons that start at once on one host did not settle.** Start-up is bound by the rtnetlink lock, and nodes whose neighbors
+are late found their own networks. One run of each, on a busy host, with the tunnel devices created at start. The protocol core also
+changed before the last run.
+
+| Change, cumulative | Median time until an interface is usable, s | Networks founded |
+|---|--:|--:|
+| None | 38.6 | 3,646 |
+| Two fewer netlink calls; the core starts with the first usable interface | 34.1 | 2,253 |
+| The TUN queue length is set before the device is up (4.9 ms to 0.2 ms per daemon) | 25.7 | 2,403 |
