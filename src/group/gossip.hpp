@@ -55,7 +55,7 @@ class Gossip {
   GroupSet& groups_;
   NodeSummary summary_;
   Waves waves_;
-  std::map<NeighborId, NeighborState> neighbors_;
+  NeighborMap<NeighborState> neighbors_;
 };
 
 }  // namespace vento

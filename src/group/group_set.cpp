@@ -58,6 +58,7 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
     }
   }
   summaries_[neighbor] = std::move(summary);
+  ++summary_version_;
 }
 
 void GroupSet::remove_neighbor(NeighborId neighbor) {

@@ -28,7 +28,7 @@ struct Membership {
   /// Has version zero until one arrives.
   GroupView view;
   /// The newest view version that each peer is known to have.
-  std::map<NeighborId, ViewVersion> peer_versions;
+  NeighborMap<ViewVersion> peer_versions;
   /// Preferred first.
   std::vector<GroupAddress> addresses;
   /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
@@ -89,7 +89,9 @@ class GroupSet {
   [[nodiscard]] const RouteScope& get_global_routes() const { return global_routes_; }
   HolderState& get_own_state() { return own_state_; }
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
-  [[nodiscard]] const std::map<NeighborId, NodeSummary>& get_summaries() const { return summaries_; }
+  [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
+  /// Changes whenever a summary arrives.
+  [[nodiscard]] std::uint64_t get_summary_version() const { return summary_version_; }
 
   /// Returns the longest lease that this node has seen, since other nodes may be configured differently.
   [[nodiscard]] Duration get_longest_lease() const { return longest_lease_; }
@@ -119,10 +121,11 @@ class GroupSet {
   LinkLayer& links_;
   RouteScope global_routes_;
   std::map<GroupId, Membership> memberships_;
-  std::map<NeighborId, NodeSummary> summaries_;
+  NeighborMap<NodeSummary> summaries_;
   HolderState own_state_;
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;
+  std::uint64_t summary_version_ = 0;
   std::uint32_t last_handle_ = 0;
   Duration longest_lease_ = context_.lease_duration;
 };

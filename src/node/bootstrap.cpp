@@ -50,6 +50,8 @@ void Bootstrap::restore_memberships() {
     restored_groups_.clear();
     return;
   }
+  const std::uint64_t version = groups_.get_summary_version();
+  if (std::exchange(summary_version_, version) == version) return;
   const auto& summaries = groups_.get_summaries();
   for (const auto& [neighbor, summary] : summaries) {
     for (const MembershipSummary& group : summary.memberships) {

@@ -53,6 +53,7 @@ class Bootstrap {
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
   std::set<GroupId> restored_groups_;
+  std::uint64_t summary_version_ = 0;
   /// When the first neighbor appeared.
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;

@@ -67,6 +67,8 @@ struct ScopeUpdate {
   VENTO_FIELDS(handle, routes, is_complete)
 };
 
+template <typename Value>
+using NeighborMap = boost::container::flat_map<NeighborId, Value>;
 using PositionSet = std::bitset<1U << 8 * sizeof(Position)>;
 
 class RouteScope {
@@ -81,8 +83,6 @@ class RouteScope {
     bool is_complete = false;
     bool is_synchronized = false;
   };
-
-  using PeerMap = boost::container::flat_map<NeighborId, Peer>;
 
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
 
@@ -120,7 +120,7 @@ class RouteScope {
   [[nodiscard]] bool is_bypassed(Destination destination) const {
     return get_candidates(destination).size() == peers_.size();
   }
-  [[nodiscard]] const PeerMap& get_peers() const { return peers_; }
+  [[nodiscard]] const NeighborMap<Peer>& get_peers() const { return peers_; }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Changes whenever the next hop or holder of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
@@ -156,7 +156,7 @@ class RouteScope {
   bool has_quorum_ = false;
   /// Destinations to select again when their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
-  PeerMap peers_;
+  NeighborMap<Peer> peers_;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
