@@ -26,7 +26,9 @@ struct Prefix {
   std::uint8_t level = kTopLevel;
 
   /// Returns the position of the enclosing `child_level` group (or node) inside its parent.
-  [[nodiscard]] Position get_position(int child_level) const { return positions[kTopLevel - 1 - child_level]; }
+  [[nodiscard]] Position get_position(int child_level) const {
+    return positions[kTopLevel - 1 - child_level];
+  }
   [[nodiscard]] Prefix get_child(Position position) const;
   [[nodiscard]] Prefix get_ancestor(int ancestor_level) const;
   [[nodiscard]] bool contains(const Prefix& other) const;

@@ -206,6 +206,10 @@ void GroupSet::originate_routes() {
   origins.reserve(memberships_.size() + kMaxBindings);
   add_origins(own_state_, context_.self, 0, 0, 0);
   for (const auto& [id, group] : memberships_) {
+    for (const Prefix& locator : inherited_locators_) {
+      if (group.has_locator_prefix(locator))
+        origins.emplace_back(id, Route{{DestinationKind::kChild, locator.get_position(0)}, 0, context_.self});
+    }
     if (group.is_ready)
       add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
                   group.hop_limit);

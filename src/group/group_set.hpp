@@ -47,6 +47,11 @@ struct Membership {
   ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
+  /// Returns whether this is the level-1 group of `locator`.
+  [[nodiscard]] bool has_locator_prefix(const Prefix& locator) const {
+    return level == 1 &&
+           std::ranges::find(addresses, locator.get_ancestor(1), &GroupAddress::prefix) != addresses.end();
+  }
 };
 
 /// The groups above a holder along active bindings.
@@ -77,6 +82,8 @@ class GroupSet {
   void accept_view(GroupView view, NeighborId source);
   void set_summary(NeighborId neighbor, NodeSummary summary);
   void remove_neighbor(NeighborId neighbor);
+  /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
+  void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -123,6 +130,7 @@ class GroupSet {
   std::map<GroupId, Membership> memberships_;
   NeighborMap<NodeSummary> summaries_;
   HolderState own_state_;
+  std::vector<Prefix> inherited_locators_;
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;
   std::uint64_t summary_version_ = 0;

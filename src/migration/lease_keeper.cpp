@@ -94,6 +94,10 @@ bool LeaseKeeper::update_revocations() {
 }
 
 void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts) {
+  lease.earlier_lost_count = binding.state == BindingState::kAnnounced
+                                 ? counts.lost
+                                 : std::min(lease.earlier_lost_count, counts.lost);
+  counts.lost -= lease.earlier_lost_count;
   const Membership* parent = groups_.find_group(binding.parent);
   const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
   if (coordinator == nullptr) {

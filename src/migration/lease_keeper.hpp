@@ -41,6 +41,8 @@ class LeaseKeeper {
 
   struct Lease {
     Duration duration{};
+    /// Nodes that were lost before the move to this parent, and so are no part of it.
+    std::uint32_t earlier_lost_count = 0;
     Report acknowledged_report;
     Report sent_report;
     /// When sent_report was first sent, and when any request was last sent.

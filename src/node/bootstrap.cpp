@@ -3,6 +3,13 @@
 #include "migration/border_watch.hpp"
 
 namespace vento {
+namespace {
+
+Prefix to_prefix(const Locator& locator) {
+  return Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{});
+}
+
+}  // namespace
 
 void Bootstrap::poll() {
   if (!groups_.get_summaries().empty()) contact_time_ = std::min(contact_time_, context_.now);
@@ -12,6 +19,9 @@ void Bootstrap::poll() {
   std::erase_if(inherited_locators_, [&](const Locator& locator) {
     return is_replaced || context_.has_reached(locator.deadline);
   });
+  std::vector<Prefix> prefixes(inherited_locators_.size());
+  std::ranges::transform(inherited_locators_, prefixes.begin(), to_prefix);
+  groups_.set_inherited_locators(std::move(prefixes));
   restore_memberships();
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
     mover_.handle_order({has_binding ? MoveReason::kSplit : MoveReason::kJoin, context_.self, 0,
@@ -74,10 +84,7 @@ bool Bootstrap::try_reclaim() {
         !groups_.get_ancestry(id).is_complete())
       continue;
     for (const Locator& locator : inherited_locators_) {
-      const bool is_inside = std::ranges::any_of(group.addresses, [&](const GroupAddress& address) {
-        return address.prefix.to_ipv6().contains({locator.address, 128});
-      });
-      if (!is_inside) continue;
+      if (!group.has_locator_prefix(to_prefix(locator))) continue;
       has_tried_reclaim_ = true;
       mover_.set_previous_locator({locator.address, locator.deadline});
       mover_.handle_order({MoveReason::kJoin, context_.self, 0, id}, {});

@@ -23,7 +23,7 @@ class Node::Components final : public LinkListener {
   Components(Instant now, NodeConfig config, const Random::Seed& seed)
       : node_id(config.node_id),
         context(now, config.link.group_sizes, config.lease_duration, seed),
-        links(std::move(config.link), node_id, context.self, context.random, *this),
+        links(config.link, node_id, context.self, context.random, *this),
         stored_hint(config.restart_hint.empty() ? std::nullopt
                                                 : decode_message<RestartHint>(config.restart_hint)),
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
