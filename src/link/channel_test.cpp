@@ -114,6 +114,22 @@ TEST(ChannelScenarioTest, RepeatsALostTailAfterAboutOneRoundTrip) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 95ms));
 }
 
+TEST(ChannelScenarioTest, BatchesRequestsOnlyWhileTheChannelIsBusy) {
+  Network network(1);
+  network.run_for(1s);
+  network.left.sent_packets.clear();
+  for (std::size_t count = 1; count <= 100; ++count) {
+    network.left.messages_to_produce.emplace_back(10);
+    network.left.link->request_batched_transmission(network.left.neighbor);
+    network.run_for(1ms);
+    if (count <= 2) {
+      EXPECT_EQ(network.right.messages[Priority::kRouting].size(), count);
+    }
+  }
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 100, 11ms));
+  EXPECT_LE(network.left.sent_packets.size(), 15U);
+}
+
 TEST(ChannelScenarioTest, NeighborsOfOneInterfaceShareItsBudget) {
   Network network(1, {.rate_kbit = 256, .shaper_burst_size = 4096}, 10);
   network.run_for(5s);

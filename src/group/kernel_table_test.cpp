@@ -1,0 +1,62 @@
+#include "group/kernel_table.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+using RouteMap = std::map<Ipv6Prefix, KernelRoute>;
+
+/// A member of three groups, of which the first two have the same prefix.
+struct Forwarder : TestLayers {
+  static constexpr GroupId kGroupCount = 3;
+
+  Forwarder() {
+    for (GroupId id = 1; id <= kGroupCount; ++id) {
+      groups.found_group(id, 2)->routes.set_peer(neighbor, 1);
+      const Binding root{.network_id = 100 + id / kGroupCount, .grant = id, .deadline = Instant(100h)};
+      groups.accept_view({id, {1, 1}, {{root}}}, 0);
+    }
+    groups.poll();
+  }
+
+  void apply_changes() {
+    std::vector<KernelRoute> replaced_routes;
+    std::vector<Ipv6Prefix> removed_routes;
+    table.collect_changes(replaced_routes, removed_routes);
+    for (const KernelRoute& route : replaced_routes) kernel_routes[route.prefix] = route;
+    for (const Ipv6Prefix& prefix : removed_routes) EXPECT_EQ(kernel_routes.erase(prefix), 1U);
+  }
+
+  KernelTable table{context, links, groups, {}};
+  RouteMap kernel_routes;
+};
+
+TEST(KernelTable, IncrementalChangesAddUpToTheFullTable) {
+  Forwarder node;
+  Random random(1);
+  for (int step = 1; step <= 2000; ++step) {
+    SCOPED_TRACE(step);
+    RouteScope& scope = node.groups.find_group(1 + random.draw_below(Forwarder::kGroupCount))->routes;
+    Route route{{DestinationKind::kChild, random.draw_below(8)}};
+    if (random.draw_below(4) == 0) {
+      scope.set_origin(route, true);
+    } else {
+      route.is_withdrawn = random.draw_below(2) == 0;
+      scope.apply_update(node.neighbor, {.routes = {route}});
+    }
+    node.apply_changes();
+
+    const auto expected = node.table.compute_routes();
+    for (const auto& entry : expected) ASSERT_EQ(node.kernel_routes[entry.route.prefix], entry.route);
+    if (step % 50 != 0) continue;
+    node.context.now += 2 * kStaleRouteLifetime;
+    node.apply_changes();
+    ASSERT_EQ(node.kernel_routes.size(), expected.size());
+  }
+}
+
+}  // namespace
+}  // namespace vento

@@ -1,0 +1,67 @@
+#include "routing/route_scope.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/test_network.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Destination kDestination{DestinationKind::kChild, 5};
+constexpr Incarnation kOrigin = 99;
+
+/// A scope with two synchronized peers.
+class RouteScopeTest : public testing::Test {
+ protected:
+  RouteScopeTest() {
+    network.run_for(1s);
+    peers = network.left.link->get_neighbors();
+    for (const NeighborStatus& peer : peers) {
+      scope.set_peer(peer.id, 1);
+      scope.apply_update(peer.id, {.is_complete = true});
+    }
+  }
+
+  void advertise_path(std::size_t peer_index, const Path& path) {
+    const auto cost = static_cast<std::uint32_t>(16 * path.size());
+    scope.apply_update(peers.at(peer_index).id, {.routes = {{kDestination, cost, kOrigin, path}}});
+  }
+
+  void withdraw_path(std::size_t peer_index) {
+    scope.apply_update(peers.at(peer_index).id,
+                       {.routes = {{.destination = kDestination, .is_withdrawn = true}}});
+  }
+
+  /// Returns 0 if there is no route.
+  NeighborId get_next_hop_after_hold_time() {
+    context.now += kRouteHoldTime;
+    scope.poll();
+    const Route* route = scope.find_route(kDestination);
+    return route != nullptr ? route->next_hop : 0;
+  }
+
+  link_test::Network network{1, {}, 3};
+  Context context{Instant(1h), kDefaultGroupSizes, 300s, {1}};
+  RouteScope scope{context, *network.left.link};
+  std::vector<NeighborStatus> peers;
+};
+
+TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {kOrigin + 1, kOrigin});
+  withdraw_path(0);
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {peers[0].info.incarnation, kOrigin});
+  withdraw_path(0);
+  EXPECT_EQ(get_next_hop_after_hold_time(), 0U);
+  scope.remove_peer(peers[0].id);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+}  // namespace
+}  // namespace vento
