@@ -145,14 +145,17 @@ void Mover::accept_grant(const SlotReply& reply) {
   }
   // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
+  // A refused node is admitted long after the last topology change, when every locator has to be routed.
+  is_late_join_ = is_first && was_refused();
+  const bool is_immediate = is_first && !is_late_join_;
   holder_.state.add_binding({.parent = request_.group,
                              .position = reply.position,
                              .grant = reply.grant,
-                             .state = is_first ? BindingState::kActive : BindingState::kAnnounced,
+                             .state = is_immediate ? BindingState::kActive : BindingState::kAnnounced,
                              .deadline = reply.send_time + reply.lease_duration});
   refusal_time_.reset();
   request_timeout_ = kRequestTimeout;
-  enter_state(is_first ? State::kIdle : State::kAttach);
+  enter_state(is_immediate ? State::kIdle : State::kAttach);
 }
 
 void Mover::found_network() {
@@ -283,6 +286,7 @@ void Mover::enter_state(State state) {
     failure_timer_.reset();
   }
   if (state == State::kSwitch) drain_end_ = kNever;
+  if (state == State::kSwitch || state == State::kIdle) is_late_join_ = false;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event("move_step",

@@ -68,6 +68,8 @@ class Mover {
     return order_time_ && !context_.has_reached(*order_time_ + interval);
   }
   [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
+  /// Returns whether the node has a slot, but must not install the locator until it is routed.
+  [[nodiscard]] bool is_withholding_locator() const { return is_late_join_; }
 
  private:
   void poll_order();
@@ -112,6 +114,7 @@ class Mover {
   Instant drain_end_ = kNever;
   Instant next_request_{};
   std::optional<Instant> refusal_time_;
+  bool is_late_join_ = false;
 };
 
 }  // namespace vento

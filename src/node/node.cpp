@@ -109,7 +109,7 @@ class Node::Components final : public LinkListener {
       current.push_back(
           {address.prefix.to_ipv6().address, address.group_ids, address.deadline, current.empty()});
     }
-    if (current.empty()) {
+    if (current.empty() || mover.is_withholding_locator()) {
       current = bootstrap.get_inherited_locators();
     } else if (const RestartHint hint{current.front().address, current.front().group_ids.front()};
                hint != stored_hint) {
