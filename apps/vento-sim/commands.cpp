@@ -4,6 +4,7 @@
 
 #include <iostream>
 
+#include "scenario/scenario_index.hpp"
 #include "sim/ageing.hpp"
 #include "sim/output_file.hpp"
 #include "sim/simulation.hpp"
@@ -61,6 +62,29 @@ void add_debug_output(const RunOptions& options, Mesh& mesh) {
   }
 }
 
+/// Prints the progress, and applies the next line of standard input if there is one.
+void read_continuation(Simulation& simulation, const ScenarioIndex& index) {
+  const Duration elapsed = index.get_scenario().duration;
+  const Progress& progress = simulation.get_progress();
+  std::cout << Report{{"t", to_seconds(simulation.get_mesh().get_time())},
+                      {"settled", progress.settled},
+                      {"moving_count", progress.moving_count}}
+            << '\n'
+            << std::flush;
+  std::string line;
+  if (!std::getline(std::cin >> std::ws, line)) return;
+  const nlohmann::json document = parse_json(line);
+  const JsonField root(document);
+  for (const JsonField& event : root["events"].get_elements()) {
+    const Duration at = event["at_s"].get_duration();
+    if (at < elapsed) event["at_s"].throw_error(fmt::format("must be at least {}", to_seconds(elapsed)));
+    simulation.schedule_event({at, index.parse_operation(event)});
+  }
+  const Duration duration = root["duration_s"].get_duration();
+  if (duration <= elapsed) root["duration_s"].throw_error(fmt::format("must exceed {}", to_seconds(elapsed)));
+  simulation.set_duration(duration);
+}
+
 }  // namespace
 
 Duration convert_seconds(double seconds) { return std::chrono::round<Duration>(seconds * 1s); }
@@ -84,6 +108,12 @@ bool execute_run(const RunOptions& options) {
     mesh.get_recorder().add_observer([&](const RecordEntry& entry) { html_report->add_entry(entry); });
   }
   add_debug_output(options, mesh);
+  if (options.is_interactive) {
+    simulation.set_end_handler([&, index = ScenarioIndex(mesh.get_scenario())] {
+      if (record_file) record_file->get_stream().flush();
+      read_continuation(simulation, index);
+    });
+  }
 
   const Report report = simulation.run_scenario();
   if (options.dumps_at_end) std::cout << format_state_dump(mesh, options.trace_filter.node_ids);

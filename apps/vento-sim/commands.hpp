@@ -29,6 +29,7 @@ struct RunOptions {
   /// Since the daemons were started, like the times in the trace.
   std::vector<double> dump_times_s;
   bool dumps_at_end = false;
+  bool is_interactive = false;
 };
 
 struct AgeOptions {

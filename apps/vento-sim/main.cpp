@@ -94,6 +94,8 @@ void add_run_options(CLI::App& command, RunOptions& options) {
   add_file_option(command, "--record", options.record_path, "Write the run record as JSON Lines");
   add_file_option(command, "--html", options.html_path, "Write a page that replays the run");
   add_setting_options(command, options.overrides);
+  command.add_flag("--interactive", options.is_interactive,
+                   "When the scenario ends, read further events and a later end from standard input");
   command.add_flag("--trace", options.prints_trace,
                    "Print operations, events, and locator and identity changes");
   command.add_flag("--trace-routes", options.trace_filter.includes_routes,

@@ -38,6 +38,7 @@ class Coordinator {
   [[nodiscard]] const Mover& get_mover() const { return mover_; }
   SlotAllocator& get_allocator() { return allocator_; }
   Planner& get_planner() { return planner_; }
+  [[nodiscard]] std::size_t count_reservations() const { return allocator_.count_reservations(); }
   [[nodiscard]] const SlotTable& get_table() const { return table_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] bool is_irreplaceable() const { return voter_manager_.is_irreplaceable(); }

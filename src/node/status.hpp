@@ -34,6 +34,8 @@ struct CommitteeStatus {
   bool is_coordinator = false;
   std::size_t voter_count = 0;
   std::size_t held_slot_count = 0;
+  /// Only a coordinator has reservations.
+  std::size_t reservation_count = 0;
 };
 
 struct RouteStatus {

@@ -61,6 +61,7 @@ void describe_committees(const CommitteeSet& committees, const GroupSet& groups,
     status.committees.push_back({id, group->level, entry.seat.is_coordinator(), replica.get_voters().size(),
                                  table ? table->slots.size() : 0});
     if (entry.coordinator) {
+      status.committees.back().reservation_count = entry.coordinator->count_reservations();
       describe_move(entry.coordinator->get_mover(), id, group->level, entry.coordinator->get_table().holder,
                     status.migrations);
     }

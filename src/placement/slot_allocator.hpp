@@ -55,6 +55,7 @@ class SlotAllocator {
 
   /// Returns the number of slots that are neither held nor reserved.
   [[nodiscard]] std::size_t count_free_slots() const;
+  [[nodiscard]] std::size_t count_reservations() const { return reservations_.size(); }
   /// Returns the newcomers that no move in progress will serve, oldest first.
   [[nodiscard]] std::vector<const Newcomer*> list_unserved_newcomers() const;
   /// Returns whether `holder` has been told to move away or has a slot reserved.

@@ -7,6 +7,23 @@
 #include "sim/state_dump.hpp"
 
 namespace vento::sim {
+namespace {
+
+void record_unfinished_work(Mesh& mesh) {
+  std::size_t reservation_count = 0;
+  std::size_t move_count = 0;
+  for (const Host& host : mesh.get_hosts()) {
+    if (!host.is_running()) continue;
+    const NodeStatus status = host.get_node()->get_status();
+    move_count += status.migrations.size();
+    for (const CommitteeStatus& committee : status.committees)
+      reservation_count += committee.reservation_count;
+  }
+  mesh.get_recorder().record_entry(MetricEntry{"reservation_count", static_cast<double>(reservation_count)});
+  mesh.get_recorder().record_entry(MetricEntry{"unfinished_move_count", static_cast<double>(move_count)});
+}
+
+}  // namespace
 
 Simulation::Simulation(RunInput input) : input_(std::move(input)) {
   mesh_.get_recorder().add_observer([this](const RecordEntry& entry) { checker_.add_entry(entry); });
@@ -61,12 +78,19 @@ void Simulation::run_events() {
   for (const ScenarioEvent& event : input_.scenario.events) schedule_event(event);
   traffic_.start_sending();
   ControlMeter meter(mesh_);
-  for (bool was_settled = true; mesh_.get_time() < *time_zero_ + input_.scenario.duration;) {
+  for (bool was_settled = true; should_continue(*time_zero_);) {
     const bool is_settled = run_step(*time_zero_ + input_.scenario.duration);
     meter.add_step(was_settled && is_settled);
     was_settled = is_settled;
   }
   meter.record_metrics();
+  record_unfinished_work(mesh_);
+}
+
+bool Simulation::should_continue(Duration time_zero) {
+  const auto has_time_left = [&] { return mesh_.get_time() < time_zero + input_.scenario.duration; };
+  if (end_handler_ && !has_time_left()) end_handler_();
+  return has_time_left();
 }
 
 }  // namespace vento::sim

@@ -25,6 +25,8 @@ class Simulation {
   void schedule_event(const ScenarioEvent& event);
   /// Replaces Scenario::duration during the run.
   void set_duration(Duration duration) { input_.scenario.duration = duration; }
+  /// `handler` runs whenever the duration has elapsed, and may continue the run with set_duration.
+  void set_end_handler(std::function<void()> handler) { end_handler_ = std::move(handler); }
 
   /// Call it once. After a RunFailure the report has `passed` false and `failure` with `class` and `message`.
   Report run_scenario();
@@ -35,6 +37,7 @@ class Simulation {
   bool run_step(Duration end_time);
   void run_cold_start();
   void run_events();
+  bool should_continue(Duration time_zero);
 
   RunInput input_;
   Checker checker_{input_.scenario};
@@ -42,6 +45,7 @@ class Simulation {
   Traffic traffic_{mesh_, input_.settings.seed};
   Progress progress_;
   std::optional<Duration> time_zero_;
+  std::function<void()> end_handler_;
 };
 
 }  // namespace vento::sim
