@@ -69,6 +69,7 @@ class Mesh:
             steps = [
                 (self._logs.collect_output, _POLL_INTERVAL_S),
                 (self._monitor.record_sample, _RESOURCE_INTERVAL_S),
+                (self._monitor.measure_rtnl_wait, _PROGRESS_INTERVAL_S),
             ]
             # A shard's record alone does not show whether the mesh has settled.
             if shard is None:
@@ -117,6 +118,10 @@ class Mesh:
         if result.returncode != 0:
             raise LabError(f"ventoctl {' '.join(arguments)} failed on node {node}: {result.stderr.strip()}")
         return json.loads(result.stdout)
+
+    def collect_logs(self) -> None:
+        """Copies the daemons' latest lines to the record, which otherwise lags by up to 50 ms."""
+        self._logs.collect_output()
 
     def get_progress(self) -> Progress:
         return self._follower.progress

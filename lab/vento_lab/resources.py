@@ -1,7 +1,8 @@
-"""Samples the host's processor load and the daemons' peak resident set sizes."""
+"""Samples the host's processor load and RTNL latency, and the daemons' peak resident set sizes."""
 
 import contextlib
 import re
+import socket
 import statistics
 from collections.abc import Callable
 from pathlib import Path
@@ -28,6 +29,7 @@ class ResourceMonitor:
         self._cpu_ticks = _read_cpu_ticks()
         self._cpu_percent = 0.0
         self._sample_count = 0
+        self._max_rtnl_wait_s = 0.0
         # By process ID.
         self._peak_rss_kib: dict[int, int] = {}
 
@@ -40,7 +42,14 @@ class ResourceMonitor:
             self._sample_memory()
         self._write_sample()
 
+    def measure_rtnl_wait(self) -> None:
+        """Listing interfaces takes the lock that every route change in every namespace needs."""
+        start_s = self._record.get_time()
+        socket.if_nameindex()
+        self._max_rtnl_wait_s = max(self._max_rtnl_wait_s, self._record.get_time() - start_s)
+
     def record_summary(self) -> None:
+        self._record.write_line("metric", name="rtnl_wait_max_s", value=round(self._max_rtnl_wait_s, 3))
         self._sample_memory()
         self._write_sample()
         if self._peak_rss_kib:

@@ -1,5 +1,6 @@
 """Plays a scenario on a mesh from the cold start to the verdict."""
 
+import json
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -83,6 +84,12 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     wait_for_offset(mesh.scenario.duration_s)
 
 
+def _mark_report_failed(report_path: Path, error: DaemonExitError) -> None:
+    report = json.loads(report_path.read_text())
+    report.update(passed=False, failure={"class": "daemon_exit", "message": str(error)})
+    report_path.write_text(json.dumps(report, indent=2) + "\n")
+
+
 def run_scenario(
     scenario: Scenario,
     daemon: Daemon,
@@ -115,5 +122,7 @@ def run_scenario(
         report_path = options.report_path or mesh.record.directory / "report.json"
         status = 0 if shard else check_records([mesh.record.directory], report_path, options.html_path)
         if daemon_exit:
+            if not shard and report_path.is_file():
+                _mark_report_failed(report_path, daemon_exit)
             raise LabError(f"the run ended early: {daemon_exit}")
         return status

@@ -88,8 +88,10 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
             }
 
 
-def check_records(directories: Sequence[Path], report_path: Path, html_path: Path | None = None) -> int:
-    """Writes the report, prints its summary and returns the exit status of vento-check."""
+def check_records(
+    directories: Sequence[Path], report_path: Path, html_path: Path | None = None, is_quiet: bool = False
+) -> int:
+    """Writes the report, prints its summary unless `is_quiet`, and returns the exit status of vento-check."""
     scenario_path = directories[0].absolute() / SCENARIO_FILE
     scenario = load_scenario(scenario_path)
     if len({directory.resolve() for directory in directories}) < len(directories):
@@ -103,7 +105,8 @@ def check_records(directories: Sequence[Path], report_path: Path, html_path: Pat
     records = [directory.absolute() / RECORD_FILE for directory in directories]
     options = [f"--report={report_path}", *([f"--html={html_path}"] if html_path else [])]
     status = subprocess.call(
-        [get_program_path("vento-check"), scenario_path, *records, derived_path, *options]
+        [get_program_path("vento-check"), scenario_path, *records, derived_path, *options],
+        stdout=subprocess.DEVNULL if is_quiet else None,
     )
     if status < 0:
         raise LabError(f"vento-check was terminated by signal {-status}")

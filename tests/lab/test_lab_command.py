@@ -122,6 +122,8 @@ def test_daemon_crash_fails_the_run_and_shows_its_log(tmp_path):
     result = run_lab(*RUN_ARGUMENTS, f"--ventod={program}", cwd=tmp_path)
     assert result.returncode == 2
     assert "exited with status 3" in result.stderr and "planted failure" in result.stderr
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert (report["passed"], report["failure"]["class"]) == (False, "daemon_exit")
 
 
 def read_command_line(process_id):
