@@ -1,0 +1,112 @@
+"""Crowds, a nearly full and an exhausted address space, and the quality of the resulting hierarchy."""
+
+import math
+from pathlib import Path
+
+from vento_lab import Operation
+
+from .runners import Run, Settings
+from .topology import Document, add_newcomer, build_graph
+from .trial import Trial
+
+_SMALL_GROUP_SIZE = 4
+_NEARLY_FULL_SHARE = 0.9
+_SHORT_LEASE_S = 20
+
+
+def _fit_group_sizes(capacity: float) -> list[int]:
+    """Returns small group sizes that give at least `capacity` locators. The top level takes the remainder."""
+    sizes = [_SMALL_GROUP_SIZE] * 2
+    while capacity / math.prod(sizes) > 2 * _SMALL_GROUP_SIZE:
+        sizes.append(_SMALL_GROUP_SIZE)
+    return [*sizes, math.ceil(capacity / math.prod(sizes))]
+
+
+def _play_crowd(trial: Trial, node_count: int, hub_count: int, settings: Settings) -> tuple[Run, Document]:
+    crowd_size = round(0.3 * node_count)
+    scenario = trial.generate_scenario(
+        "crowd", nodes=node_count, crowd_size=crowd_size, hub_count=hub_count, flow_count=8
+    )
+    # The generator draws uneven rates, but every flow needs 1,000 packets while the crowd joins.
+    for flow in scenario["flows"]:
+        flow["rate_pps"] = 400
+    run = trial.start_run(scenario, settings)
+    run.play_events(scenario)
+    report = trial.finish_run(run)
+    trial.add_measurement("join_count", report["join_count"], f"= {crowd_size}")
+    for name in ("join_latency_p50_s", "join_latency_p99_s", "join_latency_max_s", "mover_probe_count"):
+        trial.add_measurement(name, report[name])
+    trial.add_measurement("mover_probe_failure_count", report["mover_probe_failure_count"], "= 0")
+    trial.add_measurement("worst_flow_loss_percent", report["worst_flow_loss_percent"], "< 0.1")
+    packet_count = min(flow["migration_sent_count"] for flow in report["flows"])
+    trial.add_measurement("packets_per_flow_during_moves", packet_count, ">= 1000", needs_full_size=True)
+    report["start_interval_s"] = (
+        report["last_event_s"] - report["time_zero_s"] - scenario["events"][0]["at_s"]
+    )
+    trial.add_measurement("start_interval_s", report["start_interval_s"])
+    return run, report
+
+
+def run_crowd(trial: Trial, hub_count: int) -> None:
+    _, report = _play_crowd(trial, trial.node_count, hub_count, Settings(trial.select_group_sizes()))
+    routed_s = None if report["settled_s"] is None else report["start_interval_s"] + report["settled_s"]
+    trial.add_measurement("first_start_to_all_routed_s", routed_s, "<= 10", needs_full_size=True)
+
+
+def run_nearly_full_crowd(trial: Trial, hub_count: int) -> None:
+    sizes = _fit_group_sizes(1.3 * trial.node_count / _NEARLY_FULL_SHARE)
+    node_count = int(_NEARLY_FULL_SHARE * math.prod(sizes) / 1.3)
+    run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes))
+    trial.add_measurement("occupancy_percent", 100 * report["node_count"] / math.prod(sizes))
+    trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
+    # A new sibling group also makes a move, but has no nodes yet.
+    levels = {step.level for step in run.view.move_steps if step.step == "drain" and step.reason != "join"}
+    trial.add_measurement("group_move_level_count", len(levels - {0}), ">= 2", needs_full_size=True)
+    trial.add_measurement("migration_path_count", report["migration_path_count"], ">= 1")
+    for name, target in (("max_migration_path_length", ">= 3"), ("migration_conflict_count", ">= 1")):
+        trial.add_measurement(name, report[name], target, needs_full_size=True)
+
+
+def run_exhaustion(trial: Trial) -> None:
+    """Leaves join until no locator is left. More leaves are refused, and then as many others stop."""
+    sizes = _fit_group_sizes(trial.node_count)
+    capacity = math.prod(sizes)
+    excess_count = max(2, capacity // 50)
+    scenario = trial.generate_scenario("cold-start", nodes=capacity // 2) | {"may_exhaust": True}
+    routers = list(build_graph(scenario))
+    leaves = [add_newcomer(scenario, trial.random.choice(routers)) for _ in range(capacity - len(routers))]
+    excess_nodes = [add_newcomer(scenario, trial.random.choice(routers)) for _ in range(excess_count)]
+    run = trial.start_run(scenario, Settings(sizes, _SHORT_LEASE_S))
+
+    def count_refused_nodes() -> int:
+        refused_nodes = {event["node"] for event in run.view.list_events("join_refused")}
+        return sum(not run.view.get_locator(node) for node in refused_nodes)
+
+    run.apply_operation(Operation("start", leaves))
+    trial.add_measurement("fill_s", run.wait_until(lambda: all(map(run.view.get_locator, leaves)), 300))
+    run.apply_operation(Operation("start", excess_nodes))
+    trial.add_measurement("refusal_s", run.wait_until(lambda: count_refused_nodes() >= excess_count, 60, 0.5))
+    trial.add_measurement("refused_count", count_refused_nodes(), f"= {excess_count}")
+    run.apply_operation(Operation("stop", trial.random.sample(leaves, excess_count)))
+    admission_s = run.wait_until(lambda: all(map(run.view.get_locator, excess_nodes)), 300)
+    trial.add_measurement("departure_to_admission_s", admission_s)
+    trial.add_measurement("unaddressed_count", trial.finish_run(run)["unaddressed_count"], "= 0")
+
+
+def run_hierarchy(trial: Trial, kind: str, graph: str | Path) -> None:
+    """`kind` is "cold-start" or "growth", and `graph` is a shape of the generator or a topology file."""
+    if isinstance(graph, Path):
+        scenario = trial.generate_scenario(kind, topology=graph)
+    else:
+        node_count = round(0.6 * trial.node_count) + 1 if graph == "star" else trial.node_count
+        scenario = trial.generate_scenario(kind, shape=graph, nodes=node_count)
+    run = trial.start_run(scenario, Settings(trial.select_group_sizes()))
+    run.play_events(scenario)
+    report = trial.finish_run(run)
+    trial.add_measurement("node_count", report["node_count"])
+    for name in ("unaddressed_count", "redundant_identity_count"):
+        trial.add_measurement(name, report[name], "= 0")
+    for name, target in (("route_count_mean", "<= 100"), ("stretch_mean", "<= 1.25")):
+        trial.add_measurement(name, report[name], target, needs_full_size=True)
+    identity_percent = 100 * report["connectivity_identity_count"] / report["node_count"]
+    trial.add_measurement("identity_percent", identity_percent, "<= 5", needs_full_size=True)

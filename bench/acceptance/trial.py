@@ -1,0 +1,83 @@
+"""One case with one seed, size and runner, and the measurements that it makes."""
+
+import operator
+import random
+from contextlib import ExitStack
+from dataclasses import dataclass, field
+from pathlib import Path
+
+from .runners import LabRun, Run, Settings, SimulatorRun
+from .topology import Document, generate_scenario
+
+_COMPARISONS = {"<": operator.lt, "<=": operator.le, "=": operator.eq, ">=": operator.ge}
+# Long enough for the checker's end conditions, or for `route_convergence` alone.
+_STABLE_TAIL_S = 125
+_QUICK_TAIL_S = 31
+
+
+@dataclass(frozen=True)
+class Measurement:
+    name: str
+    # None if the run never reached the measured state.
+    value: float | None
+    # A comparison and a number, such as "<= 10". Empty if the value is only reported.
+    target: str = ""
+    # Whether the target holds only at full size on a host that is not saturated.
+    needs_full_size: bool = False
+
+    def is_met(self) -> bool:
+        if not self.target:
+            return True
+        comparison, limit = self.target.split()
+        return self.value is not None and _COMPARISONS[comparison](self.value, float(limit))
+
+
+@dataclass
+class Trial:
+    runner: str
+    seed: int
+    node_count: int
+    # A directory that does not exist yet.
+    directory: Path
+    # Shortens the outages and the stable time at the end.
+    is_quick: bool = False
+    measurements: list[Measurement] = field(default_factory=list)
+    violations: list[str] = field(default_factory=list)
+    resources: ExitStack = field(default_factory=ExitStack)
+
+    def __post_init__(self) -> None:
+        self.random = random.Random(self.seed)
+
+    def generate_scenario(self, kind: str, **options: object) -> Document:
+        return generate_scenario(kind, self.seed, **options)
+
+    def start_run(self, scenario: Document, settings: Settings = Settings()) -> Run:
+        """The run lasts until `resources` is closed."""
+        if self.runner == "lab":
+            return LabRun(scenario, settings, self.directory, self.resources)
+        return SimulatorRun(scenario, settings, self.directory, self.resources, self.seed)
+
+    def select_group_sizes(self) -> tuple[int, ...]:
+        """Returns the default sizes, unless the mesh is too small to have several such groups."""
+        return tuple(Settings.group_sizes) if self.node_count >= 200 else (8, 4, 4, 4, 4, 4)
+
+    def add_measurement(
+        self, name: str, value: float | None, target: str = "", needs_full_size: bool = False
+    ) -> None:
+        self.measurements.append(Measurement(name, value, target, needs_full_size))
+
+    def finish_run(self, run: Run) -> Document:
+        """Lets the mesh run undisturbed, then measures the promises and returns the report."""
+        run.advance_time(_QUICK_TAIL_S if self.is_quick else _STABLE_TAIL_S)
+        report = run.create_report()
+        verdicts = {**report["promises"], "end_conditions": report["end_conditions"]}
+        for name, verdict in verdicts.items():
+            self.violations += [
+                f"{name} at {violation['t']} s: {violation['message']}" for violation in verdict["violations"]
+            ]
+        violation_count = sum(verdict["violation_count"] for verdict in verdicts.values())
+        self.add_measurement("violation_count", violation_count, "= 0")
+        if self.runner == "lab":
+            for name in ("host_cpu_peak_percent", "rtnl_wait_max_s"):
+                self.add_measurement(name, report[name])
+        return report
