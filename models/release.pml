@@ -9,8 +9,8 @@
  * never ends in this model; lease.pml covers expiry. */
 #include "common.pml"
 
-#ifndef NODE_COUNT
-#define NODE_COUNT 2
+#ifndef NUMBER_OF_NODES
+#define NUMBER_OF_NODES 2
 #endif
 #define GROUP_COUNT 3
 #define PARENT ((_pid - 1) / 2)
@@ -119,7 +119,7 @@ end:
   od
 }
 
-active [NODE_COUNT] proctype Node() {
+active [NUMBER_OF_NODES] proctype Node() {
 end:
   do
   HOLDER_STEPS

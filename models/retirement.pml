@@ -16,28 +16,28 @@
 #define MAX_LINK_CHANGES 1
 #endif
 /* The holders come first, and holder 0 is the anchor. */
-#define NODE_COUNT (HOLDER_COUNT + IDENTITY_COUNT)
+#define NUMBER_OF_NODES (HOLDER_COUNT + IDENTITY_COUNT)
 #define HOLDERS (BIT(HOLDER_COUNT) - 1)
 #define ANCHOR 0
 
-byte links[NODE_COUNT];  /* Working links between members. */
-byte peers[NODE_COUNT];  /* An identity's links, and those whose loss it has not detected. */
+byte links[NUMBER_OF_NODES];  /* Working links between members. */
+byte peers[NUMBER_OF_NODES];  /* An identity's links, and those whose loss it has not detected. */
 byte marked;             /* Identities in kRetiring or kDraining. */
 byte exempt;             /* Identities that were marked when a link failed. */
 byte departed;
 byte link_change_count;
 /* For each identity, the peers that have yet to receive its probe, and the nodes that are relaying one.
  * Two probes at one node count as one, because the second can take the same path as the first. */
-byte unprobed[NODE_COUNT];
-byte relays[NODE_COUNT];
+byte unprobed[NUMBER_OF_NODES];
+byte relays[NUMBER_OF_NODES];
 
 hidden byte node, source, pass, component, component_before;
 
 /* Sets `component` to the nodes that `start` reaches without entering `excluded`. */
 inline find_component(start, excluded, uses_map) {
   component = BIT(start);
-  for (pass : 2 .. NODE_COUNT) {
-    for (node : 0 .. NODE_COUNT - 1) {
+  for (pass : 2 .. NUMBER_OF_NODES) {
+    for (node : 0 .. NUMBER_OF_NODES - 1) {
       if
       :: HAS(component, node) -> component = component | links[node] | (uses_map -> peers[node] : 0)
       :: else -> component = component | (uses_map && (peers[node] & component) -> BIT(node) : 0)
@@ -72,7 +72,7 @@ inline leave_group() {
     assert(HAS(exempt, self) || (component & HOLDERS) == (component_before & HOLDERS))
   }
   REPORT_WITNESS((links[self] & HOLDERS) == HOLDERS && !HAS(links[0], 1));
-  for (node : 0 .. NODE_COUNT - 1) { REMOVE(links[node], self) }
+  for (node : 0 .. NUMBER_OF_NODES - 1) { REMOVE(links[node], self) }
   links[self] = 0;
   peers[self] = 0;
   ADD(departed, self);
@@ -95,8 +95,8 @@ inline leave_group() {
   SEND_PROBE(relays[self], other, other, 0) SEND_PROBE(relays[self], other, other, 1) \
   SEND_PROBE(relays[self], other, other, 2) SEND_PROBE(relays[self], other, other, 3) \
   SEND_PROBE(relays[self], other, other, 4)
-#if NODE_COUNT > 5
-#error "STEPS_AT supports a NODE_COUNT of at most 5"
+#if NUMBER_OF_NODES > 5
+#error "STEPS_AT supports a NUMBER_OF_NODES of at most 5"
 #endif
 
 proctype Identity(byte self) {
@@ -135,12 +135,12 @@ end:
   od
 }
 
-/* Starts from every graph on NODE_COUNT nodes, up to a permutation of the identities. */
+/* Starts from every graph on NUMBER_OF_NODES nodes, up to a permutation of the identities. */
 init {
   byte first, second;
   bool is_sorted = true;
   atomic {
-    for (first : 1 .. NODE_COUNT - 1) {
+    for (first : 1 .. NUMBER_OF_NODES - 1) {
       for (second : 0 .. first - 1) {
         if
         :: add_peer(first, second); add_peer(second, first)
@@ -148,14 +148,14 @@ init {
         fi
       }
     }
-    for (first : HOLDER_COUNT + 1 .. NODE_COUNT - 1) {
+    for (first : HOLDER_COUNT + 1 .. NUMBER_OF_NODES - 1) {
       is_sorted = is_sorted && (links[first - 1] & HOLDERS) <= (links[first] & HOLDERS)
     }
 end_permutation:
     is_sorted;
-    for (first : 1 .. NODE_COUNT - 1) {
+    for (first : 1 .. NUMBER_OF_NODES - 1) {
       for (second : 0 .. first - 1) { run Link(first, second) }
     }
-    for (first : HOLDER_COUNT .. NODE_COUNT - 1) { run Identity(first) }
+    for (first : HOLDER_COUNT .. NUMBER_OF_NODES - 1) { run Identity(first) }
   }
 }

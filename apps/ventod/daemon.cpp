@@ -185,12 +185,16 @@ void Daemon::poll_components() {
 
 void Daemon::apply_output(Output output) {
   for (const Event& event : output.events) logger_.log_event(event);
-  if (output.identities_changed) logger_.log_identities(node_.get_status().connectivity_identities);
+  // A locator may replace an identity, which therefore stays in the log until the kernel has the locator.
+  const auto identities =
+      output.identities_changed ? node_.get_status().connectivity_identities : std::vector<IdentityStatus>();
+  if (output.identities_changed) logger_.log_identities(identities, output.locators.has_value());
   kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(output.replaced_routes);
   if (output.locators) {
     logger_.log_new_locators(*output.locators);
     kernel_.get_locator_table().set_locators(std::move(*output.locators));
+    if (output.identities_changed) logger_.log_identities(identities, false);
   }
   kernel_.get_route_table().remove_routes(output.removed_routes);
   // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until that is

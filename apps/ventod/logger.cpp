@@ -44,13 +44,15 @@ void Logger::log_new_locators(const std::vector<Locator>& locators) {
   }
 }
 
-void Logger::log_identities(const std::vector<IdentityStatus>& identities) {
-  const auto previous = std::exchange(logged_identities_, {});
-  Json list = Json::array();
+void Logger::log_identities(const std::vector<IdentityStatus>& identities, bool keeps_previous) {
+  const auto previous = logged_identities_;
+  if (!keeps_previous) logged_identities_.clear();
   for (const IdentityStatus& identity : identities) {
-    logged_identities_.push_back(identity.group_ids);
-    list.push_back(format_ids(identity.group_ids));
+    if (std::ranges::count(logged_identities_, identity.group_ids) == 0)
+      logged_identities_.push_back(identity.group_ids);
   }
+  Json list = Json::array();
+  for (const auto& group_ids : logged_identities_) list.push_back(format_ids(group_ids));
   if (logged_identities_ != previous) write_record("identities", {{"identities", list}});
 }
 

@@ -26,7 +26,7 @@ class Logger {
   /// Logs the group IDs of each locator that was not in the previous call.
   void log_new_locators(const std::vector<Locator>& locators);
   /// Logs `identities` if their groups differ from the previous call.
-  void log_identities(const std::vector<IdentityStatus>& identities);
+  void log_identities(const std::vector<IdentityStatus>& identities, bool keeps_previous = false);
 
   [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_event_counts() const {
     return event_counts_;

@@ -204,7 +204,6 @@ class Checker::Components {
     }
     reachability_.invalidate_prefix(entry.node, *address);
     if (entry.present) kernel.set_locator(*address, entry.preferred);
-    membership_.set_pending_locator(entry.node, entry.address, {});
     mesh_.update_membership(entry.node);
     restarts_.update_locator(entry.node, *address);
     propagate_node_change(entry.node);
@@ -214,10 +213,7 @@ class Checker::Components {
     const auto address = PrefixKey::from_address(entry.address);
     if (!address || entry.group_ids == GroupIds{}) return;
     mesh_.get_kernel(entry.node).set_group_ids(*address, entry.group_ids);
-    if (!mesh_.get_kernel(entry.node).is_inside(*address)) {
-      membership_.set_pending_locator(entry.node, entry.address, entry.group_ids);
-      return;
-    }
+    if (!mesh_.get_kernel(entry.node).is_inside(*address)) return;
     restarts_.update_locator(entry.node, *address);
     propagate_node_change(entry.node);
   }

@@ -23,13 +23,6 @@ bool GroupMembership::set_identities(NodeIndex node, const Identities& identitie
   return true;
 }
 
-void GroupMembership::set_pending_locator(NodeIndex node, const Ipv6Address& address,
-                                          const GroupIds& group_ids) {
-  nodes_[node].pending_locators.erase(address);
-  if (group_ids != GroupIds{}) nodes_[node].pending_locators.emplace(address, group_ids);
-  invalidate_node(node);
-}
-
 void GroupMembership::update_link(LinkIndex link) {
   const ScenarioLink& ends = mesh_.get_scenario().links[link];
   for (const auto& [group_id, role] : nodes_[ends.source].roles) {
@@ -45,9 +38,6 @@ std::map<GroupId, GroupMembership::Role> GroupMembership::compute_roles(NodeInde
   std::map<GroupId, Role> roles;
   if (!mesh_.is_running(node)) return roles;
   for (const auto& group_ids : nodes_[node].identities) {
-    for (const GroupId group_id : group_ids) roles[group_id] = Role::kMember;
-  }
-  for (const auto& [address, group_ids] : nodes_[node].pending_locators) {
     for (const GroupId group_id : group_ids) roles[group_id] = Role::kMember;
   }
   for (const auto& locator : mesh_.get_kernel(node).get_locators()) {
@@ -73,7 +63,6 @@ void GroupMembership::set_role(NodeIndex node, GroupId group_id, Role role) {
 
 std::set<GroupId> GroupMembership::apply_changes() {
   for (const NodeIndex node : dirty_nodes_) {
-    if (!mesh_.is_running(node)) nodes_[node].pending_locators.clear();
     auto previous_roles = std::exchange(nodes_[node].roles, compute_roles(node));
     for (const auto& [group_id, role] : nodes_[node].roles) {
       const auto previous = previous_roles.extract(group_id);

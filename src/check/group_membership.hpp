@@ -32,9 +32,6 @@ class GroupMembership {
 
   /// Returns false if `node` already had these identities.
   bool set_identities(NodeIndex node, const Identities& identities);
-  /// A daemon stops reporting an identity when it logs a locator in the group, which a busy kernel installs
-  /// later. In between, the node is a member. Empty `group_ids` end that state.
-  void set_pending_locator(NodeIndex node, const Ipv6Address& address, const GroupIds& group_ids);
   /// Must follow a change to the state or locators of `node`. It takes effect in apply_changes.
   void invalidate_node(NodeIndex node) { dirty_nodes_.push_back(node); }
   /// Must directly follow a change to the state of `link`.
@@ -53,7 +50,6 @@ class GroupMembership {
 
   struct NodeState {
     Identities identities;
-    std::map<Ipv6Address, GroupIds> pending_locators;
     std::map<GroupId, Role> roles;
   };
 

@@ -60,6 +60,11 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
                                                now - last_migration_activity_ <= kMigrationWindowTail,
                         .is_connected = context_.mesh.are_connected(ends.source, ends.target)};
   Duration& last_disconnected_time = flows_[entry.flow].last_disconnected_time;
+  // With may_exhaust, the ends become connected without an operation, when a node between them gets a
+  // locator.
+  if (!std::exchange(flows_[entry.flow].was_connected, packets.is_connected) &&
+      context_.mesh.get_scenario().may_exhaust)
+    last_disconnected_time = now;
   if (convergence_.get_last_reachable_time() >
       std::max(last_disconnected_time, context_.clock.last_change + kMaxFlightTime)) {
     last_disconnected_time = kDistantPast;

@@ -35,6 +35,7 @@ class TrafficCheck {
   };
 
   struct FlowState {
+    bool was_connected = true;
     LossCounter during_migration;
     LossCounter outside_migration;
     /// When the path last used a failed link or a node that was not running.

@@ -155,16 +155,17 @@ void Channel::update_pacer(Instant now) {
   constexpr Duration kBacklogTime = 2s;
   constexpr int kBacklogFactor = 3;
   // A standing backlog makes the upper layers time out, which adds to it. Unless the operator has set the
-  // rate or the interface is shared, the backlog then gets about half of the estimated capacity.
+  // rate or the interface is shared or has user traffic, the backlog then gets about half of the estimated
+  // capacity.
   const bool has_backlog =
-      std::min(get_data_time(Priority::kControl), get_data_time(Priority::kRouting)) <= now &&
-      pacer_.get_release_time(Priority::kRouting) > now;
+      get_data_time(Priority::kControl) <= now && pacer_.get_release_time(Priority::kRouting) > now;
   if (has_backlog) {
     if (now - exhaustion_end_ > kBacklogTime) exhaustion_start_ = now;
     exhaustion_end_ = now;
   }
   const bool is_overloaded = now - exhaustion_end_ <= kBacklogTime &&
-                             exhaustion_end_ - exhaustion_start_ >= kBacklogTime && policy_.share_count == 1;
+                             exhaustion_end_ - exhaustion_start_ >= kBacklogTime &&
+                             policy_.share_count == 1 && now >= policy_.probing.busy_until;
   const std::int64_t capacity = policy_.configured_capacity != 0 ? policy_.configured_capacity
                                                                  : capacity_estimator_.get_capacity() *
                                                                        (is_overloaded ? kBacklogFactor : 1);

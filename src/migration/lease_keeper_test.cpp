@@ -42,7 +42,7 @@ TEST_F(LeaseKeeperTest, LeaseCountsFromTheRequestAndThenExpires) {
   context.now += 100s;
   keeper.handle_reply({kRenewed, request.holder, kGrant, request.send_time, kLease, 2});
   EXPECT_EQ(state.bindings.at(0).deadline, deadline);
-  advance_time(deadline - context.now);
+  advance_time(deadline + kExpiredRouteLifetime - context.now);
   EXPECT_TRUE(state.bindings.empty());
 }
 

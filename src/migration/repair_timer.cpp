@@ -10,12 +10,13 @@ bool RepairTimer::poll() {
     founding_time_ = kNever;
     return false;
   }
-  // There is no point in waiting for a link to return if the binding will not last until then.
+  // There is no point in waiting for a link to return if the address will not last until then.
   const Membership* parent = ancestry.failed_group;
-  const Binding* binding = holder_.state.find_binding(BindingState::kActive);
-  const bool is_urgent = parent == nullptr || binding == nullptr || parent->view.is_closed ||
+  const Membership* group = groups_.find_group(holder_.id);
+  const auto& addresses = group != nullptr ? group->addresses : groups_.get_own_addresses();
+  const bool is_urgent = parent == nullptr || addresses.empty() || parent->view.is_closed ||
                          parent->routes.find_route(kUrgentDestination) != nullptr ||
-                         context_.has_reached(binding->deadline - 3 * kRepairRankDelay);
+                         context_.has_reached(addresses.front().deadline - 3 * kRepairRankDelay);
   if (founding_time_ == kNever &&
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);

@@ -17,7 +17,12 @@ void Bootstrap::poll() {
   // Once this incarnation holds the old slot, it answers for every locator under it.
   const bool is_replaced = !groups_.get_own_addresses().empty() || (has_binding && has_tried_reclaim_);
   std::erase_if(inherited_locators_, [&](const Locator& locator) {
-    return is_replaced || context_.has_reached(locator.deadline);
+    const bool is_routed = std::ranges::any_of(groups_.get_memberships(), [&](const auto& group) {
+      return group.second.has_locator_prefix(to_prefix(locator));
+    });
+    return is_replaced || context_.has_reached(locator.deadline) ||
+           (!is_routed && contact_time_ != kNever &&
+            context_.has_reached(contact_time_ + kStaleRouteLifetime));
   });
   std::vector<Prefix> prefixes(inherited_locators_.size());
   std::ranges::transform(inherited_locators_, prefixes.begin(), to_prefix);
