@@ -1,5 +1,6 @@
 #include "tunnel_driver.hpp"
 
+#include <net/if.h>
 #include <sodium.h>
 
 #include "linux/clock.hpp"
@@ -11,10 +12,21 @@ namespace {
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
-/// A link query that takes longer than this has waited for the RTNL lock.
-constexpr Duration kContentionThreshold = 3ms;
-constexpr Duration kMaxSetupBackoff = 4s;
+/// If this many empty link changes take longer than the threshold, they have waited for the RTNL lock.
+constexpr int kLockSampleCount = 16;
+constexpr Duration kContentionThreshold = 5ms;
+constexpr Duration kSetupBackoff = 3s;
 constexpr Duration kMaxSetupDelay = 60s;
+
+bool is_lock_contended(NetlinkClient& client) {
+  const Instant deadline = read_clock() + kContentionThreshold;
+  for (int count = 0; count < kLockSampleCount; ++count) {
+    client.queue_request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = kLoopbackIndex});
+    client.send_requests();
+    if (read_clock() > deadline) return true;
+  }
+  return false;
+}
 
 }  // namespace
 
@@ -32,6 +44,7 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
   check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
+  if (config_.has_stable_address && if_nametoindex(kTunnelDeviceName) == 0) first_setup_at_ = started_at_;
 }
 
 void TunnelDriver::poll(Instant now) {
@@ -67,15 +80,11 @@ Instant TunnelDriver::get_next_deadline() const {
 // Creating a device holds the RTNL lock, which all network namespaces of a host share. While many daemons
 // start on one host, their addresses and routes come first.
 bool TunnelDriver::is_setup_deferred(Instant now) {
-  if (first_setup_at_ && now >= *first_setup_at_) {
-    first_setup_at_.reset();
-    const bool needs_devices = config_.has_stable_address && find_device(client_, kTunnelDeviceName) == 0;
-    const Duration wait_time = read_clock() - now;
-    if (needs_devices && wait_time > kContentionThreshold && now < started_at_ + kMaxSetupDelay) {
-      const Duration backoff = std::min(200 * wait_time, kMaxSetupBackoff);
-      first_setup_at_ = now + backoff / 2 + Duration(randombytes_uniform(backoff.count() / 2));
-    }
-  }
+  if (!first_setup_at_ || now < *first_setup_at_) return first_setup_at_.has_value();
+  const bool is_retry = std::exchange(first_setup_at_, std::nullopt) != started_at_;
+  if (now >= started_at_ + kMaxSetupDelay) return false;
+  if ((is_retry && !directory_.is_settled()) || is_lock_contended(client_))
+    first_setup_at_ = now + kSetupBackoff + Duration(randombytes_uniform(kSetupBackoff.count()));
   return first_setup_at_.has_value();
 }
 

@@ -47,8 +47,8 @@ class TunnelDriver {
   Logger& logger_;
   FileDescriptor socket_;
   Instant started_at_;
-  /// No value once the first setup has begun.
-  std::optional<Instant> first_setup_at_ = started_at_;
+  /// Set while the creation of the devices is pending.
+  std::optional<Instant> first_setup_at_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
   TunnelTable table_{client_};

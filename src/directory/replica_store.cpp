@@ -12,7 +12,7 @@ void ReplicaStore::handle_publication(Publication publication) {
   // If the group is new and still empty, or this node has just left it, the record waits here for a
   // hand-over.
   if (std::exchange(publication.is_for_replica, true) || replicas.empty()) {
-    if (endpoint_.verify_record(publication.record)) store_record(publication, replicas);
+    store_record(publication, replicas);
     return;
   }
   for (const Route* route : replicas) relay_.send_message(route->path, publication);
@@ -21,8 +21,11 @@ void ReplicaStore::handle_publication(Publication publication) {
 void ReplicaStore::store_record(const Publication& publication, const std::vector<const Route*>& replicas) {
   const LocatorRecord& record = publication.record;
   const StableId owner = record.get_owner();
+  const auto [first, last] = entries_.equal_range(owner);
+  const auto has_record = [&](const auto& entry) { return entry.second.publication.record == record; };
+  if (std::none_of(first, last, has_record) && !endpoint_.verify_record(record)) return;
   const Ipv6Address locator = get_current_locator(publication);
-  for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {
+  for (auto entry = first; entry != last; ++entry) {
     const Publication& stored = entry->second.publication;
     if (stored.record.incarnation != record.incarnation) {
       const Ipv6Address other_locator = get_current_locator(stored);
