@@ -36,6 +36,7 @@ class Case:
 _MERGE_FIELDS = (
     "reachable_s",
     "settled_s",
+    "stable_reachable_s",
     "bridge_control_bytes",
     "bridge_peak_control_percent",
     "lost_packet_count",

@@ -6,6 +6,7 @@ import struct
 import time
 from contextlib import ExitStack
 from ipaddress import IPv6Address
+from itertools import islice
 from pathlib import Path
 
 from .mesh import Mesh
@@ -86,6 +87,12 @@ def list_connected_nodes(mesh: Mesh, start: int) -> list[int]:
     return nodes
 
 
+def _sample_nodes(mesh: Mesh, nodes: list[int]) -> list[int]:
+    """Returns a few of `nodes` whose stable address is installed."""
+    shuffled = random.Random(0).sample(nodes, len(nodes))
+    return list(islice((node for node in shuffled if read_stable_address(mesh, node)), _MERGE_PAIR_COUNT))
+
+
 class MergeProbe:
     """Records `stable_reachable_s` if `operation`, which is about to be applied, joins two islands."""
 
@@ -93,13 +100,14 @@ class MergeProbe:
         pairs: set[NodePair] = set()
         if operation.name == "link_up":
             first, second = (list_connected_nodes(mesh, node) for node in operation.links[0])
-            generator = random.Random(0)
-            for _ in range(0 if second[0] in first else _MERGE_PAIR_COUNT):
-                pairs.add((generator.choice(first), generator.choice(second)))
-                first, second = second, first
+            if second[0] not in first:
+                for index, (left, right) in enumerate(
+                    zip(_sample_nodes(mesh, first), _sample_nodes(mesh, second))
+                ):
+                    pairs.add((left, right) if index % 2 == 0 else (right, left))
         self._record = mesh.record
         self._prober = StableProber(mesh, {node for pair in pairs for node in pair})
-        self._pending = {pair for pair in pairs if self._prober.addresses.keys() >= set(pair)}
+        self._pending = pairs
         self._start_s = self._next_send_s = mesh.record.get_time()
 
     def exchange_packets(self) -> None:
