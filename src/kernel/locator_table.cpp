@@ -47,7 +47,7 @@ void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   for (const Locator& locator : locators_) {
     if (std::find(previous.begin(), previous.end(), locator) != previous.end()) continue;
     install_locator(locator);
-    if (!previous.empty() && previous.front().address != locator.address) wait_until_local(locator.address);
+    if (previous.empty() || previous.front().address != locator.address) wait_until_local(locator.address);
   }
   remove_pending_locators();
 }
@@ -90,7 +90,7 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
 }
 
 /// The kernel adds the local route of a new address from a work queue, even without duplicate address
-/// detection. A move must not confirm its new locator before then.
+/// detection. A node must not announce or confirm a new locator before then.
 void KernelLocatorTable::wait_until_local(const Ipv6Address& address) {
   if (pending_removals_.contains(address)) return;
   const Instant deadline = read_clock() + kActivationTimeout;
