@@ -97,9 +97,9 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
   }
 }
 
-void Gossip::update_summary(Incarnation founder) {
+void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
-  NodeSummary summary{.network = ancestry.network, .founder = founder, .is_leaf = neighbors_.size() == 1};
+  NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
   summary.memberships.reserve(groups_.get_memberships().size());
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);

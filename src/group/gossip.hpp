@@ -30,8 +30,8 @@ class Gossip {
   bool handle_message(NeighborId neighbor, ByteSpan bytes);
   /// Returns no bytes if `neighbor` is up to date.
   Bytes produce_message(NeighborId neighbor);
-  /// Call after the last pass and before produce_message. For `founder`, see NodeSummary.
-  void update_summary(Incarnation founder);
+  /// Call after the last pass and before produce_message.
+  void update_summary(const BootState& boot);
 
   Waves& get_waves() { return waves_; }
 

@@ -115,19 +115,28 @@ struct NetworkRank {
   VENTO_FIELDS(node_count, id)
 };
 
+/// What booting nodes tell each other to agree on one founder.
+struct BootState {
+  /// The lowest rank that the sender has heard of.
+  std::uint64_t founder_rank = 0;
+  /// Highest at a node that has an interface without a neighbor, and one less with each hop from there.
+  std::uint8_t silence_proximity = 0;
+
+  bool operator==(const BootState&) const = default;
+};
+
 struct NodeSummary {
   std::vector<MembershipSummary> memberships;
   NetworkRank network;
-  /// While the sender has no binding, the lowest incarnation that it has heard of among such nodes; otherwise
-  /// 0.
-  Incarnation founder = 0;
+  /// Zero once the sender has a binding.
+  BootState boot;
   /// The sender has one neighbor.
   bool is_leaf = false;
 
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
-  VENTO_FIELDS(memberships, network, founder, is_leaf)
+  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

@@ -242,6 +242,8 @@ std::vector<RejectedPeer> LinkLayer::get_rejected_peers() const {
   return state_->context.rejections.get_peers(state_->now);
 }
 
+std::size_t LinkLayer::get_interface_count() const { return state_->interfaces.size(); }
+
 Instant LinkLayer::get_current_time() const { return state_->now; }
 
 const LinkCounters& LinkLayer::get_counters() const { return state_->context.local.counters; }

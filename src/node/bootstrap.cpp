@@ -34,7 +34,7 @@ void Bootstrap::poll() {
                         {});
   }
   if (has_binding) {
-    founder_ = 0;
+    boot_ = {};
     hint_.reset();
     has_had_binding_ = true;
     quiet_timer_.reset();
@@ -103,18 +103,23 @@ void Bootstrap::poll_founding() {
   const auto& summaries = groups_.get_summaries();
   // A leaf ranks last, because all requests to the first coordinator would share its one link.
   const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
-  Incarnation founder = founder_ != 0 ? std::min(founder_, own_rank) : own_rank;
+  Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   bool hears_network = !groups_.get_global_routes().list_routes(DestinationKind::kNetwork).empty();
+  int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
   for (const auto& [neighbor, summary] : summaries) {
-    if (summary.founder != 0) founder = std::min(founder, summary.founder);
+    if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
+    silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);
   }
+  boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
   const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
-  if (std::exchange(founder_, founder) != founder || has_new_neighbor) quiet_timer_.reset();
+  if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) quiet_timer_.reset();
   quiet_timer_.update(context_, !hears_network);
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
-  if (founder == own_rank) delay = summaries.empty() ? kLoneFounderDelay : kFounderDelay;
+  // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
+  if (founder == own_rank)
+    delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
   if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;
   if (!quiet_timer_.has_lasted(context_, delay)) return;
   quiet_timer_.reset();

@@ -34,8 +34,7 @@ class Bootstrap {
   void found_network() { founded_group_ = committees_.found_network(); }
   void poll();
 
-  /// See NodeSummary::founder.
-  [[nodiscard]] Incarnation get_founder() const { return founder_; }
+  [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
   /// Returns the locators of the previous daemon that stay in the kernel for now.
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
@@ -58,7 +57,7 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
-  Incarnation founder_ = 0;
+  BootState boot_;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
   std::size_t neighbor_count_ = 0;

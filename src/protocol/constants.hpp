@@ -95,6 +95,7 @@ inline constexpr Duration kStartupPeriod = 5s;
 /// The lowest booting node founds a network once no new neighbor or lower ID has appeared for this long.
 inline constexpr Duration kFounderDelay = 700ms;
 inline constexpr Duration kLoneFounderDelay = 3s;
+inline constexpr int kSilenceRadius = 4;
 inline constexpr Duration kFounderTimeout = 8s;
 inline constexpr Duration kSlowRoundTrip = 20ms;
 inline constexpr Duration kReclaimTimeout = 3s;
