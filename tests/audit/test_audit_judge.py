@@ -1,0 +1,151 @@
+"""The judge passes a correct record, and reports each error that is planted in it."""
+
+import pytest
+from audit_judge import judge_record
+
+# A chain 0-1-2-3-4. Node 3 is in group 2, and its identity connects the other nodes, which are in group 1.
+GROUPS = [1, 1, 1, 2, 1]
+PLAN = {"links": [(0, 1), (1, 2), (2, 3), (3, 4)], "lease_s": 300}
+
+
+def format_address(group, position, network=1):
+    return f"fd76{network:016x}{group:010x}{position:02x}"
+
+
+def make_entry(time, entry_type, **fields):
+    return [{"t": time, "type": entry_type, **fields}]
+
+
+def make_operation(time, name, **operands):
+    return make_entry(
+        time, "operation", op=name, at_s=time, duration_s=0, **{"exit_statuses": [], **operands}
+    )
+
+
+def set_route(time, node, address, peer):
+    return make_entry(time, "route", node=node, prefix=address, metric=1, peer=peer, present=True)
+
+
+def add_locator(time, node, group, position=None, group_id=None, network=1, lifetime_s=300):
+    address = format_address(group, node if position is None else position, network)
+    entries = make_entry(time, "groups", node=node, address=address, group_ids=[group_id or group])
+    entries += make_entry(time, "locator", node=node, address=address, present=True, lifetime_s=lifetime_s)
+    for other in set(range(len(GROUPS))) - {node}:
+        entries += set_route(time, other, address, other + 1 if other < node else other - 1)
+    return entries
+
+
+def remove_locator(time, node):
+    return make_entry(time, "locator", node=node, address=format_address(GROUPS[node], node), present=False)
+
+
+def move_nodes(time, nodes, group, **options):
+    entries = [add_locator(time, node, group, **options) + remove_locator(time, node) for node in nodes]
+    return sum(entries, [])
+
+
+def send_round(time, kind, servers=(1,)):
+    entries = make_entry(time, "sent", number=time, kind=kind, source=0, target=1)
+    for server in servers:
+        entries += make_entry(time, "request", number=time, node=server)
+        entries += make_entry(time, "reply", number=time, node=0)
+    return entries
+
+
+def send_flow(lost_count):
+    return sum(
+        (send_round(10 + index / 1000, "flow", [1] * (index >= lost_count)) for index in range(1000)), []
+    )
+
+
+def restart_node(node, state):
+    restart = make_operation(11, "restart", nodes=[node], state=state, clone_origin=1)
+    return make_operation(10, "power_off", nodes=[node]) + remove_locator(10, node) + restart
+
+
+def set_stable_address(time, node, address):
+    return make_entry(time, "stable_address", node=node, address=address)
+
+
+def judge_entries(planted_entries):
+    entries = make_operation(0, "start", nodes=range(len(GROUPS)))
+    entries += make_entry(1, "identities", node=3, identities=[[1]])
+    for node, group in enumerate(GROUPS):
+        entries += add_locator(1, node, group)
+    entries = sorted(entries + send_round(2, "sample") + planted_entries, key=lambda entry: entry["t"])
+    report = judge_record(PLAN, entries + make_entry(entries[-1]["t"] + 121, "end"))
+    return {finding["rule"]: finding["status"] for finding in report["findings"]}
+
+
+ISOLATE_NODE_0 = make_operation(10, "link_down", links=[(0, 1)])
+ROUTING_LOOP = set_route(40, 1, format_address(1, 2), 0) + set_route(40.3, 1, format_address(1, 2), 2)
+DUPLICATE = add_locator(10, 0, 1, position=1)
+CORRECT_RECORDS = {
+    "idle": [],
+    "smaller_part_renumbers_in_59_s": ISOLATE_NODE_0 + move_nodes(69, [0], 3),
+    "loss_below_limit": move_nodes(10, [3], 3) + send_flow(9),
+    "outage": make_operation(9, "link_cut", links=[(0, 1)]) + send_flow(1000) + move_nodes(30, [0], 3),
+    "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
+}
+PLANTED_ERRORS = [
+    ("unique_addresses.overlap", DUPLICATE + remove_locator(10.000001, 1)),
+    ("unique_addresses.overlap", make_operation(5, "pause", nodes=[1]) + DUPLICATE),
+    ("unique_addresses.overlap", ISOLATE_NODE_0 + add_locator(20, 0, 2, group_id=7)),
+    ("unique_addresses.overlap", DUPLICATE[:1] + remove_locator(11, 1) + add_locator(12, 0, 1, position=1)),
+    ("unique_addresses.delivery", send_round(10, "flow", servers=[1, 2])),
+    ("group_connectivity.voluntary_split", make_entry(10, "identities", node=3, identities=[])),
+    ("group_connectivity.split_repair", ISOLATE_NODE_0 + move_nodes(71, [0], 3)),
+    (
+        "group_connectivity.split_repair",
+        ISOLATE_NODE_0
+        + make_operation(60, "link_down", links=[(3, 4)])
+        + move_nodes(65, [4], 4)
+        + move_nodes(80, [0], 3),
+    ),
+    ("group_connectivity.smaller_part", ISOLATE_NODE_0 + move_nodes(20, [1, 2, 4], 2)),
+    ("traffic_continuity.migration_loss", move_nodes(10, [3], 3) + send_flow(10)),
+    ("traffic_continuity.idle_loss", send_flow(10)),
+    ("traffic_continuity.mover", add_locator(9, 1, 1, position=9) + send_round(10, "mover", [])),
+    (
+        "traffic_continuity.mover",
+        make_operation(5, "kill", nodes=[4]) + add_locator(9, 1, 1, position=9) + send_round(10, "mover", []),
+    ),
+    ("route_convergence.walks", ROUTING_LOOP),
+    ("route_convergence.walks", set_route(20, 4, format_address(1, 0), None)),
+    ("route_convergence.addressed", remove_locator(20, 0)),
+    ("route_convergence.packets", send_round(40, "sample", [])),
+    ("restart_safety.overlap", restart_node(0, "cloned") + add_locator(12, 0, 1, position=1)),
+    ("restart_safety.corrupt", restart_node(0, "corrupt")),
+    ("end_conditions.one_network", move_nodes(10, [0], 3, network=2)),
+    ("end_conditions.one_locator", add_locator(10, 0, 3)),
+    ("end_conditions.needed_identity", make_entry(10, "identities", node=2, identities=[[2]])),
+    ("lease.lifetime", add_locator(10, 0, 1, lifetime_s=301)),
+    ("lease.expiry", make_operation(300, "pause", nodes=[0])),
+    ("stable_address.reachable", send_round(70, "stable", [])),
+    ("stable_address.loss", send_round(10, "stable") + send_round(11, "stable", [])),
+    ("stable_address.clone", set_stable_address(1, 0, "fc01") + set_stable_address(1, 1, "fc01")),
+    (
+        "stable_address.follows_key",
+        set_stable_address(1, 0, "fc01") + restart_node(0, "intact") + set_stable_address(12, 0, "fc02"),
+    ),
+    ("daemon.crash", make_entry(10, "crash", node=0, exit_status=-11)),
+    ("daemon.shutdown", make_operation(10, "stop", nodes=[0], exit_statuses=[1])),
+    ("daemon.logged_first", add_locator(10, 0, 3)[1:]),
+]
+
+
+@pytest.mark.parametrize("name", CORRECT_RECORDS)
+def test_correct_record_has_no_finding(name):
+    assert judge_entries(CORRECT_RECORDS[name]) == {}
+
+
+@pytest.mark.parametrize("rule, entries", PLANTED_ERRORS)
+def test_planted_error_is_a_violation(rule, entries):
+    assert judge_entries(entries).get(rule) == "violated"
+
+
+def test_starvation_labels_a_timing_failure_but_not_a_duplicate():
+    stalls = [entry for time in (10, 40) for entry in make_entry(time, "stall", cause="kernel", duration_s=2)]
+    statuses = judge_entries(stalls + ROUTING_LOOP + DUPLICATE)
+    assert statuses["route_convergence.walks"] == "starved"
+    assert statuses["unique_addresses.overlap"] == "violated"
