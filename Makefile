@@ -32,7 +32,7 @@ CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 
 .NOTPARALLEL:
 .PHONY: build demo bench package router-build format lint fuzz clean build-packages configure-fuzz build-tests \
-	router-packages test test-unit test-sanitize test-models test-system
+	router-packages test test-unit test-campaign test-sanitize test-models test-system
 
 build: build-packages
 	$(call configure,build) -DBUILD_TESTING=OFF
@@ -72,12 +72,15 @@ lint: configure-fuzz
 test: router-packages
 	mkdir -p build
 	$(MAKE) router-build >build/router.log 2>&1 & \
-	$(MAKE) lint test-unit test-sanitize fuzz test-models FUZZ_SECONDS=10; exit_status=$$?; \
+	$(MAKE) lint test-unit test-campaign test-sanitize fuzz test-models FUZZ_SECONDS=10; exit_status=$$?; \
 	wait $$! || { cat build/router.log; exit 1; }; exit $$exit_status
 	$(MAKE) test-system
 
 test-unit: build-tests
 	$(CTEST) build
+
+test-campaign: build-tests
+	tools/run-campaign --jobs $(JOBS)
 
 test-sanitize: build-packages
 	@tools/install-packages $(CLANG_PACKAGES)

@@ -158,6 +158,9 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
   add_integer_option(command, "--first-seed", options.first_seed, 0, INT64_MAX / 2,
                      "First of the consecutive seeds");
   add_integer_option(command, "--seed-count", options.seed_count, 1, INT32_MAX, "Number of seeds");
+  add_integer_option(command, "--seeds", options.seeds, 0, INT64_MAX / 2, "Run these seeds instead")
+      ->default_str("")
+      ->excludes("--first-seed", "--seed-count");
   add_integer_option(command, "--max-nodes", options.max_node_count, kMinTrialNodeCount, 1000,
                      "Size of the largest mesh");
   add_integer_option(command, "--jobs", options.limits.job_count, 1, 256, "Parallel processes");

@@ -40,9 +40,9 @@ std::filesystem::path write_replay(const CampaignOptions& options, const TrialRe
 CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
   CampaignResults results;
   const auto get_trial = [&](std::size_t index) {
-    return draw_trial(options.first_seed + index, options.max_node_count);
+    return draw_trial(options.get_seed(index), options.max_node_count);
   };
-  run_trials(options.seed_count, options.limits, get_trial, [&](TrialResult result) {
+  run_trials(options.count_seeds(), options.limits, get_trial, [&](TrialResult result) {
     for (const std::string& step : result.fault_steps) ++results.fault_counts_by_step[step];
     if (result.verdict.failure_class.empty()) {
       ++results.passed_count;
@@ -54,7 +54,8 @@ CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
     }
     if (const std::size_t count = results.passed_count + results.failed_count;
         count % kProgressSeedCount == 0) {
-      log << fmt::format("{} of {} seeds run, {} failed\n", count, options.seed_count, results.failed_count)
+      log << fmt::format("{} of {} seeds run, {} failed\n", count, options.count_seeds(),
+                         results.failed_count)
           << std::flush;
     }
   });
@@ -110,7 +111,7 @@ bool run_campaign(const CampaignOptions& options, std::ostream& log) {
   for (const auto& [step, count] : results.fault_counts_by_step)
     log << fmt::format("faults injected at {}: {}\n", step, count);
   for (const auto& [failure_class, failures] : results.failures_by_class) {
-    log << fmt::format("{}: {} of {} seeds\n", failure_class, failures.size(), options.seed_count);
+    log << fmt::format("{}: {} of {} seeds\n", failure_class, failures.size(), options.count_seeds());
     for (const TrialResult& failure :
          std::span(failures).first(std::min(failures.size(), kListedFailureCount))) {
       log << "  " << describe_failure(failure) << '\n';

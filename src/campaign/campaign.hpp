@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <ostream>
+#include <vector>
 
 #include "campaign/process_pool.hpp"
 
@@ -11,6 +12,8 @@ namespace vento::sim {
 struct CampaignOptions {
   std::uint64_t first_seed = 1;
   std::size_t seed_count = 100;
+  /// If not empty, replaces the consecutive seeds.
+  std::vector<std::uint64_t> seeds;
   std::uint32_t max_node_count = 40;
   PoolLimits limits{.cpu_timeout_s = 60};
   /// The smallest failures of each class that are shrunk.
@@ -18,6 +21,11 @@ struct CampaignOptions {
   std::size_t shrink_attempt_count = 400;
   /// Gets CLASS-SEED.json for each failure and CLASS-SEED-shrunk.json for each shrunk one.
   std::filesystem::path output_directory = "campaign-failures";
+
+  [[nodiscard]] std::size_t count_seeds() const { return seeds.empty() ? seed_count : seeds.size(); }
+  [[nodiscard]] std::uint64_t get_seed(std::size_t index) const {
+    return seeds.empty() ? first_seed + index : seeds[index];
+  }
 };
 
 /// Writes progress and the summary to `log`. Returns true if every seed passed.
