@@ -155,6 +155,7 @@ void Mover::accept_grant(const SlotReply& reply) {
                              .deadline = reply.send_time + reply.lease_duration});
   refusal_time_.reset();
   request_timeout_ = kRequestTimeout;
+  move_timeout_ = std::min(kMoveTimeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
   enter_state(is_immediate ? State::kIdle : State::kAttach);
 }
 
@@ -280,7 +281,7 @@ void Mover::enter_state(State state) {
   state_time_ = context_.now;
   wave_ = 0;
   retry_timer_ = {};
-  deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : kMoveTimeout);
+  deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : move_timeout_);
   if (state == State::kAttach) {
     grant_time_ = context_.now;
     failure_timer_.reset();

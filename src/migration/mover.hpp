@@ -111,6 +111,8 @@ class Mover {
   Instant deadline_{};
   /// Doubles with each timeout, or a congested link would make every grant arrive too late.
   Duration request_timeout_ = kRequestTimeout;
+  /// The timeout of each later step. It grows with the round-trip time of the grant.
+  Duration move_timeout_ = kMoveTimeout;
   Instant drain_end_ = kNever;
   Instant next_request_{};
   std::optional<Instant> refusal_time_;

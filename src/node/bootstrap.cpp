@@ -112,7 +112,12 @@ void Bootstrap::poll_founding() {
   }
   boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
   const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
-  if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) quiet_timer_.reset();
+  if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) {
+    quiet_timer_.reset();
+    // If this node was slow to start, so are the others.
+    if (context_.now < context_.start_time + 2 * kStartupPeriod)
+      startup_time_ = context_.now - context_.start_time;
+  }
   quiet_timer_.update(context_, !hears_network);
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
@@ -120,6 +125,7 @@ void Bootstrap::poll_founding() {
   // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
   if (founder == own_rank)
     delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
+  if (delay > kFounderDelay) delay += startup_time_;
   if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;
   if (!quiet_timer_.has_lasted(context_, delay)) return;
   quiet_timer_.reset();

@@ -58,6 +58,7 @@ class Bootstrap {
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
   BootState boot_;
+  Duration startup_time_{};
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
   std::size_t neighbor_count_ = 0;

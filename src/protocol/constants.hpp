@@ -53,7 +53,7 @@ inline constexpr std::size_t kMaxAddressesPerGroup = 16;
 inline constexpr Duration kFailureDelay = 700ms;
 /// Delay before a coordinator publishes a change of counts that no decision is waiting for.
 inline constexpr Duration kLazyPublishDelay = 1s;
-inline constexpr Duration kWaveTimeout = 10s;
+inline constexpr Duration kWaveTimeout = 30s;
 inline constexpr std::size_t kMaxContacts = 32;
 /// How long a group without slots, and one whose holders are all unreachable, stay open.
 inline constexpr Duration kEmptyGroupTimeout = 300ms;
