@@ -101,6 +101,16 @@ void check_peers(Findings& findings, const Json& status) {
                         fmt::format("{} established, none rejected", get_text(status, "neighbor_count")));
 }
 
+void check_tunnel(Findings& findings, const Json& status) {
+  if (!status.at("stable_address_error").is_null())
+    findings.add_warning("tunnel", "no stable address: " + get_text(status, "stable_address_error"));
+  if (status.at("stable_address").is_null()) return;
+  if (status.at("is_tunnel_postponed") == true)
+    findings.add_warning(
+        "tunnel", "the RTNL lock is contended; the stable address will work in at most about a minute");
+  findings.finish_check("tunnel", get_text(status, "stable_address"));
+}
+
 void check_daemon(Findings& findings, const Json& status) {
   if (status.at("locators").empty())
     findings.add_failure("locator", "none yet: " + get_text(status, "join_delay_reason"));
@@ -136,6 +146,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces)
   check_firewall(findings, host, interfaces);
   check_peers(findings, status);
   check_daemon(findings, status);
+  check_tunnel(findings, status);
   return findings.take_rows();
 }
 

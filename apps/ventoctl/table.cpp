@@ -34,7 +34,7 @@ std::string format_status(const Json& status) {
     if (value.is_array() && !value.empty() && value.front().is_object()) {
       tables += fmt::format("\n{}\n{}", label, format_table(value, ""));
     } else if (!value.is_object() && (!value.empty() || key == "locators")) {
-      values += fmt::format("{:<19}{}\n", label, format_value(value));
+      values += fmt::format("{:<20} {}\n", label, format_value(value));
     }
   }
   return values + tables;

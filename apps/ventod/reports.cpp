@@ -155,6 +155,7 @@ Json describe_status(const ReportSources& sources) {
                                  ? format_address(get_stable_address(directory.get_id()))
                                  : "");
   report["stable_address_error"] = describe_optional_text(tunnel.get_error());
+  report["is_tunnel_postponed"] = tunnel.is_postponed();
   report["lease_remaining_s"] = nullptr;
   if (!status.locators.empty()) {
     const Locator& locator = status.locators.front();

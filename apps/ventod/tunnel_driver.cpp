@@ -2,6 +2,7 @@
 
 #include <net/if.h>
 #include <sodium.h>
+#include <sys/resource.h>
 
 #include "linux/clock.hpp"
 
@@ -12,18 +13,26 @@ namespace {
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
-/// If this many empty link changes take longer than the threshold, they have waited for the RTNL lock.
+/// If this many empty link changes block and exceed the threshold, they have waited for the RTNL lock.
 constexpr int kLockSampleCount = 16;
 constexpr Duration kContentionThreshold = 5ms;
 constexpr Duration kSetupBackoff = 3s;
 constexpr Duration kMaxSetupDelay = 60s;
 
+std::int64_t count_voluntary_context_switches() {
+  rusage usage{};
+  check_system_call(getrusage(RUSAGE_SELF, &usage), "getrusage");
+  return usage.ru_nvcsw;
+}
+
+// A slow or busy processor also exceeds the threshold, but without a voluntary context switch.
 bool is_lock_contended(NetlinkClient& client) {
+  const std::int64_t switch_count = count_voluntary_context_switches();
   const Instant deadline = read_clock() + kContentionThreshold;
   for (int count = 0; count < kLockSampleCount; ++count) {
     client.queue_request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = kLoopbackIndex});
     client.send_requests();
-    if (read_clock() > deadline) return true;
+    if (read_clock() > deadline && count_voluntary_context_switches() > switch_count) return true;
   }
   return false;
 }

@@ -26,6 +26,7 @@ class TunnelDriver {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
+  [[nodiscard]] bool is_postponed() const { return first_setup_at_.has_value(); }
   /// Says why the layer is not active although it is enabled.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Directory& get_directory() const { return directory_; }

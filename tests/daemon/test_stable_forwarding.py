@@ -105,6 +105,7 @@ def test_missing_tun_device_is_reported_and_locators_work(network):
     wait_until(lambda: get_stable_address(hosts[0]) is None)
     status = hosts[0].get_report("status")
     assert "CONFIG_TUN" in status["stable_address_error"]
+    assert "CONFIG_TUN" in hosts[0].run_ventoctl("doctor").stdout
     assert any("CONFIG_TUN" in warning for warning in hosts[0].get_events("warning"))
 
 

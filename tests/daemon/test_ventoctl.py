@@ -50,6 +50,7 @@ def test_reports(chain):
     locator = socket.inet_pton(socket.AF_INET6, status["locators"][0])
     assert (locator[2:10].hex(), list(locator[10:])) == (status["network_id"], status["positions"])
     assert status["locators"][0] in second.run_ventoctl("status").stdout
+    assert re.search(r"correspondent count +\d", second.run_ventoctl("status").stdout)
     assert re.search(
         rf"NODE_ID +INTERFACE.*\n{status['node_id']} +mesh-1", first.run_ventoctl("neighbors").stdout
     )
@@ -110,6 +111,7 @@ def test_stuck_clients_stall_neither_routing_nor_other_clients(network):
 
 def test_doctor_finds_local_faults(pair):
     host = pair[0]
+    wait_until(lambda: not host.get_report("status")["is_tunnel_postponed"], timeout_s=70)
     assert {row["result"] for row in host.get_report("doctor")} == {"ok"}
     assert host.run_ventoctl("doctor").returncode == 0
     host.add_firewall_rule("forward", "policy drop")
