@@ -12,7 +12,7 @@ BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libboost-dev libcli1
 CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgtest-dev libgmock-dev
 FORMAT_PACKAGES := git clang-format-14 black
 LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck
-TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist python3-jsonschema \
+TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 	libfaketime iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium fonts-dejavu-core \
 	busybox qemu-user systemd
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \

@@ -269,14 +269,16 @@ def run_replica_failure(seed: int, kills_group: bool, node_count: int = 100) -> 
     with start_mesh(document, f"--group-sizes={max(node_count // 6, 4)},32,32", is_relayed=True) as mesh:
         time.sleep(3)
         statuses = {node: mesh.run_ventoctl(node, "status") for node in mesh.scenario.nodes}
-        victims = [max(statuses, key=lambda node: int(statuses[node]["stored_record_count"]))]
+        failed_nodes = [max(statuses, key=lambda node: int(statuses[node]["stored_record_count"]))]
         if kills_group:
-            victims = [
-                node for node in statuses if statuses[node]["group_ids"] == statuses[victims[0]]["group_ids"]
+            failed_nodes = [
+                node
+                for node in statuses
+                if statuses[node]["group_ids"] == statuses[failed_nodes[0]]["group_ids"]
             ]
-        survivors = [node for node in statuses if node not in victims]
-        mesh.apply_operation(Operation("power_off", victims))
-        links = [link.ends for link in mesh.scenario.links if set(link.ends) & set(victims)]
+        survivors = [node for node in statuses if node not in failed_nodes]
+        mesh.apply_operation(Operation("power_off", failed_nodes))
+        links = [link.ends for link in mesh.scenario.links if set(link.ends) & set(failed_nodes)]
         mesh.apply_operation(Operation("link_down", links=links))
         failure_s = mesh.record.get_time()
         mesh.wait_until(lambda: mesh.get_progress().t > failure_s and mesh.get_progress().settled, 60)
@@ -284,7 +286,7 @@ def run_replica_failure(seed: int, kills_group: bool, node_count: int = 100) -> 
         with closing(StableProber(mesh, set(survivors))) as prober:
             delays = _measure_delays(mesh, prober, [pair[::-1] for pair in pairs])
     return {
-        "destroyed_record_count": sum(statuses[node]["stored_record_count"] for node in victims),
+        "destroyed_record_count": sum(statuses[node]["stored_record_count"] for node in failed_nodes),
         "lookup_count": len(pairs),
         "failed_count": len(pairs) - len(delays),
         "max_delay_s": round(max(delays.values()), 3),

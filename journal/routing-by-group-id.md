@@ -20,7 +20,7 @@ that no binding implies. The first simulated 680 + 320 merge cost 6.9 kB on the 
 
 ## What followed from it
 
-- **Commit before attach.** The starting design attaches first. A hub's 600 waiting leaves would then each
+- **Commit before attach.** The alternative is to attach first. A hub's 600 waiting leaves would then each
   learn and install a full table for a group that most of them never join. Requests are source-routed, so they
   need no membership; the grant attaches the nodes that relay it, which also keeps a new sibling connected.
 - **Paths list nodes, not collapsed groups.** A collapsed path is wrong while a group is split or two groups

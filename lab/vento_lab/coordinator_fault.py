@@ -1,4 +1,4 @@
-"""--kill-coordinator: a fault whose victim a scenario cannot name, because the daemons elect it."""
+"""--kill-coordinator: a fault whose target a scenario cannot name, because the daemons elect it."""
 
 from collections import Counter
 

@@ -41,11 +41,11 @@ void FaultInjector::handle_move_step(const EventEntry& event) {
 }
 
 bool FaultInjector::inject_fault(const AimedFault& fault, NodeIndex mover, Duration at) {
-  const NodeList victims = find_victims(fault.victim, mover);
-  if (victims.empty()) return false;
+  const NodeList targets = find_targets(fault.target, mover);
+  if (targets.empty()) return false;
   Scenario& scenario = trial_.input.scenario;
   for (const ScenarioEvent& event :
-       draw_node_fault(trial_.input, {draw_element(random_, victims)}, at, random_)) {
+       draw_node_fault(trial_.input, {draw_element(random_, targets)}, at, random_)) {
     simulation_.schedule_event(event);
     add_event(scenario, event);
   }
@@ -55,22 +55,22 @@ bool FaultInjector::inject_fault(const AimedFault& fault, NodeIndex mover, Durat
   return true;
 }
 
-NodeList FaultInjector::find_victims(Victim victim, NodeIndex mover) const {
+NodeList FaultInjector::find_targets(FaultTarget target, NodeIndex mover) const {
   Mesh& mesh = simulation_.get_mesh();
   const NodeStatus mover_status = mesh.get_host(mover).get_node()->get_status();
   std::set<GroupId> group_ids;
-  switch (victim) {
-    case Victim::kMover:
+  switch (target) {
+    case FaultTarget::kMover:
       return {mover};
-    case Victim::kMoverNeighbor:
+    case FaultTarget::kMoverNeighbor:
       return build_adjacency_lists(extract_graph(mesh.get_scenario()))[mover];
-    case Victim::kWaitingNode:
+    case FaultTarget::kWaitingNode:
       return find_running_nodes(mesh, [](const NodeStatus& status) { return status.locators.empty(); });
-    case Victim::kSourceCoordinator:
+    case FaultTarget::kSourceCoordinator:
       for (const Locator& locator : mover_status.locators)
         group_ids.insert(locator.group_ids.begin(), locator.group_ids.end());
       break;
-    case Victim::kDestinationCoordinator:
+    case FaultTarget::kDestinationCoordinator:
       for (const MigrationStatus& migration : mover_status.migrations)
         group_ids.insert(migration.destination_group_id);
       break;

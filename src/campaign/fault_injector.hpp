@@ -17,9 +17,9 @@ class FaultInjector {
 
  private:
   void handle_move_step(const EventEntry& event);
-  /// Returns false if no node has the role of the victim now.
+  /// Returns false if no node has the role of the target now.
   bool inject_fault(const AimedFault& fault, NodeIndex mover, Duration at);
-  [[nodiscard]] NodeList find_victims(Victim victim, NodeIndex mover) const;
+  [[nodiscard]] NodeList find_targets(FaultTarget target, NodeIndex mover) const;
 
   Trial trial_;
   Simulation& simulation_;

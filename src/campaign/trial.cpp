@@ -98,9 +98,9 @@ AimedFault draw_aimed_fault(const Scenario& scenario, Random& random) {
   return {draw_element(random, kMoveSteps),
           draw_chance(random, 50) ? 0s : draw_element(random, scenario.events).at,
           draw_element(random, std::array<Duration, 5>{1us, 1us, 300us, 3ms, 50ms}),
-          draw_element(random, std::array{Victim::kMover, Victim::kMover, Victim::kMoverNeighbor,
-                                          Victim::kSourceCoordinator, Victim::kDestinationCoordinator,
-                                          Victim::kWaitingNode})};
+          draw_element(random, std::array{FaultTarget::kMover, FaultTarget::kMover,
+                                          FaultTarget::kMoverNeighbor, FaultTarget::kSourceCoordinator,
+                                          FaultTarget::kDestinationCoordinator, FaultTarget::kWaitingNode})};
 }
 
 }  // namespace

@@ -5,7 +5,7 @@
 
 namespace vento::sim {
 
-enum class Victim : std::uint8_t {
+enum class FaultTarget : std::uint8_t {
   kMover,
   kMoverNeighbor,
   /// The coordinator of one of the groups that the mover is in.
@@ -22,7 +22,7 @@ struct AimedFault {
   /// The fault fires at the first such `move_step` event from this offset from time 0 on.
   Duration armed_at{};
   Duration delay{};
-  Victim victim = Victim::kMover;
+  FaultTarget target = FaultTarget::kMover;
 };
 
 struct Trial {

@@ -10,7 +10,7 @@
 namespace vento {
 namespace {
 
-/// The delay doubles while reconciliations follow each other, so a lasting failure or a rival program is
+/// The delay doubles while reconciliations follow each other, so a lasting failure or another program is
 /// cheap.
 constexpr Duration kMinReconcileDelay = 50ms;
 constexpr Duration kMaxReconcileDelay = 5s;

@@ -41,7 +41,6 @@ class LinkQuality {
   void update_cost(Instant now);
 
   [[nodiscard]] std::uint32_t get_cost() const { return cost_; }
-  [[nodiscard]] Duration get_smoothed_round_trip() const { return smoothed_round_trip_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   [[nodiscard]] Duration get_retransmission_timeout() const;
   /// Returns kAckDelay, or more if the neighbor's minimum retransmission timeout allows it.

@@ -1,13 +1,10 @@
 // Ends the memberships that a node keeps only for the connectivity of a group, on fresh evidence.
 //
-//   kNeeded    The node adds a penalty to the anchor route, so its peers avoid it wherever they can. When all
-//   of
-//              them do, the map suggests that the identity is redundant.
+//   kNeeded    The node adds a penalty to the anchor route, so its peers avoid it wherever they can.
+//              When all of them do, the map suggests that the identity is redundant.
 //   kRetiring  The node is marked and relays no probe. Its own probe goes through each peer to the anchor,
-//   inside
-//              the group. A new peer voids the attempt, and so does the probe of a node with a lower ID.
-//   kDraining  All probes returned. The node advertises a high cost and leaves once no peer routes through
-//   it.
+//              inside the group. A new peer voids the attempt, and so does the probe of a lower ID.
+//   kDraining  All probes returned. The node advertises a high cost and leaves once its peers have rerouted.
 //
 // Marking precedes probing, so of two identities that are each other's only bypass at most one retires.
 #pragma once

@@ -1,9 +1,9 @@
 // One migration path, run by the coordinator of a full group for one newcomer.
 //
 //   kSearching  Breadth-first surveys of adjacent groups, until one has a free slot.
-//   kReserving  Every group on the path reserves its outgoing child's slot for its incoming child. On a
-//   conflict
-//               the younger search aborts and the older asks again (wait-die), so the oldest makes progress.
+//   kReserving  Every group on the path reserves its outgoing child's slot for its incoming child.
+//               On a conflict the younger search aborts and the older asks again (wait-die), so the oldest
+//               makes progress.
 //   kStarted    All movers have their orders. Each waits for its slot, so the path executes from the far end.
 //
 // If a participant dies, the reservations expire and the newcomer, which keeps its age, gets a new search.

@@ -80,7 +80,6 @@ inline constexpr Duration kStartupDrainTime = 50ms;
 inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = 3s;
-inline constexpr Duration kSearchTimeout = 5s;
 /// Longest migration path that is preferred to a division, and longest when division is impossible.
 inline constexpr std::size_t kShortPathLength = 3;
 inline constexpr std::size_t kLongPathLength = 32;
