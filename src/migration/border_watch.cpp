@@ -61,7 +61,7 @@ void BorderWatch::poll() {
   if (ancestry.network.node_count > largest_node_count_ &&
       (largest_node_count_ == 0 || context_.now < growth_end_)) {
     largest_node_count_ = ancestry.network.node_count;
-    growth_end_ = context_.now + kLazyPublishDelay + kReportInterval;
+    growth_end_ = context_.now + kGrowthTimeout;
   }
   if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, kRejoinDelay))) return;
 

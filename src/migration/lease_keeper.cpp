@@ -117,7 +117,9 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   const Instant renewal_time = binding.deadline - lease.duration + renewal_interval;
 
   if (report != lease.sent_report &&
-      (has_confirmation || !has_new_counts || context_.has_reached(lease.report_time + kReportInterval))) {
+      (has_confirmation || !has_new_counts ||
+       context_.has_reached(lease.report_time +
+                            (holder_.level > 1 ? kLazyPublishDelay / 2 : kReportInterval)))) {
     lease.sent_report = report;
     lease.report_time = context_.now;
     lease.retry_timer = {};

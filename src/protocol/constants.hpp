@@ -97,6 +97,8 @@ inline constexpr Duration kLoneFounderDelay = 3s;
 inline constexpr int kSilenceRadius = 4;
 inline constexpr Duration kFounderTimeout = 8s;
 inline constexpr Duration kSlowRoundTrip = 20ms;
+/// A booting network merges over a slow link once it has not grown for this long.
+inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = 3s;
 /// Time from the failure of a group until its children move to an adjacent group.
 inline constexpr Duration kRejoinDelay = 1500ms;
