@@ -20,7 +20,8 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   }
   RouteScope& routes = group->routes;
   const bool has_quorum = replica_.has_majority([&](Incarnation voter) {
-    return voter == context_.self || routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
+    return voter == context_.self ||
+           (routes.find_route({DestinationKind::kVoter, voter}) != nullptr && replica_.may_get_vote(voter));
   });
   // A leader that was paused or cut off for long may have voters that have since forgotten a later term.
   if (context_.now - last_quorum_time_ > kReplicaRetention / 2 && observed_term_ == replica_.get_term())

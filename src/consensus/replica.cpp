@@ -25,6 +25,7 @@ void Replica::count_votes() {
   if (!has_majority([&](Incarnation voter) { return contains(received_votes_, voter); })) return;
   role_ = Role::kLeader;
   stamp_ = {term_, stamp_.second + 1};
+  newer_voters_.clear();
   value_index_ = stamp_.second;
   for (const Incarnation voter : voters_) {
     if (voter != context_.self) followers_[voter] = {};
@@ -57,12 +58,14 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       role_ = message.is_dismissal && message.stamp >= stamp_ ? Role::kDismissed : Role::kFollower;
       if (message.stamp > stamp_ && (!message.value.empty() || stamp_.first == term_)) {
         stamp_ = message.stamp;
+        newer_voters_.clear();
         voters_ = message.voters;
         if (!message.value.empty()) value_ = message.value;
       }
       send_message(sender, {Kind::kAppendReply});
       break;
     case Kind::kAppendReply:
+      if (message.stamp > stamp_ && contains(voters_, sender)) newer_voters_.insert(sender);
       if (const auto follower = followers_.find(sender);
           follower != followers_.end() && message.stamp.first == term_) {
         follower->second.acknowledged_index =
@@ -73,6 +76,8 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       if ((voted_for_ == 0 || voted_for_ == sender) && message.stamp >= stamp_) {
         voted_for_ = sender;
         send_message(sender, {Kind::kVoteGranted});
+      } else if (message.stamp < stamp_) {
+        send_message(sender, {Kind::kAppendReply});
       }
       break;
     case Kind::kVoteGranted:

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "protocol/context.hpp"
 #include "wire/codec.hpp"
@@ -68,6 +69,8 @@ class Replica {
   [[nodiscard]] bool is_committed() const;
   [[nodiscard]] bool has_caught_up(Incarnation node) const;
   [[nodiscard]] bool has_follower(Incarnation node) const { return followers_.contains(node); }
+  /// Returns false if `voter` has a newer state, and so will not elect this node.
+  [[nodiscard]] bool may_get_vote(Incarnation voter) const { return !newer_voters_.contains(voter); }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] const Bytes& get_value() const { return value_; }
@@ -97,6 +100,8 @@ class Replica {
   std::vector<Incarnation> voters_;
   Bytes value_;
   std::vector<Incarnation> received_votes_;
+  /// The voters that are known to have a stamp above stamp_.
+  std::set<Incarnation> newer_voters_;
   /// The first index of this term at which the value was value_.
   std::uint64_t value_index_ = 0;
   std::map<Incarnation, Follower> followers_;

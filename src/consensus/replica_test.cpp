@@ -172,11 +172,13 @@ TEST_F(ThreeVoters, VoterThatMissedACommitLosesTheElection) {
   get_replica(2).start_election();
   run_reliably();
   EXPECT_EQ(get_replica(2).get_role(), Replica::Role::kCandidate);
+  EXPECT_FALSE(get_replica(2).may_get_vote(get_id(1)));
 
   get_replica(1).start_election();
   run_reliably();
   EXPECT_TRUE(get_replica(1).is_committed());
   EXPECT_EQ(get_replica(2).get_value(), (Bytes{0, 1}));
+  EXPECT_TRUE(get_replica(2).may_get_vote(get_id(1)));
 }
 
 // A renewal is a round with an unchanged value.
