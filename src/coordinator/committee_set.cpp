@@ -14,8 +14,12 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
       add_entry(message.group).seat.handle_message(message.body, return_path);
   });
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
-    if (Coordinator* coordinator = find_coordinator(request.group))
+    if (Coordinator* coordinator = find_coordinator(request.group)) {
       coordinator->handle_request(request, return_path);
+    } else if (request.operation <= SlotRequest::Operation::kReclaim) {
+      services_.relay.send_message(return_path,
+                                   SlotReply{SlotReply::Result::kUnavailable, request.holder, request.grant});
+    }
   });
   relay.set_handler<ReservationRequest>([this](const ReservationRequest& request, const Path& return_path) {
     if (Coordinator* coordinator = find_coordinator(request.group)) {
