@@ -96,8 +96,13 @@ void Coordinator::poll_holder() {
 void Coordinator::poll_closure() {
   const bool is_busy = !allocator_.is_idle() || (!mover_.is_idle() && table_.slots.empty());
   unused_timer_.update(context_, split_detector_.count_reachable_children() == 0 && !is_busy);
-  if (!unused_timer_.has_lasted(context_,
-                                table_.slots.empty() ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+  // An orphaned slot cannot be reused before it expires, but the children of a closed root move to a new
+  // network, in which every slot is free.
+  const Binding* active = table_.holder.find_binding(BindingState::kActive);
+  const bool is_blocked =
+      group_.level > 1 && active != nullptr && active->is_root() && allocator_.is_blocked_by_orphan();
+  if (!is_blocked && !unused_timer_.has_lasted(
+                         context_, table_.slots.empty() ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
     return;
   if (table_.slots.empty()) mover_.drop_all_bindings();
   table_.is_closed = !table_.slots.empty() || table_.holder.bindings.empty();

@@ -97,7 +97,9 @@ void GroupSet::poll() {
       group.hop_limit = std::max(group.hop_limit, get_hop_limit(group));
     }
   }
-  derive_addresses(own_state_, context_.self, 0, own_addresses_);
+  // A sole locator would be preferred at once, so it is not installed while it is only announced.
+  if (!own_addresses_.empty() || own_state_.find_binding(BindingState::kActive) != nullptr)
+    derive_addresses(own_state_, context_.self, 0, own_addresses_);
   originate_routes();
 }
 
@@ -172,9 +174,13 @@ void GroupSet::update_readiness(Membership& group) {
 void GroupSet::update_failure(Membership& group) {
   group.failure_timer.update(context_, !group.routes.has_quorum());
   group.election_timer.update(context_, group.routes.find_coordinator() == nullptr);
-  group.is_failed = group.view.is_minority || group.view.is_closed ||
-                    group.failure_timer.has_lasted(context_, kFailureDelay) ||
-                    group.election_timer.has_lasted(context_, kMoveTimeout);
+  // Without peers there is no route or election to wait for.
+  const bool is_isolated = group.is_ready && !group.routes.has_quorum() && group.routes.get_peers().empty();
+  group.was_isolated = is_isolated || (group.was_isolated && !group.routes.has_quorum());
+  group.is_failed =
+      group.was_isolated || group.view.is_minority || group.view.is_closed ||
+      group.failure_timer.has_lasted(context_, kFailureDelay) ||
+      group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
 }
 
 // Hundreds of tiny networks appear during a mass start or when a hub returns. A route to each on every node
@@ -184,7 +190,13 @@ std::uint64_t GroupSet::get_hop_limit(const Membership& root) const {
   if (root.view.node_count >= kSmallNetworkSize) return kMaxPathLength;
   const bool is_established =
       root.first_peer_time != kNever && context_.has_reached(root.first_peer_time + kLazyPublishDelay);
-  return is_established ? 2 * std::bit_ceil(root.view.node_count + 1) : 0;
+  std::uint64_t hop_limit = is_established ? 2 * std::bit_ceil(root.view.node_count + 1) : 0;
+  // Members adopt each other's limit, or the route would depend on the one member that raised it.
+  for (const Binding& binding : root.view.holder.bindings) {
+    const Route* route = global_routes_.find_route({DestinationKind::kNetwork, binding.network_id});
+    if (binding.is_root() && route != nullptr) hop_limit = std::max(hop_limit, route->value);
+  }
+  return hop_limit;
 }
 
 void GroupSet::originate_routes() {
@@ -288,6 +300,12 @@ const Membership* GroupSet::find_former_root(const Membership& parent) const {
     if (active != nullptr && active->grant == parent.id && group.level < parent.level) return &group;
   }
   return nullptr;
+}
+
+bool GroupSet::is_address_expiring(HolderId holder) const {
+  const Membership* group = find_group(holder);
+  const auto& addresses = group != nullptr ? group->addresses : own_addresses_;
+  return addresses.empty() || context_.has_reached(addresses.front().deadline - 3 * kRepairRankDelay);
 }
 
 bool GroupSet::has_dependent_leaf(const Membership& group) const {

@@ -39,6 +39,8 @@ struct Membership {
   bool is_implied = false;
   /// No quorum is reachable, or the coordinator has given up the prefix.
   bool is_failed = false;
+  /// The node has had no quorum since it last had no peers.
+  bool was_isolated = false;
   Instant first_peer_time = kNever;
   /// How far the network is announced while this group is its root. Never lowered.
   std::uint64_t hop_limit = 0;
@@ -84,6 +86,7 @@ class GroupSet {
   void remove_neighbor(NeighborId neighbor);
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
+  [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -110,6 +113,8 @@ class GroupSet {
   /// Returns the child above which `parent` was founded, if this node is in it and it is still there, or
   /// null.
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
+  /// Returns whether `holder` has no address that will outlast a repair.
+  [[nodiscard]] bool is_address_expiring(HolderId holder) const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -63,7 +63,11 @@ void BorderWatch::poll() {
     largest_node_count_ = ancestry.network.node_count;
     growth_end_ = context_.now + kGrowthTimeout;
   }
-  if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, kRejoinDelay))) return;
+  announce_stalled_merge(ancestry);
+  const bool is_expiring = ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
+                           groups_.is_address_expiring(context_.self);
+  const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
+  if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, rejoin_delay))) return;
 
   const auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
   if (!target || target->summary->network < ancestry.network) {
@@ -114,6 +118,20 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target)
     return;
   send_order(relay_, {}, level,
              {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
+}
+
+// Networks that stay adjacent, for example in an exhausted address space, need routes to each other
+// everywhere.
+void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
+  const auto is_foreign = [&](const auto& neighbor) {
+    const NetworkId network_id = neighbor.second.network.id;
+    return network_id != 0 && network_id != ancestry.network.id;
+  };
+  border_timer_.update(context_,
+                       ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
+  if (!border_timer_.has_lasted(context_, kStalledMergeDelay)) return;
+  Membership& root = *groups_.find_group(ancestry.groups.back()->id);
+  if (std::exchange(root.hop_limit, kMaxPathLength) < kMaxPathLength) context_.request_pass();
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

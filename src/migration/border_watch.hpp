@@ -44,6 +44,7 @@ class BorderWatch {
 
  private:
   void announce_urgency();
+  void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const NodeSummary& neighbor) const;
   void order_move(const Ancestry& ancestry, const JoinTarget& target);
@@ -54,6 +55,8 @@ class BorderWatch {
   const LinkLayer& links_;
   const Mover& mover_;
   ConditionTimer failure_timer_;
+  /// For how long a neighbor has been in another network.
+  ConditionTimer border_timer_;
   /// The node count of the first network has kept rising until shortly before growth_end_.
   std::uint32_t largest_node_count_ = 0;
   Instant growth_end_{};

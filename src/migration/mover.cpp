@@ -146,8 +146,10 @@ void Mover::accept_grant(const SlotReply& reply) {
   // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A refused node is admitted long after the last topology change, when every locator has to be routed.
-  is_late_join_ = is_first && was_refused();
-  const bool is_immediate = is_first && !is_late_join_;
+  // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
+  const bool is_late_join =
+      was_refused() || (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
+  const bool is_immediate = is_first && !is_late_join;
   holder_.state.add_binding({.parent = request_.group,
                              .position = reply.position,
                              .grant = reply.grant,
@@ -207,17 +209,25 @@ void Mover::poll_announcement() {
 }
 
 bool Mover::notify_old_network(const Binding& binding) {
-  const auto find_root = [&](GroupId id) {
-    const Membership* group = groups_.find_group(id);
+  const auto find_root = [&](const Binding& slot) {
+    const Membership* group = groups_.find_group(slot.is_root() ? holder_.id : slot.parent);
     return group != nullptr ? groups_.find_group(groups_.list_ancestors(*group).back()->id) : nullptr;
   };
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
-  const Membership* old_root = active != nullptr ? find_root(active->parent) : nullptr;
-  Membership* new_root = find_root(binding.is_root() ? holder_.id : binding.parent);
-  if (old_root == nullptr || new_root == nullptr || old_root == new_root ||
-      old_root->routes.get_peers().empty())
-    return true;
-  if (old_root->hop_limit > 0) new_root->hop_limit = kMaxPathLength;
+  Membership* old_root = active != nullptr ? find_root(*active) : nullptr;
+  Membership* new_root = find_root(binding);
+  if (old_root == nullptr || new_root == nullptr || old_root == new_root) return true;
+  // Nodes of third networks get no wave, so they get time to learn a route that has only now been announced.
+  if (old_root->hop_limit > 0 && std::exchange(new_root->hop_limit, kMaxPathLength) == 0) {
+    switch_time_ = context_.now + kDrainTime;
+    context_.request_pass();
+  }
+  if (!context_.has_reached(switch_time_)) return false;
+  if (active->is_root() || old_root->routes.get_peers().empty()) return true;
+  if (old_root->hop_limit > 0) old_root->hop_limit = kMaxPathLength;
+  // Two young networks route each other only once GroupSet announces them.
+  if (new_root->hop_limit == 0 || old_root->hop_limit == 0)
+    announcement_time_ = context_.now + kLazyPublishDelay;
   return run_wave(old_root->id, 0);
 }
 
@@ -226,7 +236,7 @@ void Mover::poll_switch() {
   const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
   if (active == nullptr || (parent != nullptr && parent->is_failed) || run_wave(holder_.id, active->parent) ||
       context_.has_reached(deadline_)) {
-    drain_end_ = context_.now + get_drain_time();
+    drain_end_ = std::max(context_.now, announcement_time_) + get_drain_time();
     enter_state(State::kIdle);
   }
 }
@@ -287,7 +297,6 @@ void Mover::enter_state(State state) {
     failure_timer_.reset();
   }
   if (state == State::kSwitch) drain_end_ = kNever;
-  if (state == State::kSwitch || state == State::kIdle) is_late_join_ = false;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event("move_step",

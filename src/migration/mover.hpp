@@ -68,8 +68,6 @@ class Mover {
     return order_time_ && !context_.has_reached(*order_time_ + interval);
   }
   [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
-  /// Returns whether the node has a slot, but must not install the locator until it is routed.
-  [[nodiscard]] bool is_withholding_locator() const { return is_late_join_; }
 
  private:
   void poll_order();
@@ -106,6 +104,10 @@ class Mover {
   WaveId wave_ = 0;
   WaveId removal_wave_ = 0;
   Instant grant_time_{};
+  /// By this time the old and the new network of the last move are announced.
+  Instant announcement_time_{};
+  /// The earliest end of kNotify.
+  Instant switch_time_{};
   Instant state_time_{};
   /// The timeout of the current state.
   Instant deadline_{};
@@ -116,7 +118,6 @@ class Mover {
   Instant drain_end_ = kNever;
   Instant next_request_{};
   std::optional<Instant> refusal_time_;
-  bool is_late_join_ = false;
 };
 
 }  // namespace vento

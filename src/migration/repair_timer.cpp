@@ -4,7 +4,9 @@ namespace vento {
 
 bool RepairTimer::poll() {
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
-  const bool has_failed = !ancestry.is_complete() && ancestry.groups.empty();
+  // Bootstrap places a node that has no binding.
+  const bool is_booting = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
+  const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty();
   failure_timer_.update(context_, has_failed);
   if (!has_failed) {
     founding_time_ = kNever;
@@ -12,11 +14,9 @@ bool RepairTimer::poll() {
   }
   // There is no point in waiting for a link to return if the address will not last until then.
   const Membership* parent = ancestry.failed_group;
-  const Membership* group = groups_.find_group(holder_.id);
-  const auto& addresses = group != nullptr ? group->addresses : groups_.get_own_addresses();
-  const bool is_urgent = parent == nullptr || addresses.empty() || parent->view.is_closed ||
+  const bool is_urgent = parent == nullptr || parent->view.is_closed ||
                          parent->routes.find_route(kUrgentDestination) != nullptr ||
-                         context_.has_reached(addresses.front().deadline - 3 * kRepairRankDelay);
+                         groups_.is_address_expiring(holder_.id);
   if (founding_time_ == kNever &&
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);
@@ -24,7 +24,7 @@ bool RepairTimer::poll() {
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
   if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
-      !failure_timer_.has_lasted(context_, kRepairDelay))
+      !failure_timer_.has_lasted(context_, std::min(kRepairDelay, context_.lease_duration / 4)))
     return false;
   if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {

@@ -15,7 +15,7 @@ void Bootstrap::poll() {
   if (!groups_.get_summaries().empty()) contact_time_ = std::min(contact_time_, context_.now);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   // Once this incarnation holds the old slot, it answers for every locator under it.
-  const bool is_replaced = !groups_.get_own_addresses().empty() || (has_binding && has_tried_reclaim_);
+  const bool is_replaced = has_binding && (has_tried_reclaim_ || !groups_.get_own_addresses().empty());
   std::erase_if(inherited_locators_, [&](const Locator& locator) {
     const bool is_routed = std::ranges::any_of(groups_.get_memberships(), [&](const auto& group) {
       return group.second.has_locator_prefix(to_prefix(locator));
@@ -26,6 +26,13 @@ void Bootstrap::poll() {
   });
   std::vector<Prefix> prefixes(inherited_locators_.size());
   std::ranges::transform(inherited_locators_, prefixes.begin(), to_prefix);
+  // The group of an inherited locator has to route it until a new locator works.
+  for (auto& [id, group] : groups_.get_memberships()) {
+    for (const Prefix& locator : prefixes) {
+      if (contact_time_ != kNever && group.has_locator_prefix(locator))
+        group.pinned_until = std::max(group.pinned_until, contact_time_ + kMoveTimeout);
+    }
+  }
   groups_.set_inherited_locators(std::move(prefixes));
   restore_memberships();
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
@@ -104,7 +111,9 @@ void Bootstrap::poll_founding() {
   // A leaf ranks last, because all requests to the first coordinator would share its one link.
   const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
-  bool hears_network = !groups_.get_global_routes().list_routes(DestinationKind::kNetwork).empty();
+  const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
+  const bool hears_network =
+      std::ranges::any_of(networks, [](const Route* route) { return route->cost < kFailedGroupCost; });
   int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
   for (const auto& [neighbor, summary] : summaries) {
     if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
@@ -123,7 +132,8 @@ void Bootstrap::poll_founding() {
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
   // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
-  if (founder == own_rank)
+  // A failed network may yet recover, or repair itself.
+  if (founder == own_rank && networks.empty())
     delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
   if (delay > kFounderDelay) delay += startup_time_;
   if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;

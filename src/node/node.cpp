@@ -88,9 +88,7 @@ class Node::Components final : public LinkListener {
     committees.poll();
     bootstrap.poll();
     border_watch.poll();
-    if (groups.get_own_state().find_binding(BindingState::kActive) != nullptr && repair_timer.poll()) {
-      bootstrap.found_network();
-    }
+    if (repair_timer.poll()) bootstrap.found_network();
     mover.poll({1});
     lease_keeper.poll({1});
     // Retirement must see every membership that the bindings imply, so it runs only on a settled state.
@@ -109,7 +107,7 @@ class Node::Components final : public LinkListener {
       current.push_back(
           {address.prefix.to_ipv6().address, address.group_ids, address.deadline, current.empty()});
     }
-    if (current.empty() || mover.is_withholding_locator()) {
+    if (current.empty()) {
       current = bootstrap.get_inherited_locators();
     } else if (const RestartHint hint{current.front().address, current.front().group_ids.front()};
                hint != stored_hint) {

@@ -173,6 +173,7 @@ ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequ
 }
 
 void SlotAllocator::refuse_newcomers() {
+  refusal_time_ = context_.now;
   std::vector<GrantId> refused;
   for (const Newcomer* newcomer : list_unserved_newcomers()) {
     send_result(newcomer->request, newcomer->path, Result::kExhausted);
@@ -253,6 +254,17 @@ bool SlotAllocator::is_confirmed(const SlotTable& table, GrantId grant) const {
   return std::ranges::all_of(table.slots, [&](const Slot& slot) {
     const auto lease = leases_.find(slot.grant);
     return lease != leases_.end() && contains(lease->second.confirmed_revocations, grant);
+  });
+}
+
+bool SlotAllocator::is_blocked_by_orphan() const {
+  if (refusal_time_ == kNever || context_.now > refusal_time_ + kRefusalLifetime) return false;
+  return std::ranges::any_of(table_.slots, [&](const Slot& slot) {
+    const auto lease = leases_.find(slot.grant);
+    if (slot.counts != NodeCounts{} || lease == leases_.end()) return false;
+    const Duration age = context_.now - lease->second.renewal_time;
+    return age > kLostNodeLifetime &&
+           age + kMaxOrphanWait < get_reuse_delay(std::chrono::seconds(slot.lease_seconds));
   });
 }
 

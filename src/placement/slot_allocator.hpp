@@ -63,6 +63,8 @@ class SlotAllocator {
   /// Returns whether every holder in `table` has confirmed the revocation of `grant`.
   [[nodiscard]] bool is_confirmed(const SlotTable& table, GrantId grant) const;
   [[nodiscard]] bool is_idle() const { return newcomers_.empty() && reservations_.empty(); }
+  /// Returns whether newcomers are being refused while the slot of a lost holder is far from its expiry.
+  [[nodiscard]] bool is_blocked_by_orphan() const;
   /// Returns whether slots are being granted faster than migration paths could free them.
   [[nodiscard]] bool is_filling_fast() const;
   /// Returns whether the holder of `grant` has announced that it moved away.
@@ -100,6 +102,7 @@ class SlotAllocator {
   std::vector<Reservation> reservations_;
   std::vector<DeferredReply> deferred_replies_;
   Instant round_deadline_ = kNever;
+  Instant refusal_time_ = kNever;
   /// Times of the latest grants that had no reservation.
   std::deque<Instant> grant_times_;
 };

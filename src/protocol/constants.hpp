@@ -33,6 +33,8 @@ inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
 inline constexpr std::uint32_t kMaxCost = 1U << 30;
 /// Smaller networks are announced only nearby.
 inline constexpr std::uint32_t kSmallNetworkSize = 32;
+/// A network of any size is announced everywhere once it has been next to another for this long.
+inline constexpr Duration kStalledMergeDelay = 8s;
 inline constexpr std::size_t kMaxPathLength = 255;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// Route updates are added to a message until it has about this size.
@@ -86,6 +88,8 @@ inline constexpr std::size_t kLongPathLength = 32;
 inline constexpr std::size_t kMaxSearchedGroups = 1024;
 /// How long a coordinator assumes that a refusal still holds.
 inline constexpr Duration kRefusalLifetime = 3s;
+/// An exhausted network is rebuilt under a new ID if a slot of its root would stay orphaned for longer.
+inline constexpr Duration kMaxOrphanWait = 45s;
 inline constexpr Duration kCoalesceDelay = 600s;
 inline constexpr Duration kCoalesceInterval = 1800s;
 
