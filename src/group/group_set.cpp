@@ -208,6 +208,10 @@ void GroupSet::originate_routes() {
       if (!binding.is_root()) {
         origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, cost, id});
       } else if (hop_limit > 0) {
+        // Only the new root knows every route of the network, so a new member of the former root keeps
+        // forwarding.
+        const Route* current = global_routes_.find_route({DestinationKind::kNetwork, binding.network_id});
+        if (binding.is_sealed && current != nullptr && current->next_hop != 0) continue;
         // An origin without a hop limit wins over nearer ones that have one.
         origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id},
                                       cost + (hop_limit < kMaxPathLength ? kDrainPenalty : 0),

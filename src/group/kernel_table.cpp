@@ -34,6 +34,7 @@ KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& gro
   for (const KernelRoute& route : inherited_routes)
     installed_routes_.push_back({route, context.now + kStaleRouteLifetime, true});
   std::ranges::sort(installed_routes_, {}, kGetPrefix);
+  if (!inherited_routes.empty()) restart_end_ = context.now + kStaleRouteLifetime;
 }
 
 KernelRoute KernelTable::make_route(const Ipv6Prefix& prefix, const Route& route) const {
@@ -132,7 +133,8 @@ void KernelTable::update_child(const Prefix& parent, Position position,
   const Ipv6Prefix prefix = parent.get_child(position).to_ipv6();
   auto installed = std::ranges::lower_bound(installed_routes_, prefix, {}, kGetPrefix);
   const bool is_known = installed != installed_routes_.end() && installed->route.prefix == prefix;
-  if (const Route* best = find_child_route(parent, position)) {
+  const Route* best = find_child_route(parent, position);
+  if (best != nullptr && (best->next_hop != 0 || !is_restarting())) {
     const KernelRoute route = make_route(prefix, *best);
     if (!is_known) installed = installed_routes_.emplace(installed);
     if (installed->route != route) replaced_routes.push_back(route);
@@ -153,8 +155,10 @@ void KernelTable::mark_stale(InstalledRoute& installed) {
 
 void KernelTable::update_all_routes(std::vector<KernelRoute>& replaced_routes,
                                     std::vector<Ipv6Prefix>& removed_routes) {
-  next_expiry_ = kNever;
-  const std::vector<Entry> entries = compute_routes();
+  next_expiry_ = is_restarting() ? restart_end_ : kNever;
+  std::vector<Entry> entries = compute_routes();
+  if (is_restarting())
+    std::erase_if(entries, [](const Entry& entry) { return entry.route.interface_index == 0; });
   const std::vector<InstalledRoute> previous_routes = std::exchange(installed_routes_, {});
   installed_routes_.reserve(entries.size());
   const auto withdraw_route = [&](const InstalledRoute& installed) {

@@ -145,10 +145,10 @@ void Mover::accept_grant(const SlotReply& reply) {
   }
   // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
-  // A refused node is admitted long after the last topology change, when every locator has to be routed.
+  // A delayed node is admitted long after the last topology change, when every locator has to be routed.
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
-  const bool is_late_join =
-      was_refused() || (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
+  const bool is_late_join = was_refused() || context_.now - context_.start_time > kMoveTimeout ||
+                            (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join;
   holder_.state.add_binding({.parent = request_.group,
                              .position = reply.position,
