@@ -13,7 +13,7 @@ constexpr GroupId kGroup = 7;
 struct Member : TestLayers {
   Member(Duration offset, std::int64_t drift_ppm) : offset(offset), drift_ppm(drift_ppm) {
     groups.found_group(kGroup, 1);
-    gossip.update_summary(0);
+    gossip.update_summary({});
   }
 
   [[nodiscard]] Instant read_clock(Duration time) const {
