@@ -76,8 +76,11 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   identity.empty_timer.update(context_,
                               group.is_failed && routes.list_routes(DestinationKind::kChild).empty());
   const bool is_pinned = !context_.has_reached(group.pinned_until);
-  if (!is_pinned && identity.empty_timer.has_lasted(
-                        context_, group.view.is_closed ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+  // The levels of a split part empty one after another, but wait for their lost holders only once.
+  const bool is_abandoned = group.view.is_closed || group.view.is_minority ||
+                            group.failure_timer.has_lasted(context_, kUnreachableGroupTimeout);
+  if (!is_pinned &&
+      identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
     return true;
 
   const bool must_stay = is_pinned || has_seat_(group.id);
