@@ -8,7 +8,7 @@ import json
 import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -22,6 +22,7 @@ from .topology import Document, list_links
 LEVEL_COUNT = 6
 _SETTLE_TIMEOUT_S = 120
 _SETTLE_HOLD_S = 1
+_STATUS_RETRY_COUNT = 3
 
 
 @dataclass(frozen=True)
@@ -128,7 +129,7 @@ class LabRun(Run):
     def create_report(self) -> Document:
         mesh = self._mesh
         running_nodes = [node for node in mesh.scenario.nodes if mesh.nodes[node].state is NodeState.RUNNING]
-        statuses = [mesh.run_ventoctl(node, "status") for node in running_nodes]
+        statuses = [self._read_status(node) for node in running_nodes]
         committees = [committee for status in statuses for committee in status["committees"]]
         for name, value in (
             ("reservation_count", sum(committee["reservation_count"] for committee in committees)),
@@ -141,6 +142,13 @@ class LabRun(Run):
         check_records([mesh.record.directory], report_path, is_quiet=True)
         report: Document = json.loads(report_path.read_text())
         return report
+
+    def _read_status(self, node: int) -> Document:
+        """Retries, because an RTNL stall can block a daemon for longer than ventoctl waits."""
+        for _ in range(_STATUS_RETRY_COUNT):
+            with suppress(LabError):
+                return dict(self._mesh.run_ventoctl(node, "status"))
+        return dict(self._mesh.run_ventoctl(node, "status"))
 
 
 class SimulatorRun(Run):

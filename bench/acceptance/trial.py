@@ -10,9 +10,6 @@ from .runners import LabRun, Run, Settings, SimulatorRun
 from .topology import Document, generate_scenario
 
 _COMPARISONS = {"<": operator.lt, "<=": operator.le, "=": operator.eq, ">=": operator.ge}
-# Long enough for the checker's end conditions, or for `route_convergence` alone.
-_STABLE_TAIL_S = 125
-_QUICK_TAIL_S = 31
 
 
 @dataclass(frozen=True)
@@ -39,8 +36,10 @@ class Trial:
     node_count: int
     # A directory that does not exist yet.
     directory: Path
-    # Shortens the outages and the stable time at the end.
+    # Shortens the outages, and injects fewer faults.
     is_quick: bool = False
+    # The undisturbed time at the end. `route_convergence` needs 30 s and the end conditions 120 s.
+    stable_s: float = 125
     measurements: list[Measurement] = field(default_factory=list)
     violations: list[str] = field(default_factory=list)
     resources: ExitStack = field(default_factory=ExitStack)
@@ -68,7 +67,7 @@ class Trial:
 
     def finish_run(self, run: Run) -> Document:
         """Lets the mesh run undisturbed, then measures the promises and returns the report."""
-        run.advance_time(_QUICK_TAIL_S if self.is_quick else _STABLE_TAIL_S)
+        run.advance_time(self.stable_s)
         report = run.create_report()
         verdicts = {**report["promises"], "end_conditions": report["end_conditions"]}
         for name, verdict in verdicts.items():
