@@ -35,6 +35,15 @@ class CommitteeSeat {
   [[nodiscard]] bool is_coordinator() const { return is_coordinator_; }
   /// Returns whether the seat has been inactive for so long that it may be forgotten.
   [[nodiscard]] bool has_expired() const { return inactivity_timer_.has_lasted(context_, kReplicaRetention); }
+  /// Passes the coordinator role to `successor`, in a group that has `node_count` nodes.
+  void hand_over(Incarnation successor, std::uint32_t node_count) {
+    hand_over_node_count_ = node_count;
+    replica_.hand_over(successor);
+  }
+  /// Returns whether the group had `node_count` nodes when this node last passed the role on.
+  [[nodiscard]] bool has_handed_over(std::uint32_t node_count) const {
+    return hand_over_node_count_ == node_count;
+  }
 
  private:
   void poll_election(const RouteScope& routes, bool has_quorum);
@@ -54,6 +63,7 @@ class CommitteeSeat {
   Instant last_quorum_time_{};
   /// Added to the election delay; grows with each term that had no coordinator.
   Duration election_backoff_{};
+  std::optional<std::uint32_t> hand_over_node_count_;
   bool is_active_ = true;
   bool is_coordinator_ = false;
 };

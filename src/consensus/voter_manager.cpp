@@ -16,7 +16,7 @@ void VoterManager::poll(const Membership& group, Duration hand_over_delay) {
   dismiss_former_voters(group.routes);
   hand_over_timer_.update(context_, !selected_paths_.empty() && !selected_paths_.front().empty());
   if (!selected_paths_.empty())
-    apply_selection(group.routes, hand_over_timer_.has_lasted(context_, hand_over_delay));
+    apply_selection(group, hand_over_timer_.has_lasted(context_, hand_over_delay));
 }
 
 void VoterManager::update_selection(const Membership& group) {
@@ -113,7 +113,9 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   std::vector<std::size_t> selected = select_voters(tree, std::move(candidates), max_count);
 
   // Another coordinator would see another tree, so this one stays unless it is clearly off center.
-  const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight;
+  // Two nodes may each see the other at the center, so a node that gets the role back keeps it.
+  const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight ||
+                          seat_.has_handed_over(group.view.node_count);
   if (!selected.empty() && !excluded_nodes_.contains(context_.self) && (keeps_incumbents || is_central)) {
     if (std::erase(selected, 0) == 0) selected.pop_back();
     selected.insert(selected.begin(), 0);
@@ -122,14 +124,15 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   for (const std::size_t vertex : selected) selected_paths_.push_back(tree.get_path(vertex));
 }
 
-void VoterManager::apply_selection(const RouteScope& routes, bool may_hand_over) {
+void VoterManager::apply_selection(const Membership& group, bool may_hand_over) {
+  const RouteScope& routes = group.routes;
   const auto& voters = replica_.get_voters();
   const auto is_reachable = [&](Incarnation node) {
     return routes.find_route({DestinationKind::kVoter, node}) != nullptr;
   };
   const Incarnation successor = get_node(selected_paths_.front());
   if (successor != context_.self && may_hand_over && contains(voters, successor) && is_reachable(successor)) {
-    if (replica_.has_caught_up(successor)) replica_.hand_over(successor);
+    if (replica_.has_caught_up(successor)) seat_.hand_over(successor, group.view.node_count);
     return;
   }
 

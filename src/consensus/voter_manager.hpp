@@ -42,7 +42,7 @@ class VoterManager {
   void select_committee(const Membership& group, bool keeps_incumbents);
   void add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
                     std::map<std::size_t, Endpoint>& endpoints) const;
-  void apply_selection(const RouteScope& routes, bool may_hand_over);
+  void apply_selection(const Membership& group, bool may_hand_over);
   void dismiss_former_voters(const RouteScope& routes);
   [[nodiscard]] bool is_selected(Incarnation node) const;
   [[nodiscard]] Incarnation get_node(const Path& path) const {
