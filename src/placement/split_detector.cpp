@@ -24,7 +24,13 @@ void SplitDetector::poll() {
     }
   }
   loss_times_ = std::move(loss_times);
-  const bool has_lost_majority = counts_.lost > counts_.reachable;
+  // A lost node that rejoins through another child is in both counts, so the earlier total decides.
+  if (counts_.lost <= counts_.reachable) {
+    total_at_split_.reset();
+  } else if (!total_at_split_) {
+    total_at_split_ = std::uint64_t{counts_.reachable} + counts_.lost;
+  }
+  const bool has_lost_majority = 2 * std::uint64_t{counts_.reachable} < total_at_split_.value_or(0);
   direct_timer_.update(context_, 2 * unrouted_count > std::uint64_t{counts_.reachable} + counts_.lost);
   indirect_timer_.update(context_, has_lost_majority);
   is_minority_ = (has_lost_majority && group_.view.is_minority) ||

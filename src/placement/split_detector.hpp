@@ -25,6 +25,8 @@ class SplitDetector {
   /// When each unreachable holder that still counts was first missed.
   std::map<GrantId, Instant> loss_times_;
   NodeCounts counts_;
+  /// The sum of both counts when the lost nodes began to outnumber the reachable ones.
+  std::optional<std::uint64_t> total_at_split_;
   std::size_t reachable_child_count_ = 0;
   ConditionTimer direct_timer_;
   ConditionTimer indirect_timer_;
