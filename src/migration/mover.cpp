@@ -245,7 +245,9 @@ Duration Mover::get_drain_time() const {
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (context_.now - context_.start_time < kStartupPeriod) return kStartupDrainTime + transit_time;
-  return (order_.reason == MoveReason::kMerge ? kMergeDrainTime : kDrainTime) + transit_time;
+  // The holder of a split repair has no network, and its old prefix competes with the other part's.
+  const bool is_merge = order_.reason == MoveReason::kMerge && request_.network.id != 0;
+  return (is_merge ? kMergeDrainTime : kDrainTime) + transit_time;
 }
 
 void Mover::poll_drain() {
