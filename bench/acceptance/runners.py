@@ -14,6 +14,7 @@ from pathlib import Path
 
 from vento_lab import LabError, Mesh, Operation, Ventod, get_program_path, parse_scenario
 from vento_lab.nodes import NodeState
+from vento_lab.progress import Progress
 from vento_lab.verdict import check_records
 
 from .mesh_view import MeshView
@@ -50,8 +51,8 @@ class Run(ABC):
         ...
 
     @abstractmethod
-    def is_settled(self) -> bool:
-        """Returns whether the checker finds the mesh settled, with no node moving."""
+    def get_progress(self) -> Progress:
+        """Returns the checker's current judgement, or an unsettled one if there is none."""
 
     @abstractmethod
     def apply_operation(self, operation: Operation) -> None:
@@ -73,6 +74,11 @@ class Run(ABC):
                 return float("inf")
             self.advance_time(step_s)
         return self.get_time() - start_s
+
+    def is_settled(self) -> bool:
+        """Returns whether the mesh is settled, with no node moving."""
+        progress = self.get_progress()
+        return progress.settled and progress.moving_count == 0
 
     def wait_until_settled(self, timeout_s: float = _SETTLE_TIMEOUT_S) -> bool:
         deadline_s = self.get_time() + timeout_s
@@ -113,10 +119,9 @@ class LabRun(Run):
     def get_time(self) -> float:
         return self._mesh.record.get_time()
 
-    def is_settled(self) -> bool:
+    def get_progress(self) -> Progress:
         progress = self._mesh.get_progress()
-        is_current = self.get_time() - progress.t < _SETTLE_HOLD_S
-        return is_current and progress.settled and progress.moving_count == 0
+        return progress if self.get_time() - progress.t < _SETTLE_HOLD_S else Progress()
 
     def apply_operation(self, operation: Operation) -> None:
         self._mesh.apply_operation(operation)
@@ -178,10 +183,10 @@ class SimulatorRun(Run):
         self._mark_time_zero()
 
     def get_time(self) -> float:
-        return float(self._progress["t"])
+        return self._progress.t
 
-    def is_settled(self) -> bool:
-        return self._progress["settled"] and self._progress["moving_count"] == 0 and not self._pending_events
+    def get_progress(self) -> Progress:
+        return Progress() if self._pending_events else self._progress
 
     def apply_operation(self, operation: Operation) -> None:
         # In a replay, an event precedes everything else of its instant, and the current instant has passed.
@@ -205,14 +210,13 @@ class SimulatorRun(Run):
         report: Document = json.loads((self._directory / "report.json").read_text())
         return report
 
-    def _read_progress(self) -> Document:
+    def _read_progress(self) -> Progress:
         assert self._process.stdout
         line = self._process.stdout.readline()
         if not line.startswith("{"):
             _, _, failure = self._process.stdout.read().partition("run aborted")
             raise LabError(f"vento-sim exited with status {self._process.wait()}{failure.rstrip()}")
-        progress: Document = json.loads(line)
-        return progress
+        return Progress(**json.loads(line))
 
     def _write_replay(self) -> None:
         (self._directory / "replay.json").write_text(json.dumps(self._replay))

@@ -112,7 +112,8 @@ def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, 
             group, part, links = split
             run.apply_operation(Operation(cut, links=links))
             repair_s = run.wait_until(
-                lambda: run.is_settled() and not any(run.view.has_locator_in(node, group) for node in part),
+                lambda: run.get_progress().settled
+                and not any(run.view.has_locator_in(node, group) for node in part),
                 _REPAIR_TIMEOUT_S,
             )
             repair_times[has_outside_path].append(repair_s)
@@ -135,7 +136,7 @@ def run_single_failures(trial: Trial) -> None:
     transit_links = [link for link in list_links(scenario) if all(node in routers for node in link)]
     run = trial.start_run(scenario, Settings(trial.select_group_sizes(), changes_any_link=True))
     failure_count = 2 if trial.is_quick else max(2, trial.node_count // 10)
-    split_count = renumbered_count = 0
+    split_count = renumbered_count = majority_count = 0
     for index in range(failure_count):
         run.advance_time(5)
         if index % 2 == 0:
@@ -158,11 +159,13 @@ def run_single_failures(trial: Trial) -> None:
         # A part without the quorum may renumber a few seconds after the other parts.
         run.advance_time(10 if splits else 0)
         split_count += bool(splits)
-        renumbered_count += any(
-            len(parts[0]) > len(parts[1])
-            and not any(run.view.has_locator_in(node, group) for node in parts[0])
+        renumbered_sizes = [
+            [len(part) for part in parts]
             for group, parts in splits.items()
-        )
+            if not any(run.view.has_locator_in(node, group) for node in parts[0])
+        ]
+        renumbered_count += any(sizes[0] > sizes[1] for sizes in renumbered_sizes)
+        majority_count += any(2 * sizes[0] > sum(sizes) + len(failure.nodes) for sizes in renumbered_sizes)
         run.apply_operation(repair)
         run.wait_until_settled()
     report = trial.finish_run(run)
@@ -170,4 +173,5 @@ def run_single_failures(trial: Trial) -> None:
     trial.add_measurement("failures_that_split_a_group", split_count)
     percent = 100 * renumbered_count / failure_count
     trial.add_measurement("larger_part_renumbered_percent", percent, "< 2", needs_full_size=True)
+    trial.add_measurement("majority_renumbered_percent", 100 * majority_count / failure_count)
     trial.add_measurement("split_repair_max_s", report["split_repair_max_s"])
