@@ -45,4 +45,14 @@ std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std:
   return selected;
 }
 
+std::vector<DivisionItem> select_half_with_newcomer(std::vector<DivisionItem> items,
+                                                    std::vector<DivisionItem> half, std::size_t capacity) {
+  if (std::ranges::any_of(half, &DivisionItem::is_newcomer) || items.size() - half.size() > capacity)
+    return half;
+  std::erase_if(items, [&](const DivisionItem& item) {
+    return std::ranges::find(half, item.holder, &DivisionItem::holder) != half.end();
+  });
+  return items;
+}
+
 }  // namespace vento

@@ -19,4 +19,9 @@ struct DivisionItem {
 std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std::vector<DivisionItem>& items,
                                              std::size_t capacity);
 
+/// Returns `half` if it has a newcomer or the remaining `items` exceed `capacity`, and otherwise the
+/// remainder.
+std::vector<DivisionItem> select_half_with_newcomer(std::vector<DivisionItem> items,
+                                                    std::vector<DivisionItem> half, std::size_t capacity);
+
 }  // namespace vento

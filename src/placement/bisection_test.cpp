@@ -63,5 +63,17 @@ TEST(Bisection, PrefersNewcomers) {
   EXPECT_TRUE(std::ranges::all_of(movers, &DivisionItem::is_newcomer));
 }
 
+TEST(Bisection, ANewcomerMovesIfItsHalfFits) {
+  const std::vector<DivisionItem> items{{1, {}}, {2, {2}}, {3, {3}, true}};
+  const auto select_holders = [&](const DivisionItem& half, std::size_t capacity) {
+    std::set<HolderId> holders;
+    for (const auto& item : select_half_with_newcomer(items, {half}, capacity)) holders.insert(item.holder);
+    return holders;
+  };
+  EXPECT_EQ(select_holders(items[1], 2), (std::set<HolderId>{1, 3}));
+  EXPECT_EQ(select_holders(items[1], 1), (std::set<HolderId>{2}));
+  EXPECT_EQ(select_holders(items[2], 2), (std::set<HolderId>{3}));
+}
+
 }  // namespace
 }  // namespace vento

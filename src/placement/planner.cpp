@@ -89,7 +89,10 @@ void Planner::order_division() {
   for (const Newcomer* newcomer : newcomers)
     items.push_back({newcomer->request.holder, newcomer->path, true});
 
-  const auto movers = select_moving_half(context_.self, items, context_.get_capacity(group_.level));
+  const std::size_t capacity = context_.get_capacity(group_.level);
+  auto movers = select_moving_half(context_.self, items, capacity);
+  // A group's slot is not released while any holder below it is absent, so no newcomer may wait for one.
+  if (group_.level > 1) movers = select_half_with_newcomer(items, std::move(movers), capacity);
   const Instant expiry = context_.schedule_pass(kReservationTime * group_.level);
   for (const DivisionItem& mover : movers) {
     host_.reserve_slot(sibling_, {.beneficiary = mover.holder, .expiry = expiry});
