@@ -11,6 +11,7 @@ from .trial import Trial
 
 _SMALL_GROUP_SIZE = 4
 _NEARLY_FULL_SHARE = 0.9
+_HALF_FULL_SHARE = 0.5
 _SHORT_LEASE_S = 20
 
 
@@ -47,6 +48,12 @@ def _play_crowd(trial: Trial, node_count: int, hub_count: int, settings: Setting
     return run, report
 
 
+def _count_group_move_levels(run: Run) -> int:
+    """A new sibling group also makes a move, a join, but has no nodes yet."""
+    moves = [step for step in run.view.move_steps if step.step == "drain" and step.reason != "join"]
+    return len({move.level for move in moves} - {0})
+
+
 def run_crowd(trial: Trial, hub_count: int) -> None:
     _, report = _play_crowd(trial, trial.node_count, hub_count, Settings(trial.select_group_sizes()))
     routed_s = None if report["settled_s"] is None else report["start_interval_s"] + report["settled_s"]
@@ -59,12 +66,22 @@ def run_nearly_full_crowd(trial: Trial, hub_count: int) -> None:
     run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes))
     trial.add_measurement("occupancy_percent", 100 * report["node_count"] / math.prod(sizes))
     trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
-    # A new sibling group also makes a move, but has no nodes yet.
-    levels = {step.level for step in run.view.move_steps if step.step == "drain" and step.reason != "join"}
-    trial.add_measurement("group_move_level_count", len(levels - {0}), ">= 2", needs_full_size=True)
+    trial.add_measurement("group_move_level_count", _count_group_move_levels(run))
     trial.add_measurement("migration_path_count", report["migration_path_count"], ">= 1")
     for name, target in (("max_migration_path_length", ">= 3"), ("migration_conflict_count", ">= 1")):
         trial.add_measurement(name, report[name], target, needs_full_size=True)
+
+
+def run_half_full_crowd(trial: Trial) -> None:
+    """Upper levels fill first. In a nearly full space they have no free slot, so their groups stay."""
+    sizes = _fit_group_sizes(1.3 * trial.node_count / _HALF_FULL_SHARE)
+    run, report = _play_crowd(trial, trial.node_count, 3, Settings(sizes))
+    trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
+    trial.add_measurement(
+        "group_move_level_count", _count_group_move_levels(run), ">= 2", needs_full_size=True
+    )
+    for name in ("max_migration_path_length", "migration_conflict_count"):
+        trial.add_measurement(name, report[name])
 
 
 def run_exhaustion(trial: Trial) -> None:
