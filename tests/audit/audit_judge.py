@@ -1,6 +1,7 @@
 """Replays a record and judges it against each promise. README.md lists the rules."""
 
 import math
+import signal
 from collections import Counter, defaultdict
 
 from audit_model import NETWORK_DIGITS, PREFIX_DIGITS, MeshModel
@@ -9,6 +10,7 @@ from audit_verdicts import CONVERGENCE_LIMIT_S, END_CONDITION_LIMIT_S, SPLIT_LIM
 
 DEFAULT_LEASE_S = 300
 REUSE_MARGIN_S = 30
+INSTALL_TIMEOUT_S = 15  # A daemon that stalls this long while it installs a locator kills itself.
 SHUTDOWN_LIMIT_S = 2.5  # 2 s of handover, then the state write and the exit.
 # Uniqueness is checked at every entry; walks and group connectivity at this interval, if anything changed.
 STEP_S = 0.1
@@ -26,7 +28,7 @@ class Judge:
         self.log_times = {}  # (node, locator) -> time, for the locators that are logged but not installed
         self.splits = {}  # group ID -> start, part count and time limit
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
-        self.cloned_nodes = set()
+        self.cloned_nodes, self.preferred_locators = set(), {}
 
     def check_rule(self, rule, has_held, message, key=None, since=None):
         self.verdicts.check_rule(rule, has_held, self.now, message, key, since)
@@ -58,11 +60,28 @@ class Judge:
 
     def handle_crash(self, entry):
         self.mesh.apply_operation({"op": "kill", "nodes": [entry["node"]]})
-        self.check_rule("daemon.crash", False, f"node {entry['node']} exited with {entry['exit_status']}")
+        since = self.last_operation - INSTALL_TIMEOUT_S  # The recorder polls for exits before each operation.
+        has_timed_out = self.verdicts.get_longest_stall(since, self.now) >= INSTALL_TIMEOUT_S
+        rule = "install_timeout" if has_timed_out and entry["exit_status"] == -signal.SIGKILL else "crash"
+        message = f"node {entry['node']} exited with {entry['exit_status']}"
+        self.check_rule(f"daemon.{rule}", False, message, since=since)
 
     def handle_route(self, entry):
-        self.mesh.apply_route(entry)
+        node, mesh, routed_addresses = entry["node"], self.mesh, []
+        may_drop = entry["peer"] is None or not entry["present"]
+        if may_drop and self.now - self.last_fault > CONVERGENCE_LIMIT_S and self.now > CONVERGENCE_LIMIT_S:
+            routed_addresses = [
+                address
+                for target, address in self.preferred_locators.items()
+                if address.startswith(entry["prefix"]) and mesh.are_connected(node, target) and node != target
+                if mesh.walk_routes(node, address)[0] == "delivered"
+            ]
+        mesh.apply_route(entry)
         self.has_route_changes = True
+        for address in routed_addresses:
+            message = f"node {node} changed its route to {entry['prefix']}, and then had none to {address}"
+            is_routed = mesh.get_next_hop(node, address) is not None
+            self.check_rule("group_connectivity.route_change", is_routed, message, self.now // 5)
 
     def handle_identities(self, entry):
         self.mesh.identities[entry["node"]] = entry["identities"]
@@ -90,6 +109,8 @@ class Judge:
             return
         self.mesh.locators[node].add(address)
         self.refresh_times[key] = self.now
+        if entry["preferred"]:
+            self.preferred_locators[node] = address
         message = f"node {node} installed {address} with the lifetime {entry['lifetime_s']} s"
         self.check_rule("lease.lifetime", entry["lifetime_s"] <= self.lease_s, message, key)
         if is_change:

@@ -29,7 +29,9 @@ def set_route(time, node, address, peer):
 def add_locator(time, node, group, position=None, group_id=None, network=1, lifetime_s=300):
     address = format_address(group, node if position is None else position, network)
     entries = make_entry(time, "groups", node=node, address=address, group_ids=[group_id or group])
-    entries += make_entry(time, "locator", node=node, address=address, present=True, lifetime_s=lifetime_s)
+    entries += make_entry(
+        time, "locator", node=node, address=address, present=True, preferred=True, lifetime_s=lifetime_s
+    )
     for other in set(range(len(GROUPS))) - {node}:
         entries += set_route(time, other, address, other + 1 if other < node else other - 1)
     return entries
@@ -101,6 +103,10 @@ PLANTED_ERRORS = [
         + make_operation(60, "link_down", links=[(3, 4)])
         + move_nodes(65, [4], 4)
         + move_nodes(80, [0], 3),
+    ),
+    (
+        "group_connectivity.route_change",
+        set_route(40, 1, format_address(1, 2), None) + set_route(40.00001, 1, format_address(1, 2), 2),
     ),
     ("group_connectivity.smaller_part", ISOLATE_NODE_0 + move_nodes(20, [1, 2, 4], 2)),
     ("traffic_continuity.migration_loss", move_nodes(10, [3], 3) + send_flow(10)),
