@@ -54,12 +54,10 @@ def test_kill_coordinator_hits_the_smaller_island(tmp_path):
 def test_other_daemon(tmp_path, options):
     if not shutil.which(options[0], path="/usr/bin:/usr/sbin"):
         pytest.skip(f"{options[0]} is not installed; 'make bench' installs it")
-    assert (
-        run_scenario(tmp_path, {**MERGE, "flows": []}, "--idle-seconds=0", "--daemon", *options)[
-            "reachable_s"
-        ]
-        > 0
-    )
+    # babeld drops a wired link that loses two of three hellos, which fails the run at a random time.
+    links = [{**link, "loss_percent": 0} for link in MERGE["links"]]
+    document = {**MERGE, "links": links, "flows": []}
+    assert run_scenario(tmp_path, document, "--idle-seconds=0", "--daemon", *options)["reachable_s"] > 0
 
 
 def test_demo_ends_with_both_trees_and_the_verdict():

@@ -3,9 +3,20 @@
 import pytest
 import stable_cases
 
+MAX_RUN_COUNT = 10
+
+
+def run_until_moved(run_experiment, move_field):
+    """The daemons choose movers at random, so a run may move no endpoint. Returns the results of all runs."""
+    results = [run_experiment()]
+    while not results[-1][move_field]:
+        assert len(results) < MAX_RUN_COUNT, f"no endpoint moved in {MAX_RUN_COUNT} runs"
+        results.append(run_experiment())
+    return results
+
 
 def test_connections_survive_migrations_and_divisions():
-    assert stable_cases.run_growth(1, endpoint_count=6, newcomer_count=24)["endpoint_moves"]
+    run_until_moved(lambda: stable_cases.run_growth(1, endpoint_count=6, newcomer_count=24), "endpoint_moves")
 
 
 def test_connections_survive_a_merge_that_moves_both_ends():
@@ -25,8 +36,10 @@ def test_first_packets_arrive():
 
 
 def test_server_moves_without_loss():
-    result = stable_cases.run_server_move(1, correspondent_count=20, group_size=8)
-    assert (result["has_moved"], result["correspondent_count"], result["lost_count"]) == (True, 20, 0)
+    results = run_until_moved(
+        lambda: stable_cases.run_server_move(1, correspondent_count=20, group_size=8), "has_moved"
+    )
+    assert {(result["correspondent_count"], result["lost_count"]) for result in results} == {(20, 0)}
 
 
 @pytest.mark.parametrize("kills_group", [False, True])
