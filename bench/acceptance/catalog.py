@@ -23,6 +23,7 @@ CASES: dict[str, Case] = {
     "crowd-scattered": partial(placement_cases.run_crowd, hub_count=0),
     "nearly-full-at-hubs": partial(placement_cases.run_nearly_full_crowd, hub_count=3),
     "nearly-full-scattered": partial(placement_cases.run_nearly_full_crowd, hub_count=0),
+    "nearly-full-rooftops": partial(placement_cases.run_nearly_full_crowd, hub_count=0, shape="rooftops"),
     "half-full-at-hubs": placement_cases.run_half_full_crowd,
     "exhaustion": placement_cases.run_exhaustion,
     "bypass": partial(retirement_cases.run_bypass, mover_count=1),

@@ -23,10 +23,12 @@ def _fit_group_sizes(capacity: float) -> list[int]:
     return [*sizes, math.ceil(capacity / math.prod(sizes))]
 
 
-def _play_crowd(trial: Trial, node_count: int, hub_count: int, settings: Settings) -> tuple[Run, Document]:
+def _play_crowd(
+    trial: Trial, node_count: int, hub_count: int, settings: Settings, shape: str = "hubs"
+) -> tuple[Run, Document]:
     crowd_size = round(0.3 * node_count)
     scenario = trial.generate_scenario(
-        "crowd", nodes=node_count, crowd_size=crowd_size, hub_count=hub_count, flow_count=8
+        "crowd", shape=shape, nodes=node_count, crowd_size=crowd_size, hub_count=hub_count, flow_count=8
     )
     # The generator draws uneven rates, but every flow needs 1,000 packets while the crowd joins.
     for flow in scenario["flows"]:
@@ -60,15 +62,17 @@ def run_crowd(trial: Trial, hub_count: int) -> None:
     trial.add_measurement("first_start_to_all_routed_s", routed_s, "<= 10", needs_full_size=True)
 
 
-def run_nearly_full_crowd(trial: Trial, hub_count: int) -> None:
+def run_nearly_full_crowd(trial: Trial, hub_count: int, shape: str = "hubs") -> None:
     sizes = _fit_group_sizes(1.3 * trial.node_count / _NEARLY_FULL_SHARE)
     node_count = int(_NEARLY_FULL_SHARE * math.prod(sizes) / 1.3)
-    run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes))
+    run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes), shape)
     trial.add_measurement("occupancy_percent", 100 * report["node_count"] / math.prod(sizes))
     trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
     trial.add_measurement("group_move_level_count", _count_group_move_levels(run))
     trial.add_measurement("migration_path_count", report["migration_path_count"], ">= 1")
-    for name, target in (("max_migration_path_length", ">= 3"), ("migration_conflict_count", ">= 1")):
+    # Hubs make most groups adjacent, so only a graph of large diameter forces long paths.
+    length_target = ">= 3" if shape == "rooftops" else ""
+    for name, target in (("max_migration_path_length", length_target), ("migration_conflict_count", ">= 1")):
         trial.add_measurement(name, report[name], target, needs_full_size=True)
 
 

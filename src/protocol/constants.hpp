@@ -83,7 +83,8 @@ inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = 3s;
 /// Longest migration path that is preferred to a division, and longest when division is impossible.
-inline constexpr std::size_t kShortPathLength = 3;
+/// Each move delays the join by a drain time: see journal/group-sizes.md.
+inline constexpr std::size_t kShortPathLength = 1;
 inline constexpr std::size_t kLongPathLength = 32;
 inline constexpr std::size_t kMaxSearchedGroups = 1024;
 /// How long a coordinator assumes that a refusal still holds.
