@@ -23,8 +23,11 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
       waves_[request.id] = {request, neighbor, context_.now + kWaveTimeout, false, {neighbor}, {request.id}};
       continue;
     }
-    get_outbox(neighbor).results.push_back({request.id, is_overloaded});
     const auto wave = waves_.find(request.id);
+    // Two requests that cross on a link answer each other.
+    if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
+      continue;
+    get_outbox(neighbor).results.push_back({request.id, is_overloaded});
     if (wave != waves_.end() && !wave->second.is_forwarded) wave->second.neighbors.insert(neighbor);
   }
   for (WaveResult& result : batch.results) {
