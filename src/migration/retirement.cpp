@@ -138,7 +138,11 @@ std::uint32_t Retirement::get_anchor_penalty(const Membership& group, Identity& 
 void Retirement::cancel_attempt(Identity& identity) {
   identity.state = State::kNeeded;
   identity.pending_nonces.clear();
-  identity.deadline = context_.schedule_pass(context_.random.add_jitter(kRetryInterval / 2));
+  identity.deadline = context_.schedule_pass(context_.random.add_jitter(identity.retry_interval));
+  // An attempt costs one probe per peer, and on a slow segment the probes themselves make it fail.
+  identity.retry_interval =
+      std::min<Duration>(2 * identity.retry_interval,
+                         kRetryInterval / 2 * std::max<std::ptrdiff_t>(std::ssize(identity.peers) - 1, 1));
 }
 
 Retirement::State Retirement::get_state(GroupId group) const {

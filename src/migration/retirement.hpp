@@ -61,6 +61,7 @@ class Retirement {
     Instant deadline{};
     /// From this time the penalty is raised briefly, to reveal bypasses through other identities.
     Instant solicit_time{};
+    Duration retry_interval = kRetryInterval / 2;
     Duration solicit_interval = kMinSolicitInterval;
     ConditionTimer empty_timer;
   };
