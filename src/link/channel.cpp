@@ -151,6 +151,10 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
   }
 }
 
+std::int64_t Channel::get_capacity() const {
+  return policy_.configured_capacity != 0 ? policy_.configured_capacity : capacity_estimator_.get_capacity();
+}
+
 void Channel::update_pacer(Instant now) {
   constexpr Duration kBacklogTime = 2s;
   constexpr int kBacklogFactor = 3;
@@ -166,9 +170,8 @@ void Channel::update_pacer(Instant now) {
   const bool is_overloaded = now - exhaustion_end_ <= kBacklogTime &&
                              exhaustion_end_ - exhaustion_start_ >= kBacklogTime &&
                              policy_.share_count == 1 && now >= policy_.probing.busy_until;
-  const std::int64_t capacity = policy_.configured_capacity != 0 ? policy_.configured_capacity
-                                                                 : capacity_estimator_.get_capacity() *
-                                                                       (is_overloaded ? kBacklogFactor : 1);
+  const std::int64_t capacity =
+      get_capacity() * (is_overloaded && policy_.configured_capacity == 0 ? kBacklogFactor : 1);
   pacer_.set_capacity(now, std::max<std::int64_t>(capacity / policy_.share_count, 1));
 }
 
@@ -258,6 +261,10 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   // The schedule limits the trials of a shared interface, where one would empty a neighbor's bucket for
   // seconds.
   pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
+  if (uses_shared_budget()) {
+    policy_.shared_budget.charge_packet(now, size,
+                                        std::min(kMinRate * policy_.share_count, get_capacity() / 2));
+  }
   if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
     return;
   }
@@ -288,7 +295,9 @@ Instant Channel::get_send_time(Priority priority) const {
       flight_size_ >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
     return kNever;
   }
-  return std::max(data_time, pacer_.get_release_time(priority));
+  const Instant borrow_time =
+      uses_shared_budget() ? policy_.shared_budget.get_release_time(priority) : kNever;
+  return std::max(data_time, std::min(pacer_.get_release_time(priority), borrow_time));
 }
 
 Instant Channel::get_deadline() const {

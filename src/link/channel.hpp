@@ -15,6 +15,7 @@ namespace vento::link_detail {
 struct ChannelPolicy {
   ProbePolicy probing;
   TrialSchedule trials;
+  SharedBudget shared_budget;
   /// In bytes per second; 0 if no rate is configured.
   std::int64_t configured_capacity = 0;
   /// Each channel is paced for the capacity divided by this count.
@@ -65,6 +66,10 @@ class Channel {
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
   void update_pacer(Instant now);
+  [[nodiscard]] std::int64_t get_capacity() const;
+  [[nodiscard]] bool uses_shared_budget() const {
+    return policy_.share_count > 1 && pacer_.get_rate() == kMinRate;
+  }
   /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
   void fill_batch(Instant now, Priority priority, SegmentBatch& batch);

@@ -140,6 +140,16 @@ TEST(ChannelScenarioTest, NeighborsOfOneInterfaceShareItsBudget) {
   EXPECT_LE(network.left.get_peak_byte_count(), 2 * 32'000U);
 }
 
+TEST(ChannelScenarioTest, BorrowsTheBudgetOfIdleNeighbors) {
+  Network network(1, {.rate_kbit = 256}, 20);
+  network.run_for(20s);
+  network.left.send_messages(Priority::kControl, 10, 1000);
+  EXPECT_TRUE(network.run_until(4s, [&] {
+    return std::ranges::any_of(network.hosts,
+                               [](auto& host) { return host.messages[Priority::kControl].size() == 10; });
+  }));
+}
+
 TEST(ChannelScenarioTest, BackloggedPrioritiesShareTheRate) {
   Network network(1, kBridge);
   ASSERT_TRUE(network.wait_for_adjacency());

@@ -7,13 +7,12 @@
 namespace vento::link_detail {
 namespace {
 
-/// Exceeds the rate of idle probes, so that messages progress at any configured rate.
-constexpr std::int64_t kMinRate = 400;
 /// Limits how long a run of probes or acknowledgments can hold back messages.
 constexpr std::int64_t kMaxDebt = kFullPacketSize * 3 / 2;
 constexpr std::int64_t kMinFlightLimit = 6 * kFullPacketSize;
 constexpr std::int64_t kMaxFlightLimit = 36 * kFullPacketSize;
 constexpr std::int64_t kRoutingBurstPercent = 88;
+constexpr Duration kSharedBurstTime = 400ms;
 
 }  // namespace
 
@@ -53,6 +52,16 @@ std::size_t Pacer::get_flight_limit(Priority priority, Duration round_trip) cons
   const std::int64_t limit =
       std::clamp<std::int64_t>(capacity_ * (round_trip + kAckDelay) / 1s, kMinFlightLimit, kMaxFlightLimit);
   return static_cast<std::size_t>(priority == Priority::kDirectory ? limit / 4 : limit);
+}
+
+void SharedBudget::charge_packet(Instant now, std::size_t size, std::int64_t rate) {
+  full_at_ = std::clamp(full_at_, now, now + 2 * kSharedBurstTime) +
+             Duration(1s) * static_cast<std::int64_t>(size) / rate;
+}
+
+Instant SharedBudget::get_release_time(Priority priority) const {
+  const std::array release_times{full_at_ - kSharedBurstTime, full_at_, kNever};
+  return release_times[static_cast<std::size_t>(priority)];
 }
 
 }  // namespace vento::link_detail

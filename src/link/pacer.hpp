@@ -8,6 +8,9 @@
 
 namespace vento::link_detail {
 
+/// Exceeds the rate of idle probes, so that messages progress at any configured rate.
+inline constexpr std::int64_t kMinRate = 400;
+
 class Pacer {
  public:
   /// `capacity` is in bytes per second, here and below. The bucket starts full.
@@ -33,6 +36,18 @@ class Pacer {
   std::int64_t routing_burst_size_ = 0;
   /// When the bucket will be full if nothing more is sent.
   Instant full_at_;
+};
+
+/// The sum of the budgets of an interface's channels that are paced at kMinRate. Each may borrow what the
+/// others leave unused, because at kMinRate one slot table takes longer than the timeout of a request.
+class SharedBudget {
+ public:
+  /// `rate` is the sum, in bytes per second.
+  void charge_packet(Instant now, std::size_t size, std::int64_t rate);
+  [[nodiscard]] Instant get_release_time(Priority priority) const;
+
+ private:
+  Instant full_at_{};
 };
 
 }  // namespace vento::link_detail
