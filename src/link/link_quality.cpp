@@ -12,6 +12,8 @@ constexpr float kMinLossSampleCount = 12;
 constexpr Duration kMinRetransmissionTimeout = 20ms;
 constexpr Duration kMaxRetransmissionTimeout = 5s;
 constexpr Duration kMinDeviationMargin = 5ms;
+/// Limits how far one long stall of this process can raise the retransmission and failure timeouts.
+constexpr Duration kMaxResponseTimeStep = 1s;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
@@ -54,6 +56,7 @@ LinkQuality::LinkQuality(Instant now, Duration handshake_round_trip_time)
       cost_updated_at_(now) {}
 
 void LinkQuality::record_response_time(Duration sample) {
+  sample = std::min(sample, 2 * smoothed_round_trip_ + kMaxResponseTimeStep);
   if (2 * sample < smoothed_round_trip_) {
     // A stall has ended. Samples are too rare on a quiet link to forget it at the usual gain.
     smoothed_round_trip_ = (smoothed_round_trip_ + sample) / 2;

@@ -81,6 +81,18 @@ TEST_P(LivenessTest, ProcessStallsChangeNeitherAdjacencyNorCost) {
   EXPECT_EQ(network.left.cost_change_count + network.right.cost_change_count, 0);
 }
 
+TEST(LivenessScenarioTest, OwnStallDoesNotDelayTheNextFailureDetection) {
+  Network network(1, {.delay = 1ms});
+  network.run_for(10s);
+  network.left.send_messages(Priority::kControl, 1, 60);
+  network.run_for(100us);
+  network.left.stalled_until = network.now + 28s;
+  network.run_for(100ms);
+  network.right.stalled_until = network.now + 10min;
+  network.run_for(28s);
+  EXPECT_TRUE(network.run_until(8s, [&] { return network.left.neighbor == 0; }));
+}
+
 TEST(LivenessScenarioTest, CostFollowsDelayUnlessConfigured) {
   Network network(1, {.delay = 100ms});
   network.run_for(2min);
