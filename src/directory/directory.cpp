@@ -68,6 +68,7 @@ void Directory::observe_groups() {
   const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
     endpoint_.signer.set_locator(locator);
+    clone_search_timer_.set_network_id(groups_.get_own_addresses().front().prefix.network_id);
     move_notifier_.start_updates();
     schedule_placement();
   }
@@ -89,9 +90,8 @@ void Directory::update_placement() {
   first_change_ = next_placement_ = kNever;
   if (!endpoint_.signer.has_locator()) return;
   if (next_republication_ == kNever && is_key_stored_) {
-    const Duration window =
-        kCloneSearchSpacing * (groups_.get_ancestry(context_.self).network.node_count + 1LL);
-    next_clone_search_ =
+    const Duration window = kCloneSearchSpacing * (get_network_node_count() + 1);
+    first_clone_search_ =
         context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
   }
   if (context_.now >= next_republication_) {
@@ -120,12 +120,25 @@ void Directory::replace_key(const Ipv6Address& clone_locator) {
   schedule_placement();
 }
 
-DirectoryOutput Directory::poll() {
-  if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
-  if (context_.now >= next_clone_search_) {
-    next_clone_search_ = kNever;
+std::int64_t Directory::get_network_node_count() const {
+  return groups_.get_ancestry(context_.self).network.node_count;
+}
+
+void Directory::poll_clone_searches() {
+  if (context_.now >= first_clone_search_) {
+    first_clone_search_ = kNever;
+    clone_detector_.start_search();
+    clone_search_timer_.restart_backoff();
+  }
+  if (context_.now >= clone_search_timer_.get_next_deadline() &&
+      clone_search_timer_.handle_timeout(get_network_node_count())) {
     clone_detector_.start_search();
   }
+}
+
+DirectoryOutput Directory::poll() {
+  if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
+  poll_clone_searches();
   move_notifier_.poll();
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
@@ -134,7 +147,8 @@ DirectoryOutput Directory::poll() {
 }
 
 Instant Directory::get_next_deadline() const {
-  return std::min({next_placement_, next_republication_, next_clone_search_, resolver_.get_next_deadline(),
+  return std::min({next_placement_, next_republication_, first_clone_search_,
+                   clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline()});
 }
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "directory/clone_detector.hpp"
+#include "directory/clone_search_timer.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
 #include "directory/replica_store.hpp"
@@ -43,6 +44,8 @@ class Directory {
   void handle_search(const Search& search);
   void schedule_placement();
   void update_placement();
+  void poll_clone_searches();
+  [[nodiscard]] std::int64_t get_network_node_count() const;
   void replace_key(const Ipv6Address& clone_locator);
 
   Context& context_;
@@ -54,6 +57,7 @@ class Directory {
   Resolver resolver_{endpoint_};
   MoveNotifier move_notifier_{endpoint_, resolver_};
   CloneDetector clone_detector_{endpoint_};
+  CloneSearchTimer clone_search_timer_{context_};
   bool is_key_stored_;
   /// The handle and forwarding version of this node's groups up to the home level.
   std::array<std::pair<std::uint32_t, std::uint64_t>, kHomeLevel> group_versions_{};
@@ -61,7 +65,7 @@ class Directory {
   Instant next_placement_ = kNever;
   /// kNever until the first publication.
   Instant next_republication_ = kNever;
-  Instant next_clone_search_ = kNever;
+  Instant first_clone_search_ = kNever;
 };
 
 }  // namespace vento

@@ -45,6 +45,12 @@ inline constexpr Duration kMaxDrainHold = 1500ms;
 // Clones.
 /// A node with a stored key looks itself up within this time multiplied by the node count of its network.
 inline constexpr Duration kCloneSearchSpacing = 250ms;
+/// A repeated search follows this delay plus a jitter of up to the spacing multiplied by the node count.
+inline constexpr Duration kCloneRepeatDelay = 10s;
+inline constexpr Duration kCloneRepeatSpacing = 1s;
+/// Both grow by this multiplier after each search, up to the maximum factor.
+inline constexpr int kCloneBackoffMultiplier = 4;
+inline constexpr int kMaxCloneBackoffFactor = 64;
 
 /// A token bucket.
 class RateLimiter {
