@@ -186,20 +186,24 @@ void Daemon::poll_components() {
 void Daemon::apply_output(Output output) {
   for (const Event& event : output.events) logger_.log_event(event);
   // A locator may replace an identity, which therefore stays in the log until the kernel has the locator.
-  const auto identities =
-      output.identities_changed ? node_.get_status().connectivity_identities : std::vector<IdentityStatus>();
-  if (output.identities_changed) logger_.log_identities(identities, output.locators.has_value());
+  KernelLocatorTable& locator_table = kernel_.get_locator_table();
+  if (output.identities_changed) {
+    is_identity_log_stale_ = output.locators || locator_table.is_activation_pending();
+    logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
+  }
   kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
-  kernel_.get_route_table().replace_routes(output.replaced_routes);
+  kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
   if (output.locators) {
     logger_.log_new_locators(*output.locators);
-    kernel_.get_locator_table().set_locators(std::move(*output.locators));
-    if (output.identities_changed) logger_.log_identities(identities, false);
+    locator_table.set_locators(std::move(*output.locators));
   }
-  kernel_.get_route_table().remove_routes(output.removed_routes);
-  // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until that is
-  // true.
-  if (!kernel_.get_locator_table().is_removal_pending()) link_driver_.send_packets(output.packets);
+  const bool are_locators_active = !locator_table.is_activation_pending();
+  if (are_locators_active && std::exchange(is_identity_log_stale_, false))
+    logger_.log_identities(node_.get_status().connectivity_identities, false);
+  kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
+  // A packet, or its retransmission, may confirm that a locator is active or gone. The node is silent
+  // until that is true.
+  if (are_locators_active && !locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

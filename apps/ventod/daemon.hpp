@@ -50,6 +50,8 @@ class Daemon {
   ServiceNotifier service_notifier_;
   std::string reload_error_;
   std::string logged_state_error_;
+  /// The log may list an identity that has ended, because the locator that replaces it is not active yet.
+  bool is_identity_log_stale_ = false;
   Instant shutdown_deadline_ = kNever;
 };
 

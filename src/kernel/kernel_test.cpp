@@ -5,6 +5,8 @@
 #include <sched.h>
 #include <sys/syscall.h>
 
+#include <thread>
+
 #include "linux/clock.hpp"
 
 namespace vento {
@@ -37,6 +39,11 @@ class KernelTest : public testing::Test {
   InheritedState restart_daemon() { return kernel.emplace().adopt_state({}); }
   void set_locators(std::vector<Locator> locators) {
     kernel->get_locator_table().set_locators(std::move(locators));
+  }
+  void wait_for_activation() {
+    const Instant deadline = read_clock() + 30s;
+    while (kernel->get_locator_table().is_activation_pending() && read_clock() < deadline)
+      std::this_thread::sleep_for(1ms);
   }
   std::map<Ipv6Address, AddressEntry> dump_locators() {
     std::map<Ipv6Address, AddressEntry> locators;
@@ -99,6 +106,42 @@ TEST_F(KernelTest, LargeBatchIsInheritedWithoutForbiddenPrefixes) {
   kernel->get_route_table().replace_routes(routes);
   kernel->get_route_table().replace_routes({{{{0xfc, 1}, 64}}, {{{0xfe, 0x80}, 64}}, {{{0xfd, 0x76}, 17}}});
   EXPECT_EQ(restart_daemon().routes, routes);
+}
+
+TEST_F(KernelTest, ActivationIsPendingUntilTheLocatorIsLocal) {
+  const Locator locator = make_locator(1, 100s);
+  set_capabilities_effective(false);
+  set_locators({locator});
+  EXPECT_TRUE(kernel->poll(read_clock()).has_value());
+  set_capabilities_effective(true);
+  EXPECT_TRUE(kernel->get_locator_table().is_activation_pending());
+
+  EXPECT_EQ(kernel->poll(kernel->get_next_deadline()), std::nullopt);
+  wait_for_activation();
+  EXPECT_FALSE(kernel->get_locator_table().is_activation_pending());
+  EXPECT_TRUE(rtnetlink->is_local_address(locator.address));
+}
+
+TEST_F(KernelTest, WithdrawnLocatorHasNoPendingActivation) {
+  set_capabilities_effective(false);
+  set_locators({make_locator(1, 100s)});
+  set_capabilities_effective(true);
+  set_locators({});
+  EXPECT_FALSE(kernel->get_locator_table().is_activation_pending());
+}
+
+TEST_F(KernelTest, GroupRouteIsWrittenAfterItsChildrenAndRemovedBeforeThem) {
+  const Ipv6Prefix group = Prefix{1}.to_ipv6();
+  const Ipv6Prefix child = Prefix{1, {1}, 0}.to_ipv6();
+  NetlinkSubscription subscription(RTMGRP_IPV6_ROUTE, rtnetlink->get_port_id(), RTM_NEWNEIGH);
+  kernel->get_route_table().replace_routes({{group}, {child}});
+  kernel->get_route_table().remove_routes({child, group});
+  std::vector<Ipv6Prefix> changed_prefixes;
+  subscription.receive_notifications([&](const nlmsghdr& message) {
+    const auto route = RouteEntry::parse_message(message);
+    if (route && route->protocol == kRouteProtocol) changed_prefixes.push_back(route->prefix);
+  });
+  EXPECT_EQ(changed_prefixes, (std::vector{child, group, group, child}));
 }
 
 }  // namespace

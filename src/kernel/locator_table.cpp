@@ -39,16 +39,25 @@ bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
                      [&](const Locator& locator) { return locator.address == address; });
 }
 
+bool KernelLocatorTable::has_active_locator() const {
+  return std::ranges::any_of(
+      locators_, [this](const Locator& locator) { return !pending_activations_.contains(locator.address); });
+}
+
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
   for (const Locator& locator : previous) {
     if (!has_locator(locator.address)) pending_removals_.insert(locator.address);
   }
+  bool has_new_address = false;
   for (const Locator& locator : locators_) {
     if (std::find(previous.begin(), previous.end(), locator) != previous.end()) continue;
     install_locator(locator);
-    if (previous.empty() || previous.front().address != locator.address) wait_until_local(locator.address);
+    if (std::ranges::find(previous, locator.address, &Locator::address) != previous.end()) continue;
+    pending_activations_.insert(locator.address);
+    has_new_address = true;
   }
+  if (has_new_address) wait_for_activation();
   remove_pending_locators();
 }
 
@@ -90,11 +99,20 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
 }
 
 /// The kernel adds the local route of a new address from a work queue, even without duplicate address
-/// detection. A node must not announce or confirm a new locator before then.
-void KernelLocatorTable::wait_until_local(const Ipv6Address& address) {
-  if (pending_removals_.contains(address)) return;
+/// detection.
+bool KernelLocatorTable::is_activation_pending() {
+  std::erase_if(pending_activations_, [this](const Ipv6Address& address) {
+    const auto locator = std::ranges::find(locators_, address, &Locator::address);
+    return locator == locators_.end() || locator->deadline < read_clock() + 1s ||
+           rtnetlink_.is_local_address(address);
+  });
+  return !pending_activations_.empty();
+}
+
+/// Activation usually takes microseconds, and this wait is then cheaper than the retransmission of packets.
+void KernelLocatorTable::wait_for_activation() {
   const Instant deadline = read_clock() + kActivationTimeout;
-  for (Duration interval = 100us; !rtnetlink_.is_local_address(address) && read_clock() < deadline;) {
+  for (Duration interval = 100us; is_activation_pending() && read_clock() < deadline;) {
     std::this_thread::sleep_for(interval);
     interval = std::min<Duration>(2 * interval, 20ms);
   }

@@ -25,15 +25,21 @@ class KernelLocatorTable {
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
   /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
   [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
+  /// Queries the kernel. While true, it does not yet deliver packets to a new locator, so the node must not
+  /// announce or confirm that locator.
+  bool is_activation_pending();
+  /// Uses the result of the last is_activation_pending.
+  [[nodiscard]] bool has_active_locator() const;
 
  private:
   void install_locator(const Locator& locator);
-  void wait_until_local(const Ipv6Address& address);
+  void wait_for_activation();
   void remove_pending_locators();
 
   Rtnetlink& rtnetlink_;
   std::vector<Locator> locators_;
   std::set<Ipv6Address> pending_removals_;
+  std::set<Ipv6Address> pending_activations_;
 };
 
 }  // namespace vento

@@ -1,5 +1,6 @@
 #include "kernel/route_table.hpp"
 
+#include <algorithm>
 #include <tuple>
 
 #include "linux/special_prefixes.hpp"
@@ -55,7 +56,10 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
   return adopted;
 }
 
-void KernelRouteTable::replace_routes(const std::vector<KernelRoute>& routes) {
+// The kernel applies a batch route by route. The `unreachable` route of a group must never exist without the
+// routes of its children, so it is written after them and removed before them.
+void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
+  std::ranges::sort(routes, std::greater(), [](const KernelRoute& route) { return route.prefix.length; });
   for (const KernelRoute& route : routes) {
     if (!is_permitted(route.prefix)) continue;
     routes_[route.prefix] = route;
@@ -64,7 +68,8 @@ void KernelRouteTable::replace_routes(const std::vector<KernelRoute>& routes) {
   rtnetlink_.commit_changes();
 }
 
-void KernelRouteTable::remove_routes(const std::vector<Ipv6Prefix>& prefixes) {
+void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {
+  std::ranges::sort(prefixes, {}, &Ipv6Prefix::length);
   for (const Ipv6Prefix& prefix : prefixes) {
     const auto route = routes_.extract(prefix);
     if (!route) continue;
@@ -93,7 +98,8 @@ void KernelRouteTable::reconcile_routes(const std::vector<RouteEntry>& installed
       missing.erase(expected);
     }
   }
-  for (const auto& [key, entry] : missing) rtnetlink_.queue_change(Change::kReplace, entry);
+  for (auto entry = missing.rbegin(); entry != missing.rend(); ++entry)
+    rtnetlink_.queue_change(Change::kReplace, entry->second);
   rtnetlink_.commit_changes();
 }
 

@@ -17,8 +17,8 @@ class KernelRouteTable {
 
   /// Takes over the routes of a previous daemon, and returns them.
   std::vector<KernelRoute> adopt_routes(const std::vector<RouteEntry>& installed);
-  void replace_routes(const std::vector<KernelRoute>& routes);
-  void remove_routes(const std::vector<Ipv6Prefix>& prefixes);
+  void replace_routes(std::vector<KernelRoute> routes);
+  void remove_routes(std::vector<Ipv6Prefix> prefixes);
   /// Corrects every difference from `installed`, a dump of the kernel's routes.
   void reconcile_routes(const std::vector<RouteEntry>& installed);
 

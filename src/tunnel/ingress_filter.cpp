@@ -11,8 +11,10 @@ namespace vento {
 namespace {
 
 constexpr const char* kFailure = "cannot install the ingress filter (needs CONFIG_NF_TABLES_INET)";
+constexpr const char* kOutputChainName = "output";
 constexpr const char* kSetName = "mesh";
 constexpr std::uint32_t kDestinationPortOffset = 2;
+constexpr std::uint32_t kSourceAddressOffset = 8;
 constexpr std::uint32_t kDestinationAddressOffset = 24;
 /// How nft(8) displays the keys of the set: as interface indexes, in host byte order.
 constexpr std::uint32_t kInterfaceIndexType = 20;
@@ -41,10 +43,10 @@ class RuleWriter {
   void load_metadata(std::uint32_t key) {
     start_expression("meta", {{NFTA_META_KEY, key}, {NFTA_META_DREG, NFT_REG_1}});
   }
-  void load_uint16(std::uint32_t header, std::uint32_t offset) {
+  void load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size) {
     start_expression("payload", {{NFTA_PAYLOAD_BASE, header},
                                  {NFTA_PAYLOAD_OFFSET, offset},
-                                 {NFTA_PAYLOAD_LEN, 2},
+                                 {NFTA_PAYLOAD_LEN, size},
                                  {NFTA_PAYLOAD_DREG, NFT_REG_1}});
   }
   template <typename Value>
@@ -57,6 +59,11 @@ class RuleWriter {
   void match_metadata(std::uint32_t key, const Value& value) {
     load_metadata(key);
     compare_value(NFT_CMP_EQ, value);
+  }
+  void match_locator_destination() {
+    match_metadata(NFT_META_NFPROTO, std::uint8_t{NFPROTO_IPV6});
+    load_payload(NFT_PAYLOAD_NETWORK_HEADER, kDestinationAddressOffset, 2);
+    compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]});
   }
   void exclude_set(const char* name) {
     start_expression("lookup", {{NFTA_LOOKUP_SREG, NFT_REG_1}, {NFTA_LOOKUP_FLAGS, NFT_LOOKUP_F_INV}});
@@ -104,8 +111,8 @@ IngressFilter::IngressFilter() : client_(open_client()) {
   put_attribute(set, NFTA_SET_KEY_TYPE, htonl(kInterfaceIndexType));
   put_attribute(set, NFTA_SET_KEY_LEN, htonl(sizeof(InterfaceIndex)));
   put_attribute(set, NFTA_SET_USERDATA, HostByteOrderData{});
-  queue_chain("input", NF_INET_LOCAL_IN);
-  queue_chain("forward", NF_INET_FORWARD);
+  queue_ingress_chain("input", NF_INET_LOCAL_IN);
+  queue_ingress_chain("forward", NF_INET_FORWARD);
   commit_batch();
   read_interfaces();
 }
@@ -137,6 +144,22 @@ void IngressFilter::set_interfaces(std::set<InterfaceIndex> mesh_interfaces) {
   interfaces_ = std::move(mesh_interfaces);
 }
 
+void IngressFilter::set_has_locator(bool has_locator) {
+  if (std::exchange(has_locator_, has_locator) == has_locator) return;
+  queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
+  if (has_locator) {
+    mnl_attr_put_strz(&queue_request(NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, kOutputChainName);
+  } else {
+    queue_chain(kOutputChainName, NF_INET_LOCAL_OUT);
+    RuleWriter rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
+    rule.match_locator_destination();
+    rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kSourceAddressOffset, 1);
+    rule.compare_value(NFT_CMP_EQ, kStableSpace.address[0]);
+    rule.drop_packet();
+  }
+  commit_batch();
+}
+
 bool IngressFilter::is_installed() {
   queue_request(NFT_MSG_GETTABLE, 0);
   return client_.send_query({}) != ENOENT;
@@ -161,17 +184,16 @@ void IngressFilter::queue_chain(const char* name, std::uint32_t hook) {
   put_attribute(chain, NFTA_HOOK_HOOKNUM, htonl(hook));
   put_attribute(chain, NFTA_HOOK_PRIORITY, htonl(0));
   mnl_attr_nest_end(&chain, hook_attribute);
+}
 
+void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook) {
+  queue_chain(name, hook);
   RuleWriter port_rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), name);
   port_rule.match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP});
-  port_rule.load_uint16(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset);
+  port_rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2);
   port_rule.compare_value(NFT_CMP_GTE, htons(kDirectoryPort));
   port_rule.compare_value(NFT_CMP_LTE, htons(kTunnelPort));
-  if (hook == NF_INET_FORWARD) {
-    port_rule.match_metadata(NFT_META_NFPROTO, std::uint8_t{NFPROTO_IPV6});
-    port_rule.load_uint16(NFT_PAYLOAD_NETWORK_HEADER, kDestinationAddressOffset);
-    port_rule.compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]});
-  }
+  if (hook == NF_INET_FORWARD) port_rule.match_locator_destination();
   port_rule.load_metadata(NFT_META_IIF);
   port_rule.exclude_set(kSetName);
   port_rule.drop_packet();

@@ -3,6 +3,7 @@
 import shutil
 import signal
 import subprocess
+import time
 
 import pytest
 from daemon_network import start_mesh, wait_until, wait_until_settled
@@ -131,3 +132,39 @@ def test_clone_gets_its_own_stable_address_and_keeps_it(network):
     clone.start_daemon()
     wait_until_settled(hosts)
     assert get_stable_address(clone) == new_address
+
+
+def test_clone_that_started_in_another_partition_is_detected_after_the_merge(network):
+    original, middle, clone = network.add_chain(3)
+    start_mesh([original, middle])
+    address = get_stable_address(original)
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    middle.run_command("ip link set mesh-2 down")
+    start_mesh([clone])
+    wait_until(lambda: clone.get_counter("directory_searches") > 0)
+    # The records of different level 2 groups share no replica. Dropping the replicas' hints has that effect.
+    for host in (original, clone):
+        host.add_firewall_rule("input", "udp dport 26902 drop")
+    middle.run_command("ip link set mesh-2 up")
+    wait_until_settled([original, middle, clone])
+    time.sleep(7)  # Each publication is repeated after 4 s.
+    for host in (original, clone):
+        host.run_command("nft delete table inet test")
+    assert address in wait_until(lambda: clone.get_events("clone_detected"), timeout_s=90)[0]
+
+
+def test_node_without_a_locator_sends_nothing_to_locators(network):
+    host, peer = network.add_chain(2)
+    # Without IPv6 on the loopback interface, the daemon cannot install a locator.
+    host.run_command(["sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/lo/disable_ipv6"])
+    host.start_daemon()
+    address = wait_until(lambda: get_stable_address(host))
+    host.run_command("ip route add fd76::1 dev mesh-1")
+    wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address)
+    result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
+    assert "Operation not permitted" in result.stderr
+
+    host.run_command(["sh", "-c", "echo 0 > /proc/sys/net/ipv6/conf/lo/disable_ipv6"])
+    peer.start_daemon()
+    wait_until_settled([host, peer])
+    wait_until(lambda: host.send_ping(f"-I {address} {peer.get_locator()}"))
