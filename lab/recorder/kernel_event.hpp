@@ -12,6 +12,8 @@ struct EventContext {
   double time_s = 0;
   /// Addresses and routes outside it are not recorded.
   Ipv6Prefix address_space;
+  /// Bounds the age of the notification. 0 if the order of all notifications of the run is exact.
+  double delay_s = 0;
 };
 
 /// Each returns no value if `message` is of another type or is not recorded.

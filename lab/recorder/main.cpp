@@ -57,7 +57,7 @@ class Recorder {
         if (event.data.u32 == kInputKey) {
           is_input_open = false;
         } else {
-          drain_subscription(event.data.u32);
+          drain_subscription(event.data.u32, previous_pass_s);
         }
       }
       if (event_count > 0) raise_uncertainty(worker_.get_time() - previous_pass_s);
@@ -80,10 +80,12 @@ class Recorder {
     return set_receive_buffer_size(descriptor, kReceiveBufferSize);
   }
 
-  void drain_subscription(std::uint32_t index) {
+  void drain_subscription(std::uint32_t index, double previous_pass_s) {
+    // One socket on one host returns the notifications in the order of the changes.
+    const bool is_order_exact = subscriptions_.size() == 1 && header_.at("uncertainty_s") == 0;
     while (const auto notification = subscriptions_[index].receive_notification()) {
       const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), worker_.get_time(),
-                                 address_space_};
+                                 address_space_, is_order_exact ? 0 : worker_.get_time() - previous_pass_s};
       if (const auto route_line = format_route_event(*notification->message, context)) {
         record_.write_line(*route_line);
       } else if (const auto address_line = format_address_event(*notification->message, context)) {

@@ -33,6 +33,7 @@ class Observer:
             "runner": "lab",
             "daemon": daemon.name,
             "uncertainty_s": shard.clock_uncertainty_s if shard else 0,
+            "clock_uncertainty_s": shard.clock_uncertainty_s if shard else 0,
             "unapplied_link_attributes": [],
         }
         record.write_line("run", **header)

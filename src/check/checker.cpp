@@ -121,8 +121,8 @@ class Checker::Components {
     }
   }
 
-  void propagate_node_change(NodeIndex node) {
-    uniqueness_.update_node(node);
+  void propagate_node_change(NodeIndex node, Duration delay = {}) {
+    uniqueness_.update_node(node, delay);
     membership_.invalidate_node(node);
     convergence_.update_node(node);
     migrations_.update_node(node);
@@ -133,15 +133,18 @@ class Checker::Components {
     for (const auto& edge : mesh_.get_graph().get_edges(node)) reachability_.invalidate_node(edge.peer);
   }
 
-  void record_topology_change(bool is_fault) {
-    clock_.last_change = clock_.now;
-    if (is_fault) clock_.last_fault = clock_.now;
+  void record_node_fault(NodeIndex node) {
+    mesh_.record_fault(node, clock_.now);
+    for (const auto& [peer, link] : mesh_.get_graph().get_edges(node)) {
+      if (mesh_.get_graph().is_two_way(link)) mesh_.record_fault(peer, clock_.now);
+    }
   }
 
   void apply_node_operation(OperationKind kind, NodeIndex node) {
     const DaemonState state = get_next_state(mesh_.get_daemon_state(node), kind);
     if (state == mesh_.get_daemon_state(node)) return;
-    record_topology_change(/*is_fault=*/restarts_.has_run(node));
+    clock_.last_change = clock_.now;
+    if (restarts_.has_run(node)) record_node_fault(node);
     mesh_.set_daemon_state(node, state, clock_.now);
     if (kind == OperationKind::kStart) restarts_.record_start(node);
     if (kind != OperationKind::kPause && kind != OperationKind::kResume) membership_.set_identities(node, {});
@@ -152,10 +155,13 @@ class Checker::Components {
 
   void apply_link_operation(const Operation& operation, DirectedLink link) {
     if (!mesh_.apply_link_operation(operation, link)) return;
-    record_topology_change(/*is_fault=*/operation.kind != OperationKind::kLinkUp);
+    clock_.last_change = clock_.now;
     membership_.update_link(link.link);
-    reachability_.invalidate_node(mesh_.get_scenario().links[link.link].source);
-    reachability_.invalidate_node(mesh_.get_scenario().links[link.link].target);
+    const ScenarioLink& ends = mesh_.get_scenario().links[link.link];
+    for (const NodeIndex node : {ends.source, ends.target}) {
+      if (operation.kind != OperationKind::kLinkUp) mesh_.record_fault(node, clock_.now);
+      reachability_.invalidate_node(node);
+    }
     propagate_component_changes();
   }
 
@@ -164,6 +170,7 @@ class Checker::Components {
     traffic_.inspect_paths();
     for (const NodeIndex node : operation.nodes) apply_node_operation(operation.kind, node);
     for (const DirectedLink link : operation.links) apply_link_operation(operation, link);
+    mesh_.propagate_fault_times();
     traffic_.inspect_paths();
   }
 
@@ -206,13 +213,14 @@ class Checker::Components {
     if (entry.present) kernel.set_locator(*address, entry.preferred);
     mesh_.update_membership(entry.node);
     restarts_.update_locator(entry.node, *address);
-    propagate_node_change(entry.node);
+    propagate_node_change(entry.node, entry.delay);
   }
 
   void apply_entry(const GroupsEntry& entry) {
     const auto address = PrefixKey::from_address(entry.address);
     if (!address || entry.group_ids == GroupIds{}) return;
     mesh_.get_kernel(entry.node).set_group_ids(*address, entry.group_ids);
+    mesh_.finish_restart(entry.node);
     if (!mesh_.get_kernel(entry.node).is_inside(*address)) return;
     restarts_.update_locator(entry.node, *address);
     propagate_node_change(entry.node);
@@ -229,7 +237,8 @@ class Checker::Components {
   void apply_entry(const RunEntry& entry) {
     runner_ = entry.runner;
     daemon_ = entry.daemon;
-    clock_.tolerance = std::max(clock_.tolerance, 2 * entry.uncertainty);
+    clock_.max_clock_offset = std::max(clock_.max_clock_offset, 2 * entry.clock_uncertainty);
+    clock_.tolerance = std::max({clock_.tolerance, 2 * entry.uncertainty, clock_.max_clock_offset});
     clock_.identity_uncertainty = std::max(clock_.identity_uncertainty, entry.identity_uncertainty);
     unapplied_link_attributes_.insert(entry.unapplied_link_attributes.begin(),
                                       entry.unapplied_link_attributes.end());
@@ -284,7 +293,7 @@ class Checker::Components {
   UniquenessCheck uniqueness_{context_, std::bind_front(&RestartCheck::attribute_conflict, &restarts_)};
   ConvergenceCheck convergence_{context_, reachability_};
   SplitCheck splits_{context_, membership_};
-  InterruptionCheck interruptions_{context_, reachability_};
+  InterruptionCheck interruptions_{context_, reachability_, splits_};
   TrafficCheck traffic_{context_, convergence_, splits_};
   MigrationMetrics migrations_{context_};
   OverheadMetrics overhead_{context_, convergence_};

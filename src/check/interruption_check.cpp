@@ -19,17 +19,24 @@ bool share_group(const KernelModel& first, const KernelModel& second) {
 
 }  // namespace
 
+bool InterruptionCheck::is_affected_by_fault(const Sample& sample) const {
+  const auto& [mesh, clock, verdicts] = context_;
+  const Duration fault_age = sample.time - mesh.get_last_fault_time(sample.source, sample.target);
+  if (fault_age > kSplitRepairLimit) return false;
+  return fault_age <= kRecoveryInterval + clock.tolerance || splits_.is_affected_by_split(sample.source) ||
+         splits_.is_affected_by_split(sample.target) || mesh.has_fault_on_path(sample.source, sample.target);
+}
+
 void InterruptionCheck::add_sample(const Sample& sample) {
   const MeshState& mesh = context_.mesh;
   if (sample.source != sample.target && mesh.are_connected(sample.source, sample.target) &&
       share_group(mesh.get_kernel(sample.source), mesh.get_kernel(sample.target)) &&
-      mesh.can_reach(sample.source, sample.target)) {
+      mesh.can_reach(sample.source, sample.target) && !is_affected_by_fault(sample)) {
     step_samples_.push_back(sample);
   }
 }
 
 void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link) {
-  if (is_suspended()) return;
   const LinkIndex previous_link = context_.mesh.get_kernel(node).find_link(prefix);
   if (previous_link == kNoLink || previous_link == link) return;
   if (const auto* const target = reachability_.find_target(context_.mesh.get_component(node), prefix)) {
@@ -38,7 +45,6 @@ void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, L
 }
 
 void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey address) {
-  if (is_suspended()) return;
   // The sources are a neighbor and one node of each enclosing group.
   std::set<NodeIndex> sources;
   if (const auto& edges = context_.mesh.get_graph().get_edges(node); !edges.empty())
@@ -54,7 +60,7 @@ void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey addres
 void InterruptionCheck::finish_step() {
   for (const Sample& sample : step_samples_) {
     context_.verdicts.group_connectivity.add_checks();
-    if (context_.mesh.can_reach(sample.source, sample.target)) continue;
+    if (context_.mesh.can_reach(sample.source, sample.target) || is_affected_by_fault(sample)) continue;
     ++interruption_count_;
     interruptions_.push_back(sample);
   }
@@ -66,10 +72,11 @@ void InterruptionCheck::check_deadlines() {
   for (; !interruptions_.empty(); interruptions_.pop_front()) {
     const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
     if (clock.now <= time + kMaxInterruption + clock.tolerance) return;
-    if (is_suspended() || mesh.can_reach(source, target)) continue;
+    if (mesh.can_reach(source, target) || is_affected_by_fault(interruptions_.front())) continue;
     verdicts.group_connectivity.add_violation(
         time, {source, target},
-        fmt::format("without a fault, node {} lost its route to node {} when node {} {} {}; {} s later, {}",
+        fmt::format("without a fault on the path, node {} lost its route to node {} when node {} {} {}; {} s "
+                    "later, {}",
                     mesh.get_id(source), mesh.get_id(target), mesh.get_id(changed_node),
                     changed_node == source ? "changed its route to" : "removed", prefix.to_string(),
                     to_seconds(kMaxInterruption), mesh.describe_walks(source, target)));

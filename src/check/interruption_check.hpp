@@ -1,18 +1,20 @@
-// The routing half of `group_connectivity`: without a fault, a pair inside a group that had a working route
-// keeps one. Each next-hop change and each locator removal is tested with walks before and after it.
+// The routing half of `group_connectivity`: a pair inside a group that had a working route keeps one, unless
+// a fault affects that pair. Each next-hop change and each locator removal is tested with walks before and
+// after it.
 #pragma once
 
 #include <deque>
 
 #include "check/check_context.hpp"
 #include "check/reachability.hpp"
+#include "check/split_check.hpp"
 
 namespace vento {
 
 class InterruptionCheck {
  public:
-  InterruptionCheck(const CheckContext& context, const Reachability& reachability)
-      : context_(context), reachability_(reachability) {}
+  InterruptionCheck(const CheckContext& context, const Reachability& reachability, const SplitCheck& splits)
+      : context_(context), reachability_(reachability), splits_(splits) {}
 
   /// Both must precede the change. `link` is kNoLink for a removed or `unreachable` route.
   void prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link);
@@ -33,10 +35,11 @@ class InterruptionCheck {
   };
 
   void add_sample(const Sample& sample);
-  [[nodiscard]] bool is_suspended() const { return context_.clock.has_fault_within(kSplitRepairLimit); }
+  [[nodiscard]] bool is_affected_by_fault(const Sample& sample) const;
 
   CheckContext context_;
   const Reachability& reachability_;
+  const SplitCheck& splits_;
   std::vector<Sample> step_samples_;
   std::deque<Sample> interruptions_;
   std::size_t interruption_count_ = 0;

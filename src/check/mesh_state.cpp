@@ -36,6 +36,7 @@ MeshState::MeshState(const Scenario& scenario)
 }
 
 void MeshState::set_daemon_state(NodeIndex node, DaemonState state, Duration now) {
+  nodes_[node].is_restarting |= nodes_[node].state == DaemonState::kStopped;
   nodes_[node].state = state;
   nodes_[node].state_change_time = now;
   if (state == DaemonState::kPoweredOff) nodes_[node].kernel = {};
@@ -52,6 +53,21 @@ bool MeshState::apply_link_operation(const Operation& operation, DirectedLink li
 void MeshState::update_membership(NodeIndex node) {
   const bool is_exempt = scenario_.may_exhaust && get_kernel(node).get_locators().empty();
   components_.set_membership(node, is_running(node) && !is_exempt);
+}
+
+void MeshState::propagate_fault_times() {
+  std::unordered_map<PartLabel, Duration> fault_times;
+  for (const NodeState& node : nodes_) {
+    Duration& time = fault_times.try_emplace(node.component, kDistantPast).first->second;
+    time = std::max(time, node.last_fault_time);
+  }
+  // With may_exhaust, a running node outside the true graph may enter any component without an operation.
+  Duration latest_time = kDistantPast;
+  for (const auto& [component, time] : fault_times) latest_time = std::max(latest_time, time);
+  fault_times[kNoPart] = latest_time;
+  for (NodeState& node : nodes_) {
+    if (node.state == DaemonState::kRunning) node.last_fault_time = fault_times.at(node.component);
+  }
 }
 
 std::vector<NodeIndex> MeshState::take_relabeled_nodes() { return std::exchange(relabeled_nodes_, {}); }
@@ -87,6 +103,23 @@ bool MeshState::can_reach(NodeIndex source, NodeIndex target) const {
   return std::ranges::any_of(get_kernel(target).get_locators(), [&](const auto& locator) {
     const Walk walk = walk_routes(source, locator.address);
     return walk.outcome == WalkOutcome::kDelivered && walk.last_node == target;
+  });
+}
+
+bool MeshState::has_failed_hop(const Walk& walk) const {
+  return walk.outcome == WalkOutcome::kLinkFailed || std::ranges::any_of(walk.hops, [&](DirectedLink hop) {
+           const ScenarioLink& link = scenario_.links[hop.link];
+           return !is_running(link.source) || !is_running(link.target) || !graph_.is_two_way(hop.link);
+         });
+}
+
+bool MeshState::has_fault_on_path(NodeIndex source, NodeIndex target) const {
+  const auto is_restarting = [this](NodeIndex node) { return nodes_[node].is_restarting; };
+  if (is_restarting(source) || is_restarting(target)) return true;
+  return std::ranges::any_of(get_kernel(target).get_locators(), [&](const auto& locator) {
+    const Walk walk = walk_routes(source, locator.address);
+    return has_failed_hop(walk) || is_restarting(walk.last_node) ||
+           std::ranges::any_of(walk.hops, is_restarting, &DirectedLink::sender);
   });
 }
 

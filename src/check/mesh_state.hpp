@@ -21,6 +21,12 @@ class MeshState {
   bool apply_link_operation(const Operation& operation, DirectedLink link);
   /// Must follow a change to the locators of `node`.
   void update_membership(NodeIndex node);
+  /// The daemon of `node` has reclaimed a locator or been granted one.
+  void finish_restart(NodeIndex node) { nodes_[node].is_restarting = false; }
+  /// Records a fault at `node`. It reaches the rest of the component in propagate_fault_times.
+  void record_fault(NodeIndex node, Duration now) { nodes_[node].last_fault_time = now; }
+  /// Gives each node the latest fault time in its component. Must follow an operation.
+  void propagate_fault_times();
   /// Returns the nodes whose component changed since the previous call.
   std::vector<NodeIndex> take_relabeled_nodes();
 
@@ -33,6 +39,11 @@ class MeshState {
   [[nodiscard]] DaemonState get_daemon_state(NodeIndex node) const { return nodes_[node].state; }
   [[nodiscard]] Duration get_state_change_time(NodeIndex node) const {
     return nodes_[node].state_change_time;
+  }
+  /// Returns the time of the last fault in or next to the component of `node`.
+  [[nodiscard]] Duration get_last_fault_time(NodeIndex node) const { return nodes_[node].last_fault_time; }
+  [[nodiscard]] Duration get_last_fault_time(NodeIndex first, NodeIndex second) const {
+    return std::max(get_last_fault_time(first), get_last_fault_time(second));
   }
   [[nodiscard]] bool is_running(NodeIndex node) const { return nodes_[node].state == DaemonState::kRunning; }
 
@@ -49,6 +60,10 @@ class MeshState {
   [[nodiscard]] Walk walk_routes(NodeIndex source, PrefixKey address) const;
   /// True if the routes lead from `source` to any locator of `target`.
   [[nodiscard]] bool can_reach(NodeIndex source, NodeIndex target) const;
+  /// True if `walk` uses a link or node that is not in the true graph.
+  [[nodiscard]] bool has_failed_hop(const Walk& walk) const;
+  /// The same for the walk from `source` to any locator of `target`. A restarting end or hop counts too.
+  [[nodiscard]] bool has_fault_on_path(NodeIndex source, NodeIndex target) const;
   [[nodiscard]] std::string describe_walk(NodeIndex source, PrefixKey address) const;
   /// Describes the walk to each locator of `target`.
   [[nodiscard]] std::string describe_walks(NodeIndex source, NodeIndex target) const;
@@ -59,6 +74,9 @@ class MeshState {
     DaemonState state = DaemonState::kPoweredOff;
     PartLabel component = kNoPart;
     Duration state_change_time{};
+    Duration last_fault_time = kDistantPast;
+    /// The kernel state is that of a previous daemon, and the new one may still have to discard it.
+    bool is_restarting = false;
   };
 
   const Scenario& scenario_;

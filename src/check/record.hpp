@@ -21,6 +21,8 @@ struct RunEntry {
   /// Bounds the additional delay of an IdentitiesEntry.
   Duration identity_uncertainty{};
   std::vector<std::string> unapplied_link_attributes;
+  /// The part of `uncertainty` that is the clock error of a host; 0 if the run has one host.
+  Duration clock_uncertainty{};
 };
 
 struct InterfaceEntry {
@@ -36,6 +38,8 @@ struct AddressEntry {
   Ipv6Address address{};
   bool present = true;
   bool preferred = true;
+  /// Bounds how late the entry was stamped. 0 if the address entries of the run are in their exact order.
+  Duration delay{};
 };
 
 struct GroupsEntry {

@@ -56,6 +56,7 @@ std::uint64_t read_count(const JsonField& field, std::optional<std::int64_t> fal
 RunEntry read_run(const JsonField& line) {
   RunEntry entry{line["runner"].get_string(""), line["daemon"].get_string("vento"),
                  line["uncertainty_s"].get_duration(0s), line["identity_uncertainty_s"].get_duration(0s)};
+  entry.clock_uncertainty = line["clock_uncertainty_s"].get_duration(0s);
   for (const JsonField& name : line["unapplied_link_attributes"].get_elements()) {
     entry.unapplied_link_attributes.push_back(name.get_string());
   }
@@ -110,7 +111,7 @@ std::optional<EntryBody> read_node_body(const ScenarioIndex& index, std::string_
   }
   if (type == "address") {
     return AddressEntry{read_node(), read_address(line["address"]), line["present"].get_bool(),
-                        line["preferred"].get_bool(true)};
+                        line["preferred"].get_bool(true), line["delay_s"].get_duration(0s)};
   }
   if (type == "event") {
     return EventEntry{read_node(), line["kind"].get_string(), line["detail"].get_string(""),

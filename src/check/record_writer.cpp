@@ -24,6 +24,7 @@ class BodyFormatter {
             {"runner", entry.runner},
             {"daemon", entry.daemon},
             {"uncertainty_s", to_seconds(entry.uncertainty)},
+            {"clock_uncertainty_s", to_seconds(entry.clock_uncertainty)},
             {"identity_uncertainty_s", to_seconds(entry.identity_uncertainty)},
             {"unapplied_link_attributes", entry.unapplied_link_attributes}};
   }
@@ -41,7 +42,8 @@ class BodyFormatter {
             {"node", get_id(entry.node)},
             {"address", format_address(entry.address)},
             {"present", entry.present},
-            {"preferred", entry.preferred}};
+            {"preferred", entry.preferred},
+            {"delay_s", to_seconds(entry.delay)}};
   }
   Json operator()(const GroupsEntry& entry) const {
     return {{"type", "groups"},

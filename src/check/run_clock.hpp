@@ -10,6 +10,8 @@ namespace vento {
 inline constexpr Duration kConvergenceLimit = 30s;
 inline constexpr Duration kSplitRepairLimit = 60s;
 inline constexpr Duration kEndConditionLimit = 120s;
+/// Route updates that a fault caused may be in flight for this long, so a working path can still break.
+inline constexpr Duration kRecoveryInterval = 2s;
 /// The time of something that has not happened, chosen so that differences do not overflow.
 inline constexpr Duration kDistantPast = Duration::min() / 2;
 
@@ -18,14 +20,13 @@ struct RunClock {
   bool is_after_time_zero = false;
   /// The last operation that changed the state of a node or link; initially the start of the daemons.
   Duration last_change{};
-  /// The last such operation other than `link_up` and the first `start` of a node.
-  Duration last_fault = kDistantPast;
   /// The order of two entries at most this far apart is unknown: twice the timestamp uncertainty.
   Duration tolerance{};
+  /// The part of `tolerance` that is the offset between the clocks of two hosts.
+  Duration max_clock_offset{};
   Duration identity_uncertainty{};
 
   [[nodiscard]] Duration get_stable_duration() const { return now - last_change; }
-  [[nodiscard]] bool has_fault_within(Duration interval) const { return now - last_fault <= interval; }
 };
 
 }  // namespace vento

@@ -14,6 +14,11 @@ constexpr std::size_t kMaxRepairSampleCount = 100'000;
 constexpr std::size_t kMaxDescribedPartCount = 4;
 constexpr std::size_t kMaxDescribedHolderCount = 8;
 
+PartLabel find_largest_part(const GroupMembership::Group& group) {
+  return std::ranges::max_element(group.holder_counts, {}, [](const auto& entry) { return entry.second; })
+      ->first;
+}
+
 }  // namespace
 
 SplitCheck::SplitCheck(const CheckContext& context, GroupMembership& membership)
@@ -28,6 +33,15 @@ void SplitCheck::update_group(GroupId group_id) {
   const Duration now = context_.clock.now;
   const Group* const group = membership_.find_group(group_id);
   const bool is_operation = group != nullptr && group->last_operation == now;
+  const auto previous = disconnections_.find(group_id);
+  const bool has_fewer_parts = group != nullptr && previous != disconnections_.end() &&
+                               group->holder_counts.size() < previous->second.part_count;
+  if (has_fewer_parts && is_operation) healed_splits_[group_id] = {previous->second.first_split_time, now};
+  if (group == nullptr || is_operation || has_fewer_parts) {
+    for (LargerPart& part : larger_parts_) {
+      if (part.group_id == group_id) update_smaller_parts(part);
+    }
+  }
   if (group == nullptr || group->holder_counts.size() <= 1) {
     const auto ended = disconnections_.extract(group_id);
     if (ended.empty() || is_operation || !ended.mapped().voluntary_cause.empty()) return;
@@ -38,9 +52,11 @@ void SplitCheck::update_group(GroupId group_id) {
   }
   Disconnection& disconnection = disconnections_[group_id];
   if (is_operation && group->holder_counts.size() > disconnection.part_count) {
-    disconnection = record_split(group_id, *group);
+    disconnection = record_split(group_id, *group, disconnection);
   } else if (disconnection.part_count == 0) {
     disconnection = classify_disconnection(group_id, *group);
+  } else if (is_operation && disconnection.deadline && disconnection.voluntary_cause.empty()) {
+    update_deadline(disconnection, *group);
   }
   disconnection.part_count = group->holder_counts.size();
   next_deadline_ = std::min(next_deadline_, disconnection.deadline.value_or(Duration::max()));
@@ -51,29 +67,32 @@ SplitCheck::Disconnection SplitCheck::classify_disconnection(GroupId group_id, c
   const bool has_joined = group.holders.contains(group.last_changed_node);
   std::string cause = fmt::format("node {} {}", mesh.get_id(group.last_changed_node),
                                   has_joined ? "added a locator in it" : "left it");
+  const Duration fault_age = clock.now - mesh.get_last_fault_time(group.last_changed_node);
   // A fault may have removed the path of a joining node before that node was a member.
-  const bool may_race_with_fault = has_joined ? clock.has_fault_within(kConvergenceLimit)
-                                              : clock.has_fault_within(kFaultRaceInterval) &&
-                                                    clock.now - group.last_operation <= kFaultRaceInterval;
+  const bool may_race_with_fault =
+      has_joined ? fault_age <= kConvergenceLimit
+                 : fault_age <= kFaultRaceInterval && clock.now - group.last_operation <= kFaultRaceInterval;
   if (!may_race_with_fault) {
     return {.start = clock.now,
             .deadline = clock.now + clock.tolerance + clock.identity_uncertainty,
-            .voluntary_cause = std::move(cause)};
+            .voluntary_cause = std::move(cause),
+            .first_split_time = clock.now};
   }
   std::vector<NodeIndex> nodes;
   const std::string description = describe_group(group_id, nodes);
   verdicts.group_connectivity.add_inconclusive(
       clock.now, nodes,
-      fmt::format("a group was disconnected when {}, {} s after a fault: {}", cause,
-                  to_seconds(clock.now - clock.last_fault), description));
-  return record_split(group_id, group);
+      fmt::format("a group was disconnected when {}, {} s after a fault: {}", cause, to_seconds(fault_age),
+                  description));
+  return record_split(group_id, group, {});
 }
 
-SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group& group) {
+SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group& group,
+                                                   Disconnection previous) {
   const Duration now = context_.clock.now;
   ++split_count_;
   const auto get_size = [](const auto& entry) { return entry.second; };
-  const auto largest = std::ranges::max_element(group.holder_counts, {}, get_size);
+  const auto largest = group.holder_counts.find(find_largest_part(group));
   std::vector<NodeIndex> largest_part;
   std::vector<NodeIndex> other_parts;
   std::ranges::partition_copy(
@@ -87,9 +106,75 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
     for (const NodeIndex node : largest_part) split_times_[node] = now;
   }
   if (std::ranges::count(group.holder_counts, largest->second, get_size) == 1) {
-    larger_parts_.push_back({now, group_id, std::move(largest_part)});
+    larger_parts_.push_back({now, group_id, std::move(largest_part), other_parts});
   }
-  return {.start = now, .deadline = now + kSplitRepairLimit + context_.clock.tolerance};
+  Disconnection disconnection{.first_split_time = previous.part_count == 0 ? now : previous.first_split_time,
+                              .last_split_time = now,
+                              .separation_times = std::move(previous.separation_times)};
+  for (const NodeIndex node : other_parts) disconnection.separation_times.try_emplace(node, now);
+  update_deadline(disconnection, group);
+  return disconnection;
+}
+
+void SplitCheck::update_deadline(Disconnection& disconnection, const Group& group) const {
+  const PartLabel largest_part = find_largest_part(group);
+  std::erase_if(disconnection.separation_times, [&](const auto& entry) {
+    return !group.holders.contains(entry.first) || group.members.get_label(entry.first) == largest_part;
+  });
+  disconnection.start = disconnection.last_split_time;
+  for (const auto& [node, time] : disconnection.separation_times)
+    disconnection.start = std::min(disconnection.start, time);
+  disconnection.deadline = disconnection.start + kSplitRepairLimit + context_.clock.tolerance;
+}
+
+bool SplitCheck::is_affected_by_split(NodeIndex node) const {
+  for (const auto& locator : context_.mesh.get_kernel(node).get_locators()) {
+    for (const GroupId group_id : locator.group_ids) {
+      const auto entry = disconnections_.find(group_id);
+      if (entry != disconnections_.end() && split_times_[node] >= entry->second.first_split_time) return true;
+      const auto healed = healed_splits_.find(group_id);
+      if (healed != healed_splits_.end() && split_times_[node] >= healed->second.first_split_time)
+        return true;
+    }
+  }
+  return false;
+}
+
+void SplitCheck::update_smaller_parts(LargerPart& part) const {
+  const Group* const group = membership_.find_group(part.group_id);
+  if (group == nullptr) {
+    part.smaller_part_holders.clear();
+    return;
+  }
+  // Later faults may have reduced or divided the larger part. Its renumbered nodes still count.
+  std::map<PartLabel, std::size_t> fragment_sizes;
+  std::size_t renumbered_count = 0;
+  std::size_t max_fragment_size = 0;
+  for (const NodeIndex node : part.holders) {
+    if (const PartLabel label = group->members.get_label(node); label != kNoPart) {
+      max_fragment_size = std::max(max_fragment_size, ++fragment_sizes[label]);
+    } else if (context_.mesh.get_state_change_time(node) <= part.split_time) {
+      ++renumbered_count;
+    }
+  }
+  std::erase_if(part.smaller_part_holders, [&](NodeIndex node) {
+    const PartLabel label = group->members.get_label(node);
+    return !group->holders.contains(node) || fragment_sizes.contains(label) ||
+           group->holder_counts.at(label) >= max_fragment_size + renumbered_count;
+  });
+}
+
+void SplitCheck::check_smaller_parts(LargerPart& part) {
+  update_smaller_parts(part);
+  // A group that is still disconnected has its own deadline.
+  if (part.smaller_part_holders.empty() || disconnections_.contains(part.group_id)) return;
+  std::vector<NodeIndex> nodes;
+  const std::string description = describe_group(part.group_id, nodes);
+  context_.verdicts.group_connectivity.add_violation(
+      part.split_time + kSplitRepairLimit, nodes,
+      fmt::format(
+          "a smaller part kept the prefix for {} s after a split at {} s, and the part of size {} left: {}",
+          to_seconds(kSplitRepairLimit), to_seconds(part.split_time), part.holders.size(), description));
 }
 
 void SplitCheck::evaluate_larger_part(const LargerPart& part) {
@@ -105,19 +190,26 @@ void SplitCheck::evaluate_larger_part(const LargerPart& part) {
 
 void SplitCheck::check_deadlines() {
   const Duration now = context_.clock.now;
-  for (; !larger_parts_.empty() && now > larger_parts_.front().split_time + kSplitRepairLimit;
+  std::erase_if(healed_splits_,
+                [now](const auto& entry) { return now > entry.second.heal_time + kFaultRaceInterval; });
+  for (; !larger_parts_.empty() &&
+         now > larger_parts_.front().split_time + kSplitRepairLimit + context_.clock.tolerance;
        larger_parts_.pop_front()) {
+    check_smaller_parts(larger_parts_.front());
     evaluate_larger_part(larger_parts_.front());
   }
   if (now <= next_deadline_) return;
   next_deadline_ = Duration::max();
   for (auto& [group_id, disconnection] : disconnections_) {
+    if (now > disconnection.deadline.value_or(Duration::max()) && disconnection.voluntary_cause.empty())
+      update_deadline(disconnection, *membership_.find_group(group_id));
     const Duration deadline = disconnection.deadline.value_or(Duration::max());
     if (now <= deadline) {
       next_deadline_ = std::min(next_deadline_, deadline);
       continue;
     }
     disconnection.deadline.reset();
+    disconnection.separation_times.clear();
     std::vector<NodeIndex> nodes;
     const std::string description = describe_group(group_id, nodes);
     Verdict& verdict = context_.verdicts.group_connectivity;

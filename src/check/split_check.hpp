@@ -17,6 +17,8 @@ class SplitCheck {
   void check_deadlines();
   /// Returns when a split last affected the routes to the locator of `node`.
   [[nodiscard]] Duration get_last_split_time(NodeIndex node) const { return split_times_[node]; }
+  /// True while such a split is unrepaired or just healed, and `node` has a locator in the split group.
+  [[nodiscard]] bool is_affected_by_split(NodeIndex node) const;
   void finish_run(Report& report);
 
  private:
@@ -30,6 +32,10 @@ class SplitCheck {
     std::size_t part_count = 0;
     /// Empty if a fault caused it.
     std::string voluntary_cause;
+    Duration first_split_time{};
+    Duration last_split_time{};
+    /// Since when each holder outside the largest part has been separated from it.
+    std::map<NodeIndex, Duration> separation_times;
   };
 
   /// The holders in the strictly largest part of a split, kept until the repair is due.
@@ -37,11 +43,24 @@ class SplitCheck {
     Duration split_time{};
     GroupId group_id = 0;
     std::vector<NodeIndex> holders;
+    /// The holders of the other parts that must still leave the group.
+    std::vector<NodeIndex> smaller_part_holders;
+  };
+
+  /// A split that an operation ended. Its nodes may give the prefix up before they learn of that.
+  struct HealedSplit {
+    Duration first_split_time{};
+    Duration heal_time{};
   };
 
   void update_group(GroupId group_id);
   Disconnection classify_disconnection(GroupId group_id, const Group& group);
-  Disconnection record_split(GroupId group_id, const Group& group);
+  Disconnection record_split(GroupId group_id, const Group& group, Disconnection previous);
+  /// Sets `start` and `deadline` from the holder that has been separated for the longest time.
+  void update_deadline(Disconnection& disconnection, const Group& group) const;
+  /// Removes the smaller parts' holders that have left, are reconnected, or are no longer in a smaller part.
+  void update_smaller_parts(LargerPart& part) const;
+  void check_smaller_parts(LargerPart& part);
   void evaluate_larger_part(const LargerPart& part);
   /// Appends one holder of each described part to `nodes`.
   std::string describe_group(GroupId group_id, std::vector<NodeIndex>& nodes) const;
@@ -50,6 +69,7 @@ class SplitCheck {
   CheckContext context_;
   GroupMembership& membership_;
   std::map<GroupId, Disconnection> disconnections_;
+  std::map<GroupId, HealedSplit> healed_splits_;
   Duration next_deadline_ = Duration::max();
   std::deque<LargerPart> larger_parts_;
   std::vector<Duration> split_times_;

@@ -75,5 +75,84 @@ TEST_F(GroupTest, BreakBeforeMakeFails) {
   expect_violation(get_promise("group_connectivity"), "when node 2 removed fd76::1:0:0:2");
 }
 
+TEST_F(GroupTest, FaultOffThePathDoesNotSuspendTheWalkCheck) {
+  apply_to_node(4s, OperationKind::kKill, 5);
+  add_entry(7s, RouteEntry{1, get_initial_locator(2).to_ipv6(), false});
+  finish_run(10s);
+  expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
+}
+
+TEST_F(GroupTest, RouteThroughAKilledNodeMayBeWithdrawn) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_node(4s, OperationKind::kKill, 2);
+  add_entry(9s, RouteEntry{1, get_initial_locator(3).to_ipv6(), false});
+  finish_run(12s);
+  expect_pass();
+}
+
+TEST_F(GroupTest, SecondSplitDoesNotRestartTheDeadlineOfTheFirst) {
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  apply_to_link(60s, OperationKind::kLinkCut, 1);
+  finish_run(66s);
+  expect_violation(get_promise("group_connectivity"), "a split at 5 s was not repaired within 60 s");
+}
+
+TEST_F(GroupTest, SecondSplitHasItsOwnDeadline) {
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  apply_to_link(20s, OperationKind::kLinkCut, 4);
+  move_node(25s, 0, make_locator(0, 0, 2), 0xc);
+  move_node(75s, 5, make_locator(0, 0, 3), 0xd);
+  finish_run(200s);
+  expect_pass();
+}
+
+class RenumberedLargerPartTest : public RingFixture {
+ protected:
+  RenumberedLargerPartTest() {
+    apply_to_link(5s, OperationKind::kLinkCut, 0);
+    for (NodeIndex node = 1; node < kRingSize; ++node) move_node(25s, node, make_locator(0, node, 2), 0xc);
+  }
+};
+
+TEST_F(RenumberedLargerPartTest, FailsIfTheSmallerPartKeepsThePrefix) {
+  finish_run(66s);
+  expect_violation(get_promise("group_connectivity"), "a smaller part kept the prefix");
+}
+
+TEST_F(RenumberedLargerPartTest, PassesIfTheSmallerPartRenumbersToo) {
+  move_node(50s, 0, make_locator(0, 0, 3), 0xd);
+  finish_run(66s);
+  expect_pass();
+}
+
+class RestartedTargetTest : public RingFixture {
+ protected:
+  RestartedTargetTest() {
+    apply_to_node(4s, OperationKind::kKill, 5);
+    apply_to_node(5s, OperationKind::kStart, 5);
+  }
+};
+
+TEST_F(RestartedTargetTest, MayDiscardAnInheritedLocator) {
+  remove_locator(9s, 5, get_initial_locator(5));
+  finish_run(12s);
+  expect_pass();
+}
+
+TEST_F(RestartedTargetTest, MustKeepAReclaimedLocator) {
+  add_locator(6s, 5, get_initial_locator(5), kGroupB);
+  remove_locator(9s, 5, get_initial_locator(5));
+  finish_run(12s);
+  expect_violation(get_promise("group_connectivity"), "node 5 has no locator");
+}
+
+TEST_F(GroupTest, LocatorMayExpireJustAfterASplitHeals) {
+  apply_to_link(5s, OperationKind::kLinkCut, 4);
+  apply_to_link(25s, OperationKind::kLinkUp, 4);
+  remove_locator(26s, 5, get_initial_locator(5));
+  finish_run(30s);
+  expect_pass();
+}
+
 }  // namespace
 }  // namespace vento

@@ -16,6 +16,21 @@ double TrafficCheck::LossCounter::get_loss_percent() const {
   return sent_count == 0 ? 0 : 100 * static_cast<double>(lost_count) / static_cast<double>(sent_count);
 }
 
+void TrafficCheck::LossCounter::add_counts(const LossCounter& other) {
+  if (lost_count == 0 && other.lost_count > 0) {
+    first_loss_time = other.first_loss_time;
+    first_loss_walk = other.first_loss_walk;
+  }
+  sent_count += other.sent_count;
+  lost_count += other.lost_count;
+}
+
+void TrafficCheck::FlowState::close_window() {
+  during_migration.add_counts(current_window);
+  if (current_window.get_loss_percent() > worst_window.get_loss_percent()) worst_window = current_window;
+  current_window = {};
+}
+
 TrafficCheck::TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence,
                            const SplitCheck& splits)
     : context_(context),
@@ -29,13 +44,7 @@ void TrafficCheck::inspect_path(std::size_t flow) {
   if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].last_disconnected_time = context_.clock.now;
   const auto address = mesh.get_kernel(ends.target).get_preferred_locator();
   if (!address) return;
-  const Walk walk = mesh.walk_routes(ends.source, *address);
-  const bool has_failed_hop = std::ranges::any_of(walk.hops, [&](DirectedLink hop) {
-    const ScenarioLink& link = mesh.get_scenario().links[hop.link];
-    return !mesh.is_running(link.source) || !mesh.is_running(link.target) ||
-           !mesh.get_graph().is_two_way(hop.link);
-  });
-  if (has_failed_hop || walk.outcome == WalkOutcome::kLinkFailed)
+  if (mesh.has_failed_hop(mesh.walk_routes(ends.source, *address)))
     flows_[flow].last_broken_time = context_.clock.now;
 }
 
@@ -43,12 +52,46 @@ void TrafficCheck::inspect_paths() {
   for (std::size_t flow = 0; flow < flows_.size(); ++flow) inspect_path(flow);
 }
 
-bool TrafficCheck::is_outage(std::size_t flow, Duration send_time) const {
+bool TrafficCheck::is_window_open() const {
+  return convergence_.get_moving_count() > 0 ||
+         context_.clock.now - last_migration_activity_ <= kMigrationWindowTail;
+}
+
+void TrafficCheck::record_migration_activity() {
+  if (!is_window_open()) ++window_index_;
+  last_migration_activity_ = context_.clock.now;
+}
+
+bool TrafficCheck::is_path_affected(NodeIndex source, NodeIndex target) const {
+  return splits_.is_affected_by_split(source) || splits_.is_affected_by_split(target) ||
+         context_.mesh.has_fault_on_path(source, target);
+}
+
+Duration TrafficCheck::get_last_disruption_time(std::size_t flow) const {
   const ScenarioFlow& ends = context_.mesh.get_scenario().flows[flow];
-  return send_time <=
-         kConvergenceLimit +
-             std::max({flows_[flow].last_broken_time, flows_[flow].last_disconnected_time,
-                       splits_.get_last_split_time(ends.source), splits_.get_last_split_time(ends.target)});
+  return std::max({flows_[flow].last_broken_time, flows_[flow].last_disconnected_time,
+                   splits_.get_last_split_time(ends.source), splits_.get_last_split_time(ends.target)});
+}
+
+bool TrafficCheck::is_outage(std::size_t flow, Duration send_time) const {
+  const Duration disruption_time = get_last_disruption_time(flow);
+  return disruption_time >= flows_[flow].recovery_time && send_time <= disruption_time + kConvergenceLimit;
+}
+
+void TrafficCheck::update_recovery(const FlowEntry& entry) {
+  const auto& [mesh, clock, verdicts] = context_;
+  const ScenarioFlow& ends = mesh.get_scenario().flows[entry.flow];
+  FlowState& flow = flows_[entry.flow];
+  if (flow.delivery_start && *flow.delivery_start <= get_last_disruption_time(entry.flow))
+    flow.delivery_start.reset();
+  if (flow.delivery_start && clock.now - *flow.delivery_start > kRecoveryInterval + clock.tolerance)
+    flow.recovery_time = *flow.delivery_start;
+  if (entry.lost_count > 0 || !is_outage(entry.flow, clock.now) ||
+      is_path_affected(ends.source, ends.target)) {
+    flow.delivery_start.reset();
+  } else if (entry.sent_count > 0 && !flow.delivery_start) {
+    flow.delivery_start = clock.now;
+  }
 }
 
 void TrafficCheck::add_packets(const FlowEntry& entry) {
@@ -56,8 +99,8 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
   const ScenarioFlow& ends = context_.mesh.get_scenario().flows[entry.flow];
   QueuedPackets packets{.time = now,
                         .entry = entry,
-                        .is_during_migration = convergence_.get_moving_count() > 0 ||
-                                               now - last_migration_activity_ <= kMigrationWindowTail,
+                        .is_during_migration = is_window_open(),
+                        .window_index = window_index_,
                         .is_connected = context_.mesh.are_connected(ends.source, ends.target)};
   Duration& last_disconnected_time = flows_[entry.flow].last_disconnected_time;
   // With may_exhaust, the ends become connected without an operation, when a node between them gets a
@@ -69,6 +112,7 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
       std::max(last_disconnected_time, context_.clock.last_change + kMaxFlightTime)) {
     last_disconnected_time = kDistantPast;
   }
+  update_recovery(entry);
   if (entry.lost_count > 0) {
     inspect_path(entry.flow);
     if (!is_outage(entry.flow, now)) packets.walk = context_.mesh.describe_walks(ends.source, ends.target);
@@ -80,7 +124,8 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
 void TrafficCheck::classify_packets(const QueuedPackets& packets) {
   const auto [flow_index, sent_count, lost_count] = packets.entry;
   FlowState& flow = flows_[flow_index];
-  LossCounter& counter = packets.is_during_migration ? flow.during_migration : flow.outside_migration;
+  if (std::exchange(flow.window_index, packets.window_index) != packets.window_index) flow.close_window();
+  LossCounter& counter = packets.is_during_migration ? flow.current_window : flow.outside_migration;
   const bool has_outage = lost_count > 0 && (packets.walk.empty() || is_outage(flow_index, packets.time));
 
   if (flow.outage_start) flow.max_outage = std::max(flow.max_outage, packets.time - *flow.outage_start);
@@ -95,19 +140,22 @@ void TrafficCheck::classify_packets(const QueuedPackets& packets) {
     counter.sent_count += sent_count - lost_count;
     return;
   }
-  if (counter.lost_count == 0 && lost_count > 0) {
-    counter.first_loss_time = packets.time;
-    counter.first_loss_walk = packets.walk;
-  }
-  counter.sent_count += sent_count;
-  counter.lost_count += lost_count;
+  counter.add_counts({sent_count, lost_count, packets.time, packets.walk});
 }
 
 void TrafficCheck::add_mover_probe(const MoverProbeEntry& probe) {
   const auto& [mesh, clock, verdicts] = context_;
   if (!mesh.are_connected(probe.source, probe.target)) return;
   ++mover_probe_count_;
-  if (probe.answered) return;
+  const bool is_unaffected_after_fault =
+      clock.now <= mesh.get_last_fault_time(probe.source, probe.target) + kConvergenceLimit &&
+      !is_path_affected(probe.source, probe.target) && !is_path_affected(probe.target, probe.source);
+  const std::pair ends(probe.source, probe.target);
+  if (!is_unaffected_after_fault) answer_times_.erase(ends);
+  if (probe.answered) {
+    if (is_unaffected_after_fault) answer_times_[ends] = clock.now;
+    return;
+  }
   // A pair that a start or a merge has only just connected has no reachability to preserve.
   const auto source_locator = mesh.get_kernel(probe.source).get_preferred_locator();
   const auto target_locator = mesh.get_kernel(probe.target).get_preferred_locator();
@@ -121,6 +169,8 @@ void TrafficCheck::add_mover_probe(const MoverProbeEntry& probe) {
       {clock.now, probe,
        fmt::format("{}; for the reply, {}", mesh.describe_walks(probe.source, probe.target),
                    mesh.describe_walks(probe.target, probe.source))});
+  if (const auto answer = answer_times_.find(ends); answer != answer_times_.end())
+    unanswered_probes_.back().recovery_time = answer->second - kRecoveryInterval - clock.tolerance;
 }
 
 void TrafficCheck::classify_entries_before(Duration time) {
@@ -130,8 +180,9 @@ void TrafficCheck::classify_entries_before(Duration time) {
   }
   for (; !unanswered_probes_.empty() && unanswered_probes_.front().time < time;
        unanswered_probes_.pop_front()) {
-    const auto& [send_time, probe, walks] = unanswered_probes_.front();
-    if (send_time <= clock.last_fault + kConvergenceLimit) continue;
+    const auto& [send_time, probe, walks, recovery_time] = unanswered_probes_.front();
+    const Duration fault_time = mesh.get_last_fault_time(probe.source, probe.target);
+    if (fault_time >= recovery_time && send_time <= fault_time + kConvergenceLimit) continue;
     ++mover_probe_failure_count_;
     verdicts.traffic_continuity.add_violation(
         send_time, {probe.source, probe.target},
@@ -143,7 +194,6 @@ void TrafficCheck::classify_entries_before(Duration time) {
 void TrafficCheck::check_deadlines() { classify_entries_before(context_.clock.now - kMaxFlightTime); }
 
 void TrafficCheck::check_loss(const ScenarioFlow& flow, const LossCounter& counter, std::string_view period) {
-  context_.verdicts.traffic_continuity.add_checks(counter.sent_count);
   if (counter.get_loss_percent() < kLossLimitPercent) return;
   context_.verdicts.traffic_continuity.add_violation(
       counter.first_loss_time, {flow.source, flow.target},
@@ -159,11 +209,14 @@ void TrafficCheck::finish_run(Report& report) {
   std::uint64_t total_lost_count = 0;
   std::vector<Duration> outages;
   Report rows = Report::array();
-  for (const FlowState& flow : flows_) {
+  for (FlowState& flow : flows_) {
     const ScenarioFlow& ends = context_.mesh.get_scenario().flows[rows.size()];
-    check_loss(ends, flow.during_migration, "during migrations");
+    flow.close_window();
+    context_.verdicts.traffic_continuity.add_checks(flow.during_migration.sent_count +
+                                                    flow.outside_migration.sent_count);
+    check_loss(ends, flow.worst_window, "during migrations in one window");
     check_loss(ends, flow.outside_migration, "outside migrations");
-    worst_loss_percent = std::max({worst_loss_percent, flow.during_migration.get_loss_percent(),
+    worst_loss_percent = std::max({worst_loss_percent, flow.worst_window.get_loss_percent(),
                                    flow.outside_migration.get_loss_percent()});
     const std::uint64_t lost_count = flow.during_migration.lost_count + flow.outside_migration.lost_count;
     total_lost_count += lost_count;

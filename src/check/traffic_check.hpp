@@ -16,7 +16,7 @@ class TrafficCheck {
   TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence, const SplitCheck& splits);
 
   /// Opens or extends the migration window.
-  void record_migration_activity() { last_migration_activity_ = context_.clock.now; }
+  void record_migration_activity();
   /// Finds the flows whose path is broken. Must be called both before and after an operation.
   void inspect_paths();
   void add_packets(const FlowEntry& entry);
@@ -31,26 +31,38 @@ class TrafficCheck {
     Duration first_loss_time{};
     std::string first_loss_walk;
 
+    void add_counts(const LossCounter& other);
     [[nodiscard]] double get_loss_percent() const;
   };
 
   struct FlowState {
     bool was_connected = true;
+    /// The open migration window, the closed one with the highest loss, and the sum of the closed ones.
+    LossCounter current_window;
+    LossCounter worst_window;
     LossCounter during_migration;
+    std::size_t window_index = 0;
     LossCounter outside_migration;
     /// When the path last used a failed link or a node that was not running.
     Duration last_broken_time = kDistantPast;
     /// When the ends were last disconnected; reset by a delivery, or once all pairs have routes.
     Duration last_disconnected_time{};
+    /// Since when all packets have been delivered, over a path that no fault affects.
+    std::optional<Duration> delivery_start;
+    /// Faults before this time explain no further loss.
+    Duration recovery_time = kDistantPast;
     std::optional<Duration> outage_start;
     Duration max_outage{};
     std::uint64_t outage_packet_count = 0;
+
+    void close_window();
   };
 
   struct QueuedPackets {
     Duration time{};
     FlowEntry entry;
     bool is_during_migration = false;
+    std::size_t window_index = 0;
     bool is_connected = false;
     /// Set only if packets were lost and no outage explained it at `time`.
     std::string walk;
@@ -60,9 +72,16 @@ class TrafficCheck {
     Duration time{};
     MoverProbeEntry probe;
     std::string walks;
+    /// Faults before this time do not explain the failure.
+    Duration recovery_time = kDistantPast;
   };
 
   void inspect_path(std::size_t flow);
+  [[nodiscard]] bool is_window_open() const;
+  /// True if an unrepaired split affects either node, or a walk from `source` to `target` has a failed hop.
+  [[nodiscard]] bool is_path_affected(NodeIndex source, NodeIndex target) const;
+  [[nodiscard]] Duration get_last_disruption_time(std::size_t flow) const;
+  void update_recovery(const FlowEntry& entry);
   [[nodiscard]] bool is_outage(std::size_t flow, Duration send_time) const;
   void classify_packets(const QueuedPackets& packets);
   void classify_entries_before(Duration time);
@@ -75,6 +94,9 @@ class TrafficCheck {
   std::deque<QueuedPackets> queued_packets_;
   std::deque<UnansweredProbe> unanswered_probes_;
   Duration last_migration_activity_ = kDistantPast;
+  std::size_t window_index_ = 0;
+  /// By source and target: the last answered probe after a fault, over paths that the fault does not affect.
+  std::map<std::pair<NodeIndex, NodeIndex>, Duration> answer_times_;
   std::uint64_t mover_probe_count_ = 0;
   std::uint64_t mover_probe_failure_count_ = 0;
 };

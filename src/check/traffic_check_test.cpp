@@ -73,5 +73,50 @@ TEST_F(TrafficTest, UnansweredMoverFailsUnlessAFaultPrecedes) {
   EXPECT_EQ(report["mover_probe_failure_count"], 1);
 }
 
+TEST_F(TrafficTest, FaultInAnotherComponentDoesNotSuspendMoverProbes) {
+  apply_to_node(4s, OperationKind::kStart, 6);
+  apply_to_node(5s, OperationKind::kKill, 6);
+  add_entry(6s, MoverProbeEntry{0, 2, false});
+  finish_run(20s);
+  EXPECT_EQ(report["mover_probe_failure_count"], 1);
+}
+
+TEST_F(TrafficTest, MoverThatAnsweredAfterAFaultMustKeepAnswering) {
+  apply_to_node(5s, OperationKind::kKill, 5);
+  add_entry(8s, MoverProbeEntry{0, 2, true});
+  add_entry(9s, MoverProbeEntry{0, 2, false});
+  finish_run(20s);
+  EXPECT_EQ(report["mover_probe_failure_count"], 1);
+}
+
+TEST_F(TrafficTest, LossIsMeasuredInEachMigrationWindow) {
+  for (Duration time = 10s; time <= 100s; time += 10s) {
+    add_entry(time, EventEntry{2, "move_step"});
+    add_entry(time, FlowEntry{0, 1000, time == 50s ? 90U : 0U});
+  }
+  finish_run(110s);
+  expect_violation(get_promise("traffic_continuity"), "lost 90 of 1000 packets during migrations");
+  EXPECT_EQ(report["worst_flow_loss_percent"], 9);
+}
+
+TEST_F(TrafficTest, OutageEndsWhenTheFlowRecovers) {
+  apply_to_node(10s, OperationKind::kPause, 1);
+  apply_to_node(11s, OperationKind::kResume, 1);
+  add_entry(12s, FlowEntry{0, 100, 0});
+  add_entry(20s, FlowEntry{0, 100, 100});
+  finish_run(25s);
+  expect_violation(get_promise("traffic_continuity"), "lost 100 of 200");
+}
+
+TEST_F(TrafficTest, DeliveryThroughAKilledNodeIsNoRecovery) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_node(10s, OperationKind::kKill, 2);
+  add_entry(12s, FlowEntry{0, 100, 0});
+  add_entry(20s, RouteEntry{1, get_initial_locator(5).to_ipv6(), false});
+  add_entry(20s, FlowEntry{0, 100, 100});
+  finish_run(25s);
+  expect_pass();
+}
+
 }  // namespace
 }  // namespace vento

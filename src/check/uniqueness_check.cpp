@@ -7,7 +7,7 @@ namespace vento {
 UniquenessCheck::UniquenessCheck(const CheckContext& context, ConflictCallback on_conflict)
     : context_(context), on_conflict_(std::move(on_conflict)), node_claims_(context.mesh.get_node_count()) {}
 
-void UniquenessCheck::update_node(NodeIndex node) {
+void UniquenessCheck::update_node(NodeIndex node, Duration delay) {
   std::vector<Claim> claims;
   for (const auto& locator : context_.mesh.get_kernel(node).get_locators()) {
     claims.emplace_back(locator.address, node);
@@ -19,7 +19,7 @@ void UniquenessCheck::update_node(NodeIndex node) {
   std::ranges::sort(claims);
   claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
   for (const Claim& claim : node_claims_[node]) {
-    if (!std::ranges::binary_search(claims, claim)) remove_claim(claim);
+    if (!std::ranges::binary_search(claims, claim)) remove_claim(claim, delay);
   }
   for (const Claim& claim : claims) {
     if (!std::ranges::binary_search(node_claims_[node], claim)) add_claim(node, claim);
@@ -62,25 +62,32 @@ void UniquenessCheck::add_claim(NodeIndex node, const Claim& claim) {
                                   prefix.to_string(), describe_owner(other_claim, other_node))});
 }
 
-void UniquenessCheck::remove_claim(const Claim& claim) {
+void UniquenessCheck::remove_claim(const Claim& claim, Duration delay) {
   decrement_count(claimant_counts_, claim);
   const auto overlap = unreported_overlaps_.find(claim.first);
   if (overlap == unreported_overlaps_.end() || get_claims(claim.first).size() > 1) return;
-  report_inconclusive(overlap->second);
+  report_ended_overlap(overlap->second, delay);
   unreported_overlaps_.erase(overlap);
 }
 
 void UniquenessCheck::check_deadlines() {
   std::erase_if(unreported_overlaps_, [&](const auto& entry) {
-    const auto& [start, nodes, message] = entry.second;
-    if (context_.clock.now - start <= context_.clock.tolerance) return false;
-    context_.verdicts.unique_addresses.add_violation(start, nodes, message);
-    on_conflict_(start, nodes, message);
+    if (context_.clock.now - entry.second.start <= context_.clock.tolerance) return false;
+    report_violation(entry.second);
     return true;
   });
 }
 
-void UniquenessCheck::report_inconclusive(const Overlap& overlap) {
+void UniquenessCheck::report_violation(const Overlap& overlap) {
+  context_.verdicts.unique_addresses.add_violation(overlap.start, overlap.nodes, overlap.message);
+  on_conflict_(overlap.start, overlap.nodes, overlap.message);
+}
+
+void UniquenessCheck::report_ended_overlap(const Overlap& overlap, Duration delay) {
+  if (context_.clock.now - delay - overlap.start > context_.clock.max_clock_offset) {
+    report_violation(overlap);
+    return;
+  }
   context_.verdicts.unique_addresses.add_inconclusive(
       overlap.start, overlap.nodes,
       fmt::format("{}, for {} s, which is within the timestamp uncertainty", overlap.message,
@@ -88,7 +95,7 @@ void UniquenessCheck::report_inconclusive(const Overlap& overlap) {
 }
 
 void UniquenessCheck::finish_run() {
-  for (const auto& [prefix, overlap] : unreported_overlaps_) report_inconclusive(overlap);
+  for (const auto& [prefix, overlap] : unreported_overlaps_) report_ended_overlap(overlap, 0s);
 }
 
 }  // namespace vento

@@ -15,8 +15,8 @@ class UniquenessCheck {
   /// `on_conflict` is called for each violation, in addition to the verdict.
   UniquenessCheck(const CheckContext& context, ConflictCallback on_conflict);
 
-  /// Must follow a change to the locators of `node` or to their group IDs.
-  void update_node(NodeIndex node);
+  /// Must follow a change to the locators of `node` or to their group IDs, which happened up to `delay` ago.
+  void update_node(NodeIndex node, Duration delay);
   /// Reports the overlaps that have outlasted the timestamp uncertainty.
   void check_deadlines();
   void finish_run();
@@ -32,10 +32,11 @@ class UniquenessCheck {
   };
 
   void add_claim(NodeIndex node, const Claim& claim);
-  void remove_claim(const Claim& claim);
+  void remove_claim(const Claim& claim, Duration delay);
   [[nodiscard]] std::vector<Claim> get_claims(PrefixKey prefix) const;
   [[nodiscard]] NodeIndex find_claimant(const Claim& claim) const;
-  void report_inconclusive(const Overlap& overlap);
+  void report_violation(const Overlap& overlap);
+  void report_ended_overlap(const Overlap& overlap, Duration delay);
 
   CheckContext context_;
   ConflictCallback on_conflict_;

@@ -21,7 +21,7 @@ TEST_F(UniquenessTest, OnePrefixInTwoGroupsFails) {
 }
 
 TEST_F(UniquenessTest, OverlapWithinTheUncertaintyIsInconclusive) {
-  add_entry(3s, RunEntry{.uncertainty = 5ms});
+  add_entry(3s, RunEntry{.uncertainty = 5ms, .clock_uncertainty = 5ms});
   add_locator(5s, 1, get_initial_locator(0), kGroupA, false);
   remove_locator(5008ms, 1, get_initial_locator(0));
   finish_run(6s);
@@ -34,6 +34,22 @@ TEST_F(UniquenessTest, PowerOffFreesTheLocator) {
   add_locator(5s, 1, get_initial_locator(0), kGroupA, false);
   finish_run(6s);
   EXPECT_EQ(get_promise("unique_addresses")["status"], "held");
+}
+
+TEST_F(UniquenessTest, RecorderStallAtAnotherTimeDoesNotHideADuplicate) {
+  add_entry(3s, RunEntry{.uncertainty = 2s});
+  add_locator(5s, 1, get_initial_locator(0), kGroupA, false);
+  remove_locator(5001ms, 1, get_initial_locator(0));
+  finish_run(6s);
+  expect_violation(get_promise("unique_addresses"), "while node 0 held it");
+}
+
+TEST_F(UniquenessTest, OverlapWithinTheDelayOfTheRemovalIsInconclusive) {
+  add_entry(3s, RunEntry{.uncertainty = 2s});
+  add_locator(5s, 1, get_initial_locator(0), kGroupA, false);
+  add_entry(6s, AddressEntry{1, get_initial_locator(0).to_ipv6().address, false, false, 1500ms});
+  finish_run(7s);
+  EXPECT_EQ(get_promise("unique_addresses")["status"], "inconclusive");
 }
 
 }  // namespace
