@@ -23,8 +23,10 @@ bool InterruptionCheck::is_affected_by_fault(const Sample& sample) const {
   const auto& [mesh, clock, verdicts] = context_;
   const Duration fault_age = sample.time - mesh.get_last_fault_time(sample.source, sample.target);
   if (fault_age > kSplitRepairLimit) return false;
-  return fault_age <= kRecoveryInterval + clock.tolerance || splits_.is_affected_by_split(sample.source) ||
-         splits_.is_affected_by_split(sample.target) || mesh.has_fault_on_path(sample.source, sample.target);
+  return fault_age <= kRecoveryInterval + clock.tolerance ||
+         splits_.is_in_unrepaired_split(sample.source, sample.target) ||
+         splits_.is_in_healed_split(sample.source, sample.target) ||
+         mesh.has_fault_on_path(sample.source, sample.target);
 }
 
 void InterruptionCheck::add_sample(const Sample& sample) {

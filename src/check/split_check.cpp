@@ -127,17 +127,23 @@ void SplitCheck::update_deadline(Disconnection& disconnection, const Group& grou
   disconnection.deadline = disconnection.start + kSplitRepairLimit + context_.clock.tolerance;
 }
 
-bool SplitCheck::is_affected_by_split(NodeIndex node) const {
+template <typename Split>
+bool SplitCheck::is_in_split(NodeIndex node, const std::map<GroupId, Split>& splits) const {
   for (const auto& locator : context_.mesh.get_kernel(node).get_locators()) {
     for (const GroupId group_id : locator.group_ids) {
-      const auto entry = disconnections_.find(group_id);
-      if (entry != disconnections_.end() && split_times_[node] >= entry->second.first_split_time) return true;
-      const auto healed = healed_splits_.find(group_id);
-      if (healed != healed_splits_.end() && split_times_[node] >= healed->second.first_split_time)
-        return true;
+      const auto split = splits.find(group_id);
+      if (split != splits.end() && split_times_[node] >= split->second.first_split_time) return true;
     }
   }
   return false;
+}
+
+bool SplitCheck::is_in_unrepaired_split(NodeIndex first, NodeIndex second) const {
+  return is_in_split(first, disconnections_) || is_in_split(second, disconnections_);
+}
+
+bool SplitCheck::is_in_healed_split(NodeIndex first, NodeIndex second) const {
+  return is_in_split(first, healed_splits_) || is_in_split(second, healed_splits_);
 }
 
 void SplitCheck::update_smaller_parts(LargerPart& part) const {

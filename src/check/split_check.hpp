@@ -17,8 +17,10 @@ class SplitCheck {
   void check_deadlines();
   /// Returns when a split last affected the routes to the locator of `node`.
   [[nodiscard]] Duration get_last_split_time(NodeIndex node) const { return split_times_[node]; }
-  /// True while such a split is unrepaired or just healed, and `node` has a locator in the split group.
-  [[nodiscard]] bool is_affected_by_split(NodeIndex node) const;
+  /// True while such a split is unrepaired, and either node has a locator in the split group.
+  [[nodiscard]] bool is_in_unrepaired_split(NodeIndex first, NodeIndex second) const;
+  /// The same for a split that an operation has just healed.
+  [[nodiscard]] bool is_in_healed_split(NodeIndex first, NodeIndex second) const;
   void finish_run(Report& report);
 
  private:
@@ -53,6 +55,8 @@ class SplitCheck {
     Duration heal_time{};
   };
 
+  template <typename Split>
+  [[nodiscard]] bool is_in_split(NodeIndex node, const std::map<GroupId, Split>& splits) const;
   void update_group(GroupId group_id);
   Disconnection classify_disconnection(GroupId group_id, const Group& group);
   Disconnection record_split(GroupId group_id, const Group& group, Disconnection previous);

@@ -42,6 +42,11 @@ void TrafficCheck::inspect_path(std::size_t flow) {
   const MeshState& mesh = context_.mesh;
   const ScenarioFlow& ends = mesh.get_scenario().flows[flow];
   if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].last_disconnected_time = context_.clock.now;
+  // The walk to a stopped end has no failed hop once its route is withdrawn.
+  for (const NodeIndex node : {ends.source, ends.target}) {
+    if (mesh.get_daemon_state(node) == DaemonState::kStopped)
+      flows_[flow].last_broken_time = context_.clock.now;
+  }
   const auto address = mesh.get_kernel(ends.target).get_preferred_locator();
   if (!address) return;
   if (mesh.has_failed_hop(mesh.walk_routes(ends.source, *address)))
@@ -63,8 +68,7 @@ void TrafficCheck::record_migration_activity() {
 }
 
 bool TrafficCheck::is_path_affected(NodeIndex source, NodeIndex target) const {
-  return splits_.is_affected_by_split(source) || splits_.is_affected_by_split(target) ||
-         context_.mesh.has_fault_on_path(source, target);
+  return splits_.is_in_unrepaired_split(source, target) || context_.mesh.has_fault_on_path(source, target);
 }
 
 Duration TrafficCheck::get_last_disruption_time(std::size_t flow) const {
@@ -84,7 +88,8 @@ void TrafficCheck::update_recovery(const FlowEntry& entry) {
   FlowState& flow = flows_[entry.flow];
   if (flow.delivery_start && *flow.delivery_start <= get_last_disruption_time(entry.flow))
     flow.delivery_start.reset();
-  if (flow.delivery_start && clock.now - *flow.delivery_start > kRecoveryInterval + clock.tolerance)
+  if (flow.delivery_start && clock.now - *flow.delivery_start > kRecoveryInterval + clock.tolerance &&
+      !splits_.is_in_healed_split(ends.source, ends.target))
     flow.recovery_time = *flow.delivery_start;
   if (entry.lost_count > 0 || !is_outage(entry.flow, clock.now) ||
       is_path_affected(ends.source, ends.target)) {
@@ -149,6 +154,7 @@ void TrafficCheck::add_mover_probe(const MoverProbeEntry& probe) {
   ++mover_probe_count_;
   const bool is_unaffected_after_fault =
       clock.now <= mesh.get_last_fault_time(probe.source, probe.target) + kConvergenceLimit &&
+      !splits_.is_in_healed_split(probe.source, probe.target) &&
       !is_path_affected(probe.source, probe.target) && !is_path_affected(probe.target, probe.source);
   const std::pair ends(probe.source, probe.target);
   if (!is_unaffected_after_fault) answer_times_.erase(ends);

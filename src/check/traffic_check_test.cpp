@@ -103,8 +103,8 @@ TEST_F(TrafficTest, OutageEndsWhenTheFlowRecovers) {
   apply_to_node(10s, OperationKind::kPause, 1);
   apply_to_node(11s, OperationKind::kResume, 1);
   add_entry(12s, FlowEntry{0, 100, 0});
-  add_entry(20s, FlowEntry{0, 100, 100});
-  finish_run(25s);
+  add_entry(35s, FlowEntry{0, 100, 100});
+  finish_run(40s);
   expect_violation(get_promise("traffic_continuity"), "lost 100 of 200");
 }
 
@@ -115,6 +115,18 @@ TEST_F(TrafficTest, DeliveryThroughAKilledNodeIsNoRecovery) {
   add_entry(20s, RouteEntry{1, get_initial_locator(5).to_ipv6(), false});
   add_entry(20s, FlowEntry{0, 100, 100});
   finish_run(25s);
+  expect_pass();
+}
+
+TEST_F(TrafficTest, LossOfAnInheritedLocatorIsOutage) {
+  apply_to_node(4s, OperationKind::kKill, 5);
+  add_entry(8s, RouteEntry{0, get_initial_locator(5).to_ipv6(), false});
+  apply_to_node(30s, OperationKind::kStart, 5);
+  add_routes(31s, 5, get_initial_locator(5));
+  add_entry(32s, FlowEntry{0, 100, 0});
+  remove_locator(40s, 5, get_initial_locator(5));
+  add_entry(40s, FlowEntry{0, 100, 100});
+  finish_run(45s);
   expect_pass();
 }
 
