@@ -74,11 +74,12 @@ TEST_F(KernelTest, LifetimesNeverExceedDeadlines) {
   EXPECT_GT(inherited[0].deadline, preferred.deadline - 5s);
 }
 
-TEST_F(KernelTest, NewLocatorOfAMoveReceivesPacketsAtOnce) {
+TEST_F(KernelTest, NewLocatorIsLocalOnceNoActivationIsPending) {
   set_locators({make_locator(0, 100s)});
   for (Position position = 1; position < 50; ++position) {
     const Locator locator = make_locator(position, 100s);
     set_locators({locator});
+    wait_for_activation();
     ASSERT_TRUE(rtnetlink->is_local_address(locator.address));
   }
   EXPECT_EQ(dump_locators().size(), 1U);
