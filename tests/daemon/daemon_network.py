@@ -42,10 +42,16 @@ def wait_until_settled(hosts, timeout_s=30):
     wait_until(lambda: is_settled(hosts), timeout_s)
 
 
+def wait_for_tunnels(hosts):
+    """A daemon postpones its tunnel for up to 66 s while other namespaces contend for the RTNL lock."""
+    wait_until(lambda: not any(host.get_report("status")["is_tunnel_postponed"] for host in hosts), 70)
+
+
 def start_mesh(hosts, *flags):
     for host in hosts:
         host.start_daemon(*flags)
     wait_until_settled(hosts)
+    wait_for_tunnels(hosts)
 
 
 def generate_key():

@@ -6,7 +6,7 @@ import subprocess
 import time
 
 import pytest
-from daemon_network import start_mesh, wait_until, wait_until_settled
+from daemon_network import start_mesh, wait_for_tunnels, wait_until, wait_until_settled
 
 
 def get_stable_address(host):
@@ -124,6 +124,7 @@ def test_clone_gets_its_own_stable_address_and_keeps_it(network):
     address = get_stable_address(original)
     shutil.copy(original.state_directory / "state", clone.state_directory)
     clone.start_daemon()
+    wait_for_tunnels([clone])
     assert address in wait_until(lambda: clone.get_events("clone_detected"))[0]
     new_address = get_stable_address(clone)
     assert get_stable_address(original) == address != new_address

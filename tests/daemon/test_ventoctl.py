@@ -111,7 +111,6 @@ def test_stuck_clients_stall_neither_routing_nor_other_clients(network):
 
 def test_doctor_finds_local_faults(pair):
     host = pair[0]
-    wait_until(lambda: not host.get_report("status")["is_tunnel_postponed"], timeout_s=70)
     assert {row["result"] for row in host.get_report("doctor")} == {"ok"}
     assert host.run_ventoctl("doctor").returncode == 0
     host.add_firewall_rule("forward", "policy drop")

@@ -32,6 +32,27 @@ class StaticChain(Daemon):
         return ["sh", "-ec", "; ".join([*commands, "exec sleep infinity"])]
 
 
+def wait_until_addresses_are_local(mesh):
+    """The kernel activates a new address from a work queue, which other namespaces can delay by seconds."""
+
+    def has_all_local_routes(node):
+        def list_lines(arguments):
+            return mesh.run_process(node, ["ip", "-6", "-oneline", *arguments.split()]).stdout.splitlines()
+
+        return len(list_lines("route show table local type local")) == len(list_lines("address"))
+
+    assert mesh.wait_until(lambda: all(map(has_all_local_routes, mesh.scenario.nodes)), 60)
+
+
+def wait_until_ready(mesh):
+    assert mesh.wait_until_settled()
+    wait_until_addresses_are_local(mesh)
+
+
+def can_cross_middle_node(mesh):
+    return mesh.run_process(0, ["ping", "-c1", "-W1", str(get_address(2))]).returncode == 0
+
+
 def create_chain(node_count, first_link=None, **fields):
     links = [{"source": node, "target": node + 1} for node in range(node_count - 1)]
     links[0].update(first_link or {})

@@ -4,7 +4,7 @@ import socket
 import time
 
 import pytest
-from lab_fixtures import StaticChain, create_chain, get_address, read_lines
+from lab_fixtures import StaticChain, create_chain, get_address, read_lines, wait_until_ready
 from vento_lab import LabError, Mesh, Operation, parse_scenario
 
 PORT = 9000
@@ -44,7 +44,7 @@ def has_carrier(mesh, node):
 def test_tcp_transfer_is_intact_and_bounded_by_rate_and_delay():
     content = bytes(range(256)) * 100
     with create_pair(rate_kbit=256, delay_ms=100) as mesh:
-        assert mesh.wait_until_settled()
+        wait_until_ready(mesh)
         with open_socket(mesh, 0, socket.SOCK_STREAM) as client, open_socket(
             mesh, 1, socket.SOCK_STREAM
         ) as server:
@@ -65,11 +65,13 @@ def test_tcp_transfer_is_intact_and_bounded_by_rate_and_delay():
 )
 def test_probabilistic_attribute_is_applied(attribute, expected_count):
     with create_pair(**{attribute: 100}) as mesh:
+        wait_until_ready(mesh)
         assert count_multicast_deliveries(mesh, 0) == expected_count
 
 
 def test_link_cut_is_silent_and_can_be_one_way():
     with create_pair() as mesh:
+        wait_until_ready(mesh)
         for operation, expected_counts in [
             (Operation("link_cut", links=[(1, 0)], one_way=True), [5, 0]),
             (Operation("link_cut", links=[(0, 1)]), [0, 0]),
@@ -95,7 +97,7 @@ def test_operation_on_a_direct_link_names_the_remedy():
 
 def test_control_bytes_include_headers_and_exclude_probes():
     with create_pair(rate_kbit=10_000) as mesh:
-        assert mesh.wait_until_settled()
+        wait_until_ready(mesh)
         assert count_multicast_deliveries(mesh, 0, packet_count=10) == 10
         mesh.finish_record()
         lines = read_lines(mesh.record.path, "control")

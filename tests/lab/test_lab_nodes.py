@@ -4,19 +4,16 @@ import signal
 from pathlib import Path
 
 import pytest
-from lab_fixtures import StaticChain, create_chain, get_address
+from lab_fixtures import StaticChain, can_cross_middle_node, create_chain, wait_until_ready
 from vento_lab import Mesh, Operation, parse_scenario
 
 
 @pytest.fixture
 def mesh():
     with Mesh(parse_scenario(create_chain(3)), StaticChain(3)) as mesh:
-        assert mesh.wait_until_settled()
+        wait_until_ready(mesh)
+        assert mesh.wait_until(lambda: can_cross_middle_node(mesh), 20)
         yield mesh
-
-
-def can_cross_middle_node(mesh):
-    return mesh.run_process(0, ["ping", "-c1", "-W1", str(get_address(2))]).returncode == 0
 
 
 @pytest.mark.parametrize(("name", "signal_number"), [("stop", signal.SIGTERM), ("kill", signal.SIGKILL)])

@@ -3,7 +3,15 @@
 import json
 
 import pytest
-from lab_fixtures import StaticChain, create_chain, get_address, read_lines
+from lab_fixtures import (
+    StaticChain,
+    can_cross_middle_node,
+    create_chain,
+    get_address,
+    read_lines,
+    wait_until_addresses_are_local,
+    wait_until_ready,
+)
 from vento_lab import Mesh, parse_scenario
 from vento_lab.verdict import check_records
 
@@ -14,8 +22,11 @@ TARGET_ADDRESS = get_address(2)
 def mesh():
     scenario = parse_scenario(create_chain(3, flows=[{"source": 0, "target": 2, "rate_pps": 500}]))
     with Mesh(scenario, StaticChain(3)) as mesh:
-        assert mesh.wait_until_settled()
+        wait_until_ready(mesh)
+        assert mesh.wait_until(lambda: can_cross_middle_node(mesh), 20)
         mesh.observer.mark_time_zero()
+        # Loss before the first delivery of a flow counts as outage.
+        mesh.wait_until(lambda: False, 1)
         yield mesh
 
 
@@ -59,7 +70,9 @@ def test_loss_that_the_routes_do_not_show(mesh):
 def test_flows_and_mover_probes_follow_a_renumbering(mesh):
     run_ip(mesh, 0, "route add fd76::99 via fe80::2 dev mesh0")
     run_ip(mesh, 1, "route add fd76::99 via fe80::3 dev mesh1")
-    run_ip(mesh, 2, "address add fd76::99 dev lo")
+    run_ip(mesh, 2, "address add fd76::99 dev lo preferred_lft 0")
+    wait_until_addresses_are_local(mesh)
+    run_ip(mesh, 2, "address change fd76::99 dev lo preferred_lft forever")
     run_ip(mesh, 2, f"address change {TARGET_ADDRESS} dev lo preferred_lft 0")
     run_ip(mesh, 2, f"address delete {TARGET_ADDRESS}/128 dev lo")
     _, report = create_report(mesh)
