@@ -132,8 +132,9 @@ def read_record(directory):
             entries.append(entry)
     entries.sort(key=lambda entry: entry["t"])
     origin = next(entry["t"] for entry in entries if entry["type"] == "operation")
-    while entries[-1]["type"] != "end":
-        entries.pop()
+    end = next(entry["t"] for entry in entries if entry["type"] == "end")
+    # A stall is recorded when it is over, which may be after the end.
+    entries = [entry for entry in entries if entry["t"] - entry.get("duration_s", 0) <= end]
     for entry in entries:
-        entry["t"] -= origin
+        entry["t"] = min(entry["t"], end) - origin
     return json.loads((directory / "plan.json").read_text()), entries
