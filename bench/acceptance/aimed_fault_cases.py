@@ -20,6 +20,7 @@ _OUTAGES_S = (_SETTINGS.lease_s + 5, _SETTINGS.lease_s + 40)
 # Makes a step of a move last longer than the lab takes to react to it.
 _LINK_DELAY_MS = 4
 _PATH_ATTEMPT_COUNT = 10
+_MERGE_ATTEMPT_COUNT = 2
 _AIM_STEP_S = 0.002
 _STEPS = ("commit", "attach", "announce", "confirm", "drain")
 
@@ -32,7 +33,7 @@ class _FaultInjector:
         neighbors = self._random.choices(routers, k=max(80, trial.node_count // 4))
         self._newcomers = {add_newcomer(scenario, neighbor): neighbor for neighbor in neighbors}
         self._bridges: list[tuple[NodePair, list[int]]] = []
-        for _ in _REPAIRS:
+        for _ in range(_MERGE_ATTEMPT_COUNT * len(_REPAIRS)):
             island = add_chain(scenario, max(4, trial.node_count // 50))
             bridge = add_link(scenario, self._random.choice(routers), island[0], up=False, rate_kbit=256)
             self._bridges.append((bridge, island))
@@ -41,15 +42,24 @@ class _FaultInjector:
         self._graph = build_graph(scenario, excluded_links=[bridge for bridge, _ in self._bridges])
         self.run = trial.start_run(scenario, _SETTINGS)
         self._outages_s = _OUTAGES_S[:1] if trial.is_quick else _OUTAGES_S
-        # The time and the operation that end each fault, by victim.
+        # The time and the operation that end each fault, by target.
         self._repairs: dict[int, tuple[float, Operation]] = {}
 
     def inject_into_merge(self, fault: str) -> bool:
+        """An earlier outage may isolate the router, so that the island does not move. A retry has none."""
+        for _ in range(_MERGE_ATTEMPT_COUNT):
+            if self._try_next_bridge(fault):
+                return True
+            self.run.wait_until(self.apply_due_repairs, 2 * max(_OUTAGES_S))
+            self.run.wait_until_settled()
+        return False
+
+    def _try_next_bridge(self, fault: str) -> bool:
         bridge, island = self._bridges.pop()
-        victim = self._random.choice([node for node in bridge if node not in self._repairs])
+        target = self._random.choice([node for node in bridge if node not in self._repairs])
         operation = Operation("link_up", links=[bridge])
         step = self._provoke_step(operation, lambda step: step.reason == "merge" and step.node in island, 90)
-        return step is not None and self._inject_fault(fault, victim, [bridge])
+        return step is not None and self._inject_fault(fault, target, [bridge])
 
     def inject_into_path(self, role: str, fault: str) -> bool:
         """Starts newcomers next to the fullest groups until one of them makes another node move."""
@@ -69,17 +79,17 @@ class _FaultInjector:
             )
             if step is not None:
                 coordinator = view.coordinators[self._random.choice([full_group, step.destination])]
-                victim = {"coordinator": coordinator, "mover": step.node, "beneficiary": newcomer}[role]
-                if self._inject_fault(fault, victim):
+                target = {"coordinator": coordinator, "mover": step.node, "beneficiary": newcomer}[role]
+                if self._inject_fault(fault, target):
                     return True
         return False
 
     def apply_due_repairs(self) -> bool:
         """Returns whether no fault remains."""
-        for victim, (time_s, operation) in list(self._repairs.items()):
+        for target, (time_s, operation) in list(self._repairs.items()):
             if self.run.get_time() >= time_s:
                 self.run.apply_operation(operation)
-                del self._repairs[victim]
+                del self._repairs[target]
         return not self._repairs
 
     def _provoke_step(
@@ -103,16 +113,16 @@ class _FaultInjector:
             steps.clear()
         return None
 
-    def _inject_fault(self, fault: str, victim: int, bridges: Sequence[NodePair] = ()) -> bool:
-        if victim in self._repairs:
+    def _inject_fault(self, fault: str, target: int, bridges: Sequence[NodePair] = ()) -> bool:
+        if target in self._repairs:
             return False
-        links = [*bridges, *((victim, peer) for peer in self._graph[victim])]
+        links = [*bridges, *((target, peer) for peer in self._graph[target])]
         operation, repair = (
-            Operation(name, links=links) if fault == "link_cut" else Operation(name, [victim])
+            Operation(name, links=links) if fault == "link_cut" else Operation(name, [target])
             for name in (fault, _REPAIRS[fault])
         )
         self.run.apply_operation(operation)
-        self._repairs[victim] = (self.run.get_time() + self._random.choice(self._outages_s), repair)
+        self._repairs[target] = (self.run.get_time() + self._random.choice(self._outages_s), repair)
         return True
 
 

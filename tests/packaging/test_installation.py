@@ -49,7 +49,8 @@ def test_cmake_install_from_a_clone_runs_a_merge(tmp_path):
     clone, prefix = tmp_path / "clone", tmp_path / "install prefix"
     run_command("git", "clone", REPOSITORY.as_uri(), clone)
     run_command("cmake", "-B", "build", "-G", "Ninja", "-DBUILD_TESTING=OFF", cwd=clone)
-    run_command("cmake", "--build", "build", cwd=clone)
+    # The compilers use every core, and must not starve the daemons of concurrent tests.
+    run_command("nice", "-n19", "cmake", "--build", "build", cwd=clone)
     run_command("cmake", "--install", "build", "--prefix", prefix, cwd=clone)
     clone.rename(tmp_path / "moved")
     assert f'ExecStart="{prefix}/bin/ventod"' in (prefix / "lib/systemd/system/ventod.service").read_text()
