@@ -7,7 +7,6 @@ namespace {
 
 /// Node counts are scaled, because a child's count is divided among its own children.
 constexpr std::uint64_t kWeightScale = 1024;
-constexpr Duration kExclusionTime = 5 * kVoterTimeout;
 
 }  // namespace
 
@@ -25,7 +24,14 @@ void VoterManager::update_selection(const Membership& group) {
                                }) > 0;
   const std::uint64_t route_version =
       group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
-  if (std::exchange(route_version_, route_version) != route_version || exclusion_ended) {
+  const bool have_routes_changed = std::exchange(route_version_, route_version) != route_version;
+  // A connectivity identity declines every invitation, so an unchanged group asks it less and less often.
+  if (exclusion_ended) exclusion_time_ = std::min(4 * exclusion_time_, kMaxExclusionTime);
+  if (have_routes_changed) {
+    exclusion_time_ = kMinExclusionTime;
+    for (auto& [node, end] : excluded_nodes_) end = std::min(end, context_.schedule_pass(kMinExclusionTime));
+  }
+  if (have_routes_changed || exclusion_ended) {
     if (rebalance_time_ == kNever) rebalance_limit_ = context_.now + 2 * kRebalanceDelay;
     rebalance_time_ = std::min(context_.now + kRebalanceDelay, rebalance_limit_);
     needs_selection_ |= selected_paths_.size() < kMaxVoters;
@@ -39,7 +45,7 @@ void VoterManager::update_selection(const Membership& group) {
             ? VoterState::from_value(route->value).is_departing
             : absence_timer.has_lasted(
                   context_, contains(replica_.get_voters(), node) ? kVoterTimeout : kRequestTimeout)) {
-      excluded_nodes_[node] = context_.schedule_pass(kExclusionTime);
+      excluded_nodes_[node] = context_.schedule_pass(exclusion_time_);
       needs_selection_ = true;
       if (route != nullptr) next_selection_ = {};
     }
@@ -87,7 +93,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   std::vector<Incarnation> incumbents;
   for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
     if (VoterState::from_value(route->value).is_departing) {
-      excluded_nodes_[route->destination.id] = context_.schedule_pass(kExclusionTime);
+      excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_);
     } else {
       excluded_nodes_.erase(route->destination.id);
       tree.add_path(route->path, 0);
@@ -174,7 +180,7 @@ void VoterManager::dismiss_former_voters(const RouteScope& routes) {
   std::erase_if(learners_, [&](Incarnation node) {
     if (!is_former(node)) return contains(replica_.get_voters(), node);
     replica_.dismiss_learner(node);
-    next_dismissal_ = context_.now + kMaxRetryInterval;
+    if (next_dismissal_ <= context_.now) next_dismissal_ = context_.now + kMaxRetryInterval;
     return true;
   });
   // A node that missed its dismissal still announces itself.

@@ -67,6 +67,9 @@ inline constexpr Duration kElectionDelay = 250ms;
 inline constexpr Duration kElectionRankDelay = 100ms;
 inline constexpr Duration kVoterTimeout = 1s;
 inline constexpr Duration kVoterSelectionInterval = 200ms;
+/// How long a node that declined a seat, or did not answer, is not invited again.
+inline constexpr Duration kMinExclusionTime = 5s;
+inline constexpr Duration kMaxExclusionTime = 1h;
 /// Voters are moved towards the center of a group once its routes have been unchanged for this long.
 inline constexpr Duration kRebalanceDelay = 1500ms;
 /// How long a former voter remembers its votes; far longer than any message stays in transit.
