@@ -222,19 +222,27 @@ void GroupSet::originate_routes() {
   origins.reserve(memberships_.size() + kMaxBindings);
   add_origins(own_state_, context_.self, 0, 0, 0);
   for (const auto& [id, group] : memberships_) {
-    for (const Prefix& locator : inherited_locators_) {
-      if (group.has_locator_prefix(locator))
-        origins.emplace_back(id, Route{{DestinationKind::kChild, locator.get_position(0)}, 0, context_.self});
-    }
     if (group.is_ready)
       add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
                   group.hop_limit);
+  }
+  for (const auto& [id, group] : memberships_) {
+    for (const Prefix& locator : inherited_locators_) {
+      // Above level 1 this is a last resort, for a child whose members all restarted and have only inherited
+      // routes.
+      if (group.contains_locator(locator))
+        origins.emplace_back(id, Route{{DestinationKind::kChild, locator.get_position(group.level - 1)},
+                                       group.level == 1 ? 0 : 2 * kFailedGroupCost,
+                                       context_.self});
+    }
   }
   std::vector<Route> selected;
   const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
     selected.clear();
     for (const auto& [parent, route] : origins) {
-      if (parent == scope) selected.push_back(route);
+      if (parent == scope &&
+          std::ranges::find(selected, route.destination, &Route::destination) == selected.end())
+        selected.push_back(route);
     }
     return selected;
   };
@@ -296,6 +304,13 @@ std::vector<const Membership*> GroupSet::list_ancestors(const Membership& group)
     }
   }
   return ancestors;
+}
+
+Membership* GroupSet::find_root(GroupId id) {
+  Membership* group = find_group(id);
+  if (group == nullptr || group->view.holder.bindings.empty()) return group;
+  const Membership* parent = find_parent(group->view.holder.bindings.front(), group->level);
+  return parent != nullptr ? find_root(parent->id) : group;
 }
 
 const Membership* GroupSet::find_former_root(const Membership& parent) const {

@@ -49,10 +49,13 @@ struct Membership {
   ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
+  [[nodiscard]] bool contains_locator(const Prefix& locator) const {
+    return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
+           addresses.end();
+  }
   /// Returns whether this is the level-1 group of `locator`.
   [[nodiscard]] bool has_locator_prefix(const Prefix& locator) const {
-    return level == 1 &&
-           std::ranges::find(addresses, locator.get_ancestor(1), &GroupAddress::prefix) != addresses.end();
+    return level == 1 && contains_locator(locator);
   }
 };
 
@@ -110,6 +113,8 @@ class GroupSet {
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
   /// Returns `group` and the groups above it along all bindings that are not dropped.
   [[nodiscard]] std::vector<const Membership*> list_ancestors(const Membership& group) const;
+  /// Returns the highest known group above `id` along preferred bindings, or null if the node is not in `id`.
+  Membership* find_root(GroupId id);
   /// Returns the child above which `parent` was founded, if this node is in it and it is still there, or
   /// null.
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;

@@ -210,8 +210,7 @@ void Mover::poll_announcement() {
 
 bool Mover::notify_old_network(const Binding& binding) {
   const auto find_root = [&](const Binding& slot) {
-    const Membership* group = groups_.find_group(slot.is_root() ? holder_.id : slot.parent);
-    return group != nullptr ? groups_.find_group(groups_.list_ancestors(*group).back()->id) : nullptr;
+    return groups_.find_root(slot.is_root() ? holder_.id : slot.parent);
   };
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   Membership* old_root = active != nullptr ? find_root(*active) : nullptr;

@@ -21,16 +21,15 @@ void Bootstrap::poll() {
       return group.second.has_locator_prefix(to_prefix(locator));
     });
     return is_replaced || context_.has_reached(locator.deadline) ||
-           (!is_routed && contact_time_ != kNever &&
+           (!is_routed && groups_.get_own_state().bindings.empty() && contact_time_ != kNever &&
             context_.has_reached(contact_time_ + kStaleRouteLifetime));
   });
   std::vector<Prefix> prefixes(inherited_locators_.size());
   std::ranges::transform(inherited_locators_, prefixes.begin(), to_prefix);
-  // The group of an inherited locator has to route it until a new locator works.
+  // The groups of an inherited locator have to route it until a new locator works.
   for (auto& [id, group] : groups_.get_memberships()) {
     for (const Prefix& locator : prefixes) {
-      if (contact_time_ != kNever && group.has_locator_prefix(locator))
-        group.pinned_until = std::max(group.pinned_until, contact_time_ + kMoveTimeout);
+      if (group.contains_locator(locator)) groups_.attach_group(id, group.level, kGrantPinTime);
     }
   }
   groups_.set_inherited_locators(std::move(prefixes));
