@@ -90,6 +90,10 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   PathTree tree(context_.self);
   std::map<std::size_t, Endpoint> endpoints;
   add_children(group, 0, tree, endpoints);
+  // Every other cost includes this node's link, so a node behind a slow link would take itself for the
+  // nearest.
+  if (const auto& peers = group.routes.get_peers(); peers.size() == 1)
+    endpoints[0].cost = 2 * peers.begin()->second.link_cost;
   std::vector<Incarnation> incumbents;
   for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
     if (VoterState::from_value(route->value).is_departing) {

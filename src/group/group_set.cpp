@@ -225,8 +225,6 @@ void GroupSet::originate_routes() {
     if (group.is_ready)
       add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
                   group.hop_limit);
-  }
-  for (const auto& [id, group] : memberships_) {
     for (const Prefix& locator : inherited_locators_) {
       // Above level 1 this is a last resort, for a child whose members all restarted and have only inherited
       // routes.
@@ -236,6 +234,10 @@ void GroupSet::originate_routes() {
                                        context_.self});
     }
   }
+  // Of several origins for one destination, the cheapest counts.
+  std::ranges::sort(origins, {}, [](const auto& origin) {
+    return std::tuple(origin.second.cost, origin.second.destination, ~origin.second.value);
+  });
   std::vector<Route> selected;
   const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
     selected.clear();

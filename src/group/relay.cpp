@@ -49,7 +49,9 @@ void Relay::forward_envelope(Envelope envelope) {
   std::uint64_t replacement_key = envelope.replacement_key;
   if (envelope.type == MessageType::kDirectorySearch)
     replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches};
-  links_.send_message(cheapest->second, is_directory ? Priority::kDirectory : Priority::kControl,
+  // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
+  const bool is_probe = envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
+  links_.send_message(cheapest->second, is_directory || is_probe ? Priority::kDirectory : Priority::kControl,
                       encode_message(envelope), replacement_key);
 }
 

@@ -89,7 +89,10 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
       const auto known = identity.peers.find(peer.first);
       return known == identity.peers.end() || known->second != peer.second.handle;
     });
-    if (must_stay || has_new_peer || context_.has_reached(identity.deadline)) cancel_attempt(identity);
+    const bool has_timed_out = context_.has_reached(identity.deadline);
+    if (has_timed_out)
+      identity.timeout_factor = std::min(2 * identity.timeout_factor, kMaxProbeTimeoutFactor);
+    if (must_stay || has_new_peer || has_timed_out) cancel_attempt(identity);
   }
   if (must_stay) return false;
   if (routes.get_peers().size() <= 1) return true;
@@ -99,7 +102,7 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
     start_probes(group, identity);
   } else if (identity.state == State::kRetiring && identity.pending_nonces.empty()) {
     identity.state = State::kDraining;
-    identity.deadline = context_.schedule_pass(kRerouteTimeout);
+    identity.deadline = context_.schedule_pass(identity.timeout_factor * kRerouteTimeout);
   }
   return identity.state == State::kDraining &&
          std::ranges::all_of(std::array{DestinationKind::kChild, DestinationKind::kVoter},
@@ -116,7 +119,7 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
   if (std::ranges::any_of(candidates, [&](const Route& route) { return route.path.back() != anchor; }))
     return;
   identity.state = State::kRetiring;
-  identity.deadline = context_.schedule_pass(kProbeTimeout);
+  identity.deadline = context_.schedule_pass(identity.timeout_factor * kProbeTimeout);
   identity.peers.clear();
   for (const auto& [neighbor, peer] : group.routes.get_peers()) identity.peers[neighbor] = peer.handle;
   for (const Route& route : candidates) {

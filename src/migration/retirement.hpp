@@ -63,6 +63,8 @@ class Retirement {
     Instant solicit_time{};
     Duration retry_interval = kRetryInterval / 2;
     Duration solicit_interval = kMinSolicitInterval;
+    /// Doubles with each timeout, or a congested link would make every reply arrive too late.
+    int timeout_factor = 1;
     ConditionTimer empty_timer;
   };
 

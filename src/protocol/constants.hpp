@@ -128,6 +128,7 @@ inline constexpr Duration kGrantPinTime = 1s;
 inline constexpr Duration kLinkLossPinTime = 6s;
 inline constexpr Duration kProbeTimeout = 2s;
 inline constexpr Duration kRerouteTimeout = 3s;
+inline constexpr int kMaxProbeTimeoutFactor = 8;
 inline constexpr Duration kMinSolicitInterval = 3s;
 inline constexpr Duration kMaxSolicitInterval = 30s;
 inline constexpr Duration kSolicitDuration = 1s;
