@@ -52,7 +52,7 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
     election_timer_.reset();
     last_quorum_time_ = context_.now;
     election_backoff_ =
-        context_.random.add_jitter(std::min(2 * election_backoff_ + kVoterTimeout, kRequestTimeout));
+        context_.random.add_jitter(std::min(2 * election_backoff_ + kVoterTimeout, 2 * kRequestTimeout));
   }
   const bool has_leader =
       replica_.get_role() == Replica::Role::kLeader || coordinator_term == replica_.get_term();

@@ -115,9 +115,13 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
 
 void Retirement::start_probes(const Membership& group, Identity& identity) {
   const auto candidates = group.routes.get_candidates(kAnchorDestination);
-  const Incarnation anchor = candidates.front().path.back();
-  if (std::ranges::any_of(candidates, [&](const Route& route) { return route.path.back() != anchor; }))
-    return;
+  // Any node that all paths share connects the peers, so the probes end where the paths join.
+  const Path& first_path = candidates.front().path;
+  const auto junction = std::ranges::find_if(first_path, [&](Incarnation node) {
+    return std::ranges::all_of(candidates, [&](const Route& route) { return contains(route.path, node); });
+  });
+  const auto has_other_anchor = [&](const Route& route) { return route.path.back() != first_path.back(); };
+  if (std::ranges::any_of(candidates, has_other_anchor)) return;
   identity.state = State::kRetiring;
   identity.deadline = context_.schedule_pass(identity.timeout_factor * kProbeTimeout);
   identity.peers.clear();
@@ -125,7 +129,10 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
   for (const Route& route : candidates) {
     const std::uint64_t nonce = *identity.pending_nonces.insert(context_.random.draw_id()).first;
     relay_.send_message({route.path.front()},
-                        Probe{group.id, nonce, {route.path.begin() + 1, route.path.end()}, {context_.self}});
+                        Probe{group.id,
+                              nonce,
+                              {route.path.begin() + 1, std::ranges::find(route.path, *junction) + 1},
+                              {context_.self}});
   }
 }
 

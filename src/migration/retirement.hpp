@@ -1,10 +1,11 @@
 // Ends the memberships that a node keeps only for the connectivity of a group, on fresh evidence.
 //
-//   kNeeded    The node adds a penalty to the anchor route, so its peers avoid it wherever they can.
-//              When all of them do, the map suggests that the identity is redundant.
-//   kRetiring  The node is marked and relays no probe. Its own probe goes through each peer to the anchor,
-//              inside the group. A new peer voids the attempt, and so does the probe of a lower ID.
-//   kDraining  All probes returned. The node advertises a high cost and leaves once its peers have rerouted.
+//   kNeeded    The node adds a penalty to the anchor route, so its peers avoid it wherever they can. When
+//              all of them do, the map suggests that the identity is redundant.
+//   kRetiring  The node is marked and relays no probe. Its own probes follow each peer's path towards the
+//              anchor, up to the first node on all of them. A new peer voids the attempt, and so does the
+//              probe of a node with a lower ID.
+//   kDraining  All probes returned. The node advertises a high cost and leaves once no peer routes via it.
 //
 // Marking precedes probing, so of two identities that are each other's only bypass at most one retires.
 #pragma once
@@ -26,6 +27,12 @@ struct Probe {
 
   [[nodiscard]] bool is_valid() const {
     return !return_path.empty() && return_path.size() <= kMaxPathLength + 1;
+  }
+  /// A probe replaces that of an earlier attempt along the same path.
+  [[nodiscard]] std::uint64_t get_subject() const {
+    std::uint64_t subject = group;
+    for (const Incarnation node : return_path) subject = 31 * subject + node;
+    return subject;
   }
   VENTO_FIELDS(group, nonce, remaining_path, return_path)
 };
