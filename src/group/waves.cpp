@@ -2,9 +2,10 @@
 
 namespace vento {
 
-WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group) {
+WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group, HolderId holder,
+                         Position position) {
   const WaveId id = context_.random.draw_id();
-  handle_batch(0, {.requests = {{id, group, kind, required_group}}});
+  handle_batch(0, {.requests = {{id, group, kind, required_group, holder, position}}});
   context_.request_pass();
   return id;
 }
@@ -93,6 +94,11 @@ void Waves::poll() {
 
 bool Waves::can_forward(const WaveRequest& request) const {
   const Membership* required = groups_.find_group(request.required_group);
+  // A route to the previous holder of the position may still be preferred to the new one.
+  if (required != nullptr && request.holder != 0) {
+    const Route* route = required->routes.find_route({DestinationKind::kChild, request.position});
+    if (route == nullptr || route->value != request.holder) return false;
+  }
   return required == nullptr ||
          std::ranges::all_of(groups_.list_ancestors(*required), [&](const Membership* group) {
            return group->is_ready ||

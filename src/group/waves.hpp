@@ -44,7 +44,11 @@ struct WaveRequest {
   WaveKind kind{};
   GroupId required_group = 0;
 
-  VENTO_FIELDS(id, group, kind, required_group)
+  /// If set, each member also waits until its route to `position` of `required_group` leads to this holder.
+  HolderId holder = 0;
+  Position position = 0;
+
+  VENTO_FIELDS(id, group, kind, required_group, holder, position)
 };
 
 struct WaveResult {
@@ -67,7 +71,8 @@ class Waves {
   Waves(Context& context, LinkLayer& links, const GroupSet& groups, const NodeSummary& own_summary)
       : context_(context), links_(links), groups_(groups), own_summary_(own_summary) {}
 
-  WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0);
+  WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
+                    Position position = 0);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
 

@@ -282,8 +282,13 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
     const auto result = waves_.take_result(wave_);
     if (!result || !result->has_failed) return result.has_value();
   }
-  wave_ = waves_.start_wave(group, state_ == State::kSwitch ? WaveKind::kSwitch : WaveKind::kBarrier,
-                            required_group);
+  if (state_ == State::kConfirm) {
+    wave_ = waves_.start_wave(group, WaveKind::kBarrier, required_group, holder_.id,
+                              holder_.state.find_binding(BindingState::kAnnounced)->position);
+  } else {
+    wave_ = waves_.start_wave(group, state_ == State::kSwitch ? WaveKind::kSwitch : WaveKind::kBarrier,
+                              required_group);
+  }
   return false;
 }
 
