@@ -31,6 +31,9 @@ class MeshView:
         self._locators: defaultdict[int, dict[str, bool]] = defaultdict(dict)
         # When a daemon last installed or reclaimed a locator, by node and locator.
         self.claim_times: dict[tuple[int, str], float] = {}
+        # When each node was first started by an operation, and first had a locator in its kernel.
+        self.start_times: dict[int, float] = {}
+        self.join_times: dict[int, float] = {}
         # The groups that the connectivity identities of each node support.
         self.supported_groups: defaultdict[int, set[str]] = defaultdict(set)
         self.coordinators: dict[str, int] = {}
@@ -77,7 +80,11 @@ class MeshView:
                     self.supported_groups[node].clear()
                     if line["op"] == "power_off":
                         self._locators[node].clear()
+            case "operation" if line["op"] == "start":
+                for node in line["nodes"]:
+                    self.start_times.setdefault(node, line["t"])
             case "address" if line["present"]:
+                self.join_times.setdefault(node, line["t"])
                 self._locators[node][line["address"]] = line["preferred"]
             case "address":
                 self._locators[node].pop(line["address"], None)

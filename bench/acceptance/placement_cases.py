@@ -23,6 +23,19 @@ def _fit_group_sizes(capacity: float) -> list[int]:
     return [*sizes, math.ceil(capacity / math.prod(sizes))]
 
 
+def measure_joins(trial: Trial, run: Run, scenario: Document, max_latency_target: str = "") -> None:
+    """Covers the nodes that `scenario` starts late. The report also counts the lab's start batches."""
+    nodes = [node["id"] for node in scenario["nodes"] if not node["up"]]
+    view = run.view
+    latencies = sorted(
+        view.join_times[node] - view.start_times[node] for node in nodes if node in view.join_times
+    )
+    trial.add_measurement("join_count", len(latencies), f"= {len(nodes)}")
+    for name, share, target in (("p50", 0.5, ""), ("p99", 0.99, ""), ("max", 1, max_latency_target)):
+        latency_s = latencies[math.ceil(share * len(latencies)) - 1] if latencies else None
+        trial.add_measurement(f"join_latency_{name}_s", latency_s, target, needs_full_size=True)
+
+
 def _play_crowd(
     trial: Trial, node_count: int, hub_count: int, settings: Settings, shape: str = "hubs"
 ) -> tuple[Run, Document]:
@@ -36,16 +49,14 @@ def _play_crowd(
     run = trial.start_run(scenario, settings)
     run.play_events(scenario)
     report = trial.finish_run(run)
-    trial.add_measurement("join_count", report["join_count"], f"= {crowd_size}")
-    for name in ("join_latency_p50_s", "join_latency_p99_s", "join_latency_max_s", "mover_probe_count"):
-        trial.add_measurement(name, report[name])
+    measure_joins(trial, run, scenario)
+    trial.add_measurement("mover_probe_count", report["mover_probe_count"])
     trial.add_measurement("mover_probe_failure_count", report["mover_probe_failure_count"], "= 0")
     trial.add_measurement("worst_flow_loss_percent", report["worst_flow_loss_percent"], "< 0.1")
     packet_count = min(flow["migration_sent_count"] for flow in report["flows"])
     trial.add_measurement("packets_per_flow_during_moves", packet_count, ">= 1000", needs_full_size=True)
-    report["start_interval_s"] = (
-        report["last_event_s"] - report["time_zero_s"] - scenario["events"][0]["at_s"]
-    )
+    first_start_s = run.view.start_times[scenario["events"][0]["nodes"][0]]
+    report["start_interval_s"] = report["last_event_s"] - first_start_s
     trial.add_measurement("start_interval_s", report["start_interval_s"])
     return run, report
 
@@ -69,11 +80,15 @@ def run_nearly_full_crowd(trial: Trial, hub_count: int, shape: str = "hubs") -> 
     trial.add_measurement("occupancy_percent", 100 * report["node_count"] / math.prod(sizes))
     trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
     trial.add_measurement("group_move_level_count", _count_group_move_levels(run))
-    trial.add_measurement("migration_path_count", report["migration_path_count"], ">= 1")
+    path_lengths = [event["value"] for event in run.view.list_events("migration_path")]
+    trial.add_measurement("migration_path_count", len(path_lengths), ">= 1")
     # Hubs make most groups adjacent, so only a graph of large diameter forces long paths.
-    length_target = ">= 3" if shape == "rooftops" else ""
-    for name, target in (("max_migration_path_length", length_target), ("migration_conflict_count", ">= 1")):
-        trial.add_measurement(name, report[name], target, needs_full_size=True)
+    target = ">= 3" if shape == "rooftops" else ""
+    trial.add_measurement(
+        "max_migration_path_length", max(path_lengths, default=0), target, needs_full_size=True
+    )
+    conflict_count = len(run.view.list_events("migration_conflict"))
+    trial.add_measurement("migration_conflict_count", conflict_count, ">= 1", needs_full_size=True)
 
 
 def run_half_full_crowd(trial: Trial) -> None:
@@ -84,8 +99,6 @@ def run_half_full_crowd(trial: Trial) -> None:
     trial.add_measurement(
         "group_move_level_count", _count_group_move_levels(run), ">= 2", needs_full_size=True
     )
-    for name in ("max_migration_path_length", "migration_conflict_count"):
-        trial.add_measurement(name, report[name])
 
 
 def run_exhaustion(trial: Trial) -> None:
@@ -121,7 +134,7 @@ def run_hierarchy(trial: Trial, kind: str, graph: str | Path) -> None:
     else:
         node_count = round(0.6 * trial.node_count) + 1 if graph == "star" else trial.node_count
         scenario = trial.generate_scenario(kind, shape=graph, nodes=node_count)
-    run = trial.start_run(scenario, Settings(trial.select_group_sizes()))
+    run = trial.start_run(scenario, Settings(trial.select_group_sizes(), is_cold_start=True))
     run.play_events(scenario)
     report = trial.finish_run(run)
     trial.add_measurement("node_count", report["node_count"])

@@ -18,12 +18,13 @@ from vento_lab.progress import Progress
 from vento_lab.verdict import check_records
 
 from .mesh_view import MeshView
-from .topology import Document, list_links
+from .topology import Document, build_graph, list_components, list_links, search_breadth_first
 
 LEVEL_COUNT = 6
 _SETTLE_TIMEOUT_S = 120
 _SETTLE_HOLD_S = 1
 _STATUS_RETRY_COUNT = 3
+_START_BATCH_SIZE = 64
 
 
 @dataclass(frozen=True)
@@ -33,6 +34,8 @@ class Settings:
     lease_s: int = 300
     # Whether operations may name any link, and not only those in the scenario's events.
     changes_any_link: bool = False
+    # Whether the lab starts all daemons at once, as the simulator always does.
+    is_cold_start: bool = False
     create_daemon: Callable[[Sequence[str]], Ventod] = Ventod
 
     def list_arguments(self) -> list[str]:
@@ -100,17 +103,33 @@ class Run(ABC):
         self.view.move_steps.clear()
 
 
+def _list_start_batches(scenario: Document, batch_size: int) -> list[list[int]]:
+    """Returns the initial nodes in breadth-first batches, because a mass start can saturate a shared host."""
+    parsed = parse_scenario(scenario)
+    graph = build_graph(scenario, [link.ends for link in parsed.links if not link.is_up])
+    components = list_components(graph, parsed.initial_nodes)
+    order = [node for nodes in components for node in search_breadth_first(graph, min(nodes), nodes)]
+    return [order[index:][:batch_size] for index in range(0, len(order), batch_size)]
+
+
 class LabRun(Run):
     def __init__(self, scenario: Document, settings: Settings, directory: Path, resources: ExitStack) -> None:
+        first_batch, *later_batches = _list_start_batches(
+            scenario, len(scenario["nodes"]) if settings.is_cold_start else _START_BATCH_SIZE
+        )
+        nodes = [{"id": node["id"], "up": node["id"] in first_batch} for node in scenario["nodes"]]
         self._mesh = resources.enter_context(
             Mesh(
-                parse_scenario(scenario),
+                parse_scenario({**scenario, "nodes": nodes}),
                 settings.create_daemon(settings.list_arguments()),
                 record_directory=directory,
                 relayed_links=list_links(scenario) if settings.changes_any_link else (),
             )
         )
         self.view = MeshView(resources.enter_context(self._mesh.record.path.open("rb")))
+        for previous_batch, batch in zip([first_batch, *later_batches], later_batches):
+            self.wait_until(lambda: all(map(self.view.get_locator, previous_batch)), _SETTLE_TIMEOUT_S)
+            self.apply_operation(Operation("start", batch))
         if not self.wait_until_settled():
             raise LabError(f"the initial topology did not settle: {self._mesh.get_progress().reason}")
         self._mesh.observer.mark_time_zero()
