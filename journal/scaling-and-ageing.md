@@ -1,0 +1,74 @@
+# Scaling and ageing
+
+Everything here is **simulated**, at commit `61a11a1`, with default group sizes and leases and with the checker on. Later protocol
+changes are not included. Each run used one core of a shared, overloaded AMD EPYC host, with
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. The model has no CPU time, and only the bridge has a rate, delay or loss, so real
+daemons are slower.
+
+## Does the cost of a merge depend on size?
+
+Islands with two thirds and one third of the nodes meet over a bridge with 256 kbit/s, 25 ms and 5% loss, under 20 flows.
+
+```sh
+vento-sim generate merge --island-sizes 4000,2000 --duration-s 10 --seed 1 --output merge.json
+vento-sim run merge.json --seed 1 --report merge-6000-1.json
+bench/plot scaling merge-*-*.json --output docs/images/scaling.png
+```
+
+| Nodes | 600 | 6,000 | 18,000 | 60,000 |
+|---|--:|--:|--:|--:|
+| Seeds | 1-3 | 1-3 | 1 | 1 |
+| `reachable_s` | 0.09-0.11 | 0.09-0.17 | 0.12 | 0.11 |
+| `settled_s` | 0.37-0.39 | 0.39-0.47 | 0.49 | 0.34 |
+| Control bytes over the bridge | 5,991-6,246 | 6,279-7,712 | 7,596 | 5,810 |
+| Packets per node, merge | 44-50 | 40-47 | 48 | 37 |
+| `cold_start_s` | 0.90-1.22 | 1.13-4.08 | 1.85 | 8.48 |
+| Packets per node, cold start | 143-165 | 304-417 | 404 | 657 |
+| Routes per node, mean | 56-62 | 75-76 | 84 | 96 |
+| Routes per node, maximum | 117-172 | 531-599 | 1,031 | 1,271 |
+| Mean stretch | 1.07-1.08 | 1.23-1.37 | 1.43 | 1.64 |
+| Connectivity identities | 16-29 | 230-283 | 654 | 2,271 |
+| Of those, redundant at the end | 0 | 0-1 | 0 | 3 |
+| CPU time of the run (s) | 2-3 | 75-88 | 418 | 1,969 |
+| Peak memory (MB) | 63 | 813 | 2,352 | 7,895 |
+
+![Merge figures against size](../docs/images/scaling.png)
+
+In every run the smaller island moved as a block, no flow lost a packet, and no promise was violated. The runs end 5 s after
+link-up, too early for the end conditions and for any coalescing afterwards.
+
+The time, the bridge bytes and the packets per node of a merge are flat over a hundredfold range. Stretch is not: it passes 1.25
+at about 6,000 nodes.
+
+## Does anything grow with age?
+
+```sh
+vento-sim age --nodes 600 --output ageing-600.csv
+vento-sim age --nodes 6000 --days 180 --output ageing-6000.csv
+bench/plot ageing ageing-600.csv --output docs/images/ageing-600.png
+```
+
+Both have 40 joins and 40 departures a day, and a split and a merge every 15 days. **Two years of 6,000 nodes were not run**: at
+24 s of CPU per day they would take about five hours. That run was stopped after day 89, so it has no final report.
+The 600 nodes had all 730 days, and ten times the churn per node, in 21 minutes.
+
+| Mean / maximum over the days | 600 nodes, days 31-365 | Days 366-730 | 6,000 nodes, days 1-29 | Days 30-89 |
+|---|--:|--:|--:|--:|
+| Levels in use | 3.0 / 3 | 3.0 / 3 | 3.0 / 3 | 3.8 / 4 |
+| Level-1 groups | 22 / 28 | 23 / 29 | 151 / 156 | 163 / 165 |
+| Routes per node | 44 / 56 | 43 / 53 | 69 / 72 | 65 / 69 |
+| Connectivity identities | 17 / 37 | 15 / 49 | 208 / 287 | 151 / 182 |
+| Slots leased to departed holders | 357 / 617 | 364 / 638 | 501 / 750 | 594 / 786 |
+| Heap per node (KiB) | 165 / 178 | 153 / 166 | 102 / 107 | 132 / 136 |
+| Violations | 0 | 0 | 0 | 0 |
+
+![Two years of 600 nodes](../docs/images/ageing-600.png)
+![89 days of 6,000 nodes](../docs/images/ageing-6000.png)
+
+- At 600 nodes every series levels off. The mesh keeps a third level, although its level-1 groups would fit in two.
+- At 6,000 nodes the heap rose at each of the first three splits and not at the next two. Five splits are too few to show a bound.
+- The heap includes the simulator's pending events, whose number falls, so this series cannot show a small leak.
+- The many slots of departed holders come from time compression: a lease lasts 13 simulated days.
+- `group_connectivity` is *inconclusive* at 600 nodes: once, a node left a level-2 group 0.12 s after a fault and disconnected it.
+- In 992 of that run's 3,259 group splits the larger part renumbered too. The report does not separate single departures from
+  cuts of a whole region. The longest split repair took 17.4 s.
