@@ -111,7 +111,8 @@ class Relay {
   void record_control_bytes() {
     for (auto& [index, port] : ports_) {
       const auto byte_count = port.direction.take_control_byte_count();
-      if (byte_count == 0) continue;
+      // A shard is set up before the start time, and the record has no negative times.
+      if (byte_count == 0 || worker_.get_time() < 0) continue;
       const Json line{{"type", "control"},
                       {"t", worker_.get_time()},
                       {"node", port.sender},

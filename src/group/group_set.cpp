@@ -214,7 +214,7 @@ void GroupSet::originate_routes() {
         if (binding.is_sealed && current != nullptr && current->next_hop != 0) continue;
         // An origin without a hop limit wins over nearer ones that have one.
         origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id},
-                                      cost + (hop_limit < kMaxPathLength ? kDrainPenalty : 0),
+                                      cost + (hop_limit < kRaisedHopLimit ? kDrainPenalty : 0),
                                       hop_limit});
       }
     }

@@ -30,6 +30,10 @@ class Channel {
   Channel& operator=(const Channel&) = delete;
 
   bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key);
+  [[nodiscard]] Duration get_queue_delay(Priority priority) {
+    return Duration(1s) * static_cast<std::int64_t>(get_sender(priority).get_queued_byte_count()) /
+           pacer_.get_rate();
+  }
   /// Both return whether the time at which the listener is asked for a message became earlier.
   bool request_transmission(Instant time);
   bool request_batched_transmission(Instant now);

@@ -198,6 +198,11 @@ void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
 }
 
+Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr ? peer->get_channel().get_queue_delay(priority) : Duration{};
+}
+
 bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message,
                              std::uint64_t replacement_key) {
   Peer* peer = state_->find_neighbor(neighbor);

@@ -63,6 +63,8 @@ class LinkLayer {
   /// `message`
   /// takes its position in the queue.
   bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0);
+  /// Returns how long the queued messages of `priority` take at the sustained rate.
+  [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   void request_transmission(NeighborId neighbor);
   /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
   /// busy one it waits for the end of a batch interval, so that many changes share one packet.

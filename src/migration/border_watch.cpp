@@ -17,14 +17,14 @@ const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int l
 
 std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
                                              NetworkId excluded_network, GroupId preferred_group,
-                                             GroupId avoided_group) {
+                                             GroupId avoided_group, Duration max_round_trip) {
   std::optional<JoinTarget> best;
   std::tuple<NetworkRank, bool, bool, bool, std::int64_t, bool, int> best_rank;
   for (const auto& [neighbor, summary] : groups.get_summaries()) {
     if (summary.network.id == 0 || summary.network.id == excluded_network) continue;
     const NeighborInfo& info = links.get_neighbor(neighbor);
     for (const MembershipSummary& group : summary.memberships) {
-      if (group.level != 1 || !group.is_joinable) continue;
+      if (group.level != 1 || !group.is_joinable || info.round_trip_time > max_round_trip) continue;
       // Two members of one network may have different node counts for a moment.
       const NetworkRank network =
           summary.network.id == std::get<0>(best_rank).id ? std::get<0>(best_rank) : summary.network;
@@ -58,6 +58,9 @@ void BorderWatch::poll() {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());
+  // A network founded in a repair grows as a booting one does.
+  if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id)
+    largest_node_count_ = 0;
   if (ancestry.network.node_count > largest_node_count_ &&
       (largest_node_count_ == 0 || context_.now < growth_end_)) {
     largest_node_count_ = ancestry.network.node_count;
@@ -69,15 +72,26 @@ void BorderWatch::poll() {
   const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
   if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, rejoin_delay))) return;
 
-  const auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
+  // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
+  auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
+  bool is_slow = target && is_bottleneck(groups_, links_, *target);
+  if (is_slow) {
+    const auto nearby = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination(),
+                                           target->round_trip_time / 4);
+    const bool is_large = ancestry.failed_group != nullptr &&
+                          groups_.list_ancestors(*ancestry.failed_group).back()->view.node_count >
+                              context_.get_capacity(1) + 2 * kSmallNetworkSize;
+    if (is_large || (nearby && nearby->summary->network > ancestry.network)) {
+      target = nearby;
+      is_slow = false;
+    }
+  }
   if (!target || target->summary->network < ancestry.network) {
     last_order_ = {};
     return;
   }
   // A network that is still booting would make each of its joins cross the slow link.
-  if (context_.now < growth_end_ && is_bottleneck(groups_, links_, *target) &&
-      !context_.has_reached(growth_end_))
-    return;
+  if (is_slow && !context_.has_reached(growth_end_)) return;
   // If the failed group works at the neighbor, its routes are about to arrive.
   const MembershipSummary* shared = ancestry.failed_group != nullptr
                                         ? target->summary->find_membership(ancestry.failed_group->id)
@@ -85,10 +99,11 @@ void BorderWatch::poll() {
   const bool is_moving = std::ranges::any_of(ancestry.groups, [](const Membership* group) {
     return group->view.holder.find_binding(BindingState::kAnnounced) != nullptr;
   });
-  if (!is_moving && (shared == nullptr || !shared->is_preferred)) order_move(ancestry, *target);
+  if (!is_moving && (shared == nullptr || !shared->is_preferred)) order_move(ancestry, *target, is_slow);
 }
 
-const Membership* BorderWatch::select_block(const Ancestry& ancestry, const NodeSummary& neighbor) const {
+const Membership* BorderWatch::select_block(const Ancestry& ancestry, const NodeSummary& neighbor,
+                                            bool is_slow) const {
   // A merge may make a network one level taller than its size requires, but no more.
   const std::uint64_t node_count = std::uint64_t{ancestry.network.node_count} + neighbor.network.node_count;
   int max_root_level = 2;
@@ -99,14 +114,16 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Node
 
   const auto block =
       std::find_if(ancestry.groups.rbegin(), ancestry.groups.rend(), [&](const Membership* group) {
-        return !group->view.is_sparse && group->level < max_root_level &&
+        const bool avoids_slow_link =
+            is_slow && group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize;
+        return (!group->view.is_sparse || avoids_slow_link) && group->level < max_root_level &&
                context_.has_parent_level(group->level);
       });
   return block == ancestry.groups.rend() ? nullptr : *block;
 }
 
-void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target) {
-  const Membership* block = select_block(ancestry, *target.summary);
+void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow) {
+  const Membership* block = select_block(ancestry, *target.summary, is_slow);
   const HolderId holder = block != nullptr ? block->id : context_.self;
   const int level = block != nullptr ? block->level : 0;
   const MembershipSummary* destination =
@@ -131,7 +148,7 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
                        ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
   if (!border_timer_.has_lasted(context_, kStalledMergeDelay)) return;
   Membership& root = *groups_.find_group(ancestry.groups.back()->id);
-  if (std::exchange(root.hop_limit, kMaxPathLength) < kMaxPathLength) context_.request_pass();
+  if (std::exchange(root.hop_limit, kRaisedHopLimit) < kRaisedHopLimit) context_.request_pass();
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

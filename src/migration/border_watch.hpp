@@ -28,7 +28,8 @@ bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTar
 /// `preferred_group` wins within its network, and `avoided_group` loses.
 std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
                                              NetworkId excluded_network, GroupId preferred_group,
-                                             GroupId avoided_group);
+                                             GroupId avoided_group,
+                                             Duration max_round_trip = Duration::max());
 
 class BorderWatch {
  public:
@@ -46,8 +47,9 @@ class BorderWatch {
   void announce_urgency();
   void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
-  [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const NodeSummary& neighbor) const;
-  void order_move(const Ancestry& ancestry, const JoinTarget& target);
+  [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const NodeSummary& neighbor,
+                                               bool is_slow) const;
+  void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
 
   Context& context_;
   GroupSet& groups_;
@@ -57,7 +59,8 @@ class BorderWatch {
   ConditionTimer failure_timer_;
   /// For how long a neighbor has been in another network.
   ConditionTimer border_timer_;
-  /// The node count of the first network has kept rising until shortly before growth_end_.
+  /// The node count of this network has kept rising until shortly before growth_end_.
+  NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;
   Instant growth_end_{};
   std::map<GroupId, ConditionTimer> urgency_timers_;

@@ -217,13 +217,13 @@ bool Mover::notify_old_network(const Binding& binding) {
   Membership* new_root = find_root(binding);
   if (old_root == nullptr || new_root == nullptr || old_root == new_root) return true;
   // Nodes of third networks get no wave, so they get time to learn a route that has only now been announced.
-  if (old_root->hop_limit > 0 && std::exchange(new_root->hop_limit, kMaxPathLength) == 0) {
+  if (old_root->hop_limit > 0 && std::exchange(new_root->hop_limit, kRaisedHopLimit) == 0) {
     switch_time_ = context_.now + kDrainTime;
     context_.request_pass();
   }
   if (!context_.has_reached(switch_time_)) return false;
   if (active->is_root() || old_root->routes.get_peers().empty()) return true;
-  if (old_root->hop_limit > 0) old_root->hop_limit = kMaxPathLength;
+  if (old_root->hop_limit > 0) old_root->hop_limit = kRaisedHopLimit;
   // Two young networks route each other only once GroupSet announces them.
   if (new_root->hop_limit == 0 || old_root->hop_limit == 0)
     announcement_time_ = context_.now + kLazyPublishDelay;

@@ -36,6 +36,10 @@ inline constexpr std::uint32_t kSmallNetworkSize = 32;
 /// A network of any size is announced everywhere once it has been next to another for this long.
 inline constexpr Duration kStalledMergeDelay = 8s;
 inline constexpr std::size_t kMaxPathLength = 255;
+/// The hop limit of a small network that has to be known everywhere. Only large ones have kMaxPathLength.
+inline constexpr std::size_t kRaisedHopLimit = kMaxPathLength - 1;
+/// A node that has routes to this many networks ignores further small ones.
+inline constexpr std::size_t kMaxForeignNetworks = 16;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// Route updates are added to a message until it has about this size.
 inline constexpr std::size_t kRouteBatchSize = 1000;
@@ -45,6 +49,8 @@ inline constexpr Duration kRetryInterval = 400ms;
 inline constexpr Duration kMaxRetryInterval = 2s;
 /// How long a relay keeps a message for a group that has no coordinator at the moment.
 inline constexpr Duration kRelayQueueTimeout = 500ms;
+/// A relay drops a request that would wait longer for a link, since its sender has given up by then.
+inline constexpr Duration kMaxQueueDelay = 3s;
 inline constexpr std::size_t kMaxQueueLength = 2048;
 
 // Groups.

@@ -85,6 +85,14 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   }
 }
 
+// A power cut can leave hundreds of small networks, which all merge within seconds of reconnecting.
+bool RouteScope::has_room(const Route& route) const {
+  const bool is_small_network =
+      route.destination.kind == DestinationKind::kNetwork && route.value < kMaxPathLength;
+  return entries_.size() < kMaxDestinationsPerScope &&
+         (!is_small_network || list_routes(DestinationKind::kNetwork).size() < kMaxForeignNetworks);
+}
+
 void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
@@ -93,8 +101,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
-    if ((!is_usable || entries_.size() >= kMaxDestinationsPerScope) && !entries_.contains(destination))
-      continue;
+    if (!entries_.contains(destination) && (!is_usable || !has_room(route))) continue;
     Entry& entry = add_entry(destination);
     std::erase_if(entry.candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
     if (is_usable) {
