@@ -1,0 +1,68 @@
+# An independent check of the promises
+
+## Problem
+
+The lab and the simulator share one checker, so an error in it hides a violation from both. `tests/audit` is a second
+recorder and judge that shares no code with them. Its README lists the promises and rules.
+
+## Design
+
+| Question | Choice | Why |
+|---|---|---|
+| Order of kernel events | One netlink socket for all namespaces | The order is exact, so uniqueness needs no tolerance. A busy kernel reports a new address late (up to 41 s), so a locator also counts from its log line |
+| Which loss is outage | Only on pairs whose path or group a fault touched | A blanket exemption leaves split repairs unchecked |
+| Starved host or bug | Measure run queue delay and the kernel's time to activate an address | Load average says little: at load 312 no daemon waited over 0.3 s for a CPU, but the RTNL lock stalled for 8 s. Polling the control socket was rejected, because it wakes the event loop and would hide a missed deadline |
+| Time budget | Six runs in parallel | 4 min 33 s to 4 min 39 s; 5 min 33 s at load 732 |
+
+Errors of the first version, each of which looked like a product bug:
+
+- A node joined a group through a paused neighbor. The daemons shared the shell's process group, and got SIGCONT when it was orphaned.
+- A new node counted as routed before it had a locator, because it can already send from its stable address.
+- A packet reached the wrong node. It was delayed by 1.3 s, and its locator had been released and granted again meanwhile.
+  The rule now requires that the receiver holds the locator. Packets between a clone and its origin are exempt too.
+- A daemon that was paused while it installed a locator killed itself, as documented. The recorder now restarts it.
+
+Walks every 100 ms missed finding 1 below, which only two lost packets revealed. The rule `route_change` now checks each write.
+
+## Results
+
+37 runs of 30 to 150 nodes, at six commits from 8f1e358 on, on a shared host with 32 cores and peak loads of 144 to 732.
+No locator or prefix was ever duplicated, in 15,355 installations. The longest split lasted 51.8 s, during a kernel stall.
+No smaller part kept a prefix (1,064 checks). Every run met a kernel stall of at least 6 s, so most runs with 10 s leases
+have `starved` findings and do not establish the time limits.
+
+| | Finding | Cause | Outcome |
+|---|---|---|---|
+| 1 | In a merge with default settings and no fault, movers dropped packets for 12 to 45 ms | A batch of routes was written in prefix order, so a group's `unreachable` route preceded its children. The simulator applies a batch atomically | Addressed in 6f84468 |
+| 2 | Two connected nodes still had one stable address 127 s after a partition healed (3 runs) | The only clone search ran during the partition | Addressed in 947faa2 |
+| 3 | A mover preferred a locator that the kernel had not activated | The wait for activation ended after 1 s, and blocked the event loop twice | Addressed in 6f84468 |
+| 4 | Replies to a clone reached its origin for 3 s | A node without a locator sent to locators from its stable address | Addressed with finding 1 |
+| 5 | The kernel removed expired locators up to 32 s late; the reuse margin is 30 s | Address operations stalled for 41 s on the whole host. No duplicate resulted | Open: uniqueness assumes at most 15 s |
+
+## Review of the project's checker
+
+Each case is a record of 4 to 6 nodes that violates the specification and that `vento-check` passed at 8f1e358.
+
+| Record | Cause |
+|---|---|
+| One locator on two nodes for 3 s, with `uncertainty_s` 2 | The uncertainty is the recorder's longest delay in the whole run, and `inconclusive` passes |
+| A mover answers no probe; a walk inside a group fails for 27 s. An unconnected node was killed before | Any fault suspends these checks everywhere, for 30 s and 60 s. Without the kill, both records fail |
+| A part of one node keeps the prefix, and the part of four renumbers | It is only the metric `larger_part_renumbered_count` |
+| A split lasts 110 s | A second split of the group restarts the clock of the first |
+| 9% loss in one of ten migrations | Loss is pooled over all migration windows. The independent judge pools it too |
+| 100% loss during a move, 23 s after the flow had recovered from a fault | Outage lasts 30 s regardless of recovery. The independent judge does the same |
+
+The checker also accepts a broken walk for 1 s, which hides finding 1. The lab sends mover probes only from nodes that
+prefer the mover's network. Since aca2d66 all six records fail. 97cb6ac widens one exemption: outage counts from the restart
+of a flow's stopped end. That agrees with the specification, because the end was outside the true graph.
+
+### Membership of a node with a logged locator
+
+After a failing run, 7b8f428 made a node a group member between the log line of a locator and its installation.
+The old verdict was a false alarm: the daemon logged the end of an identity before the kernel had the locator that
+replaced it, although the node forwarded throughout. The new check was not as strict. A locator that was logged and never
+installed made the node a member for ever, and a record in which that node disconnected the group 95 s later passed.
+The false alarm also remained if no other entry followed the log line.
+
+21aa635 reverted the change, and delays the daemon's log line instead. That is as strict as the original. The false alarm
+still occurred when the kernel took over 1 s to activate the locator (finding 3).
