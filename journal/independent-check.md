@@ -36,8 +36,13 @@ have `starved` findings and do not establish the time limits.
 | 1 | In a merge with default settings and no fault, movers dropped packets for 12 to 45 ms | A batch of routes was written in prefix order, so a group's `unreachable` route preceded its children. The simulator applies a batch atomically | Addressed in 6f84468 |
 | 2 | Two connected nodes still had one stable address 127 s after a partition healed (3 runs) | The only clone search ran during the partition | Addressed in 947faa2 |
 | 3 | A mover preferred a locator that the kernel had not activated | The wait for activation ended after 1 s, and blocked the event loop twice | Addressed in 6f84468 |
-| 4 | Replies to a clone reached its origin for 3 s | A node without a locator sent to locators from its stable address | Addressed with finding 1 |
+| 4 | Replies to a clone reached its origin for 3 s | A node without a locator sent to locators from its stable address | Addressed: such packets are refused |
 | 5 | The kernel removed expired locators up to 32 s late; the reuse margin is 30 s | Address operations stalled for 41 s on the whole host. No duplicate resulted | Open: uniqueness assumes at most 15 s |
+
+Six more runs at 9b63f05 (`--seed 11`, 5 min 7 s) met a load of 621 and kernel stalls of 26 s. They had no duplicate,
+misdelivery or lasting clone, 232 `starved` findings and two violations of `traffic_continuity` with one cause: a node lost
+its 10 s lease in a stall of 7.8 s, and then needed 8.9 s to rejoin. Why its first join request failed is not known.
+Findings 1 and 3 still need confirmation on an idle host.
 
 ## Review of the project's checker
 
