@@ -25,7 +25,8 @@ void SplitDetector::poll() {
   }
   loss_times_ = std::move(loss_times);
   // A lost node that rejoins through another child is in both counts, so the earlier total decides.
-  if (counts_.lost <= counts_.reachable) {
+  // A minority keeps that total, because its children forget their lost nodes before it has renumbered.
+  if (counts_.lost <= counts_.reachable && !is_minority_) {
     total_at_split_.reset();
   } else if (!total_at_split_) {
     total_at_split_ = std::uint64_t{counts_.reachable} + counts_.lost;
