@@ -2,7 +2,9 @@
 
 import itertools
 from collections import defaultdict
+from collections.abc import Iterable
 from dataclasses import dataclass
+from functools import partial
 
 from vento_lab import Operation
 from vento_lab.scenario import NodePair
@@ -44,8 +46,8 @@ def _list_parts(view: MeshView, graph: Graph, group: str, holders: set[int]) -> 
 
 def _draw_split(
     trial: Trial, view: MeshView, scenario: Document, kind: _SplitKind
-) -> tuple[str, set[int], list[NodePair]] | None:
-    """Returns a group, its smaller part and the links to cut, or None if the mesh has no such split."""
+) -> tuple[str, list[NodePair]] | None:
+    """Returns a group and the links to cut, or None if the mesh has no such split."""
     graph = build_graph(scenario)
     groups = list(view.list_groups(kind.level).items())
     for _ in range(_SEARCH_ATTEMPT_COUNT):
@@ -68,20 +70,18 @@ def _draw_split(
         has_outside_path = len(list_components(cut_graph, cut_graph)) == 1
         is_minority = 2 * len(largest_part) > len(holders) and not largest_part & region
         if is_minority and has_outside_path == kind.has_outside_path:
-            return group, region & holders, links
+            return group, links
     return None
 
 
-def _wait_for_repair(run: Run, parts_by_group: dict[str, list[set[int]]]) -> float:
-    """Returns the time until the mesh is settled, with the locators of each group in at most one part."""
-
-    def is_repaired() -> bool:
-        return run.is_settled() and all(
-            sum(any(run.view.has_locator_in(node, group) for node in part) for part in parts) <= 1
-            for group, parts in parts_by_group.items()
-        )
-
-    return run.wait_until(is_repaired, _REPAIR_TIMEOUT_S, step_s=0.25)
+def _is_repaired(run: Run, graph: Graph, groups: Iterable[str]) -> bool:
+    """Returns whether the mesh is settled, with the locators of each group in at most one part."""
+    view = run.view
+    return run.get_progress().settled and all(
+        len(_list_parts(view, graph, group, {node for node in graph if view.has_locator_in(node, group)}))
+        <= 1
+        for group in groups
+    )
 
 
 def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, False)) -> None:
@@ -109,13 +109,10 @@ def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, 
             if split is None:
                 missing_count += 1
                 continue
-            group, part, links = split
+            group, links = split
             run.apply_operation(Operation(cut, links=links))
-            repair_s = run.wait_until(
-                lambda: run.get_progress().settled
-                and not any(run.view.has_locator_in(node, group) for node in part),
-                _REPAIR_TIMEOUT_S,
-            )
+            is_repaired = partial(_is_repaired, run, build_graph(scenario, links), [group])
+            repair_s = run.wait_until(is_repaired, _REPAIR_TIMEOUT_S)
             repair_times[has_outside_path].append(repair_s)
             name = f"level_{level}_{'outside_path' if has_outside_path else 'isolated'}"
             trial.add_measurement(f"{name}{'_with_coordinator' if has_coordinator else ''}_s", repair_s)
@@ -155,7 +152,7 @@ def run_single_failures(trial: Trial) -> None:
         }
         run.apply_operation(failure)
         run.advance_time(10)
-        _wait_for_repair(run, splits)
+        run.wait_until(partial(_is_repaired, run, cut_graph, splits), _REPAIR_TIMEOUT_S, step_s=0.25)
         # A part without the quorum may renumber a few seconds after the other parts.
         run.advance_time(10 if splits else 0)
         split_count += bool(splits)
