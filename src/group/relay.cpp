@@ -41,10 +41,9 @@ void Relay::forward_envelope(Envelope envelope) {
       first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
   if (cheapest == last) return;
   // A retirement can always wait, so its probes yield first.
-  const bool is_probe = envelope.type == MessageType::kProbe;
   if (envelope.type != MessageType::kConsensus && envelope.type != MessageType::kSlotReply &&
       links_.get_queue_delay(cheapest->second, Priority::kControl) >
-          (is_probe ? kProbeTimeout / 2 : kMaxQueueDelay))
+          (envelope.type == MessageType::kProbe ? kProbeTimeout / 2 : kMaxQueueDelay))
     return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
