@@ -55,8 +55,10 @@ void Relay::forward_envelope(Envelope envelope) {
   if (envelope.type == MessageType::kDirectorySearch)
     replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches};
   // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
-  const bool is_probe = envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
-  links_.send_message(cheapest->second, is_directory || is_probe ? Priority::kDirectory : Priority::kControl,
+  const bool is_retirement =
+      envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
+  links_.send_message(cheapest->second,
+                      is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
                       encode_message(envelope), replacement_key);
 }
 
