@@ -26,7 +26,8 @@ void VoterManager::update_selection(const Membership& group) {
       group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
   const bool have_routes_changed = std::exchange(route_version_, route_version) != route_version;
   // A connectivity identity declines every invitation, so an unchanged group asks it less and less often.
-  if (exclusion_ended) exclusion_time_ = std::min(4 * exclusion_time_, kMaxExclusionTime);
+  if (exclusion_ended && !selected_paths_.empty())
+    exclusion_time_ = std::min(4 * exclusion_time_, kMaxExclusionTime);
   if (have_routes_changed) {
     exclusion_time_ = kMinExclusionTime;
     for (auto& [node, end] : excluded_nodes_) end = std::min(end, context_.schedule_pass(kMinExclusionTime));

@@ -43,7 +43,7 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 void CommitteeSet::poll() {
   for (auto& [id, entry] : entries_) {
     poll_seat(id, entry);
-    if (entry.coordinator && entry.seat.is_coordinator()) entry.coordinator->poll(is_shutting_down_);
+    if (entry.coordinator && entry.seat.is_coordinator()) entry.coordinator->poll(context_.is_shutting_down);
   }
   std::erase_if(entries_, [](const auto& entry) { return entry.second.seat.has_expired(); });
 }
@@ -55,7 +55,7 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
     if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
     entry.coordinator.reset();
   }
-  entry.seat.poll(is_shutting_down_);
+  entry.seat.poll(context_.is_shutting_down);
   if (group == nullptr) return;
   group->routes.set_origin({kAnchorDestination}, entry.seat.is_coordinator());
   if (entry.coordinator || !entry.seat.is_coordinator()) return;

@@ -21,7 +21,6 @@ class CommitteeSet final : public CoordinatorHost {
 
   /// Founds a network whose root is an empty level-1 group, and returns the ID of that group.
   GroupId found_network();
-  void begin_shutdown() { is_shutting_down_ = true; }
   void poll();
 
   /// Returns null unless this node coordinates `group`.
@@ -44,7 +43,6 @@ class CommitteeSet final : public CoordinatorHost {
   Services services_;
   Context& context_;
   std::map<GroupId, Entry> entries_;
-  bool is_shutting_down_ = false;
 };
 
 }  // namespace vento

@@ -222,7 +222,8 @@ void GroupSet::originate_routes() {
   origins.reserve(memberships_.size() + kMaxBindings);
   add_origins(own_state_, context_.self, 0, 0, 0);
   for (const auto& [id, group] : memberships_) {
-    if (group.is_ready)
+    // A failed part without holders would only attract the traffic of the other parts.
+    if (group.is_ready && !(group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty()))
       add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
                   group.hop_limit);
     for (const Prefix& locator : inherited_locators_) {
@@ -323,10 +324,10 @@ const Membership* GroupSet::find_former_root(const Membership& parent) const {
   return nullptr;
 }
 
-bool GroupSet::is_address_expiring(HolderId holder) const {
+bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
   const Membership* group = find_group(holder);
   const auto& addresses = group != nullptr ? group->addresses : own_addresses_;
-  return addresses.empty() || context_.has_reached(addresses.front().deadline - 3 * kRepairRankDelay);
+  return addresses.empty() || context_.has_reached(addresses.front().deadline - interval);
 }
 
 bool GroupSet::has_dependent_leaf(const Membership& group) const {

@@ -118,8 +118,8 @@ class GroupSet {
   /// Returns the child above which `parent` was founded, if this node is in it and it is still there, or
   /// null.
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
-  /// Returns whether `holder` has no address that will outlast a repair.
-  [[nodiscard]] bool is_address_expiring(HolderId holder) const;
+  /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
+  [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -8,6 +8,11 @@ using Operation = SlotRequest::Operation;
 using Result = SlotReply::Result;
 
 void Mover::handle_order(MoveOrder order, const Path& return_path) {
+  // The group that a node has founded for itself closes unless the node joins it at once.
+  if (order.reason == MoveReason::kSplit) {
+    cancel_request();
+    next_request_ = {};
+  }
   order.path = join_paths(context_.self, return_path, order.path);
   pending_order_ = std::move(order);
   order_time_ = context_.now;
@@ -106,6 +111,12 @@ void Mover::poll_commit(NodeCounts counts) {
     request_.network = groups_.get_ancestry(holder_.id).network;
     relay_.send_message(order_.path, request_, {.coordinator_of = request_.group});
   }
+}
+
+void Mover::cancel_request() {
+  if (state_ != State::kCommit) return;
+  withdraw_request();
+  enter_state(State::kIdle);
 }
 
 void Mover::withdraw_request() {
@@ -215,14 +226,17 @@ bool Mover::notify_old_network(const Binding& binding) {
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   Membership* old_root = active != nullptr ? find_root(*active) : nullptr;
   Membership* new_root = find_root(binding);
-  if (old_root == nullptr || new_root == nullptr || old_root == new_root) return true;
+  if (new_root == nullptr || old_root == new_root) return true;
   // Nodes of third networks get no wave, so they get time to learn a route that has only now been announced.
-  if (old_root->hop_limit > 0 && std::exchange(new_root->hop_limit, kRaisedHopLimit) == 0) {
-    switch_time_ = context_.now + kDrainTime;
-    context_.request_pass();
+  if (old_root != nullptr ? old_root->hop_limit > 0
+                          : holder_.level == 0 && groups_.has_inherited_locators()) {
+    const std::uint64_t hop_limit = std::exchange(new_root->hop_limit, kRaisedHopLimit);
+    if (hop_limit < kRaisedHopLimit) context_.request_pass();
+    if (hop_limit == 0) switch_time_ = context_.now + kDrainTime;
+    if (binding.is_root()) switch_time_ = std::max(switch_time_, state_time_ + kDrainTime);
   }
   if (!context_.has_reached(switch_time_)) return false;
-  if (active->is_root() || old_root->routes.get_peers().empty()) return true;
+  if (old_root == nullptr || active->is_root() || old_root->routes.get_peers().empty()) return true;
   if (old_root->hop_limit > 0) old_root->hop_limit = kRaisedHopLimit;
   // Two young networks route each other only once GroupSet announces them.
   if (new_root->hop_limit == 0 || old_root->hop_limit == 0)

@@ -51,6 +51,8 @@ class Mover {
   void found_network();
   /// Switches at once to a binding that gives the same prefix as the active one. Requires can_start().
   void replace_active_binding(const Binding& binding);
+  /// Returns to kIdle if the holder is still waiting for a slot.
+  void cancel_request();
   /// Gives up the slots of a group that has no holders.
   void drop_all_bindings();
   /// For a group, call only while its bindings are committed and published.

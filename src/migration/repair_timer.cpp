@@ -21,6 +21,14 @@ bool RepairTimer::poll() {
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);
   }
+  // The last moment to get another address. It is earlier for upper levels, so that whole groups move.
+  if (parent != nullptr && parent->is_failed && !groups_.is_address_expiring(holder_.id, {}) &&
+      groups_.is_address_expiring(holder_.id, kLastRepairMargin + holder_.level * kLastRepairLevelMargin)) {
+    if (!context_.has_reached(next_founding_)) return false;
+    mover_.cancel_request();
+    return mover_.can_start() && start_founding();
+  }
+
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
   if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
@@ -30,6 +38,11 @@ bool RepairTimer::poll() {
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {
     return false;
   }
+  return start_founding();
+}
+
+bool RepairTimer::start_founding() {
+  next_founding_ = context_.now + kRequestTimeout;
   failure_timer_.reset();
   founding_time_ = kNever;
   return true;

@@ -11,21 +11,24 @@ namespace vento {
 
 class RepairTimer {
  public:
-  RepairTimer(const Services& services, const Holder& holder, const Mover& mover)
+  RepairTimer(const Services& services, const Holder& holder, Mover& mover)
       : context_(services.context), groups_(services.groups), holder_(holder), mover_(mover) {}
 
   /// Returns whether the holder should found a network now. Call in every pass.
   bool poll();
 
  private:
+  /// Restarts the timers and returns true.
+  bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;
 
   Context& context_;
   const GroupSet& groups_;
   Holder holder_;
-  const Mover& mover_;
+  Mover& mover_;
   ConditionTimer failure_timer_;
   Instant founding_time_ = kNever;
+  Instant next_founding_{};
 };
 
 }  // namespace vento

@@ -178,7 +178,7 @@ void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
 }
 
 void Node::begin_shutdown() {
-  components_->committees.begin_shutdown();
+  components_->context.is_shutting_down = true;
   components_->context.request_pass();
 }
 

@@ -54,6 +54,8 @@ class Context {
   Instant now;
   /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
   Instant drain_hold_end{};
+  /// The daemon is about to exit, so nothing new may depend on it.
+  bool is_shutting_down = false;
 
  private:
   GroupSizes group_sizes_;
