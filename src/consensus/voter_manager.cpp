@@ -163,8 +163,10 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
   }
   Incarnation removal = 0;
   for (const Incarnation voter : voters) {
-    if (voter != context_.self && !is_selected(voter) && (removal == 0 || !is_reachable(voter)))
-      removal = voter;
+    // A departing voter may have exited although it still has a route, so it goes before a healthy one.
+    const bool goes_first =
+        removal == 0 || !is_reachable(voter) || (excluded_nodes_.contains(voter) && is_reachable(removal));
+    if (voter != context_.self && !is_selected(voter) && goes_first) removal = voter;
   }
   const bool keeps_quorum =
       2 * std::ranges::count_if(voters,
