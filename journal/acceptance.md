@@ -1,0 +1,63 @@
+# Acceptance cases
+
+## Problem
+
+Many targets concern something that a scenario file cannot name: the coordinator that the daemons elect, the node
+that a migration path moves, the links inside a group of level 3. Real runs of 1,000 daemons are also slow and noisy,
+so each case had to be debuggable in the simulator.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Run once, read the groups, write a scenario, run again | Only the simulator repeats itself, and each further fault needs another run |
+| The campaign's fault injector, and a second one for the lab | Every case twice, in two languages |
+| Step the simulator from outside, and derive the state from the record that both runners write | Chosen. It took one option, `--interactive`, and each simulated trial leaves an exact replay file |
+
+## Defects found
+
+All figures in this table are simulated.
+
+| Symptom | Cause | Change | Effect |
+|---|---|---|---|
+| `route_convergence` failed for all 20 nodes admitted after exhaustion | A first locator was installed before it was routed, here 50 s after the last event | A refused node announces and confirms first | 20 violations to 0 |
+| A split with an outside path renumbered in 4.2 s, but was unsettled until 14.2 s | A leftover identity kept the old groups, and left them after 5 s at each level in turn | The timeout counts from the group's failure | 0.3 s per level |
+| A coordinator's term rose every 1.5 s without end | Two nodes each saw the other at the center of their own path tree | A node that gets the role back keeps it | Not measured alone |
+| Groups moved a second time, 6 s after a split | Nodes that rejoined through a sibling counted as both reachable and lost | Compare with the total at the split | Not measured alone |
+| Four splits took 1,000 nodes from 4 levels to 6, and one repair took 18 s | The newcomer waited for the slot of a group that had moved, which an absent holder kept from being released. Each reservation timeout caused another division | Above level 1, the newcomer's half moves | Slowest repair with an outside path, seeds 1 to 3: from 11.1, 11.8 and 18.0 s to 8.1, 6.1 and 10.8 s |
+| 15 nodes kept the prefix and 17 renumbered, in 2 of 20 seeds | The minority verdict came after 6 s and lapsed after 20 s, just before the 14 s repair delay ended | It lasts until half of the nodes are back | 0 of 20 |
+| Two SIGTERMs cost a group of four its quorum, in 2 of 20 seeds | The shrinking committee removed a healthy voter and kept one that had exited | Departing voters go first | 0 of 20 |
+
+Split repairs also drain for 0.5 s instead of 2 s, which shortened the slowest repair after a single failure from 22.6
+to 21.1 s.
+
+## Mistakes in the cases
+
+- Two cut vertices next to the same group: after the first had moved, its neighbor was a border node too, and moved
+  instead of the second in 8 of 20 copies. Each cut vertex now has a group of its own with one free slot.
+- We expected a nearly full space to force long paths and group moves at two levels. On a graph with hubs, most groups
+  are adjacent and paths have 2 or 3 moves. Only level-1 groups moved. The targets are now spread over three cases.
+- A split counted as repaired only when no node moved anywhere, and when no node of the smaller part was in the group.
+  The first condition timed unrelated moves, and the second never held when migrations reconnected the group. The
+  case now uses the checker's definitions, and the checker verifies that no smaller part keeps the prefix.
+
+## The host
+
+The lab runs shared 32 cores with other work, at load averages of 90 to 400.
+
+- A 32-node run showed joins of 6 s and lost routes. Daemons of two separate meshes had stopped for the same 6 s,
+  most likely on the kernel's RTNL lock. The lab now measures that wait, and has seen up to 8.3 s.
+- Four cold starts of 1,000 daemons took 20 to 56 s, with 27 to 186 violations per run, and a daemon in a fifth run was
+  ended by SIGKILL. Those that we read arose during the start, except for 3 lost probe rounds. The lab cases now start
+  their initial mesh in batches of 64. That avoids the problem and does not solve it: `cold-*` still starts all at once.
+
+## Open
+
+- `silent-splits`: detecting the cut of an idle link takes up to 5.8 s of the 10 s. A smaller part that has the
+  coordinator also waits 6 s before it gives up, since it does not hand the committee over.
+- `nearly-full-at-hubs`: each new group at a hub needs its own migration path, and they run nearly in sequence.
+- `nearly-full-rooftops` at 1,063 + 319 nodes reached time 0 only after 31.8 s, and we stopped it after 12 minutes and 43
+  simulated seconds. By then 261 newcomers had joined, through 162 paths and 260 conflicts.
+- `single-failures`: all 8 instances that we listed followed the power loss of a node that left 6 or more fragments.
+- 4 of 320 small simulated trials violated `group_connectivity`: a bystander's walk stayed broken for over 1 s during a
+  split repair (3), and a node lost both its locators 17 s after a coordinator was killed (1). The causes are not traced.
