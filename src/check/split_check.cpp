@@ -14,6 +14,17 @@ constexpr std::size_t kMaxRepairSampleCount = 100'000;
 constexpr std::size_t kMaxDescribedPartCount = 4;
 constexpr std::size_t kMaxDescribedHolderCount = 8;
 
+/// Returns the prefixes of `group_id` under which `kernel` has a locator.
+std::set<PrefixKey> list_prefixes(const KernelModel& kernel, GroupId group_id) {
+  std::set<PrefixKey> prefixes;
+  for (const auto& locator : kernel.get_locators()) {
+    for (int level = 1; level <= kTopLevel; ++level) {
+      if (locator.group_ids[level - 1] == group_id) prefixes.insert(locator.address.get_ancestor(level));
+    }
+  }
+  return prefixes;
+}
+
 PartLabel find_largest_part(const GroupMembership::Group& group) {
   return std::ranges::max_element(group.holder_counts, {}, [](const auto& entry) { return entry.second; })
       ->first;
@@ -107,6 +118,8 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
   }
   if (std::ranges::count(group.holder_counts, largest->second, get_size) == 1) {
     larger_parts_.push_back({now, group_id, std::move(largest_part), other_parts});
+    for (const NodeIndex node : other_parts)
+      larger_parts_.back().prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
   }
   Disconnection disconnection{.first_split_time = previous.part_count == 0 ? now : previous.first_split_time,
                               .last_split_time = now,
@@ -165,7 +178,10 @@ void SplitCheck::update_smaller_parts(LargerPart& part) const {
   }
   std::erase_if(part.smaller_part_holders, [&](NodeIndex node) {
     const PartLabel label = group->members.get_label(node);
-    return !group->holders.contains(node) || fragment_sizes.contains(label) ||
+    const bool has_prefix =
+        std::ranges::any_of(list_prefixes(context_.mesh.get_kernel(node), part.group_id),
+                            [&](const PrefixKey& prefix) { return part.prefixes.contains(prefix); });
+    return !has_prefix || !group->holders.contains(node) || fragment_sizes.contains(label) ||
            group->holder_counts.at(label) >= max_fragment_size + renumbered_count;
   });
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "check/check_context.hpp"
 #include "check/group_membership.hpp"
@@ -45,8 +46,10 @@ class SplitCheck {
     Duration split_time{};
     GroupId group_id = 0;
     std::vector<NodeIndex> holders;
-    /// The holders of the other parts that must still leave the group.
+    /// The holders of the other parts that must still renumber.
     std::vector<NodeIndex> smaller_part_holders;
+    /// The prefixes of the group at the split. A group keeps its ID when it moves to another.
+    std::set<PrefixKey> prefixes;
   };
 
   /// A split that an operation ended. Its nodes may give the prefix up before they learn of that.

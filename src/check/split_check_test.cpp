@@ -125,6 +125,12 @@ TEST_F(RenumberedLargerPartTest, PassesIfTheSmallerPartRenumbersToo) {
   expect_pass();
 }
 
+TEST_F(RenumberedLargerPartTest, PassesIfTheSmallerPartTakesTheGroupToAnotherPrefix) {
+  move_node(50s, 0, make_locator(0, 0, 3), kGroupA);
+  finish_run(66s);
+  expect_pass();
+}
+
 class RestartedTargetTest : public RingFixture {
  protected:
   RestartedTargetTest() {
