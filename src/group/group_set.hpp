@@ -48,6 +48,10 @@ struct Membership {
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
 
+  /// Announces the network everywhere, and returns the previous hop limit.
+  std::uint64_t raise_hop_limit() {
+    return std::exchange(hop_limit, std::max<std::uint64_t>(hop_limit, kRaisedHopLimit));
+  }
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool contains_locator(const Prefix& locator) const {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=

@@ -82,6 +82,14 @@ bool KernelTable::may_become_stale(const KernelRoute& route) const {
   return std::ranges::find(inputs_, parent, &Input::prefix) != inputs_.end();
 }
 
+// Neighbors that restarted too know only part of each group, so a new `unreachable` route could hide an
+// inherited route that still works.
+bool KernelTable::is_postponed(const KernelRoute& route) const {
+  if (context_.now >= restart_end_ || route.interface_index != 0) return false;
+  const auto installed = std::ranges::lower_bound(installed_routes_, route.prefix, {}, kGetPrefix);
+  return installed == installed_routes_.end() || installed->route != route;
+}
+
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
   const bool needs_full_update = update_inputs() || next_expiry_ <= context_.now;
@@ -134,7 +142,7 @@ void KernelTable::update_child(const Prefix& parent, Position position,
   auto installed = std::ranges::lower_bound(installed_routes_, prefix, {}, kGetPrefix);
   const bool is_known = installed != installed_routes_.end() && installed->route.prefix == prefix;
   const Route* best = find_child_route(parent, position);
-  if (best != nullptr && (best->next_hop != 0 || !is_restarting())) {
+  if (best != nullptr && !is_postponed(make_route(prefix, *best))) {
     const KernelRoute route = make_route(prefix, *best);
     if (!is_known) installed = installed_routes_.emplace(installed);
     if (installed->route != route) replaced_routes.push_back(route);
@@ -155,10 +163,9 @@ void KernelTable::mark_stale(InstalledRoute& installed) {
 
 void KernelTable::update_all_routes(std::vector<KernelRoute>& replaced_routes,
                                     std::vector<Ipv6Prefix>& removed_routes) {
-  next_expiry_ = is_restarting() ? restart_end_ : kNever;
+  next_expiry_ = context_.now < restart_end_ ? restart_end_ : kNever;
   std::vector<Entry> entries = compute_routes();
-  if (is_restarting())
-    std::erase_if(entries, [](const Entry& entry) { return entry.route.interface_index == 0; });
+  std::erase_if(entries, [&](const Entry& entry) { return is_postponed(entry.route); });
   const std::vector<InstalledRoute> previous_routes = std::exchange(installed_routes_, {});
   installed_routes_.reserve(entries.size());
   const auto withdraw_route = [&](const InstalledRoute& installed) {

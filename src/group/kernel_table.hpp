@@ -44,9 +44,8 @@ class KernelTable {
 
   [[nodiscard]] KernelRoute make_route(const Ipv6Prefix& prefix, const Route& route) const;
   [[nodiscard]] bool may_become_stale(const KernelRoute& route) const;
-  /// Returns whether `unreachable` routes have to wait. Neighbors that restarted too know only part of each
-  /// group, and such a route would hide an inherited one that still works.
-  [[nodiscard]] bool is_restarting() const { return context_.now < restart_end_; }
+  /// Returns whether `route` has to wait until restart_end_.
+  [[nodiscard]] bool is_postponed(const KernelRoute& route) const;
   /// Returns whether the inputs changed.
   bool update_inputs();
   /// Returns the cheapest route to the child `position` of `parent` in any group that has this prefix.

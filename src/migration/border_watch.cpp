@@ -148,7 +148,7 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
                        ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
   if (!border_timer_.has_lasted(context_, kStalledMergeDelay)) return;
   Membership& root = *groups_.find_group(ancestry.groups.back()->id);
-  if (std::exchange(root.hop_limit, kRaisedHopLimit) < kRaisedHopLimit) context_.request_pass();
+  if (root.raise_hop_limit() < kRaisedHopLimit) context_.request_pass();
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

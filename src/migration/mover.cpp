@@ -203,6 +203,9 @@ void Mover::poll_announcement() {
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
                                                      holder_.id, get_step_name()));
+    // The members of the destination have to reach the holder at its old address again.
+    const Binding* active = holder_.state.find_binding(BindingState::kActive);
+    if (Membership* root = active != nullptr ? find_root(*active) : nullptr) root->raise_hop_limit();
     drop_bindings(BindingState::kAnnounced);
     enter_state(State::kIdle);
     return;
@@ -219,10 +222,11 @@ void Mover::poll_announcement() {
   }
 }
 
+Membership* Mover::find_root(const Binding& binding) {
+  return groups_.find_root(binding.is_root() ? holder_.id : binding.parent);
+}
+
 bool Mover::notify_old_network(const Binding& binding) {
-  const auto find_root = [&](const Binding& slot) {
-    return groups_.find_root(slot.is_root() ? holder_.id : slot.parent);
-  };
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   Membership* old_root = active != nullptr ? find_root(*active) : nullptr;
   Membership* new_root = find_root(binding);
@@ -230,14 +234,14 @@ bool Mover::notify_old_network(const Binding& binding) {
   // Nodes of third networks get no wave, so they get time to learn a route that has only now been announced.
   if (old_root != nullptr ? old_root->hop_limit > 0
                           : holder_.level == 0 && groups_.has_inherited_locators()) {
-    const std::uint64_t hop_limit = std::exchange(new_root->hop_limit, kRaisedHopLimit);
+    const std::uint64_t hop_limit = new_root->raise_hop_limit();
     if (hop_limit < kRaisedHopLimit) context_.request_pass();
     if (hop_limit == 0) switch_time_ = context_.now + kDrainTime;
     if (binding.is_root()) switch_time_ = std::max(switch_time_, state_time_ + kDrainTime);
   }
   if (!context_.has_reached(switch_time_)) return false;
   if (old_root == nullptr || active->is_root() || old_root->routes.get_peers().empty()) return true;
-  if (old_root->hop_limit > 0) old_root->hop_limit = kRaisedHopLimit;
+  if (old_root->hop_limit > 0) old_root->raise_hop_limit();
   // Two young networks route each other only once GroupSet announces them.
   if (new_root->hop_limit == 0 || old_root->hop_limit == 0)
     announcement_time_ = context_.now + kLazyPublishDelay;

@@ -78,6 +78,8 @@ class Mover {
   void accept_grant(const SlotReply& reply);
   void withdraw_request();
   void poll_announcement();
+  /// Returns the highest known group above the holder along `binding`, or null.
+  Membership* find_root(const Binding& binding);
   /// Returns whether the step kNotify is complete.
   bool notify_old_network(const Binding& binding);
   void poll_switch();

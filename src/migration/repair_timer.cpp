@@ -8,6 +8,10 @@ bool RepairTimer::poll() {
   const bool is_booting = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty();
   failure_timer_.update(context_, has_failed);
+  if (!is_booting && is_repair_overdue(ancestry) && context_.has_reached(next_founding_)) {
+    mover_.cancel_request();
+    return mover_.can_start() && start_founding();
+  }
   if (!has_failed) {
     founding_time_ = kNever;
     return false;
@@ -21,14 +25,6 @@ bool RepairTimer::poll() {
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);
   }
-  // The last moment to get another address. It is earlier for upper levels, so that whole groups move.
-  if (parent != nullptr && parent->is_failed && !groups_.is_address_expiring(holder_.id, {}) &&
-      groups_.is_address_expiring(holder_.id, kLastRepairMargin + holder_.level * kLastRepairLevelMargin)) {
-    if (!context_.has_reached(next_founding_)) return false;
-    mover_.cancel_request();
-    return mover_.can_start() && start_founding();
-  }
-
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
   if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
@@ -39,6 +35,16 @@ bool RepairTimer::poll() {
     return false;
   }
   return start_founding();
+}
+
+// Upper levels act earlier, so that whole groups move. A node acts last, but even if no failure has been
+// detected.
+bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
+  if (groups_.is_address_expiring(holder_.id, {})) return false;
+  if (ancestry.groups.empty() && ancestry.failed_group != nullptr && ancestry.failed_group->is_failed)
+    return groups_.is_address_expiring(holder_.id,
+                                       kLastRepairMargin + (holder_.level + 1) * kLastRepairLevelMargin);
+  return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);
 }
 
 bool RepairTimer::start_founding() {

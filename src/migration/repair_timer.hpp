@@ -18,6 +18,8 @@ class RepairTimer {
   bool poll();
 
  private:
+  /// Returns whether the address is so close to its expiry that the holder cannot wait for anything.
+  [[nodiscard]] bool is_repair_overdue(const Ancestry& ancestry) const;
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;

@@ -121,9 +121,9 @@ inline constexpr Duration kUrgentRepairDelay = 3s;
 /// The same for a part that is only cut off, which may be a flapping link.
 inline constexpr Duration kRepairDelay = 14s;
 inline constexpr Duration kRepairRankDelay = 3s;
-/// A child of a failed group founds a network at the latest this long before its lease ends, and earlier by
-/// the second margin for each level.
-inline constexpr Duration kLastRepairMargin = 3s;
+/// A node founds a network at the latest this long before its lease ends. The children of a failed group do
+/// so earlier, by the second margin for each level of that group.
+inline constexpr Duration kLastRepairMargin = 2s;
 inline constexpr Duration kLastRepairLevelMargin = 1s;
 /// How long a coordinator must miss most of its nodes before it gives up the prefix: if whole children are
 /// unreachable, and if the loss is inside children, whose nodes may yet rejoin through a sibling.
