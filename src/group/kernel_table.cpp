@@ -169,7 +169,10 @@ void KernelTable::update_all_routes(std::vector<KernelRoute>& replaced_routes,
   const std::vector<InstalledRoute> previous_routes = std::exchange(installed_routes_, {});
   installed_routes_.reserve(entries.size());
   const auto withdraw_route = [&](const InstalledRoute& installed) {
-    if (installed.expiry > context_.now && (installed.is_inherited || may_become_stale(installed.route))) {
+    // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
+    const bool is_kept = installed.is_inherited &&
+                         (installed.route.interface_index != 0 || groups_.get_own_addresses().empty());
+    if (installed.expiry > context_.now && (is_kept || may_become_stale(installed.route))) {
       mark_stale(installed_routes_.emplace_back(installed));
     } else {
       removed_routes.push_back(installed.route.prefix);

@@ -34,6 +34,22 @@ struct Forwarder : TestLayers {
   RouteMap kernel_routes;
 };
 
+TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
+  Forwarder node;
+  const KernelRoute inherited{Prefix{100}.get_ancestor(1).to_ipv6(), 7};
+  KernelTable table(node.context, node.links, node.groups, {inherited});
+  node.groups.find_group(1)->routes.set_origin({{DestinationKind::kChild, 0}}, true);
+  std::vector<KernelRoute> replaced_routes;
+  std::vector<Ipv6Prefix> removed_routes;
+  table.collect_changes(replaced_routes, removed_routes);
+  EXPECT_TRUE(replaced_routes.empty());
+
+  node.context.now += kStaleRouteLifetime;
+  table.collect_changes(replaced_routes, removed_routes);
+  EXPECT_EQ(replaced_routes, std::vector{KernelRoute{inherited.prefix}});
+  EXPECT_TRUE(removed_routes.empty());
+}
+
 TEST(KernelTable, IncrementalChangesAddUpToTheFullTable) {
   Forwarder node;
   Random random(1);

@@ -31,6 +31,18 @@ TEST_F(WavesTest, CompletesOnceThePeerAnswers) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
+  RouteScope& routes = groups.found_group(8, 1)->routes;
+  routes.set_origin({{DestinationKind::kChild, 2}, 0, 41}, true);
+  wave = waves.start_wave(8, WaveKind::kBarrier, 8, 42, 2);
+  waves.poll();
+  EXPECT_FALSE(waves.take_result(wave));
+
+  routes.set_origin({{DestinationKind::kChild, 2}, 0, 42}, true);
+  waves.poll();
+  EXPECT_FALSE(waves.take_result(wave).value().has_failed);
+}
+
 TEST_F(WavesTest, FailsIfThePeerIsLost) {
   gossip.remove_neighbor(neighbor);
   waves.poll();

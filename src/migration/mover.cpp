@@ -84,8 +84,10 @@ bool Mover::is_applicable(const MoveOrder& order) const {
   if (active != nullptr && active->parent == order.destination) return false;
   switch (order.reason) {
     case MoveReason::kJoin:
-    case MoveReason::kSplit:
       return !groups_.get_ancestry(holder_.id).is_complete();
+    case MoveReason::kSplit:
+      return !groups_.get_ancestry(holder_.id).is_complete() ||
+             groups_.is_address_expiring(holder_.id, kLastRepairMargin);
     case MoveReason::kMerge: {
       const NetworkRank network = groups_.get_ancestry(holder_.id).network;
       return network.id != order.network.id && network < order.network;
@@ -223,7 +225,7 @@ void Mover::poll_announcement() {
 }
 
 Membership* Mover::find_root(const Binding& binding) {
-  return groups_.find_root(binding.is_root() ? holder_.id : binding.parent);
+  return binding.is_root() ? groups_.find_group(holder_.id) : groups_.find_root(binding.parent);
 }
 
 bool Mover::notify_old_network(const Binding& binding) {
