@@ -48,7 +48,7 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
 }
 
 bool RepairTimer::start_founding() {
-  next_founding_ = context_.now + kRequestTimeout;
+  next_founding_ = context_.now + kRetryInterval;
   failure_timer_.reset();
   founding_time_ = kNever;
   return true;
