@@ -247,7 +247,15 @@ bool Mover::notify_old_network(const Binding& binding) {
   // Two young networks route each other only once GroupSet announces them.
   if (new_root->hop_limit == 0 || old_root->hop_limit == 0)
     announcement_time_ = context_.now + kLazyPublishDelay;
-  return run_wave(old_root->id, 0);
+  // Hundreds of holders may leave a failed network at once, so each covers only the small groups around it.
+  const Membership* scope = old_root;
+  if (!groups_.get_ancestry(holder_.id).is_complete()) {
+    scope = groups_.find_group(active->parent);
+    for (const Membership* ancestor : groups_.list_ancestors(*scope)) {
+      if (ancestor->view.node_count <= 2 * kSmallNetworkSize) scope = ancestor;
+    }
+  }
+  return run_wave(scope->id, 0);
 }
 
 void Mover::poll_switch() {

@@ -11,7 +11,7 @@ from acceptance.split_cases import run_splits
 from acceptance.trial import Measurement, Trial
 from vento_lab import get_program_path
 
-NODE_COUNT = 32
+MESH_SIZE = 32
 # A daemon that the host blocks for this long has failed, although the checker knows of no fault.
 MAX_RTNL_WAIT_S = 1
 
@@ -29,7 +29,7 @@ LAB_CASES = {
 
 def run_trial(case, runner, directory):
     trial = Trial(
-        runner, seed=1, node_count=NODE_COUNT, directory=directory / "trial", is_quick=True, stable_s=31
+        runner, seed=1, node_count=MESH_SIZE, directory=directory / "trial", is_quick=True, stable_s=31
     )
     with trial.resources:
         case(trial)
