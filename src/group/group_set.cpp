@@ -50,8 +50,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
   for (auto& [id, group] : memberships_) {
     // Links tend to return together, and the next may revive the group.
-    if (group.is_failed && !summaries_.contains(neighbor))
-      attach_group(id, group.level, kGrantPinTime);
+    if (group.is_failed && !summaries_.contains(neighbor)) attach_group(id, group.level, kGrantPinTime);
     const MembershipSummary* peer = summary.find_membership(id);
     if (peer != nullptr ? group.routes.set_peer(neighbor, peer->handle)
                         : group.routes.remove_peer(neighbor)) {
