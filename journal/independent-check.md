@@ -71,3 +71,10 @@ The false alarm also remained if no other entry followed the log line.
 
 21aa635 reverted the change, and delays the daemon's log line instead. That is as strict as the original. The false alarm
 still occurred when the kernel took over 1 s to activate the locator (finding 3).
+
+## Reruns on idle machines
+
+Four audits of six runs each ran on idle 8-core machines, two at `30ac4eb` and two at `9fc93de`, after the last protocol change.
+No finding was attributed to starvation. One audit passed. The other three had 5 findings in all, each of the rule
+`group_connectivity.route_change`: after a route change, a node briefly had no route to one other node. All came at
+39-40 s of the run. The likely cause is that a first locator is preferred before a wave confirms its route. It is not fixed.

@@ -1,0 +1,33 @@
+# A power cut among 6,000 daemons
+
+## Problem
+
+The three-valleys scenario cuts the power of 570 nodes, hubs among them. On 24 machines, the mesh did not recover:
+requests across the first bridge went unanswered for over 130 s. The fault campaign had not shown it, because its meshes
+have at most 40 nodes.
+
+## Causes and changes
+
+| Cause | Evidence | Change |
+|---|---|---|
+| Every repair fragment announced its new network everywhere | About 900 networks; 3.1 million writes of foreign routes in 10 s | A node ignores further small networks once it knows 16 |
+| Fragments joined groups on the far side of the bridge, which put the bridge inside low-level scopes | Level-2 groups of one valley requested slots in the other | The nodes on one side of a slow link unite first |
+| Relayed requests and probes queued without a time limit | Request timeouts doubled to their maximum with no reply | A relay drops what would wait over 3 s |
+| Each node that left the failed network sent a wave through all of it | 157 moves timed out together | The wave covers only the small groups around the node |
+
+The first three were measured together: the peak fell to 0.18 million route writes in 10 s, and the mesh settled 2.4 s
+after the last event. With the fourth, abandoned moves fell from 162 to 0. That last run has no verdict, because the
+records of the two machines that lost power were not collected.
+
+The bound of 16 has a price: two of 10,000 campaign seeds, in which more than 16 small networks meet at a hub, probably fail
+because of it.
+
+## Open
+
+- Mover probes go unanswered across machines although the recorded routes deliver them: 2% of the rounds here, and in
+  every run of one reference seed. I expected overloaded tunnels, but connection times between the machines stayed under
+  60 ms in the one failing run where I measured them (6 rounds lost). Per-packet attribution is the next step.
+- A power cut in one valley renumbered all three.
+- 3,700 daemons on one 32-core machine still end in hundreds of networks (598 after 115 s).
+- Two adjacent hubs sometimes route to each other for over 1 s on a saturated host. A backlog of route updates between them
+  is the likely cause; it was not traced.
