@@ -47,9 +47,7 @@ def test_case_with_real_daemons(name, tmp_path):
     assert report["promises"]["unique_addresses"]["held"], trial.violations
     if list_missed_targets(trial) and report["rtnl_wait_max_s"] > MAX_RTNL_WAIT_S:
         pytest.skip(f"inconclusive: the host blocked netlink for {report['rtnl_wait_max_s']} s")
-    if missed_targets := list_missed_targets(trial):
-        # Real daemons are not seeded, so any run can hit an open defect. It is reported, and never as passed.
-        pytest.xfail(f"open defect, see docs/guarantees.md: {missed_targets} {trial.violations}")
+    assert not list_missed_targets(trial), trial.violations
 
 
 @pytest.mark.parametrize("name", SIMULATED_CASES)
