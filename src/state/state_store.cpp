@@ -25,6 +25,7 @@ StateStore::StateStore(Instant now, const std::string& directory)
   load_state();
   if (saved_state_) {
     state_ = *saved_state_;
+    is_key_loaded_ = true;
     return;
   }
   is_file_damaged_ = !error_.empty();

@@ -13,6 +13,8 @@ class StateStore {
   StateStore(Instant now, const std::string& directory);
 
   [[nodiscard]] const PersistentState& get_state() const { return state_; }
+  /// Returns whether the node key was read from the file, which may be a copy of another node's.
+  [[nodiscard]] bool is_key_loaded() const { return is_key_loaded_; }
   void set_restart_hint(Instant now, Bytes hint);
   void set_node_key(Instant now, const NodeKey& node_key);
 
@@ -32,6 +34,7 @@ class StateStore {
   std::string path_;
   PersistentState state_;
   std::optional<PersistentState> saved_state_;
+  bool is_key_loaded_ = false;
   /// The file exists but is unusable. It may still hold the key, so it is renamed and not overwritten.
   bool is_file_damaged_ = false;
   Instant write_at_ = kNever;
