@@ -66,7 +66,8 @@ Node Daemon::create_node() {
                          .restart_hint = state_store_.get_state().restart_hint,
                          .inherited_locators = std::move(inherited.locators),
                          .inherited_routes = std::move(inherited.routes),
-                         .node_key = state_store_.get_state().node_key};
+                         .node_key = state_store_.get_state().node_key,
+                         .is_node_key_stored = state_store_.is_key_loaded()};
   logger_.log_event(
       {"started", fmt::format("version {}, node {:016x}, inherited {} locators and {} routes", VENTO_VERSION,
                               node_config.node_id, node_config.inherited_locators.size(),

@@ -31,7 +31,7 @@ class Node::Components final : public LinkListener {
         locators(bootstrap.get_inherited_locators()) {
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
-                                              stored_hint.has_value());
+                                              config.is_node_key_stored);
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path&) {
       if (reply.holder == context.self) {
         mover.handle_reply(reply);

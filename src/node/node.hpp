@@ -28,6 +28,8 @@ struct NodeConfig {
   std::vector<KernelRoute> inherited_routes;
   /// Without it the node has no stable address and stores no directory records.
   std::optional<NodeKey> node_key;
+  /// `node_key` was read from a disk, which may be a copy of another node's.
+  bool is_node_key_stored = false;
 };
 
 /// The host applies the fields in order: a packet may acknowledge that a route or locator change is done.

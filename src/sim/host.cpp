@@ -104,9 +104,10 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
 
 void Host::start_daemon() {
   if (state_ != ProcessState::kExited) return;
+  NodeConfig config;
+  config.is_node_key_stored = disk_.node_id.has_value();
   if (!disk_.node_id) disk_.node_id = random_.draw_id();
   kernel_.clear_group_ids();
-  NodeConfig config;
   config.link.mesh_keys = {MeshKey{1}};
   config.link.group_sizes = settings_.group_sizes;
   config.link.idle_interval_scale = settings_.idle_interval_scale;

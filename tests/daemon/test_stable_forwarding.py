@@ -156,6 +156,23 @@ def test_clone_that_started_in_another_partition_is_detected_after_the_merge(net
     assert address in wait_until(lambda: clone.get_events("clone_detected"), timeout_s=90)[0]
 
 
+def test_clones_of_a_state_file_without_a_restart_hint_are_detected(network):
+    original, middle, clone = hosts = network.add_chain(3)
+    # A node without neighbors stores its key at once, and has no locator for 3 s.
+    original.start_daemon()
+    wait_until((original.state_directory / "state").exists)
+    original.stop_daemon(signal.SIGKILL)
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    for host in (original, clone):
+        host.add_firewall_rule("input", "udp dport 26902 drop")
+    start_mesh(hosts)
+    time.sleep(7)  # The replicas send their last hints after the repeated publication.
+    assert get_stable_address(original) == get_stable_address(clone)
+    for host in (original, clone):
+        host.run_command("nft delete table inet test")
+    wait_until(lambda: get_stable_address(original) != get_stable_address(clone), timeout_s=90)
+
+
 def test_node_without_a_locator_sends_nothing_to_locators(network):
     host, peer = network.add_chain(2)
     # Without IPv6 on the loopback interface, the daemon cannot install a locator.
