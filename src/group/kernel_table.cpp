@@ -5,6 +5,9 @@
 namespace vento {
 namespace {
 
+/// Stale routes expire up to this much late, so that they share recomputations.
+constexpr Duration kExpiryBatchDelay = 100ms;
+
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
   Ipv6Prefix prefix;
   if (route.detail.size() != prefix.address.size() + 1 || route.detail.back() > 128) return std::nullopt;
@@ -30,24 +33,28 @@ Route make_gateway_route(const Ipv6Prefix& prefix) {
 
 KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
                          const std::vector<KernelRoute>& inherited_routes)
-    : context_(context), links_(links), groups_(groups) {
+    : context_(context),
+      links_(links),
+      groups_(groups),
+      restart_filter_(context, links, groups, inherited_routes),
+      aggregator_(context, links, groups, inherited_routes) {
   for (const KernelRoute& route : inherited_routes)
-    installed_routes_.push_back({route, context.now + kStaleRouteLifetime, true});
-  std::ranges::sort(installed_routes_, {}, kGetPrefix);
-  if (!inherited_routes.empty()) restart_end_ = context.now + kStaleRouteLifetime;
+    entries_.push_back({route, context.now + kStaleRouteLifetime, true});
+  std::ranges::sort(entries_, {}, kGetPrefix);
 }
 
-KernelRoute KernelTable::make_route(const Ipv6Prefix& prefix, const Route& route) const {
-  if (route.next_hop == 0) return {prefix};
-  const NeighborInfo& neighbor = links_.get_neighbor(route.next_hop);
-  return {prefix, neighbor.interface_index, neighbor.address};
+KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route& route) const {
+  const bool is_neighbor_locator =
+      route.destination.kind == DestinationKind::kChild && prefix.length == 128 && route.path.size() == 1;
+  return {make_kernel_route(links_, prefix, route.next_hop), route.cost,
+          is_neighbor_locator ? route.next_hop : 0};
 }
 
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   std::vector<Entry> entries;
-  entries.reserve(installed_routes_.size());
+  entries.reserve(entries_.size());
   const auto add_entry = [&](const Ipv6Prefix& prefix, const Route& route) {
-    entries.push_back({make_route(prefix, route), route.cost});
+    entries.push_back(make_entry(prefix, route));
   };
   for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
     add_entry(Prefix{route->destination.id}.to_ipv6(), *route);
@@ -73,36 +80,23 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   return entries;
 }
 
-// A route outlives its withdrawal only while this node still forwards under the enclosing prefix.
-bool KernelTable::may_become_stale(const KernelRoute& route) const {
-  const auto prefix = Prefix::from_ipv6(route.prefix);
-  if (!prefix || route.interface_index == 0) return false;
-  if (prefix->level == kTopLevel) return true;
-  const Prefix parent = prefix->get_ancestor(prefix->level + 1);
-  return std::ranges::find(inputs_, parent, &Input::prefix) != inputs_.end();
-}
-
-// Neighbors that restarted too know only part of each group, so a new `unreachable` route could hide an
-// inherited route that still works.
-bool KernelTable::is_postponed(const KernelRoute& route) const {
-  if (context_.now >= restart_end_ || route.interface_index != 0) return false;
-  const auto installed = std::ranges::lower_bound(installed_routes_, route.prefix, {}, kGetPrefix);
-  return installed == installed_routes_.end() || installed->route != route;
-}
-
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
-  const bool needs_full_update = update_inputs() || next_expiry_ <= context_.now;
+  const bool has_filter_changed = restart_filter_.poll();
+  const bool needs_full_update = update_inputs() || has_filter_changed || next_expiry_ <= context_.now;
+  bool has_changed = aggregator_.update_default_hops() || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {
     const PositionSet changed = group.routes.take_changed_children();
     if (needs_full_update || !group.is_ready || changed.none()) continue;
+    has_changed = true;
     for (std::size_t position = 0; position < changed.size(); ++position) {
       if (!changed[position]) continue;
       for (const GroupAddress& address : group.addresses)
-        update_child(address.prefix, static_cast<Position>(position), replaced_routes, removed_routes);
+        update_child(address.prefix, static_cast<Position>(position));
     }
   }
-  if (needs_full_update) update_all_routes(replaced_routes, removed_routes);
+  if (needs_full_update) update_all_routes();
+  if (has_changed) aggregator_.collect_changes(entries_, replaced_routes, removed_routes);
   context_.has_reached(next_expiry_);
 }
 
@@ -135,59 +129,68 @@ const Route* KernelTable::find_child_route(const Prefix& parent, Position positi
   return best;
 }
 
-void KernelTable::update_child(const Prefix& parent, Position position,
-                               std::vector<KernelRoute>& replaced_routes,
-                               std::vector<Ipv6Prefix>& removed_routes) {
+void KernelTable::update_child(const Prefix& parent, Position position) {
   const Ipv6Prefix prefix = parent.get_child(position).to_ipv6();
-  auto installed = std::ranges::lower_bound(installed_routes_, prefix, {}, kGetPrefix);
-  const bool is_known = installed != installed_routes_.end() && installed->route.prefix == prefix;
+  auto known = std::ranges::lower_bound(entries_, prefix, {}, kGetPrefix);
+  const bool is_known = known != entries_.end() && known->route.prefix == prefix;
   const Route* best = find_child_route(parent, position);
-  if (best != nullptr && !is_postponed(make_route(prefix, *best))) {
-    const KernelRoute route = make_route(prefix, *best);
-    if (!is_known) installed = installed_routes_.emplace(installed);
-    if (installed->route != route) replaced_routes.push_back(route);
-    *installed = {route};
-  } else if (is_known && (installed->is_inherited || may_become_stale(installed->route))) {
-    mark_stale(*installed);
-  } else if (is_known) {
-    removed_routes.push_back(prefix);
-    installed_routes_.erase(installed);
+  const Entry entry = best != nullptr ? make_entry(prefix, *best) : Entry{};
+  if (best != nullptr && !restart_filter_.is_postponed(entry.route)) {
+    if (!is_known) known = entries_.emplace(known);
+    *known = {.route = entry.route, .owner = entry.owner};
+  } else if (is_known && !retain_entry(*known)) {
+    entries_.erase(known);
   }
 }
 
-void KernelTable::mark_stale(InstalledRoute& installed) {
-  installed.expiry = std::min(installed.expiry, context_.now + kStaleRouteLifetime);
-  // Expiries are rounded up so that they share recomputations.
-  next_expiry_ = std::min(next_expiry_, installed.expiry + kStaleRouteLifetime / 8);
+bool KernelTable::is_in_remote_group(const Prefix& prefix) const {
+  for (int level = prefix.level + 1; level <= kTopLevel; ++level) {
+    const Ipv6Prefix ancestor = prefix.get_ancestor(level).to_ipv6();
+    const auto entry = std::ranges::lower_bound(entries_, ancestor, {}, kGetPrefix);
+    if (entry != entries_.end() && entry->route.prefix == ancestor)
+      return entry->expiry == kNever && entry->route.interface_index != 0;
+  }
+  return false;
 }
 
-void KernelTable::update_all_routes(std::vector<KernelRoute>& replaced_routes,
-                                    std::vector<Ipv6Prefix>& removed_routes) {
-  next_expiry_ = context_.now < restart_end_ ? restart_end_ : kNever;
-  std::vector<Entry> entries = compute_routes();
-  std::erase_if(entries, [&](const Entry& entry) { return is_postponed(entry.route); });
-  const std::vector<InstalledRoute> previous_routes = std::exchange(installed_routes_, {});
-  installed_routes_.reserve(entries.size());
-  const auto withdraw_route = [&](const InstalledRoute& installed) {
+bool KernelTable::retain_entry(ForwardingEntry& entry) {
+  const auto prefix = Prefix::from_ipv6(entry.route.prefix);
+  if (entry.expiry <= context_.now) return false;
+  if (entry.is_inherited) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
-    const bool is_kept = installed.is_inherited &&
-                         (installed.route.interface_index != 0 || groups_.get_own_addresses().empty());
-    if (installed.expiry > context_.now && (is_kept || may_become_stale(installed.route))) {
-      mark_stale(installed_routes_.emplace_back(installed));
-    } else {
-      removed_routes.push_back(installed.route.prefix);
-    }
-  };
-  auto previous = previous_routes.begin();
-  for (const Entry& entry : entries) {
-    for (; previous != previous_routes.end() && previous->route.prefix < entry.route.prefix; ++previous)
-      withdraw_route(*previous);
-    const bool is_known = previous != previous_routes.end() && previous->route.prefix == entry.route.prefix;
-    if (!is_known || previous->route != entry.route) replaced_routes.push_back(entry.route);
-    if (is_known) ++previous;
-    installed_routes_.push_back({entry.route});
+    if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
+    // Another group may have taken the enclosing prefix while no daemon was running.
+    if (prefix && !restart_filter_.is_rejoining() && is_in_remote_group(*prefix)) return false;
+  } else if (!prefix ||
+             (prefix->level < kTopLevel && std::ranges::find(inputs_, prefix->get_ancestor(prefix->level + 1),
+                                                             &Input::prefix) == inputs_.end())) {
+    // A route outlives its withdrawal only while this node still forwards under the enclosing prefix.
+    return false;
   }
-  std::for_each(previous, previous_routes.end(), withdraw_route);
+  // A neighbor that has given up its locator would send the packets back.
+  if (groups_.get_summaries().contains(std::exchange(entry.owner, 0))) entry.route = {entry.route.prefix};
+  entry.expiry = std::min(entry.expiry, context_.now + kStaleRouteLifetime);
+  next_expiry_ = std::min(next_expiry_, entry.expiry + kExpiryBatchDelay);
+  return true;
+}
+
+void KernelTable::update_all_routes() {
+  next_expiry_ = kNever;
+  const std::vector<Entry> current_entries = compute_routes();
+  const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
+  entries_.reserve(current_entries.size());
+  const auto withdraw_entry = [&](ForwardingEntry entry) {
+    if (retain_entry(entry)) entries_.push_back(entry);
+  };
+  auto previous = previous_entries.begin();
+  for (const Entry& entry : current_entries) {
+    if (restart_filter_.is_postponed(entry.route)) continue;
+    for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
+      withdraw_entry(*previous);
+    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
+    entries_.push_back({.route = entry.route, .owner = entry.owner});
+  }
+  std::for_each(previous, previous_entries.end(), withdraw_entry);
 }
 
 }  // namespace vento

@@ -1,9 +1,9 @@
 // The one kernel routing table of a node: the routes of every scope, under every prefix of that scope.
-// A destination that this node originates becomes an `unreachable` route.
+// A destination that this node originates is `unreachable`. The kernel gets the aggregate of this table.
 #pragma once
 
-#include "address/kernel_state.hpp"
-#include "group/group_set.hpp"
+#include "group/restart_filter.hpp"
+#include "group/route_aggregator.hpp"
 
 namespace vento {
 
@@ -15,6 +15,8 @@ class KernelTable {
   struct Entry {
     KernelRoute route;
     std::uint32_t cost = 0;
+    /// See ForwardingEntry::owner.
+    NeighborId owner = 0;
   };
 
   KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
@@ -26,13 +28,6 @@ class KernelTable {
   [[nodiscard]] std::vector<Entry> compute_routes() const;
 
  private:
-  struct InstalledRoute {
-    KernelRoute route;
-    /// Set while the route is stale.
-    Instant expiry = kNever;
-    bool is_inherited = false;
-  };
-
   /// A prefix under which the children of a group are installed.
   struct Input {
     Prefix prefix;
@@ -42,28 +37,28 @@ class KernelTable {
     bool operator==(const Input&) const = default;
   };
 
-  [[nodiscard]] KernelRoute make_route(const Ipv6Prefix& prefix, const Route& route) const;
-  [[nodiscard]] bool may_become_stale(const KernelRoute& route) const;
-  /// Returns whether `route` has to wait until restart_end_.
-  [[nodiscard]] bool is_postponed(const KernelRoute& route) const;
+  [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route) const;
+  /// Returns whether the longest route that encloses `prefix` is current and leads to a neighbor.
+  [[nodiscard]] bool is_in_remote_group(const Prefix& prefix) const;
+  /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
+  bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.
   bool update_inputs();
   /// Returns the cheapest route to the child `position` of `parent` in any group that has this prefix.
   [[nodiscard]] const Route* find_child_route(const Prefix& parent, Position position) const;
-  void update_child(const Prefix& parent, Position position, std::vector<KernelRoute>& replaced_routes,
-                    std::vector<Ipv6Prefix>& removed_routes);
-  void update_all_routes(std::vector<KernelRoute>& replaced_routes, std::vector<Ipv6Prefix>& removed_routes);
-  void mark_stale(InstalledRoute& installed);
+  void update_child(const Prefix& parent, Position position);
+  void update_all_routes();
 
   Context& context_;
   const LinkLayer& links_;
   GroupSet& groups_;
+  RestartFilter restart_filter_;
+  RouteAggregator aggregator_;
   /// Sorted by prefix.
-  std::vector<InstalledRoute> installed_routes_;
+  std::vector<ForwardingEntry> entries_;
   std::vector<Input> inputs_;
   std::uint64_t global_version_ = 0;
   Instant next_expiry_{};
-  Instant restart_end_{};
 };
 
 }  // namespace vento

@@ -18,9 +18,10 @@ constexpr Duration kPeriodicReconcileInterval = 10min;
 /// Inherited routes use the neighbor entries of the previous daemon until the adjacencies are up again.
 constexpr Duration kInheritedNeighborLifetime = 60s;
 
-void enable_forwarding(const std::vector<LinkEntry>& links, const std::vector<RouteEntry>& routes) {
-  // The write spins on a host-wide lock and the read does not.
-  if (read_ipv6_setting("all", "forwarding") != 0) return;
+void enable_forwarding(Rtnetlink& rtnetlink, const std::vector<LinkEntry>& links,
+                       const std::vector<RouteEntry>& routes) {
+  // Opening a file in /proc/sys/net takes a host-wide lock once for each network namespace.
+  if (rtnetlink.is_forwarding_enabled()) return;
   // Forwarding makes the kernel drop an uplink's advertised default route, unless accept_ra is 2.
   for (const RouteEntry& route : routes) {
     if (route.protocol != RTPROT_RA || route.prefix != kDefaultPrefix) continue;
@@ -51,7 +52,7 @@ InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs) {
     throw std::system_error(EPERM, std::generic_category(),
                             "cannot configure the network (ventod needs CAP_NET_ADMIN)");
   }
-  enable_forwarding(snapshot->links, snapshot->routes);
+  enable_forwarding(rtnetlink_, snapshot->links, snapshot->routes);
   return state;
 }
 
@@ -127,7 +128,7 @@ std::optional<std::string> Kernel::poll(Instant now) {
       if (const std::optional<Snapshot> snapshot = dump_tables()) {
         reconcile_tables(now, *snapshot);
         update_transit_rules();
-        enable_forwarding(snapshot->links, snapshot->routes);
+        enable_forwarding(rtnetlink_, snapshot->links, snapshot->routes);
       }
     } catch (const std::system_error& error) {
       failure = error.what();

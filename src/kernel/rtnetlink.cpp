@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <linux/fib_rules.h>
 #include <linux/if.h>
+#include <linux/netconf.h>
 
 namespace vento {
 namespace {
@@ -204,6 +205,17 @@ bool Rtnetlink::is_local_address(const Ipv6Address& address) {
   client_.send_query(
       [&](const nlmsghdr& reply) { is_local = get_header<rtmsg>(reply).rtm_type == RTN_LOCAL; });
   return is_local;
+}
+
+bool Rtnetlink::is_forwarding_enabled() {
+  put_attribute(client_.queue_request(RTM_GETNETCONF, 0, netconfmsg{AF_INET6}), NETCONFA_IFINDEX,
+                std::int32_t{NETCONFA_IFINDEX_ALL});
+  bool is_enabled = false;
+  client_.send_query([&](const nlmsghdr& reply) {
+    const NetlinkAttributes attributes(reply, sizeof(netconfmsg));
+    is_enabled = attributes.get_value<std::int32_t>(NETCONFA_FORWARDING).value_or(0) != 0;
+  });
+  return is_enabled;
 }
 
 void Rtnetlink::record_failure(int error, const std::string& context) {

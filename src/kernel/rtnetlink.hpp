@@ -114,6 +114,8 @@ class Rtnetlink {
   void synchronize_carrier(InterfaceIndex index);
   /// Returns true if the kernel delivers packets for `address` to this host.
   bool is_local_address(const Ipv6Address& address);
+  /// Returns true if the kernel confirms that it forwards IPv6 packets.
+  bool is_forwarding_enabled();
 
   /// Returns the first failure since the last call.
   std::optional<std::system_error> take_failure() { return std::exchange(failure_, {}); }

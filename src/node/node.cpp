@@ -196,8 +196,8 @@ NodeStatus Node::get_status() const {
 
 std::vector<RouteStatus> Node::get_routes() const {
   std::vector<RouteStatus> routes;
-  for (const auto& [route, cost] : components_->kernel_table.compute_routes())
-    routes.push_back({route, cost});
+  for (const KernelTable::Entry& entry : components_->kernel_table.compute_routes())
+    routes.push_back({entry.route, entry.cost});
   return routes;
 }
 

@@ -196,8 +196,9 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
 void RouteScope::select_coordinator() {
   const auto voters = list_routes(DestinationKind::kVoter);
   const auto highest = std::ranges::max_element(voters, {}, &Route::value);
-  const auto state = VoterState::from_value(highest != voters.end() ? (*highest)->value : 0);
-  coordinator_ = state.coordinator_term != 0 ? *highest : nullptr;
+  highest_voter_ = highest != voters.end() ? *highest : nullptr;
+  const auto state = VoterState::from_value(highest_voter_ != nullptr ? highest_voter_->value : 0);
+  coordinator_ = state.coordinator_term != 0 ? highest_voter_ : nullptr;
   has_quorum_ = state.has_quorum;
 }
 

@@ -112,6 +112,8 @@ class RouteScope {
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
+  /// Returns the route to the coordinator or, without one, to the voter that all members select. May be null.
+  [[nodiscard]] const Route* find_highest_voter() const { return highest_voter_; }
   /// Returns whether a reachable voter has a quorum.
   [[nodiscard]] bool has_quorum() const { return has_quorum_; }
   /// Returns the paths that peers advertise. A peer has none if its own path leads through this node.
@@ -152,7 +154,8 @@ class RouteScope {
   LinkLayer& links_;
   boost::container::flat_map<Destination, std::unique_ptr<Entry>> entries_;
   std::vector<Route> origins_;
-  /// Points into entries_.
+  /// Both point into entries_.
+  const Route* highest_voter_ = nullptr;
   const Route* coordinator_ = nullptr;
   bool has_quorum_ = false;
   /// Destinations to select again when their hold time ends.

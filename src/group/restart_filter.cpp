@@ -1,0 +1,62 @@
+#include "group/restart_filter.hpp"
+
+#include <set>
+
+namespace vento {
+namespace {
+
+/// A former next hop that has not returned this long after the last other neighbor is taken to be gone.
+constexpr Duration kNextHopTimeout = 1s;
+
+}  // namespace
+
+RestartFilter::RestartFilter(Context& context, const LinkLayer& links, const GroupSet& groups,
+                             std::vector<KernelRoute> inherited_routes)
+    : context_(context),
+      links_(links),
+      groups_(groups),
+      inherited_routes_(std::move(inherited_routes)),
+      state_(inherited_routes_.empty() ? State::kFinished : State::kRejoining) {
+  std::ranges::sort(inherited_routes_, std::greater(), &KernelRoute::prefix);
+}
+
+bool RestartFilter::poll() {
+  if (state_ != State::kFinished && context_.has_reached(context_.start_time + kStaleRouteLifetime)) {
+    state_ = State::kFinished;
+    inherited_routes_ = {};
+    return true;
+  }
+  if (state_ != State::kRejoining || !has_rejoined()) return false;
+  state_ = State::kLearning;
+  return true;
+}
+
+bool RestartFilter::has_rejoined() {
+  const auto& summaries = groups_.get_summaries();
+  if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
+  no_new_neighbor_timer_.update(context_, !summaries.empty());
+  if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
+  const auto is_ready = [](const auto& group) { return group.second.is_ready; };
+  if (summaries.empty() || !std::ranges::all_of(groups_.get_memberships(), is_ready)) return false;
+  std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
+  for (const auto& [neighbor, summary] : summaries) {
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    next_hops.emplace(info.interface_index, info.address);
+  }
+  return std::ranges::all_of(inherited_routes_, [&](const KernelRoute& route) {
+    return route.interface_index == 0 || next_hops.contains({route.interface_index, route.gateway});
+  });
+}
+
+bool RestartFilter::is_postponed(const KernelRoute& route) const {
+  if (state_ == State::kFinished || route.prefix.length == 128 || !kLocatorSpace.contains(route.prefix))
+    return false;
+  if (state_ == State::kLearning && route.interface_index != 0) return false;
+  // In descending order, the first match is the longest.
+  const auto inherited = std::ranges::find_if(inherited_routes_, [&](const KernelRoute& candidate) {
+    return kLocatorSpace.contains(candidate.prefix) && candidate.prefix.contains(route.prefix);
+  });
+  return inherited != inherited_routes_.end() && inherited->interface_index != 0;
+}
+
+}  // namespace vento

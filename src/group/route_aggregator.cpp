@@ -1,0 +1,104 @@
+#include "group/route_aggregator.hpp"
+
+namespace vento {
+namespace {
+
+/// A new default hop rewrites the routes of a whole group, so it is adopted only once it has lasted.
+constexpr Duration kDefaultHopDelay = 500ms;
+
+bool has_same_next_hop(const KernelRoute& first, const KernelRoute& second) {
+  return first.interface_index == second.interface_index && first.gateway == second.gateway;
+}
+
+}  // namespace
+
+KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, NeighborId next_hop) {
+  if (next_hop == 0) return {prefix};
+  const NeighborInfo& neighbor = links.get_neighbor(next_hop);
+  return {prefix, neighbor.interface_index, neighbor.address};
+}
+
+RouteAggregator::RouteAggregator(Context& context, const LinkLayer& links, const GroupSet& groups,
+                                 std::vector<KernelRoute> inherited_routes)
+    : context_(context), links_(links), groups_(groups), installed_routes_(std::move(inherited_routes)) {
+  std::ranges::sort(installed_routes_, {}, &KernelRoute::prefix);
+}
+
+bool RouteAggregator::update_default_hops() {
+  std::erase_if(default_hops_, [&](const auto& entry) { return groups_.find_group(entry.first) == nullptr; });
+  bool has_changed = false;
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (!group.is_ready) continue;
+    DefaultHop& hop = default_hops_[id];
+    const Route* voter = group.routes.find_highest_voter();
+    const KernelRoute route = make_kernel_route(links_, {}, voter != nullptr ? voter->next_hop : 0);
+    hop.outdated_timer.update(context_, route != hop.route);
+    // Without any voter, the stale routes that the hop covers expire first.
+    const Duration delay = hop.route.interface_index == 0
+                               ? Duration{}
+                               : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
+    if (!hop.outdated_timer.has_lasted(context_, delay)) continue;
+    hop = {route};
+    has_changed = true;
+  }
+  return has_changed;
+}
+
+KernelRoute RouteAggregator::get_default_route(const Ipv6Prefix& prefix) const {
+  const Prefix origin = Prefix::from_ipv6(prefix).value_or(Prefix{});
+  KernelRoute route;
+  int level = 0;
+  for (const auto& [id, hop] : default_hops_) {
+    for (const GroupAddress& address : groups_.find_group(id)->addresses) {
+      // The root stands for its whole network.
+      const bool is_match = origin.level == kTopLevel ? address.prefix.network_id == origin.network_id
+                                                      : address.prefix == origin;
+      if (!is_match || address.prefix.level <= level) continue;
+      level = address.prefix.level;
+      route = hop.route;
+    }
+  }
+  route.prefix = prefix;
+  return route;
+}
+
+std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const ForwardingEntry> entries) const {
+  struct Enclosure {
+    KernelRoute route;
+    bool is_originated = false;
+  };
+  std::vector<KernelRoute> routes;
+  std::vector<Enclosure> enclosures;
+  for (const ForwardingEntry& entry : entries) {
+    const Ipv6Prefix& prefix = entry.route.prefix;
+    while (!enclosures.empty() && !enclosures.back().route.prefix.contains(prefix)) enclosures.pop_back();
+    const bool is_originated = entry.route.interface_index == 0;
+    const bool is_current = entry.expiry == kNever;
+    // A former origin stays `unreachable` only to keep the stale routes of others from meeting a default hop.
+    if (is_originated && !is_current && !entry.is_inherited &&
+        (enclosures.empty() || !enclosures.back().is_originated))
+      continue;
+    const KernelRoute route = is_originated && is_current ? get_default_route(prefix) : entry.route;
+    if (enclosures.empty() || !has_same_next_hop(route, enclosures.back().route)) routes.push_back(route);
+    if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back({route, is_originated});
+  }
+  return routes;
+}
+
+void RouteAggregator::collect_changes(std::span<const ForwardingEntry> entries,
+                                      std::vector<KernelRoute>& replaced_routes,
+                                      std::vector<Ipv6Prefix>& removed_routes) {
+  const std::vector<KernelRoute> previous_routes =
+      std::exchange(installed_routes_, aggregate_routes(entries));
+  auto previous = previous_routes.begin();
+  for (const KernelRoute& route : installed_routes_) {
+    for (; previous != previous_routes.end() && previous->prefix < route.prefix; ++previous)
+      removed_routes.push_back(previous->prefix);
+    const bool is_known = previous != previous_routes.end() && previous->prefix == route.prefix;
+    if (!is_known || *previous != route) replaced_routes.push_back(route);
+    if (is_known) ++previous;
+  }
+  for (; previous != previous_routes.end(); ++previous) removed_routes.push_back(previous->prefix);
+}
+
+}  // namespace vento

@@ -1,0 +1,54 @@
+// Reduces a node's routes to the few that its kernel needs, without changing the next hop of any of them.
+//
+// The prefix of each own group leads towards the group's coordinator instead of being `unreachable`, and a
+// route with the next hop of the route that encloses it is omitted. A packet to an unassigned address thus
+// ends at the coordinator, and a node with one neighbor has one route. See journal/route-aggregation.md.
+#pragma once
+
+#include "address/kernel_state.hpp"
+#include "group/group_set.hpp"
+
+namespace vento {
+
+/// Returns the route to `prefix` through `next_hop`, or an `unreachable` route if `next_hop` is 0.
+KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, NeighborId next_hop);
+
+struct ForwardingEntry {
+  KernelRoute route;
+  /// Set while the route is stale.
+  Instant expiry = kNever;
+  bool is_inherited = false;
+  /// The neighbor whose locator the prefix is, or 0.
+  NeighborId owner = 0;
+};
+
+class RouteAggregator {
+ public:
+  RouteAggregator(Context& context, const LinkLayer& links, const GroupSet& groups,
+                  std::vector<KernelRoute> inherited_routes);
+
+  /// Returns whether the next hop towards the coordinator of a group has changed.
+  bool update_default_hops();
+  /// Appends the changes that make the kernel forward as `entries`, which are sorted by prefix.
+  void collect_changes(std::span<const ForwardingEntry> entries, std::vector<KernelRoute>& replaced_routes,
+                       std::vector<Ipv6Prefix>& removed_routes);
+
+ private:
+  struct DefaultHop {
+    KernelRoute route;
+    ConditionTimer outdated_timer;
+  };
+
+  /// Returns the route for the unassigned addresses in `prefix`, which this node originates.
+  [[nodiscard]] KernelRoute get_default_route(const Ipv6Prefix& prefix) const;
+  [[nodiscard]] std::vector<KernelRoute> aggregate_routes(std::span<const ForwardingEntry> entries) const;
+
+  Context& context_;
+  const LinkLayer& links_;
+  const GroupSet& groups_;
+  std::map<GroupId, DefaultHop> default_hops_;
+  /// Sorted by prefix.
+  std::vector<KernelRoute> installed_routes_;
+};
+
+}  // namespace vento
