@@ -22,16 +22,20 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
     }
   });
   relay.set_handler<ReservationRequest>([this](const ReservationRequest& request, const Path& return_path) {
-    if (Coordinator* coordinator = find_coordinator(request.group)) {
-      const auto result = coordinator->get_allocator().handle_reservation(request);
-      services_.relay.send_message(return_path, ReservationReply{request.search, request.group, result});
-    }
+    Coordinator* coordinator = find_coordinator(request.group);
+    const auto result = coordinator != nullptr ? coordinator->get_allocator().handle_reservation(request)
+                                               : ReservationReply::Result::kOutdated;
+    if (request.lifetime != Duration{})
+      services_.relay.send_message(
+          return_path, ReservationReply{request.search, request.group, result, request.plan_index});
   });
   relay.set_handler<SurveyReply>([this](const SurveyReply& reply, const Path&) {
-    if (PathSearch* search = find_search(reply.search)) search->handle_survey_reply(reply);
+    if (Coordinator* origin = find_coordinator(reply.search.origin))
+      origin->get_planner().handle_reply(reply);
   });
-  relay.set_handler<ReservationReply>([this](const ReservationReply& reply, const Path&) {
-    if (PathSearch* search = find_search(reply.search)) search->handle_reservation_reply(reply);
+  relay.set_handler<ReservationReply>([this](const ReservationReply& reply, const Path& return_path) {
+    if (Coordinator* origin = find_coordinator(reply.search.origin))
+      origin->get_planner().handle_reply(reply, return_path);
   });
 }
 
@@ -77,11 +81,6 @@ Coordinator* CommitteeSet::find_coordinator(GroupId group) {
                           seat.get_replica().get_role() == Replica::Role::kLeader &&
                           seat.get_replica().get_term() == coordinator->get_term();
   return is_current ? coordinator.get() : nullptr;
-}
-
-PathSearch* CommitteeSet::find_search(const SearchId& search) {
-  Coordinator* coordinator = find_coordinator(search.origin);
-  return coordinator != nullptr ? coordinator->get_planner().get_search() : nullptr;
 }
 
 bool CommitteeSet::has_seat(GroupId group) const {

@@ -38,7 +38,6 @@ class CommitteeSet final : public CoordinatorHost {
 
   Entry& add_entry(GroupId group);
   void poll_seat(GroupId id, Entry& entry);
-  PathSearch* find_search(const SearchId& search);
 
   Services services_;
   Context& context_;

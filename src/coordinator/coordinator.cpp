@@ -51,7 +51,7 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
   } else if (request.holder_level + 1 == group_.level) {
     allocator_.handle_request(request, return_path);
   } else if (redirected_requests_.size() < kMaxQueueLength) {
-    redirected_requests_.push_back({request, return_path, context_.now, context_.now + kRequestTimeout});
+    redirected_requests_.push_back({request, return_path, context_.now + kRequestTimeout});
   }
 }
 
@@ -86,7 +86,9 @@ void Coordinator::poll(bool is_shutting_down) {
 void Coordinator::poll_holder() {
   // Each of these acts only on committed bindings, so the first that changes them ends the sequence.
   const auto is_unchanged = [&] { return table_.holder == committed_table_.holder; };
-  lease_keeper_.poll(split_detector_.get_counts());
+  NodeCounts counts = split_detector_.get_counts();
+  counts.full_levels = allocator_.get_full_levels();
+  lease_keeper_.poll(counts);
   if (is_unchanged()) mover_.poll(split_detector_.get_counts());
   if (is_unchanged() && !group_.is_failed && !table_.slots.empty() && repair_timer_.poll())
     mover_.found_network();
@@ -192,6 +194,9 @@ GroupView Coordinator::build_view() const {
                  .is_minority = split_detector_.is_minority(),
                  .is_closed = committed_table_.is_closed,
                  .lease_duration = services_.groups.get_longest_lease()};
+  if (const Binding* active = view.holder.find_binding(BindingState::kActive);
+      active != nullptr && active->is_root())
+    view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;
 }

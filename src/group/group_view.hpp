@@ -82,9 +82,11 @@ struct GroupView {
   bool is_closed = false;
   /// The longest lease that the coordinator knows of.
   Duration lease_duration{};
+  /// In the view of a root, the levels at which the network has no free slot. Level 1 is the lowest bit.
+  std::uint8_t full_levels = 0;
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
-               is_closed, lease_duration)
+               is_closed, lease_duration, full_levels)
 };
 
 struct MembershipSummary {

@@ -117,7 +117,7 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   const Instant renewal_time = binding.deadline - lease.duration + renewal_interval;
 
   if (report != lease.sent_report &&
-      (has_confirmation || !has_new_counts ||
+      (has_confirmation || !has_new_counts || counts.full_levels != lease.sent_report.counts.full_levels ||
        context_.has_reached(lease.report_time +
                             (holder_.level > 1 ? kLazyPublishDelay / 2 : kReportInterval)))) {
     lease.sent_report = report;

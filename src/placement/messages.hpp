@@ -6,14 +6,19 @@
 
 namespace vento {
 
+/// Returns the bit of `level` in NodeCounts::full_levels and GroupView::full_levels.
+constexpr std::uint8_t to_level_mask(int level) { return static_cast<std::uint8_t>(1U << (level - 1)); }
+
 /// The nodes below a holder.
 struct NodeCounts {
   std::uint32_t reachable = 0;
   /// Cut off recently, without having left.
   std::uint32_t lost = 0;
+  /// The levels at which no group in or below the holder has a free slot.
+  std::uint8_t full_levels = 0;
 
   bool operator==(const NodeCounts&) const = default;
-  VENTO_FIELDS(reachable, lost)
+  VENTO_FIELDS(reachable, lost, full_levels)
 };
 
 struct SlotRequest {
@@ -113,7 +118,7 @@ inline void send_order(Relay& relay, const Path& path, int holder_level, const M
   relay.send_message(path, order, {.coordinator_of = holder_level > 0 ? order.holder : 0});
 }
 
-/// Names one search for a migration path and the group whose coordinator runs it.
+/// Names one search or migration path, and the group whose coordinator runs it.
 struct SearchId {
   GroupId origin = 0;
   std::uint64_t nonce = 0;
@@ -147,23 +152,31 @@ struct ReservationRequest {
   GroupId group = 0;
   HolderId beneficiary = 0;
   HolderId outgoing = 0;
-  /// For how long the newcomer has waited.
-  Duration age{};
+  /// Counts the plans of one path. The reply returns it.
+  std::uint32_t plan_index = 0;
   /// Zero cancels the reservation.
   Duration lifetime{};
+  /// In the newcomer's step, the number of moves of the path.
+  std::uint8_t move_count = 0;
 
-  VENTO_FIELDS(search, group, beneficiary, outgoing, age, lifetime)
+  VENTO_FIELDS(search, group, beneficiary, outgoing, plan_index, lifetime, move_count)
 };
 
 struct ReservationReply {
   static constexpr MessageType kType = MessageType::kReservationReply;
-  enum class Result : std::uint8_t { kReserved, kHeldByYounger, kHeldByOlder, kOutdated };
+  enum class Result : std::uint8_t {
+    kReserved,
+    kChildReserved,  ///< Another path or a division moves `outgoing`.
+    kFreeSlotTaken,  ///< Every free slot is reserved, or another path has just taken the last.
+    kOutdated,       ///< The group has no such child or free slot, or the receiver does not coordinate it.
+  };
 
   SearchId search;
   GroupId group = 0;
   Result result{};
+  std::uint32_t plan_index = 0;
 
-  VENTO_FIELDS(search, group, result)
+  VENTO_FIELDS(search, group, result, plan_index)
 };
 
 }  // namespace vento

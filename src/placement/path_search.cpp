@@ -1,133 +1,83 @@
 #include "placement/path_search.hpp"
 
-#include <fmt/core.h>
-
 namespace vento {
 
-PathSearch::PathSearch(const Services& services, const Membership& group, SlotAllocator& allocator,
-                       const Newcomer& newcomer, std::size_t max_length)
+PathSearch::PathSearch(const Services& services, GroupId group, Range range)
     : context_(services.context),
       relay_(services.relay),
-      allocator_(allocator),
-      level_(group.level),
-      id_{group.id, context_.random.draw_id()},
-      arrival_time_(newcomer.arrival_time),
-      max_length_(max_length),
-      steps_{{.contact = {.group = group.id, .child = newcomer.request.holder}}} {}
+      id_{group, context_.random.draw_id()},
+      range_(range),
+      start_time_(context_.now),
+      entries_{{.hop = {.group = group}}} {}
 
-void PathSearch::handle_survey_reply(const SurveyReply& reply) {
-  if (state_ != State::kSearching || reply.search != id_ || pending_groups_.erase(reply.group) == 0) return;
-  const auto find_step = [&](GroupId group) {
-    return static_cast<std::size_t>(
-        std::ranges::find(steps_, group, [](const Step& step) { return step.contact.group; }) -
-        steps_.begin());
-  };
-  const std::size_t index = find_step(reply.group);
+std::size_t PathSearch::find_index(GroupId group) const {
+  return static_cast<std::size_t>(
+      std::ranges::find(entries_, group, [](const Entry& entry) { return entry.hop.group; }) -
+      entries_.begin());
+}
+
+void PathSearch::handle_reply(const SurveyReply& reply) {
+  const std::size_t index = find_index(reply.group);
+  if (reply.search != id_ || index >= surveyed_count_) return;
+  deadlines_.erase(reply.group);
+  const Path path = entries_[index].hop.path;
   for (const Contact& contact : reply.contacts) {
     // While division is possible, it is better than a move that leaves a connectivity identity.
-    const bool is_allowed = contact.child != 0 &&
-                            (!(contact.needs_identity || contact.is_slow) || max_length_ > kShortPathLength);
-    if (is_allowed && find_step(contact.group) == steps_.size() && steps_.size() < kMaxSearchedGroups) {
-      steps_.push_back({contact, index, join_paths(context_.self, steps_[index].path, contact.path)});
-    }
+    if (contact.child == 0 || (range_ == Range::kShort && (contact.needs_identity || contact.is_slow)) ||
+        find_index(contact.group) < entries_.size() || entries_.size() == kMaxSearchedGroups)
+      continue;
+    const Path child_path(contact.path.begin(), contact.path.begin() + contact.child_distance);
+    entries_.push_back({{contact.group, join_paths(context_.self, path, contact.path), contact.child,
+                         join_paths(context_.self, path, child_path), contact.needs_identity},
+                        contact.free_slot_count,
+                        index,
+                        entries_[index].depth + 1});
   }
 }
 
-void PathSearch::handle_reservation_reply(const ReservationReply& reply) {
-  using enum ReservationReply::Result;
-  if (state_ != State::kReserving || reply.search != id_) return;
-  if (reply.result == kReserved) {
-    pending_groups_.erase(reply.group);
-    return;
+std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& newcomer_path) {
+  // One of the nearest free slots is drawn at random, so that concurrent searches spread out.
+  std::size_t index = 0;
+  std::size_t min_distance = SIZE_MAX;
+  std::size_t nearest_count = 0;
+  for (std::size_t candidate = 1; candidate < entries_.size(); ++candidate) {
+    const Entry& entry = entries_[candidate];
+    if (entry.free_slot_count == 0) continue;
+    const std::size_t distance =
+        range_ == Range::kShort ? entry.depth : get_distance(newcomer_path, entry.hop.path);
+    if (distance > min_distance) continue;
+    if (std::exchange(min_distance, distance) > distance) nearest_count = 0;
+    nearest_count += entry.free_slot_count;
+    if (context_.random.draw_below(nearest_count) < entry.free_slot_count) index = candidate;
   }
-  const bool is_first_conflict = reply.result != kOutdated && !std::exchange(has_conflict_, true);
-  if (is_first_conflict) {
-    context_.log_event("migration_conflict",
-                       fmt::format("another path has reserved the slot in group {:016x}", reply.group));
-  }
-  // A younger search that still holds the slot at the second attempt is executing.
-  if (reply.result != kHeldByYounger || !is_first_conflict) abort_search();
+  if (index == 0) return {};
+  --entries_[index].free_slot_count;
+  has_found_slot_ = true;
+  std::vector<PathHop> hops;
+  for (; index != 0; index = entries_[index].previous_index) hops.push_back(entries_[index].hop);
+  hops.push_back({id_.origin, {}, newcomer, newcomer_path});
+  std::ranges::reverse(hops);
+  return hops;
 }
 
-PathSearch::State PathSearch::poll() {
-  if (state_ == State::kSearching) poll_search();
-  if (state_ != State::kReserving) return state_;
-  if (pending_groups_.empty()) {
-    start_moves();
-  } else if (context_.has_reached(deadline_)) {
-    abort_search();
-  } else if (retry_timer_.take_attempt(context_)) {
-    for (std::size_t index = 0; index < chain_.size() && state_ == State::kReserving; ++index) {
-      if (pending_groups_.contains(steps_[chain_[index]].contact.group)) {
-        send_reservation(index, kReservationTime * static_cast<int>(chain_.size() - index));
-      }
-    }
-  }
-  return state_;
+void PathSearch::mark_full(GroupId group) {
+  if (const std::size_t index = find_index(group); index < entries_.size())
+    entries_[index].free_slot_count = 0;
 }
 
-void PathSearch::poll_search() {
-  if (!pending_groups_.empty() && !context_.has_reached(deadline_)) return;
-  pending_groups_.clear();
-  deadline_ = context_.schedule_pass(kRequestTimeout);
-
-  // A free slot is drawn at random, so that concurrent searches spread out.
-  std::size_t last_index = 0;
-  std::size_t free_count = 0;
-  for (std::size_t index = frontier_start_; index < steps_.size(); ++index) {
-    const std::size_t count = steps_[index].contact.free_slot_count;
-    free_count += count;
-    if (count > 0 && context_.random.draw_below(free_count) < count) last_index = index;
+bool PathSearch::extend_search(std::size_t newcomer_count) {
+  std::erase_if(deadlines_, [&](const auto& survey) { return context_.has_reached(survey.second); });
+  const std::size_t max_depth = range_ == Range::kShort ? kShortPathLength : kLongPathLength;
+  // The window grows with the groups surveyed, so a distant slot takes few round trips and a near one few
+  // surveys.
+  const std::size_t window = std::min(1 + newcomer_count + surveyed_count_ / 2, kMaxContacts);
+  for (; surveyed_count_ < entries_.size() && deadlines_.size() < window; ++surveyed_count_) {
+    const Entry& entry = entries_[surveyed_count_];
+    if (entry.depth == max_depth) continue;
+    deadlines_[entry.hop.group] = context_.schedule_pass(kRequestTimeout);
+    relay_.send_message(entry.hop.path, SurveyRequest{id_, entry.hop.group});
   }
-  if (last_index != 0) {
-    for (std::size_t index = last_index; index != 0; index = steps_[index].previous_index)
-      chain_.push_back(index);
-    chain_.push_back(0);
-    std::ranges::reverse(chain_);
-    for (const std::size_t index : chain_) pending_groups_.insert(steps_[index].contact.group);
-    state_ = State::kReserving;
-  } else if (frontier_start_ == steps_.size() || depth_++ == max_length_) {
-    state_ = State::kNotFound;
-  } else {
-    for (; frontier_start_ < steps_.size(); ++frontier_start_) {
-      const Step& step = steps_[frontier_start_];
-      pending_groups_.insert(step.contact.group);
-      relay_.send_message(step.path, SurveyRequest{id_, step.contact.group});
-    }
-  }
-}
-
-void PathSearch::send_reservation(std::size_t chain_index, Duration lifetime) {
-  const Step& step = steps_[chain_[chain_index]];
-  const HolderId outgoing =
-      chain_index + 1 < chain_.size() ? steps_[chain_[chain_index + 1]].contact.child : 0;
-  const ReservationRequest request{id_,      step.contact.group,           step.contact.child,
-                                   outgoing, context_.now - arrival_time_, lifetime};
-  if (chain_index == 0) {
-    handle_reservation_reply({id_, request.group, allocator_.handle_reservation(request, chain_.size() - 1)});
-  } else {
-    relay_.send_message(step.path, request, {.coordinator_of = request.group});
-  }
-}
-
-void PathSearch::start_moves() {
-  state_ = State::kStarted;
-  for (std::size_t index = chain_.size() - 1; index > 0; --index) {
-    const Contact& contact = steps_[chain_[index]].contact;
-    const Step& source = steps_[chain_[index - 1]];
-    const auto child_end = contact.path.begin() + contact.child_distance;
-    const Path child_path = join_paths(context_.self, source.path, {contact.path.begin(), child_end});
-    // The mover joins its return path to this one, which cancels the part from here to the child.
-    Path path = child_path;
-    path.insert(path.end(), child_end, contact.path.end());
-    send_order(relay_, child_path, level_ - 1,
-               {MoveReason::kMigrationPath, contact.child, source.contact.group, contact.group, path});
-  }
-}
-
-void PathSearch::abort_search() {
-  state_ = State::kAborted;
-  for (std::size_t index = 0; index < chain_.size(); ++index) send_reservation(index, {});
+  return !deadlines_.empty();
 }
 
 SurveyResponder::SurveyResponder(const Services& services) : waves_(services.waves), relay_(services.relay) {

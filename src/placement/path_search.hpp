@@ -1,62 +1,58 @@
-// One migration path, run by the coordinator of a full group for one newcomer.
+// The search of a full group for free slots in other groups of its level.
 //
-//   kSearching  Breadth-first surveys of adjacent groups, until one has a free slot.
-//   kReserving  Every group on the path reserves its outgoing child's slot for its incoming child.
-//               On a conflict the younger search aborts and the older asks again (wait-die), so the oldest
-//               makes progress.
-//   kStarted    All movers have their orders. Each waits for its slot, so the path executes from the far end.
-//
-// If a participant dies, the reservations expire and the newcomer, which keeps its age, gets a new search.
+// It surveys adjacent groups breadth first, and only while newcomers outnumber the free slots found. All
+// newcomers share one search, so a crowd surveys each group once.
 #pragma once
 
-#include "placement/slot_allocator.hpp"
+#include "placement/messages.hpp"
+#include "placement/path_plan.hpp"
 
 namespace vento {
 
 class PathSearch {
  public:
-  enum class State : std::uint8_t { kSearching, kReserving, kStarted, kNotFound, kAborted };
-
-  PathSearch(const Services& services, const Membership& group, SlotAllocator& allocator,
-             const Newcomer& newcomer, std::size_t max_length);
-
-  void handle_survey_reply(const SurveyReply& reply);
-  void handle_reservation_reply(const ReservationReply& reply);
-  State poll();
-
- private:
-  struct Step {
-    /// How the group was reached from the previous one.
-    Contact contact;
-    std::size_t previous_index = 0;
-    /// From this node to a member of the group.
-    Path path;
+  enum class Range : std::uint8_t {
+    kShort,  ///< Up to kShortPathLength moves, none of which crosses a slow link or leaves an identity.
+    kLong,   ///< Up to kLongPathLength groups away.
   };
 
-  void poll_search();
-  void send_reservation(std::size_t chain_index, Duration lifetime);
-  void start_moves();
-  void abort_search();
+  PathSearch(const Services& services, GroupId group, Range range);
+
+  void handle_reply(const SurveyReply& reply);
+  /// Returns the groups from this one to a free slot near `newcomer`, and counts that slot as taken. Returns
+  /// no hops if no free slot is known.
+  std::vector<PathHop> take_free_slot(HolderId newcomer, const Path& newcomer_path);
+  /// Corrects the free slot count of `group` to zero.
+  void mark_full(GroupId group);
+  /// Surveys more groups for `newcomer_count` newcomers. Returns false once all in range have been surveyed.
+  bool extend_search(std::size_t newcomer_count);
+
+  [[nodiscard]] Range get_range() const { return range_; }
+  [[nodiscard]] Instant get_start_time() const { return start_time_; }
+  [[nodiscard]] bool has_found_slot() const { return has_found_slot_; }
+
+ private:
+  struct Entry {
+    PathHop hop;
+    std::size_t free_slot_count = 0;
+    /// The index of the entry whose survey found this group.
+    std::size_t previous_index = 0;
+    std::size_t depth = 0;
+  };
+
+  [[nodiscard]] std::size_t find_index(GroupId group) const;
 
   Context& context_;
   Relay& relay_;
-  SlotAllocator& allocator_;
-  int level_;
   SearchId id_;
-  Instant arrival_time_;
-  std::size_t max_length_;
-  State state_ = State::kSearching;
-  /// The groups found so far. The first is this group, with the newcomer as its incoming child.
-  std::vector<Step> steps_;
-  std::size_t frontier_start_ = 0;
-  std::size_t depth_ = 0;
-  /// Indices in steps_, from this group to the one with a free slot.
-  std::vector<std::size_t> chain_;
-  /// The groups whose survey or reservation is outstanding.
-  std::set<GroupId> pending_groups_;
-  Instant deadline_{};
-  RetryTimer retry_timer_;
-  bool has_conflict_ = false;
+  Range range_;
+  Instant start_time_;
+  /// The groups found so far, starting with this one. The first surveyed_count_ were sent a request.
+  std::vector<Entry> entries_;
+  std::size_t surveyed_count_ = 0;
+  /// The timeout of each outstanding survey.
+  std::map<GroupId, Instant> deadlines_;
+  bool has_found_slot_ = false;
 };
 
 /// Answers the survey requests of other coordinators. Any member of the surveyed group can.

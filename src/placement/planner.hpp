@@ -1,12 +1,15 @@
-// Makes room for the newcomers of a full group. In order of preference:
+// Makes room for all newcomers of a full group at once. Those that nothing in progress will serve get, in
+// order of preference:
 //
-//   kShortSearch  a migration path of up to kShortPathLength moves, unless newcomers arrive in a crowd;
-//   kDividing     a new sibling group, itself a newcomer one level up, that takes about half of the children;
-//   kLongSearch   a longer migration path, once a sibling was refused;
-//
-// and otherwise a refusal.
+//   a short migration path, unless they arrive in a crowd;
+//   new sibling groups, themselves newcomers one level up, each of which takes up to half of the children;
+//   a migration path each to a free slot anywhere, if there is no room for a sibling;
+//   a refusal.
 #pragma once
 
+#include <list>
+
+#include "placement/migration_path.hpp"
 #include "placement/path_search.hpp"
 
 namespace vento {
@@ -36,19 +39,19 @@ class Planner {
         allocator_(allocator),
         host_(host) {}
 
+  void handle_reply(const SurveyReply& reply);
+  void handle_reply(const ReservationReply& reply, const Path& return_path);
   void poll();
-  /// Returns the search in progress, or null.
-  PathSearch* get_search() { return search_ ? &*search_ : nullptr; }
-  [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
+  [[nodiscard]] bool is_idle() const { return siblings_.empty() && paths_.empty(); }
 
  private:
-  enum class State : std::uint8_t { kIdle, kShortSearch, kDividing, kLongSearch };
-
-  void choose_strategy();
-  void poll_search(PathSearch& search);
-  void poll_division();
-  void order_division();
-  void enter_idle(Duration delay);
+  void poll_paths();
+  void poll_siblings();
+  void serve_newcomers(std::span<const Newcomer* const> newcomers);
+  /// Starts a path for each of `newcomers` as free slots are found. Returns false if there is none in
+  /// `range`.
+  bool find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range);
+  void order_division(GroupId sibling);
 
   Services services_;
   Context& context_;
@@ -56,11 +59,14 @@ class Planner {
   const SlotTable& table_;
   SlotAllocator& allocator_;
   SiblingHost& host_;
-  State state_ = State::kIdle;
   std::optional<PathSearch> search_;
-  GroupId sibling_ = 0;
-  /// In kIdle, the end of a backoff; in kDividing, the timeout.
-  Instant deadline_{};
+  /// The paths that are being reserved.
+  std::list<MigrationPath> paths_;
+  std::set<HolderId> busy_children_;
+  /// The siblings that are waiting for a slot, each with its timeout.
+  std::map<GroupId, Instant> siblings_;
+  /// Nothing new starts before this time.
+  Instant backoff_end_{};
   /// Until these times, the strategy is known to fail.
   Instant short_search_retry_{};
   Instant division_retry_{};

@@ -46,6 +46,10 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
     case Operation::kRelease:
       std::erase_if(newcomers_,
                     [&](const Newcomer& newcomer) { return newcomer.request.grant == request.grant; });
+      // The holder may already be waiting to return, as a step of another path.
+      for (Reservation& reservation : reservations_) {
+        if (slot != nullptr && reservation.outgoing == slot->holder) reservation.outgoing = 0;
+      }
       std::erase_if(table_.slots, [&](const Slot& held) { return held.grant == request.grant; });
       leases_.erase(request.grant);
       // A holder that withdraws a join expects no reply.
@@ -55,11 +59,11 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
 }
 
 void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_path) {
-  const Newcomer newcomer{request, return_path, context_.now, context_.now + kRequestTimeout};
+  const Newcomer newcomer{request, return_path, context_.now + kRequestTimeout};
   const auto queued = std::ranges::find(newcomers_, request.holder,
                                         [](const Newcomer& other) { return other.request.holder; });
   if (queued != newcomers_.end()) {
-    *queued = {request, return_path, queued->arrival_time, newcomer.expiry};
+    *queued = newcomer;
     send_result(request, return_path, Result::kWaiting);
   } else if (can_grant(request.holder) && (newcomers_.empty() || is_reserved(request.holder))) {
     grant_slot(newcomer);
@@ -119,6 +123,7 @@ void SlotAllocator::grant_slot(const Newcomer& newcomer) {
     if (grant_times_.size() > kFastGrantCount) grant_times_.pop_front();
     return;
   }
+  if (reservation->search != SearchId{}) contention_end_ = context_.now + kLazyPublishDelay;
   if (reservation->path_length > 0 && has_free_slot(*reservation)) {
     context_.log_event("migration_path",
                        fmt::format("freed a slot in level {} group {:016x}", group_.level, group_.id),
@@ -152,30 +157,30 @@ void SlotAllocator::send_result(const SlotRequest& request, const Path& path, Re
   relay_.send_message(path, SlotReply{result, request.holder, request.grant});
 }
 
-ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequest& request,
-                                                           std::size_t path_length) {
+ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequest& request) {
   using enum ReservationReply::Result;
   std::erase_if(reservations_,
                 [&](const Reservation& reservation) { return reservation.search == request.search; });
   if (request.lifetime == Duration{} || reservations_.size() >= kMaxQueueLength) return kOutdated;
-  const Instant arrival_time = context_.now - request.age;
-  if (request.outgoing != 0 || count_free_slots() == 0) {
-    const auto rival = std::ranges::find_if(reservations_, [&](const Reservation& reservation) {
-      return request.outgoing != 0 ? reservation.outgoing == request.outgoing : has_free_slot(reservation);
-    });
-    if (rival != reservations_.end())
-      return rival->arrival_time > arrival_time ? kHeldByYounger : kHeldByOlder;
-    if (table_.find_slot(&Slot::holder, request.outgoing) == nullptr) return kOutdated;
+  if (request.outgoing != 0) {
+    if (std::ranges::find(reservations_, request.outgoing, &Reservation::outgoing) != reservations_.end())
+      return kChildReserved;
+    if (request.beneficiary != 0 && table_.find_slot(&Slot::holder, request.outgoing) == nullptr)
+      return kOutdated;
+  } else if (count_free_slots() == 0) {
+    const bool is_taken =
+        table_.slots.size() < context_.get_capacity(group_.level) || context_.now < contention_end_;
+    return is_taken ? kFreeSlotTaken : kOutdated;
   }
   reservations_.push_back({request.beneficiary, request.outgoing, context_.schedule_pass(request.lifetime),
-                           request.search, arrival_time, path_length});
+                           request.search, request.move_count});
   return kReserved;
 }
 
-void SlotAllocator::refuse_newcomers() {
+void SlotAllocator::refuse_newcomers(std::span<const Newcomer* const> newcomers) {
   refusal_time_ = context_.now;
   std::vector<GrantId> refused;
-  for (const Newcomer* newcomer : list_unserved_newcomers()) {
+  for (const Newcomer* newcomer : newcomers) {
     send_result(newcomer->request, newcomer->path, Result::kExhausted);
     refused.push_back(newcomer->request.grant);
   }
@@ -232,6 +237,15 @@ std::size_t SlotAllocator::count_free_slots() const {
   return context_.get_capacity(group_.level) - std::min(used_count, context_.get_capacity(group_.level));
 }
 
+std::uint8_t SlotAllocator::get_full_levels() const {
+  const std::uint8_t own_mask = to_level_mask(group_.level);
+  std::uint8_t full_levels = table_.slots.empty() ? 0 : own_mask - 1;
+  for (const Slot& slot : table_.slots) full_levels &= slot.counts.full_levels;
+  // Newcomers have to keep arriving at a group with an orphaned slot, for is_blocked_by_orphan.
+  const bool is_full = count_free_slots() == 0 && (group_.level == 1 || !has_orphan());
+  return is_full ? full_levels | own_mask : full_levels;
+}
+
 std::vector<const Newcomer*> SlotAllocator::list_unserved_newcomers() const {
   std::vector<const Newcomer*> unserved;
   if (newcomers_.empty()) return unserved;
@@ -258,12 +272,15 @@ bool SlotAllocator::is_confirmed(const SlotTable& table, GrantId grant) const {
 }
 
 bool SlotAllocator::is_blocked_by_orphan() const {
-  if (refusal_time_ == kNever || context_.now > refusal_time_ + kRefusalLifetime) return false;
+  return refusal_time_ != kNever && context_.now <= refusal_time_ + kRefusalLifetime && has_orphan();
+}
+
+bool SlotAllocator::has_orphan() const {
   return std::ranges::any_of(table_.slots, [&](const Slot& slot) {
-    const auto lease = leases_.find(slot.grant);
-    if (slot.counts != NodeCounts{} || lease == leases_.end()) return false;
+    const auto lease = slot.counts == NodeCounts{} ? leases_.find(slot.grant) : leases_.end();
+    if (lease == leases_.end()) return false;
     const Duration age = context_.now - lease->second.renewal_time;
-    return age > kLostNodeLifetime &&
+    return context_.has_reached(lease->second.renewal_time + kLostNodeLifetime) &&
            age + kMaxOrphanWait < get_reuse_delay(std::chrono::seconds(slot.lease_seconds));
   });
 }

@@ -13,7 +13,6 @@ namespace vento {
 struct Newcomer {
   SlotRequest request;
   Path path;
-  Instant arrival_time;
   Instant expiry;
 };
 
@@ -24,9 +23,7 @@ struct Reservation {
   HolderId outgoing = 0;
   Instant expiry;
   SearchId search;
-  /// When the newcomer of the search arrived. The older of two conflicting searches wins.
-  Instant arrival_time{};
-  /// At the first group of a migration path, the number of its moves.
+  /// In the newcomer's step of a migration path, the number of its moves.
   std::size_t path_length = 0;
 };
 
@@ -41,10 +38,10 @@ class SlotAllocator {
       : context_(services.context), relay_(services.relay), group_(group), table_(table) {}
 
   void handle_request(const SlotRequest& request, const Path& return_path);
-  ReservationReply::Result handle_reservation(const ReservationRequest& request, std::size_t path_length = 0);
+  ReservationReply::Result handle_reservation(const ReservationRequest& request);
   void add_reservation(const Reservation& reservation) { reservations_.push_back(reservation); }
-  /// Tells the newcomers for which no slot is in sight that the address space is exhausted.
-  void refuse_newcomers();
+  /// Tells `newcomers` that the address space is exhausted, and removes them from the queue.
+  void refuse_newcomers(std::span<const Newcomer* const> newcomers);
   /// Answers at once, without a quorum round.
   void send_result(const SlotRequest& request, const Path& path, SlotReply::Result result);
   void poll();
@@ -55,6 +52,8 @@ class SlotAllocator {
 
   /// Returns the number of slots that are neither held nor reserved.
   [[nodiscard]] std::size_t count_free_slots() const;
+  /// Returns the levels at which neither this group nor any group below it has a free slot.
+  [[nodiscard]] std::uint8_t get_full_levels() const;
   [[nodiscard]] std::size_t count_reservations() const { return reservations_.size(); }
   /// Returns the newcomers that no move in progress will serve, oldest first.
   [[nodiscard]] std::vector<const Newcomer*> list_unserved_newcomers() const;
@@ -90,6 +89,8 @@ class SlotAllocator {
   void defer_reply(const Path& path, SlotReply reply, Duration max_delay = {});
   [[nodiscard]] std::optional<Position> get_previous_position(const SlotRequest& request) const;
   [[nodiscard]] bool has_free_slot(const Reservation& reservation) const;
+  /// Returns whether the slot of a lost holder is far from its expiry.
+  [[nodiscard]] bool has_orphan() const;
   [[nodiscard]] bool can_grant(HolderId holder) const;
 
   Context& context_;
@@ -103,6 +104,8 @@ class SlotAllocator {
   std::vector<DeferredReply> deferred_replies_;
   Instant round_deadline_ = kNever;
   Instant refusal_time_ = kNever;
+  /// Until this time, the view may still offer a slot that a migration path has taken.
+  Instant contention_end_{};
   /// Times of the latest grants that had no reservation.
   std::deque<Instant> grant_times_;
 };

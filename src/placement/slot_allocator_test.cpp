@@ -52,6 +52,11 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
     allocator->take_deferred_replies();
   }
 
+  /// Each beneficiary has a path of its own.
+  ReservationResult reserve_slot(HolderId beneficiary, HolderId outgoing) {
+    return allocator->handle_reservation({{8, beneficiary}, group.id, beneficiary, outgoing, 0, 1s});
+  }
+
   bool has_slot(HolderId holder) { return table.find_slot(&Slot::holder, holder) != nullptr; }
 
   Membership& group = *groups.found_group(7, 1);
@@ -131,15 +136,49 @@ TEST_F(SlotAllocatorTest, FreedSlotGoesToItsBeneficiaryAndThenToTheOldestNewcome
 
 TEST_F(SlotAllocatorTest, ReservationExcludesOtherSearchesUntilItExpires) {
   fill_group();
-  const auto reserve_slot = [&](std::uint64_t search, HolderId outgoing, Duration age) {
-    return allocator->handle_reservation({{8, search}, group.id, 10 + search, outgoing, age, 1s});
-  };
-  EXPECT_EQ(reserve_slot(1, 1, 2s), ReservationResult::kReserved);
-  EXPECT_EQ(reserve_slot(2, 1, 1s), ReservationResult::kHeldByOlder);
-  EXPECT_EQ(reserve_slot(2, 1, 3s), ReservationResult::kHeldByYounger);
-  EXPECT_EQ(reserve_slot(2, 9, 3s), ReservationResult::kOutdated);
+  EXPECT_EQ(reserve_slot(11, 1), ReservationResult::kReserved);
+  EXPECT_EQ(reserve_slot(12, 1), ReservationResult::kChildReserved);
+  EXPECT_EQ(reserve_slot(12, 9), ReservationResult::kOutdated);
+  EXPECT_EQ(reserve_slot(12, 0), ReservationResult::kOutdated);
   advance_time(1s);
-  EXPECT_EQ(reserve_slot(2, 1, 1s), ReservationResult::kReserved);
+  EXPECT_EQ(reserve_slot(12, 1), ReservationResult::kReserved);
+}
+
+TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
+  fill_group();
+  send_request(kRelease, 4);
+  EXPECT_EQ(reserve_slot(11, 0), ReservationResult::kReserved);
+  EXPECT_EQ(reserve_slot(12, 0), ReservationResult::kFreeSlotTaken);
+  EXPECT_EQ(send_request(kJoinIfFree, 12).result, kUnavailable);
+  EXPECT_EQ(send_request(kJoinIfFree, 11).result, kGranted);
+  EXPECT_EQ(reserve_slot(12, 0), ReservationResult::kFreeSlotTaken);
+}
+
+TEST_F(SlotAllocatorTest, HolderReturnsWhileItsOldSlotStillDrains) {
+  fill_group();
+  reserve_slot(11, 1);
+  reserve_slot(1, 2);
+  SlotRequest request = make_request(kJoinIfFree, 1);
+  request.grant = 99;
+  EXPECT_EQ(send_request(request).result, kWaiting);
+  send_request(kRelease, 1);
+  send_request(kRelease, 2);
+  advance_time(1ms);
+  EXPECT_TRUE(has_slot(1));
+  EXPECT_EQ(send_request(kJoinIfFree, 11).result, kGranted);
+}
+
+TEST_F(SlotAllocatorTest, LevelIsFullOnlyIfEveryChildReportsIt) {
+  group.level = 2;
+  EXPECT_EQ(allocator->get_full_levels(), 0);
+  fill_group();
+  for (Slot& slot : table.slots) {
+    EXPECT_EQ(allocator->get_full_levels(), to_level_mask(2));
+    slot.counts = {4, 0, to_level_mask(1)};
+  }
+  EXPECT_EQ(allocator->get_full_levels(), to_level_mask(1) | to_level_mask(2));
+  send_request(kRelease, 1);
+  EXPECT_EQ(allocator->get_full_levels(), to_level_mask(1));
 }
 
 TEST_F(SlotAllocatorTest, RevocationNeedsAConfirmationFromEveryHolder) {

@@ -15,7 +15,7 @@ struct Slot {
   NodeCounts counts;
 
   bool operator==(const Slot&) const = default;
-  VENTO_FIELDS(position, holder, grant, lease_seconds, counts.reachable, counts.lost)
+  VENTO_FIELDS(position, holder, grant, lease_seconds, counts.reachable, counts.lost, counts.full_levels)
 };
 
 struct SlotTable {

@@ -91,9 +91,13 @@ inline constexpr Duration kStartupDrainTime = 50ms;
 inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = 3s;
-/// Longest migration path that is preferred to a division, and longest when division is impossible.
-/// Each move delays the join by a drain time: see journal/group-sizes.md.
+/// Most moves of a migration path that is preferred to a division, and of any migration path.
+/// Each move delays the join by a drain time: see journal/group-sizes.md and journal/crowd-placement.md.
 inline constexpr std::size_t kShortPathLength = 1;
+inline constexpr std::size_t kMaxPathMoves = 3;
+/// How long the surveys of a search serve later newcomers.
+inline constexpr Duration kSurveyLifetime = 3s;
+/// The depth of a search, in groups, when division is impossible.
 inline constexpr std::size_t kLongPathLength = 32;
 inline constexpr std::size_t kMaxSearchedGroups = 1024;
 /// How long a coordinator assumes that a refusal still holds.
