@@ -35,9 +35,13 @@ Json describe_item(const MigrationStatus& migration, const ReportSources& /*sour
 }
 
 Json describe_item(const CommitteeStatus& committee, const ReportSources& /*sources*/) {
-  return {{"group_id", format_id(committee.group_id)},    {"level", committee.level},
-          {"is_coordinator", committee.is_coordinator},   {"voter_count", committee.voter_count},
-          {"held_slot_count", committee.held_slot_count}, {"reservation_count", committee.reservation_count}};
+  return {{"group_id", format_id(committee.group_id)},
+          {"level", committee.level},
+          {"is_coordinator", committee.is_coordinator},
+          {"voter_count", committee.voter_count},
+          {"held_slot_count", committee.held_slot_count},
+          {"reservation_count", committee.reservation_count},
+          {"is_root", committee.is_root}};
 }
 
 Json describe_item(const RejectedPeer& peer, const ReportSources& sources) {

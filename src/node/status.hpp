@@ -36,6 +36,7 @@ struct CommitteeStatus {
   std::size_t held_slot_count = 0;
   /// Only a coordinator has reservations.
   std::size_t reservation_count = 0;
+  bool is_root = false;
 };
 
 struct RouteStatus {
