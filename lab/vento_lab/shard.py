@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 
 from .errors import LabError
+from .partition import assign_hosts
 from .scenario import Scenario
 
 
@@ -16,13 +17,13 @@ class Shard:
     host_index: int
     # The Unix time at which all hosts start their daemons.
     start_time: float
-    # VXLAN uses this UDP port, and the locator exchange the next one.
+    # VXLAN uses this UDP port, the locator exchange the next one, and stable addresses the third.
     port: int
     clock_uncertainty_s: float
 
     def derive_mesh_key(self) -> bytes:
         """Returns the same key on every host. It separates runs from each other, and is no secret."""
-        return hashlib.sha256(repr(self.start_time).encode()).digest()
+        return hashlib.sha256(str(round(self.start_time)).encode()).digest()
 
 
 def resolve_hosts(names: Sequence[str]) -> list[str]:
@@ -36,24 +37,6 @@ def resolve_hosts(names: Sequence[str]) -> list[str]:
             raise LabError(f"--hosts: {name!r} is empty or repeats an earlier host")
         addresses.append(address)
     return addresses
-
-
-def assign_hosts(scenario: Scenario, host_count: int) -> dict[int, int]:
-    """Returns each node's host index. Equal slices of a depth-first order keep many links on one host."""
-    neighbors: dict[int, list[int]] = {node: [] for node in scenario.nodes}
-    for link in scenario.links:
-        source, target = link.ends
-        neighbors[source].append(target)
-        neighbors[target].append(source)
-    host_indexes: dict[int, int] = {}
-    stack = scenario.nodes[::-1]
-    while stack:
-        node = stack.pop()
-        if node not in host_indexes:
-            host_indexes[node] = len(host_indexes) * host_count // len(scenario.nodes)
-            # Leaves are visited first, so that they follow their hub.
-            stack.extend(sorted(neighbors[node], key=lambda neighbor: -len(neighbors[neighbor])))
-    return host_indexes
 
 
 def get_remote_hosts(scenario: Scenario, shard: Shard | None) -> dict[int, str]:
