@@ -5,22 +5,13 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
-#include <cstring>
-
 #include "support/ports.hpp"
 
 namespace vento::lab {
 namespace {
 
-/// Removes a `Header` from the front of `bytes`. Returns a zeroed one if `bytes` is too short.
-template <typename Header>
-Header take_header(std::span<const std::uint8_t>& bytes) {
-  Header header{};
-  if (bytes.size() < sizeof header) return header;
-  std::memcpy(&header, bytes.data(), sizeof header);
-  bytes = bytes.subspan(sizeof header);
-  return header;
-}
+/// VIRTIO_NET_HDR_F_NEEDS_CSUM; <linux/virtio_net.h> does not compile as C++.
+constexpr std::uint8_t kNeedsChecksumFlag = 1;
 
 std::uint16_t get_udp_port(const ip6_hdr& header, std::span<const std::uint8_t> payload) {
   return header.ip6_nxt == IPPROTO_UDP ? ntohs(take_header<udphdr>(payload).uh_dport) : 0;
@@ -52,6 +43,18 @@ FrameInfo classify_frame(std::span<const std::uint8_t> frame) {
   return {.kind = ntohs(header.ether_type) == ETHERTYPE_IPV6 ? classify_packet(frame) : FrameKind::kOther,
           .is_multicast = (header.ether_dhost[0] & 1) != 0,
           .size = size};
+}
+
+void complete_checksum(const OffloadHeader& offload, std::span<std::uint8_t> frame) {
+  const std::size_t field_index = offload.checksum_start + offload.checksum_offset;
+  if ((offload.flags & kNeedsChecksumFlag) == 0 || field_index + 2 > frame.size()) return;
+  const auto bytes = frame.subspan(offload.checksum_start);
+  std::uint64_t sum = 0;
+  for (std::size_t index = 0; index < bytes.size(); ++index) sum += bytes[index] << (index % 2 == 0 ? 8 : 0);
+  // This form of the one's complement is never 0, which UDP reserves.
+  const std::uint64_t checksum = 0xffff - sum % 0xffff;
+  frame[field_index] = checksum >> 8;
+  frame[field_index + 1] = checksum & 0xff;
 }
 
 }  // namespace vento::lab

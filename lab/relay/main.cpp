@@ -7,6 +7,7 @@
 #include <map>
 
 #include "relay/link_direction.hpp"
+#include "relay/tunnel_meter.hpp"
 #include "support/line_writer.hpp"
 #include "support/worker.hpp"
 
@@ -19,9 +20,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr int kReceiveBufferSize = 1 << 26;
-/// veth leaves checksums to the receiver. The virtio_net_hdr before each frame carries that state across.
-constexpr std::size_t kOffloadHeaderSize = 10;
+constexpr int kSocketBufferSize = 1 << 26;
 /// Frames read before timers and commands get their turn.
 constexpr int kReceiveBatchSize = 64;
 
@@ -31,6 +30,10 @@ class Relay {
     for (const Json& item : worker.get_config().at("ports")) {
       Port port{item.at("peer_index"), item.at("node"), item.at("link"),
                 LinkDirection(item.at("attributes").get<LinkAttributes>())};
+      if (const Json& host = item.at("remote_host"); !host.is_null()) {
+        port.remote_host = host.get<int>();
+        heartbeat_ports_.emplace(host, item.at("index"));
+      }
       ports_.emplace(item.at("index"), port);
     }
     const int enabled = 1;
@@ -38,12 +41,17 @@ class Relay {
       check_result(setsockopt(socket_.native_handle(), SOL_PACKET, option, &enabled, sizeof enabled),
                    "configure the packet socket");
     }
-    set_receive_buffer_size(socket_.native_handle(), kReceiveBufferSize);
+    set_receive_buffer_size(socket_.native_handle(), kSocketBufferSize);
+    set_send_buffer_size(socket_.native_handle(), kSocketBufferSize);
   }
 
   void relay_until_input_ends() {
-    worker_.schedule_periodic(20ms, [this] { record_control_bytes(); });
+    worker_.schedule_periodic(20ms, [this] { record_measurements(); });
     worker_.schedule_periodic(1s, [this] { check_overflow(); });
+    // Measures the clock offsets, and keeps the paths between the hosts open, also while a link is down.
+    worker_.schedule_periodic(1s, [this] {
+      for (const auto& [host, index] : heartbeat_ports_) send_frame({index});
+    });
     receive_frames();
     worker_.run_event_loop([this](const Json& command) {
       ports_.at(command.at("index")).direction.set_blocked(command.at("blocked"));
@@ -57,11 +65,14 @@ class Relay {
     ScenarioNodeId sender;
     int link;
     LinkDirection direction;
+    /// Set if the interface is a tunnel.
+    std::optional<int> remote_host{};
   };
 
   struct DelayedFrame {
     int interface_index;
-    std::vector<std::uint8_t> bytes;
+    OffloadHeader offload{};
+    std::vector<std::uint8_t> bytes{};
   };
 
   void receive_frames() {
@@ -82,23 +93,42 @@ class Relay {
 
   void forward_frame(Port& port, std::span<const std::uint8_t> bytes) {
     const double now_s = worker_.get_time();
-    const Delivery delivery =
-        port.direction.transmit_frame(classify_frame(bytes.subspan(kOffloadHeaderSize)), now_s, generator_);
+    const auto offload = take_header<OffloadHeader>(bytes);
+    if (port.remote_host) {
+      if (bytes.size() < sizeof(TunnelHeader)) return;
+      tunnels_.receive_header(port.link, *port.remote_host, take_header<TunnelHeader>(bytes), now_s);
+      if (bytes.empty()) return;
+    }
+    const Delivery delivery = port.direction.transmit_frame(classify_frame(bytes), now_s, generator_);
     for (int copy = 0; copy < delivery.copy_count; ++copy) {
       const auto entry = queue_.emplace(now_s + delivery.delay_s,
-                                        DelayedFrame{port.peer_index, {bytes.begin(), bytes.end()}});
+                                        DelayedFrame{port.peer_index, offload, {bytes.begin(), bytes.end()}});
       if (entry == queue_.begin()) send_due_frames();
     }
   }
 
+  void send_frame(DelayedFrame frame) {
+    const Port& port = ports_.at(frame.interface_index);
+    TunnelHeader header;
+    if (port.remote_host) {
+      header = tunnels_.create_header(port.link, worker_.get_time());
+      complete_checksum(std::exchange(frame.offload, {}), frame.bytes);
+    }
+    std::array parts{iovec{&frame.offload, sizeof frame.offload},
+                     iovec{&header, port.remote_host ? sizeof header : 0},
+                     iovec{frame.bytes.data(), frame.bytes.size()}};
+    sockaddr_ll destination{.sll_family = AF_PACKET, .sll_ifindex = frame.interface_index};
+    const msghdr message{.msg_name = &destination,
+                         .msg_namelen = sizeof destination,
+                         .msg_iov = parts.data(),
+                         .msg_iovlen = parts.size()};
+    // Sending fails if the port went down meanwhile; the frame is then lost with the link.
+    sendmsg(socket_.native_handle(), &message, MSG_DONTWAIT);
+  }
+
   void send_due_frames() {
     while (!queue_.empty() && queue_.begin()->first <= worker_.get_time()) {
-      const DelayedFrame& frame = queue_.begin()->second;
-      const sockaddr_ll destination{.sll_family = AF_PACKET, .sll_ifindex = frame.interface_index};
-      // Sending fails if the port went down meanwhile; the frame is then lost with the link.
-      sendto(socket_.native_handle(), frame.bytes.data(), frame.bytes.size(), MSG_DONTWAIT,
-             reinterpret_cast<const sockaddr*>(&destination), sizeof destination);
-      queue_.erase(queue_.begin());
+      send_frame(std::move(queue_.extract(queue_.begin()).mapped()));
     }
     if (queue_.empty()) return;
     const std::chrono::duration<double> delay(queue_.begin()->first - worker_.get_time());
@@ -108,7 +138,8 @@ class Relay {
     });
   }
 
-  void record_control_bytes() {
+  void record_measurements() {
+    for (const Json& line : tunnels_.take_lines(worker_.get_time())) record_.write_line(line.dump());
     for (auto& [index, port] : ports_) {
       const auto byte_count = port.direction.take_control_byte_count();
       // A shard is set up before the start time, and the record has no negative times.
@@ -143,6 +174,9 @@ class Relay {
   std::mt19937_64 generator_{std::random_device{}()};
   /// By interface index.
   std::unordered_map<int, Port> ports_;
+  /// The interface index of one tunnel to each remote host.
+  std::map<int, int> heartbeat_ports_;
+  TunnelMeter tunnels_;
   /// By delivery time.
   std::multimap<double, DelayedFrame> queue_;
   std::array<std::uint8_t, 1 << 17> buffer_{};

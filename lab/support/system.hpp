@@ -34,5 +34,7 @@ void enter_namespace(const std::string& path);
 
 /// Returns false if the process lacks CAP_NET_ADMIN on the host, so that net.core.rmem_max limits the size.
 bool set_receive_buffer_size(int socket, int byte_count);
+/// Without CAP_NET_ADMIN on the host, net.core.wmem_max limits the size.
+void set_send_buffer_size(int socket, int byte_count);
 
 }  // namespace vento::lab

@@ -23,9 +23,9 @@ LocatorExchange::LocatorExchange(Worker& worker, LocatorTable& locators)
 
 void LocatorExchange::publish_locator(ScenarioNodeId node) {
   const auto subscribers = subscribers_.find(node);
-  const auto locator = locators_.get_preferred_locator(node);
-  if (subscribers == subscribers_.end() || !locator) return;
-  const Announcement announcement{node, static_cast<std::int64_t>(worker_.get_time() * 1e6), *locator};
+  if (subscribers == subscribers_.end()) return;
+  const Ipv6Address locator = locators_.get_preferred_locator(node).value_or(Ipv6Address{});
+  const Announcement announcement{node, static_cast<std::int64_t>(worker_.get_time() * 1e6), locator};
   for (const auto& endpoint : subscribers->second) {
     std::error_code ignored_error;
     socket_.send_to(asio::buffer(&announcement, sizeof announcement), endpoint, 0, ignored_error);
@@ -40,7 +40,8 @@ void LocatorExchange::handle_announcement(const Announcement& announcement) {
   const auto newest = newest_times_us_.find(announcement.node);
   if (newest == newest_times_us_.end() || announcement.time_us < newest->second) return;
   newest->second = announcement.time_us;
-  locators_.set_remote_locator(announcement.node, announcement.locator);
+  if (announcement.locator != Ipv6Address{})
+    locators_.set_remote_locator(announcement.node, announcement.locator);
 }
 
 }  // namespace vento::lab

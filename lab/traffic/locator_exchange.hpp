@@ -20,6 +20,7 @@ class LocatorExchange {
     boost::endian::big_int64_t node{};
     /// Orders the announcements for one node, also across a restart of its shard.
     boost::endian::big_int64_t time_us{};
+    /// All zero if the node has none. Such announcements open the paths between the hosts before the start.
     Ipv6Address locator{};
   };
 

@@ -24,6 +24,7 @@ class LocatorTable {
   [[nodiscard]] std::optional<Ipv6Address> get_preferred_locator(std::int64_t node) const;
   /// Returns for how long `node` has held some locator without interruption.
   [[nodiscard]] double get_addressed_duration(std::int64_t node, double now_s) const;
+  /// Returns them in ascending order.
   [[nodiscard]] std::vector<std::int64_t> get_movers(double now_s) const;
 
  private:

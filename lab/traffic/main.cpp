@@ -28,7 +28,7 @@ void run_traffic(Worker& worker) {
   worker.schedule_periodic(1ms * worker.get_config().at("probe_interval_ms").get<int>(), [&] {
     if (phase != Phase::kEnded) prober.probe_next_pair();
   });
-  worker.schedule_periodic(50ms, [&] {
+  worker.schedule_periodic(5ms, [&] {
     if (phase == Phase::kScenario) prober.probe_movers();
   });
   worker.schedule_periodic(200ms, [&] {

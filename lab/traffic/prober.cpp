@@ -1,11 +1,14 @@
 #include "traffic/prober.hpp"
 
+#include <algorithm>
+#include <utility>
+
 #include "support/ports.hpp"
 
 namespace vento::lab {
 namespace {
 
-constexpr std::size_t kMaxMoverRoundsPerCall = 100;
+constexpr double kMoverIntervalS = 0.05;
 constexpr int kSourceAttemptCount = 32;
 /// A node that joined more recently may not have its routes yet.
 constexpr double kMinSourceAgeS = 1;
@@ -18,7 +21,8 @@ Prober::Prober(Worker& worker, const LocatorTable& locators)
       locators_(locators),
       record_(worker.get_config().at("record")),
       sockets_(worker, kProbePort, std::bind_front(&Prober::handle_payload, this)),
-      timeout_s_(worker.get_config().at("probe_timeout_s")) {
+      timeout_s_(worker.get_config().at("probe_timeout_s")),
+      max_mover_rounds_per_s_(worker.get_config().at("mover_probe_rate")) {
   worker.get_config().at("probe_pairs").get_to(pairs_);
   for (const Json& node : worker.get_config().at("nodes")) nodes_.push_back(node.at("id"));
 }
@@ -41,10 +45,16 @@ void Prober::probe_next_pair() {
 }
 
 void Prober::probe_movers() {
-  auto movers = locators_.get_movers(worker_.get_time());
+  const double now_s = worker_.get_time();
+  const double elapsed_s = std::min(now_s - std::exchange(last_mover_call_s_, now_s), kMoverIntervalS);
+  auto movers = locators_.get_movers(now_s);
   std::erase_if(movers, [this](ScenarioNodeId node) { return !running_nodes_.contains(node); });
-  for (std::size_t count = 0; count < std::min(movers.size(), kMaxMoverRoundsPerCall); ++count) {
-    const ScenarioNodeId mover = movers[mover_cursor_++ % movers.size()];
+  due_round_count_ +=
+      elapsed_s * std::min(static_cast<double>(movers.size()) / kMoverIntervalS, max_mover_rounds_per_s_);
+  while (due_round_count_ >= 1) {
+    due_round_count_ -= 1;
+    const auto next = std::ranges::upper_bound(movers, last_mover_);
+    const ScenarioNodeId mover = last_mover_ = next == movers.end() ? movers.front() : *next;
     if (const auto source = choose_source(mover)) {
       send_round("mover_probe", *source, mover, locators_.get_locators(mover));
     }
@@ -56,6 +66,7 @@ void Prober::write_results() {
   std::erase_if(pending_rounds_, [&](const auto& entry) {
     const Round& round = entry.second;
     if (!round.is_answered && now_s < round.sent_s + timeout_s_) return false;
+    if (!round.is_answered) expired_rounds_.insert(entry.first);
     const Json line{{"type", round.type},
                     {"t", round.sent_s},
                     {"source", round.source},
@@ -64,6 +75,10 @@ void Prober::write_results() {
     record_.write_line(line.dump());
     return true;
   });
+  if (const auto count = std::exchange(late_round_count_, 0); count > 0) {
+    record_.write_line(
+        Json{{"type", "counter"}, {"t", now_s}, {"name", "late_probe_answers"}, {"count", count}}.dump());
+  }
   record_.flush();
 }
 
@@ -103,6 +118,8 @@ void Prober::handle_payload(const Payload& payload) {
   } else if (const auto round = pending_rounds_.find(payload.sequence_number);
              round != pending_rounds_.end()) {
     round->second.is_answered = true;
+  } else {
+    late_round_count_ += expired_rounds_.erase(payload.sequence_number);
   }
 }
 

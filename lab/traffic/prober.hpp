@@ -17,7 +17,7 @@ class Prober {
   /// Only running nodes send probes and count as movers.
   void set_running(ScenarioNodeId node, bool is_running);
   void probe_next_pair();
-  /// Sends one round to each mover; if there are very many, successive calls share them out.
+  /// Sends the rounds that have become due since the previous call. The movers take turns.
   void probe_movers();
   /// Records the rounds that were answered or have timed out.
   void write_results();
@@ -41,13 +41,19 @@ class Prober {
   LineWriter record_;
   NodeSockets sockets_;
   double timeout_s_;
+  double max_mover_rounds_per_s_;
+  double last_mover_call_s_ = 0;
+  double due_round_count_ = 0;
   std::vector<std::pair<ScenarioNodeId, ScenarioNodeId>> pairs_;
   std::vector<ScenarioNodeId> nodes_;
   std::set<ScenarioNodeId> running_nodes_;
   std::map<std::uint64_t, Round> pending_rounds_;
+  std::set<std::uint64_t> expired_rounds_;
+  /// Expired rounds that were answered since the previous call of write_results.
+  std::uint64_t late_round_count_ = 0;
   std::uint64_t round_count_ = 0;
   std::size_t pair_cursor_ = 0;
-  std::size_t mover_cursor_ = 0;
+  ScenarioNodeId last_mover_ = 0;
   std::mt19937_64 generator_{std::random_device{}()};
 };
 

@@ -100,14 +100,21 @@ def _add_shard_options(parser: argparse.ArgumentParser) -> None:
         type=_create_range_parser(int, 1, 65534),
         default=4789,
         metavar="N",
-        help="the first of two UDP ports (default: %(default)s)",
+        help="the first of three UDP ports (default: %(default)s)",
     )
     add_option(
         "--clock-uncertainty",
         type=_parse_seconds,
         default=0.05,
         metavar="SECONDS",
-        help="the largest error of a host's clock (default: %(default)s)",
+        help="the largest error of a host's clock, if it cannot be measured (default: %(default)s)",
+    )
+    add_option(
+        "--mover-probe-rate",
+        type=_create_range_parser(int, 1, 100000),
+        default=Daemon.mover_probe_rate,
+        metavar="N",
+        help="the most rounds per second that this host sends to migrating nodes (default: %(default)s)",
     )
 
 
@@ -200,7 +207,6 @@ def _create_shard(arguments: argparse.Namespace) -> Shard | None:
         _require_options(arguments, "--report")
         return None
     _reject_options(arguments, "a shard only records; use 'vento-lab check' afterwards", "--report", "--html")
-    _reject_options(arguments, "only on a single host", "--kill-coordinator")
     _require_options(arguments, "--host-index", "--start-time", "--record-dir")
     names = arguments.hosts.split(",")
     if not 0 <= arguments.host_index < len(names):
@@ -236,6 +242,7 @@ def _run_command(arguments: argparse.Namespace) -> int:
         os.nice(-DAEMON_NICE_INCREMENT)
     if arguments.command == "demo":
         return run_demo(daemon, options)
+    daemon.mover_probe_rate = arguments.mover_probe_rate
     return run_scenario(load_scenario(arguments.scenario), daemon, options)
 
 

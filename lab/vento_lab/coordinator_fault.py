@@ -1,29 +1,35 @@
 """--kill-coordinator: a fault whose target a scenario cannot name, because the daemons elect it."""
 
-from collections import Counter
-
 from .errors import LabError
 from .mesh import Mesh
+from .stable_probe import list_connected_nodes
 
 _MOVE_TIMEOUT_S = 30
 
 
+def _list_smallest_island(mesh: Mesh) -> list[int]:
+    islands, remaining_nodes = [], set(mesh.topology.running_nodes)
+    while remaining_nodes:
+        islands.append(list_connected_nodes(mesh, min(remaining_nodes)))
+        remaining_nodes.difference_update(islands[-1])
+    return min(islands, key=len, default=[])
+
+
 class CoordinatorFault:
     def __init__(self, mesh: Mesh) -> None:
-        """Selects the top coordinator of the smallest network, which is the one that moves in a merge."""
+        """Selects the root's coordinator in the smallest island, which is the one that moves in a merge."""
         self._mesh = mesh
-        statuses = {node: mesh.run_ventoctl(node, "status") for node in mesh.scenario.initial_nodes}
-        network_sizes = Counter(status["network_id"] for status in statuses.values())
-        candidates = [
-            (network_sizes[status["network_id"]], -committee["level"], node)
-            for node, status in statuses.items()
-            for committee in status["committees"]
-            if committee["is_coordinator"] and status["locators"]
-        ]
-        if not candidates:
-            raise LabError("--kill-coordinator: no node is a coordinator at time 0")
-        self.node: int = min(candidates)[-1]
-        self._initial_locators = statuses[self.node]["locators"]
+        # None on every shard but the coordinator's own.
+        self.node: int | None = None
+        for node in _list_smallest_island(mesh):
+            if node in mesh.network.remote_hosts:
+                continue
+            status = mesh.run_ventoctl(node, "status")
+            if any(seat["is_coordinator"] and seat["is_root"] for seat in status["committees"]):
+                self.node, self._initial_locators = node, status["locators"]
+                return
+        if mesh.shard is None:
+            raise LabError("--kill-coordinator: the smallest island has no root coordinator at time 0")
 
     def wait_for_move(self) -> None:
         """Records the wait, because the report's times count from the kill and not from the merge."""
@@ -34,5 +40,6 @@ class CoordinatorFault:
         self._mesh.record.write_line("metric", name="coordinator_kill_delay_s", value=delay_s)
 
     def _has_started_moving(self) -> bool:
+        assert self.node is not None
         status = self._mesh.run_ventoctl(self.node, "status")
         return bool(status["migrations"] or status["locators"] != self._initial_locators)

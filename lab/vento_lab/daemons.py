@@ -38,6 +38,8 @@ class Daemon(ABC):
     # The size of the sample of pairs, and the probes per second that all hosts together send to it.
     probe_pair_count = 5000
     probe_rate_pps = 100
+    # The most mover probe rounds per second on each host.
+    mover_probe_rate = 2000
     # For how long the checker must report a settled mesh before the lab accepts that.
     settle_hold_s = 1.0
 

@@ -11,6 +11,7 @@ from typing import Any, Self
 
 from .background import BackgroundLoop
 from .daemons import Daemon, Ventod
+from .drop_counters import DropCounters
 from .errors import LabError
 from .logs import LogCollector
 from .namespaces import enter_user_namespace, raise_descriptor_limit
@@ -22,7 +23,7 @@ from .progress import Progress, ProgressFollower
 from .record import Record, get_boottime
 from .resources import ResourceMonitor
 from .sandbox import Command, Sandbox
-from .scenario import NodePair, Operation, Scenario
+from .scenario import NodePair, Operation, Scenario, Topology
 from .shard import Shard
 
 _POLL_INTERVAL_S = 0.05
@@ -46,7 +47,8 @@ class Mesh:
         relayed_links: Iterable[NodePair] = (),
         shard: Shard | None = None,
     ) -> None:
-        self.scenario = scenario
+        self.scenario, self.shard = scenario, shard
+        self.topology = Topology(scenario)
         self.daemon = daemon or Ventod()
         enter_user_namespace()
         with ExitStack() as stack:
@@ -55,7 +57,8 @@ class Mesh:
                 closing(Record(record_directory or self._sandbox.disk_directory, scenario))
             )
             self.network = stack.enter_context(closing(Network(scenario, self._sandbox, self.record, shard)))
-            self.record.write_line("host", t=0, nodes=self.network.nodes)
+            host_index = shard.host_index if shard else 0
+            self.record.write_line("host", t=0, index=host_index, nodes=self.network.nodes)
             raise_descriptor_limit(len(self.network.nodes))
             self.network.create_topology(relayed_links)
             self._logs = stack.enter_context(closing(LogCollector(self.record)))
@@ -66,7 +69,9 @@ class Mesh:
             self._follower = stack.enter_context(closing(ProgressFollower(self._sandbox, self.record)))
             self._start_initial_nodes(shard)
             self._monitor = ResourceMonitor(self.record, self.nodes.get_process_ids)
+            self._drops = DropCounters(self.record)
             steps = [
+                (self._drops.record_host_drops, _RESOURCE_INTERVAL_S),
                 (self._logs.collect_output, _POLL_INTERVAL_S),
                 (self._monitor.record_sample, _RESOURCE_INTERVAL_S),
                 (self._monitor.measure_rtnl_wait, _PROGRESS_INTERVAL_S),
@@ -86,6 +91,7 @@ class Mesh:
 
     def apply_operation(self, operation: Operation) -> None:
         """Records and applies the part of `operation` that concerns this host."""
+        self.topology.apply_operation(operation)
         nodes = [node for node in operation.nodes if node not in self.network.remote_hosts]
         links = [pair for pair in operation.links if self.network.get_local_ends(pair)]
         if links:
@@ -156,15 +162,13 @@ class Mesh:
         """Ends the run, measures idle control traffic for `idle_duration_s` and completes the record."""
         self.observer.end_run()
         if idle_duration_s > 0:
-            running_nodes = {
-                node for node in self.network.nodes if self.nodes[node].state is NodeState.RUNNING
-            }
-            self.observer.measure_idle_control(running_nodes, idle_duration_s)
+            self.observer.measure_idle_control(self.topology, idle_duration_s)
         for loop in self._loops:
             loop.close()
             loop.check_health()
         self._logs.collect_output()
         self._monitor.record_summary()
+        self._drops.record_node_drops(self.network.namespaces.values())
         self._sandbox.kill_processes()
 
     def _start_initial_nodes(self, shard: Shard | None) -> None:

@@ -33,6 +33,8 @@ INTERFACE_PREFIX = "mesh"
 _LINKS_PER_RELAY = 250
 _CORES_PER_RELAY = 4
 _LINK_LOCAL_TIMEOUT_S = 60
+# For a full frame behind the relay's own header.
+_TUNNEL_MTU = 1600
 _NODE_SETTINGS = {
     "all/forwarding": 1,
     "all/accept_dad": 0,
@@ -60,8 +62,6 @@ class Network:
         self.nodes = [node for node in scenario.nodes if node not in self.remote_hosts]
         self.namespaces: dict[int, Namespace] = {}
         self.relays: list[Worker] = []
-        # The indexes of the links that are down or cut.
-        self.broken_links = {link.index for link in scenario.links if not link.is_up}
         self._scenario, self._sandbox, self._record, self._shard = scenario, sandbox, record, shard
         self.ip_program = find_system_program("ip", "iproute2")
         self._resources = ExitStack()
@@ -117,10 +117,6 @@ class Network:
             link = self._scenario.get_link(pair)
             if link.index not in self._link_relays:
                 raise LabError(f"{operation.name}: link {pair} is in no event and not in relayed_links")
-            if state == "up":
-                self.broken_links.discard(link.index)
-            else:
-                self.broken_links.add(link.index)
             namespace, relay = self._link_relays[link.index]
             for sender in pair[:1] if operation.one_way and state is None else pair:
                 relay.send_command({"index": _get_port_index(link, sender), "blocked": state != "up"})
@@ -182,7 +178,7 @@ class Network:
         if self._shard and node in self.remote_hosts:
             tunnel = f"id {link.index + 1} remote {self.remote_hosts[node]} dstport {self._shard.port}"
             source_ports = f"srcport {self._shard.port} {self._shard.port + 1}"
-            return f"link add {port} up mtu 1500 type vxlan {tunnel} {source_ports} nolearning"
+            return f"link add {port} up mtu {_TUNNEL_MTU} type vxlan {tunnel} {source_ports} nolearning"
         state = "up" if link.is_up else "down"
         # Without segmentation offload, the relay sees the frames that a wire would carry.
         return f"link add {port} {state} type veth peer {self._describe_interface(link, node)} gso_max_segs 1"
@@ -190,6 +186,8 @@ class Network:
     def _create_relay(self, links: list[Link]) -> None:
         namespace = self.create_namespace({"default/disable_ipv6": 1})
         self._run_ip(self._get_port_command(link, node, namespace) for link in links for node in link.ends)
+        addresses = self._shard.host_addresses if self._shard else []
+        host_indexes = {address: index for index, address in enumerate(addresses)}
         ports = [
             {
                 "index": _get_port_index(link, sender),
@@ -197,6 +195,7 @@ class Network:
                 "node": sender,
                 "link": link.index,
                 "attributes": {} if sender in self.remote_hosts else link.attributes,
+                "remote_host": host_indexes.get(self.remote_hosts.get(sender, "")),
             }
             for link in links
             for sender, receiver in (link.ends, link.ends[::-1])

@@ -1,13 +1,12 @@
 """Observes the mesh from outside the daemons: kernel events, flows, probes and byte counters."""
 
 import time
-from collections.abc import Set
 
 from .daemons import Daemon
 from .network import Network
 from .record import FLOW_COUNTS_FILE, Record
 from .sandbox import Sandbox
-from .scenario import Scenario
+from .scenario import Scenario, Topology
 from .shard import Shard
 from .traffic import get_path_delay_bound, plan_traffic
 from .workers import Worker
@@ -80,11 +79,10 @@ class Observer:
         self._recorder.wait_for_exit()
         self._traffic.wait_for_exit()
 
-    def measure_idle_control(self, running_nodes: Set[int], duration_s: float) -> None:
+    def measure_idle_control(self, topology: Topology, duration_s: float) -> None:
         """Counts all bytes on the working links between running nodes. Call it after end_run."""
-        live_nodes = {*running_nodes, *self._network.remote_hosts}
-        links = {link.index for link in self._scenario.links if live_nodes.issuperset(link.ends)}
-        links -= self._network.broken_links
+        links = {link.index for link in self._scenario.links if topology.running_nodes.issuperset(link.ends)}
+        links -= topology.broken_links
         start_s = self._record.get_time()
         initial_counts = self._network.read_sent_byte_counts()
         time.sleep(max(0, start_s + duration_s - self._record.get_time()))

@@ -11,15 +11,17 @@ from .coordinator_fault import CoordinatorFault
 from .daemons import Daemon
 from .display import ProgressDisplay, print_message
 from .errors import LabError
+from .merge_probe import MergeProbe
 from .mesh import Mesh
 from .nodes import DaemonExitError
 from .scenario import Operation, Scenario
 from .shard import Shard, get_remote_hosts
-from .stable_probe import MergeProbe
 from .verdict import check_records
 
 _DISPLAY_INTERVAL_S = 0.25
 _MERGE_PROBE_POLL_INTERVAL_S = 0.01
+# Shards exchange stable addresses for this long before the last event.
+_ADDRESS_EXCHANGE_DURATION_S = 3
 # Only the initial network namespace has this file. Its limit applies to all namespaces together.
 _NEIGHBOR_LIMIT_PATH = Path("/proc/sys/net/ipv6/neigh/default/gc_thresh3")
 # Each of a link's two interfaces has an entry for the peer and about three for multicast groups.
@@ -69,16 +71,19 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     display.print_line(f"time 0; the scenario lasts {mesh.scenario.duration_s:g} s")
     max_delay_s = 0.0
     for event in mesh.scenario.events:
-        wait_for_offset(event.at_s)
-        if event is mesh.scenario.events[-1] and not options.shard:
+        if event is mesh.scenario.events[-1]:
+            wait_for_offset(event.at_s - (_ADDRESS_EXCHANGE_DURATION_S if options.shard else 0))
             probe = resources.enter_context(closing(MergeProbe(mesh, event.operation)))
             loop = BackgroundLoop(probe.exchange_packets, _MERGE_PROBE_POLL_INTERVAL_S)
             resources.callback(loop.check_health)
             resources.callback(loop.close)
+            wait_for_offset(event.at_s)
+            probe.start_sending()
+        wait_for_offset(event.at_s)
         play_operation(event.operation)
         max_delay_s = max(max_delay_s, mesh.record.get_time() - time_zero_s - event.at_s)
     mesh.record.write_line("metric", name="max_event_delay_s", value=round(max_delay_s, 3))
-    if fault:
+    if fault and fault.node is not None:
         fault.wait_for_move()
         play_operation(Operation("kill", [fault.node]))
     wait_for_offset(mesh.scenario.duration_s)

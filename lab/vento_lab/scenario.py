@@ -67,6 +67,37 @@ class Scenario:
         return self._links_by_ends[frozenset(pair)]
 
 
+class Topology:
+    """The state that the operations so far have left, on all hosts."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self.running_nodes = set(scenario.initial_nodes)
+        # The indexes of the links that are down or cut.
+        self.broken_links = {link.index for link in scenario.links if not link.is_up}
+        self._scenario = scenario
+        self._paused_nodes: set[int] = set()
+
+    def apply_operation(self, operation: Operation) -> None:
+        nodes = set(operation.nodes)
+        links = {self._scenario.get_link(pair).index for pair in operation.links}
+        match operation.name:
+            case "link_up":
+                self.broken_links -= links
+            case "link_down" | "link_cut":
+                self.broken_links |= links
+            case "start":
+                self.running_nodes |= nodes - self._paused_nodes
+            case "pause":
+                self._paused_nodes |= nodes & self.running_nodes
+                self.running_nodes -= nodes
+            case "resume":
+                self.running_nodes |= nodes & self._paused_nodes
+                self._paused_nodes -= nodes
+            case "stop" | "kill" | "power_off":
+                self.running_nodes -= nodes
+                self._paused_nodes -= nodes
+
+
 def load_scenario(path: Path) -> Scenario:
     command = [str(get_program_path("vento-check")), "--validate", str(path.absolute())]
     result = subprocess.run(command, capture_output=True, text=True, errors="replace", check=False)

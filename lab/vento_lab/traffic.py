@@ -51,6 +51,7 @@ def plan_traffic(
         "flows": [asdict(flow) for flow in scenario.flows if flow.source not in remote_hosts],
         "probe_pairs": [pair for pair in probe_pairs if pair[0] not in remote_hosts],
         "probe_interval_ms": 1000 // daemon.probe_rate_pps * (len(shard.host_addresses) if shard else 1),
+        "mover_probe_rate": daemon.mover_probe_rate,
         "probe_timeout_s": _MIN_PROBE_TIMEOUT_S + 2 * get_path_delay_bound(scenario),
         "exchange": exchange,
     }

@@ -6,6 +6,7 @@ from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from .errors import LabError
 from .programs import get_program_path
@@ -21,12 +22,8 @@ class _Batch:
     first_send_s: float = float("inf")
     sent_count: int = 0
     received_count: int = 0
-
-
-@dataclass(frozen=True)
-class _HostFailure:
-    time_s: float
-    nodes: list[int]
+    # The index of the source's record directory.
+    directory_index: int = 0
 
 
 def _read_complete_lines(path: Path) -> Iterator[str]:
@@ -35,19 +32,19 @@ def _read_complete_lines(path: Path) -> Iterator[str]:
         yield from (line for line in file if line.endswith("\n") and line.strip())
 
 
-def _find_host_failure(path: Path) -> _HostFailure | None:
+def _find_line(path: Path, line_type: str) -> Any:
+    lines = (json.loads(line) for line in _read_complete_lines(path) if f'"{line_type}"' in line)
+    return next((line for line in lines if line["type"] == line_type), None)
+
+
+def _find_failure_time(path: Path) -> float | None:
     """A record without an `end` line is that of a host that lost power after its last line."""
-    if any('"end"' in line and json.loads(line)["type"] == "end" for line in _read_complete_lines(path)):
+    if _find_line(path, "end"):
         return None
-    nodes, time_s = [], 0.0
-    for line in map(json.loads, _read_complete_lines(path)):
-        time_s = max(time_s, line["t"])
-        if line["type"] == "host":
-            nodes = line["nodes"]
-    return _HostFailure(time_s, nodes)
+    return max(float(json.loads(line)["t"]) for line in _read_complete_lines(path))
 
 
-def _add_flow_counts(path: Path, batches: defaultdict[tuple[int, int], _Batch]) -> None:
+def _add_flow_counts(path: Path, directory_index: int, batches: defaultdict[tuple[int, int], _Batch]) -> None:
     for line in _read_complete_lines(path):
         flow, batch_number, first_send_s, sent_count, received_count = line.split(",")
         batch = batches[int(flow), int(batch_number)]
@@ -55,37 +52,47 @@ def _add_flow_counts(path: Path, batches: defaultdict[tuple[int, int], _Batch]) 
         batch.received_count += int(received_count)
         if int(sent_count) > 0:
             batch.first_send_s = min(batch.first_send_s, float(first_send_s))
+            batch.directory_index = directory_index
 
 
 def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[dict[str, object]]:
     """Yields the lines that no single host can write: flow losses, and the power loss of hosts."""
     batches: defaultdict[tuple[int, int], _Batch] = defaultdict(_Batch)
-    failures = []
-    for directory in directories:
+    # By directory. Each list starts with a `host` line, which names the clock of the lines after it.
+    lines: list[list[dict[str, object]]] = []
+    failure_times: defaultdict[int, list[float]] = defaultdict(list)
+    for index, directory in enumerate(directories):
         try:
-            _add_flow_counts(directory / FLOW_COUNTS_FILE, batches)
-            if failure := _find_host_failure(directory / RECORD_FILE):
-                failures.append(failure)
+            _add_flow_counts(directory / FLOW_COUNTS_FILE, index, batches)
+            host = _find_line(directory / RECORD_FILE, "host")
+            if host is None:
+                raise LabError(f"{directory / RECORD_FILE} has no 'host' line")
+            lines.append([host])
+            if (time_s := _find_failure_time(directory / RECORD_FILE)) is not None:
+                lines[index].append(
+                    {"type": "operation", "t": time_s, "op": "power_off", "nodes": host["nodes"]}
+                )
+                for node in host["nodes"]:
+                    failure_times[node].append(time_s)
         except (ValueError, KeyError, TypeError) as error:
             raise LabError(f"{directory} has a malformed line: {error!r}") from error
-    if len(failures) == len(directories):
+    if all(len(host_lines) > 1 for host_lines in lines):
         raise LabError("no record has an 'end' line: the run was interrupted")
-    failure_times: defaultdict[int, list[float]] = defaultdict(list)
-    for failure in failures:
-        yield {"type": "operation", "t": failure.time_s, "op": "power_off", "nodes": failure.nodes}
-        for node in failure.nodes:
-            failure_times[node].append(failure.time_s)
     for (flow, _), batch in batches.items():
         times = failure_times[scenario.flows[flow].target]
         is_unlogged = any(0 <= time_s - batch.first_send_s < _UNLOGGED_INTERVAL_S for time_s in times)
         if batch.sent_count > 0 and not is_unlogged:
-            yield {
-                "type": "flow",
-                "t": batch.first_send_s,
-                "flow": flow,
-                "sent_count": batch.sent_count,
-                "lost_count": max(0, batch.sent_count - batch.received_count),
-            }
+            lines[batch.directory_index].append(
+                {
+                    "type": "flow",
+                    "t": batch.first_send_s,
+                    "flow": flow,
+                    "sent_count": batch.sent_count,
+                    "lost_count": max(0, batch.sent_count - batch.received_count),
+                }
+            )
+    for host_lines in lines:
+        yield from host_lines
 
 
 def check_records(

@@ -6,6 +6,7 @@
 #include "check/overhead_metrics.hpp"
 #include "check/restart_check.hpp"
 #include "check/route_metrics.hpp"
+#include "check/runner_metrics.hpp"
 #include "check/traffic_check.hpp"
 #include "check/uniqueness_check.hpp"
 
@@ -33,7 +34,7 @@ DaemonState get_next_state(DaemonState state, OperationKind kind) {
 
 bool is_valid_after_end(const EntryBody& body) {
   return std::holds_alternative<IdleControlEntry>(body) || std::holds_alternative<ResourcesEntry>(body) ||
-         std::holds_alternative<MetricEntry>(body);
+         std::holds_alternative<MetricEntry>(body) || std::holds_alternative<CounterEntry>(body);
 }
 
 }  // namespace
@@ -87,7 +88,7 @@ class Checker::Components {
     overhead_.finish_run(report);
     traffic_.finish_run(report);
     verdicts_.write_report(report);
-    for (const auto& [name, value] : runner_metrics_) report.emplace(name, value);
+    runner_metrics_.finish_run(report);
     return report;
   }
 
@@ -156,6 +157,7 @@ class Checker::Components {
   void apply_link_operation(const Operation& operation, DirectedLink link) {
     if (!mesh_.apply_link_operation(operation, link)) return;
     clock_.last_change = clock_.now;
+    if (operation.kind == OperationKind::kLinkUp) runner_metrics_.record_link_up(clock_.now);
     membership_.update_link(link.link);
     const ScenarioLink& ends = mesh_.get_scenario().links[link.link];
     for (const NodeIndex node : {ends.source, ends.target}) {
@@ -271,7 +273,11 @@ class Checker::Components {
   void apply_entry(const ControlEntry& entry) { overhead_.add_control(entry); }
   void apply_entry(const IdleControlEntry& entry) { overhead_.add_idle_control(entry); }
   void apply_entry(const ResourcesEntry& entry) { overhead_.add_resources(entry); }
-  void apply_entry(const MetricEntry& entry) { runner_metrics_[entry.name] = entry.value; }
+  void apply_entry(const MetricEntry& entry) { runner_metrics_.add_metric(entry); }
+  void apply_entry(const CounterEntry& entry) { runner_metrics_.add_counter(entry); }
+  void apply_entry(const StableProbeEntry& entry) { runner_metrics_.add_stable_probe(clock_.now, entry); }
+  void apply_entry(const HostEntry& /*entry*/) {}
+  void apply_entry(const TunnelEntry& /*entry*/) {}
   void apply_entry(const QueryEntry& /*entry*/) {}
   void apply_entry(const EndEntry& /*entry*/) { has_ended_ = true; }
 
@@ -302,7 +308,7 @@ class Checker::Components {
   std::string runner_;
   std::string daemon_ = "vento";
   std::set<std::string> unapplied_link_attributes_;
-  std::map<std::string, double> runner_metrics_;
+  RunnerMetrics runner_metrics_;
   Duration time_zero_{};
   bool has_step_changes_ = true;
   bool has_ended_ = false;

@@ -43,6 +43,32 @@ TEST_F(MetricsTest, StretchComparesWithTheShortestPath) {
   EXPECT_EQ(report["levels_in_use"], 2);
 }
 
+TEST_F(MetricsTest, StableReachableTimeEndsWithTheLastPair) {
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  add_entry(11s, StableProbeEntry{0, 5, true});
+  add_entry(12s, StableProbeEntry{4, 1, true});
+  finish_run(20s);
+  EXPECT_EQ(report["stable_reachable_s"], 2);
+}
+
+TEST_F(MetricsTest, StableReachableTimeNeedsEveryPair) {
+  add_entry(10s, StableProbeEntry{4, 1, false});
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  add_entry(11s, StableProbeEntry{0, 5, true});
+  finish_run(20s);
+  EXPECT_FALSE(report.contains("stable_reachable_s"));
+}
+
+TEST_F(MetricsTest, SumsCountersAndKeepsTheLargestMetric) {
+  for (const std::uint64_t value : {3, 2}) {
+    add_entry(5s, CounterEntry{"tunnel_drops", value});
+    add_entry(5s, MetricEntry{"max_event_delay_s", static_cast<double>(value)});
+  }
+  finish_run(20s);
+  EXPECT_EQ(report["counters"]["tunnel_drops"], 5);
+  EXPECT_EQ(report["max_event_delay_s"], 3);
+}
+
 TEST_F(MetricsTest, AggregatesEventsAndSamples) {
   add_entry(4s, EventEntry{0, "migration_path", "", 3});
   add_entry(4s, EventEntry{0, "migration_path", "", 2});

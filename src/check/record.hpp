@@ -110,10 +110,37 @@ struct ResourcesEntry {
   double host_cpu_percent = 0;
 };
 
-/// A runner's own measurement, copied to the report as the field `name`.
+/// A runner's own measurement. The largest value becomes the report field `name`.
 struct MetricEntry {
   std::string name;
   double value = 0;
+};
+
+/// An increment of the report's `counters[name]`.
+struct CounterEntry {
+  std::string name;
+  std::uint64_t count = 0;
+};
+
+/// `source` starts to send to the stable address of `target`, or the first such packet has arrived.
+struct StableProbeEntry {
+  NodeIndex source = 0;
+  NodeIndex target = 0;
+  bool arrived = false;
+};
+
+using HostIndex = std::uint32_t;
+
+/// The following entries of the same file have the times of this host's clock.
+struct HostEntry {
+  HostIndex index = 0;
+};
+
+/// The range of arrival time minus send time, each by its own host's clock, of the frames from `sender`.
+struct TunnelEntry {
+  HostIndex sender = 0;
+  Duration min_delay{};
+  Duration max_delay{};
 };
 
 /// Only advances the time. `vento-check --follow` answers it with a progress line.
@@ -121,10 +148,10 @@ struct QueryEntry {};
 
 struct EndEntry {};
 
-using EntryBody =
-    std::variant<RunEntry, InterfaceEntry, TimeZeroEntry, Operation, AddressEntry, GroupsEntry, RouteEntry,
-                 IdentitiesEntry, EventEntry, FlowEntry, MoverProbeEntry, ProbeEntry, ControlEntry,
-                 IdleControlEntry, ResourcesEntry, MetricEntry, QueryEntry, EndEntry>;
+using EntryBody = std::variant<RunEntry, InterfaceEntry, TimeZeroEntry, Operation, AddressEntry, GroupsEntry,
+                               RouteEntry, IdentitiesEntry, EventEntry, FlowEntry, MoverProbeEntry,
+                               ProbeEntry, ControlEntry, IdleControlEntry, ResourcesEntry, MetricEntry,
+                               CounterEntry, StableProbeEntry, HostEntry, TunnelEntry, QueryEntry, EndEntry>;
 
 struct RecordEntry {
   /// Since the daemons were started.
@@ -138,7 +165,8 @@ std::string format_entry(const Scenario& scenario, const RecordEntry& entry);
 /// Returns no value for a blank line or an unknown `type`. Throws InputError.
 std::optional<RecordEntry> parse_entry(const ScenarioIndex& index, std::string_view line);
 
-/// Calls `consume` with the entries of all files in time order. Throws InputError with the file and line.
+/// Calls `consume` with the entries of all files in time order, after correcting the offsets
+/// between the hosts' clocks. Throws InputError with the file and line.
 void read_records(const Scenario& scenario, const std::vector<std::filesystem::path>& paths,
                   const std::function<void(const RecordEntry&)>& consume);
 

@@ -5,7 +5,9 @@
 #include <charconv>
 #include <deque>
 #include <fstream>
+#include <utility>
 
+#include "check/host_clocks.hpp"
 #include "check/record.hpp"
 #include "scenario/scenario_index.hpp"
 
@@ -125,6 +127,21 @@ Probe read_probe(const ScenarioIndex& index, const JsonField& line) {
   return {index.parse_node(line["source"]), index.parse_node(line["target"]), line["answered"].get_bool()};
 }
 
+/// Reads the entry types that describe the hosts.
+std::optional<EntryBody> read_host_body(std::string_view type, const JsonField& line) {
+  if (type == "host") return HostEntry{static_cast<HostIndex>(line["index"].get_integer(0, UINT32_MAX, 0))};
+  if (type == "counter") return CounterEntry{line["name"].get_string(), read_count(line["count"])};
+  if (type == "tunnel") {
+    return TunnelEntry{line["sender"].get_index(UINT32_MAX), line["min_delay_s"].get_signed_duration(),
+                       line["max_delay_s"].get_signed_duration()};
+  }
+  if (type == "resources") {
+    return ResourcesEntry{read_count(line["rss_max_kib"], 0),
+                          line["host_cpu_percent"].get_number(kMaxMeasurement, 0)};
+  }
+  return std::nullopt;
+}
+
 std::optional<EntryBody> read_body(const ScenarioIndex& index, std::string_view type, const JsonField& line) {
   if (type == "flow") return read_flow(index.get_scenario(), line);
   if (type == "probe") return read_probe<ProbeEntry>(index, line);
@@ -136,14 +153,15 @@ std::optional<EntryBody> read_body(const ScenarioIndex& index, std::string_view 
   if (type == "end") return EndEntry{};
   if (type == "metric")
     return MetricEntry{line["name"].get_string(), line["value"].get_number(kMaxMeasurement)};
-  if (type == "resources") {
-    return ResourcesEntry{read_count(line["rss_max_kib"], 0),
-                          line["host_cpu_percent"].get_number(kMaxMeasurement, 0)};
+  if (type == "stable_probe") {
+    return StableProbeEntry{index.parse_node(line["source"]), index.parse_node(line["target"]),
+                            line["arrived"].get_bool()};
   }
   if (type == "idle_control") {
     return IdleControlEntry{read_count(line["byte_count"]), read_count(line["direction_count"]),
                             line["duration_s"].get_duration()};
   }
+  if (auto body = read_host_body(type, line)) return body;
   return read_node_body(index, type, line);
 }
 
@@ -164,6 +182,31 @@ void append_file(const ScenarioIndex& index, const std::filesystem::path& path,
   }
 }
 
+/// Moves `entries`, which are in file order, to one clock, and replaces the stated clock uncertainty.
+void align_clocks(std::deque<RecordEntry>& entries) {
+  HostClocks clocks;
+  HostIndex host = 0;
+  for (const auto& [time, body] : entries) {
+    if (const auto* entry = std::get_if<HostEntry>(&body)) {
+      host = entry->index;
+      clocks.add_host(host);
+    }
+    if (const auto* entry = std::get_if<TunnelEntry>(&body)) clocks.add_tunnel(time, host, *entry);
+  }
+  const auto error = clocks.estimate_offsets();
+  if (!error) return;
+  for (auto& [time, body] : entries) {
+    if (const auto* entry = std::get_if<HostEntry>(&body)) host = entry->index;
+    // Headers stay before all other entries.
+    if (time > 0s) time = clocks.correct_time(host, time);
+    if (auto* header = std::get_if<RunEntry>(&body)) {
+      header->uncertainty += *error - std::exchange(header->clock_uncertainty, *error);
+    }
+  }
+  entries.push_back({0s, MetricEntry{"clock_uncertainty_s", to_seconds(*error)}});
+  entries.push_back({0s, MetricEntry{"tunnel_delay_max_s", to_seconds(clocks.get_max_delay())}});
+}
+
 }  // namespace
 
 std::optional<RecordEntry> parse_entry(const ScenarioIndex& index, std::string_view line) {
@@ -181,6 +224,7 @@ void read_records(const Scenario& scenario, const std::vector<std::filesystem::p
   const ScenarioIndex index(scenario);
   std::deque<RecordEntry> entries;
   for (const auto& path : paths) append_file(index, path, entries);
+  align_clocks(entries);
   std::vector<std::pair<Duration, std::size_t>> order;
   order.reserve(entries.size());
   for (const RecordEntry& entry : entries) order.emplace_back(entry.time, order.size());

@@ -46,6 +46,10 @@ TEST_F(RecordTest, EveryEntryTypeRoundTrips) {
                                       IdleControlEntry{1, 2, 3s},
                                       ResourcesEntry{5, 6.5},
                                       MetricEntry{"name", 1.5},
+                                      CounterEntry{"name", 2},
+                                      StableProbeEntry{0, 1, true},
+                                      HostEntry{3},
+                                      TunnelEntry{2, -5ms, 7ms},
                                       QueryEntry{},
                                       EndEntry{}};
   ASSERT_EQ(bodies.size(), std::variant_size_v<EntryBody>);
@@ -63,6 +67,27 @@ TEST_F(RecordTest, MergesUnsortedFilesAndSkipsBlankAndUnknownLines) {
   std::vector<Duration> times;
   read_records(scenario, paths, [&](const RecordEntry& entry) { times.push_back(entry.time); });
   EXPECT_EQ(times, (std::vector<Duration>{1s, 2s, 3s}));
+}
+
+TEST_F(RecordTest, OrdersEntriesOfTwoHostsByCorrectedTime) {
+  // The clock of host 1 is 30 ms behind, and a frame takes 1 ms.
+  add_file(R"({"type":"host","t":0,"index":0}
+              {"type":"run","t":0,"uncertainty_s":0.052,"clock_uncertainty_s":0.05}
+              {"type":"tunnel","t":2.5,"sender":1,"min_delay_s":0.031,"max_delay_s":0.04}
+              {"type":"query","t":3})");
+  add_file(R"({"type":"host","t":0,"index":1}
+              {"type":"tunnel","t":2.5,"sender":0,"min_delay_s":-0.029,"max_delay_s":0}
+              {"type":"end","t":2.98})");
+  RunEntry header;
+  RecordEntry last_entry;
+  read_records(scenario, paths, [&](const RecordEntry& entry) {
+    if (const auto* run = std::get_if<RunEntry>(&entry.body)) header = *run;
+    last_entry = entry;
+  });
+  EXPECT_TRUE(std::holds_alternative<EndEntry>(last_entry.body));
+  EXPECT_EQ(last_entry.time, 3010ms);
+  EXPECT_EQ(header.clock_uncertainty, 1500us);
+  EXPECT_EQ(header.uncertainty, 3500us);
 }
 
 TEST_F(RecordTest, ErrorNamesFileLineAndField) {

@@ -98,6 +98,22 @@ class BodyFormatter {
   Json operator()(const MetricEntry& entry) const {
     return {{"type", "metric"}, {"name", entry.name}, {"value", entry.value}};
   }
+  Json operator()(const CounterEntry& entry) const {
+    return {{"type", "counter"}, {"name", entry.name}, {"count", entry.count}};
+  }
+  Json operator()(const StableProbeEntry& entry) const {
+    return {{"type", "stable_probe"},
+            {"source", get_id(entry.source)},
+            {"target", get_id(entry.target)},
+            {"arrived", entry.arrived}};
+  }
+  Json operator()(const HostEntry& entry) const { return {{"type", "host"}, {"index", entry.index}}; }
+  Json operator()(const TunnelEntry& entry) const {
+    return {{"type", "tunnel"},
+            {"sender", entry.sender},
+            {"min_delay_s", to_seconds(entry.min_delay)},
+            {"max_delay_s", to_seconds(entry.max_delay)}};
+  }
   Json operator()(const TimeZeroEntry& /*entry*/) const { return {{"type", "time_zero"}}; }
   Json operator()(const QueryEntry& /*entry*/) const { return {{"type", "query"}}; }
   Json operator()(const EndEntry& /*entry*/) const { return {{"type", "end"}}; }

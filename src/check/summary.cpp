@@ -14,6 +14,7 @@ constexpr std::array kPrintedFields{"node_count",
                                     "cold_start_s",
                                     "reachable_s",
                                     "settled_s",
+                                    "stable_reachable_s",
                                     "unsettled_reason",
                                     "renumbered_count",
                                     "moved_as_block",
@@ -28,7 +29,9 @@ constexpr std::array kPrintedFields{"node_count",
                                     "stretch_mean",
                                     "connectivity_identity_count",
                                     "rss_max_kib",
-                                    "host_cpu_peak_percent"};
+                                    "host_cpu_peak_percent",
+                                    "clock_uncertainty_s",
+                                    "tunnel_delay_max_s"};
 
 std::string format_verdict(const std::string& name, const Report& verdict) {
   std::string text =
@@ -52,6 +55,10 @@ std::string format_summary(const Report& report) {
     text +=
         fmt::format("{:<28} {}\n", name,
                     value->is_number_float() ? fmt::format("{:.3f}", value->get<double>()) : value->dump());
+  }
+  const Report counters = report.value("counters", Report::object());
+  for (const auto& [name, count] : counters.items()) {
+    if (count != 0) text += fmt::format("{:<28} {}\n", name, count.dump());
   }
   if (report.value("host_saturated", false))
     text += "The host's CPU was saturated, so every time may be too long.\n";

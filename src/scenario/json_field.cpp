@@ -71,6 +71,13 @@ Duration JsonField::get_duration(std::optional<Duration> fallback) const {
   return std::chrono::round<Duration>(std::chrono::duration<double>(get_number(kMaxSeconds)));
 }
 
+Duration JsonField::get_signed_duration() const {
+  if (!is_present() || !value_->is_number() || std::abs(value_->get<double>()) > kMaxSeconds) {
+    throw_mismatch(fmt::format("a number from -{0} to {0}", kMaxSeconds));
+  }
+  return std::chrono::round<Duration>(std::chrono::duration<double>(value_->get<double>()));
+}
+
 std::string JsonField::get_string(const char* fallback) const {
   if (!is_present() && fallback != nullptr) return fallback;
   if (!is_present() || !value_->is_string()) throw_mismatch("a string");

@@ -30,6 +30,7 @@ class JsonField {
   [[nodiscard]] double get_number(double maximum, std::optional<double> fallback = {}) const;
   /// Reads a number of seconds.
   [[nodiscard]] Duration get_duration(std::optional<Duration> fallback = {}) const;
+  [[nodiscard]] Duration get_signed_duration() const;
   [[nodiscard]] std::string get_string(const char* fallback = nullptr) const;
   /// An absent array has no elements.
   [[nodiscard]] std::vector<JsonField> get_elements(std::size_t max_count = SIZE_MAX) const;

@@ -5,9 +5,9 @@ import time
 from collections import Counter
 
 import pytest
-from lab_fixtures import LAB, StaticChain, create_chain, run_lab, write_scenario
+from lab_fixtures import LAB, StaticChain, create_chain, read_lines, run_lab, write_scenario
 from vento_lab import Mesh, parse_scenario
-from vento_lab.shard import assign_hosts
+from vento_lab.partition import assign_hosts
 
 HOST_ADDRESSES = "192.0.2.1,192.0.2.2,192.0.2.6"
 HOST_SETUP_SCRIPTS = [
@@ -28,10 +28,12 @@ def hosts():
         yield mesh
 
 
-def start_shard(hosts, directory, host_index, start_time, record_name):
+def start_shard(hosts, directory, host_index, start_time, record_name, *extra_options):
     command = [LAB, "run", "input.json", f"--hosts={HOST_ADDRESSES}", f"--host-index={host_index}"]
     options = [f"--start-time={start_time}", f"--settle-timeout={TIME_ZERO_S}", f"--record-dir={record_name}"]
-    return hosts.start_process(host_index, [*command, *options, "--idle-seconds=0"], cwd=directory)
+    return hosts.start_process(
+        host_index, [*command, *options, *extra_options, "--idle-seconds=0"], cwd=directory
+    )
 
 
 def check_shards(directory, *record_names):
@@ -46,15 +48,23 @@ def test_hosts_get_equal_connected_slices():
     assert sum(host_indexes[node] != host_indexes[node + 1] for node in range(9)) == 2
 
 
-def test_merge_over_a_bridge_between_hosts(hosts, tmp_path):
+def start_merge(hosts, directory, *options):
+    """The start times differ, as they do between hosts whose clocks differ."""
     flows = [{"source": 3, "target": 8, "rate_pps": 100}, {"source": 8, "target": 0, "rate_pps": 20}]
     document = create_chain(
         9, events=[{"at_s": 1, "op": "link_up", "links": [[2, 3]]}], flows=flows, duration_s=20
     )
     document["links"][2].update(up=False, rate_kbit=256, delay_ms=25)
-    write_scenario(tmp_path, document)
-    start_time = time.time() + SETUP_DURATION_S
-    shards = [start_shard(hosts, tmp_path, index, start_time, f"host{index}") for index in range(3)]
+    write_scenario(directory, document)
+    start_time = round(time.time()) + SETUP_DURATION_S
+    return [
+        start_shard(hosts, directory, index, start_time + 0.04 * index, f"host{index}", *options)
+        for index in range(3)
+    ]
+
+
+def test_merge_over_a_bridge_between_hosts(hosts, tmp_path):
+    shards = start_merge(hosts, tmp_path)
     assert [shard.wait(120) for shard in shards] == [0, 0, 0]
     report = check_shards(tmp_path, "host0", "host1", "host2")
     assert (report["node_count"], report["network_count"], report["renumbered_count"]) == (9, 1, 3)
@@ -63,6 +73,28 @@ def test_merge_over_a_bridge_between_hosts(hosts, tmp_path):
     assert inside_flow["sent_count"] > 1900
     assert inside_flow["lost_count"] == inside_flow["outage_packet_count"] == 0
     assert 0 < bridge_flow["outage_packet_count"] < bridge_flow["sent_count"] / 2
+    assert report["stable_reachable_s"] > 0
+    assert report["clock_uncertainty_s"] < 0.04
+    assert report["counters"]["tunnel_drops"] == report["counters"]["checksum_drops"] == 0
+
+
+def test_only_the_shard_of_the_coordinator_kills_it(hosts, tmp_path):
+    assert [shard.wait(120) for shard in start_merge(hosts, tmp_path, "--kill-coordinator")] == [0, 0, 0]
+    lines = [line for path in tmp_path.glob("host*/record.jsonl") for line in read_lines(path, "operation")]
+    assert [line["nodes"] for line in lines if line["op"] == "kill"] in ([[0]], [[1]], [[2]])
+
+
+def test_loss_between_hosts_is_counted_and_still_fails_the_run(hosts, tmp_path):
+    shards = start_merge(hosts, tmp_path)
+    time.sleep(SETUP_DURATION_S + TIME_ZERO_S + 10)
+    script = (
+        "for n in 1 6; do ip route add blackhole 192.0.2.$n; done; sleep 1; ip route flush type blackhole"
+    )
+    assert hosts.run_process(1, ["sh", "-ec", script]).returncode == 0
+    assert [shard.wait(120) for shard in shards] == [0, 0, 0]
+    assert run_lab("check", "host0", "host1", "host2", "--report=report.json", cwd=tmp_path).returncode == 1
+    report = json.loads((tmp_path / "report.json").read_text())
+    assert report["counters"]["tunnel_drops"] >= report["flows"][0]["lost_count"] > 0
 
 
 def test_host_that_dies_and_returns_is_a_power_loss(hosts, tmp_path):
