@@ -1,7 +1,5 @@
 #include "group/group_set.hpp"
 
-#include <bit>
-
 namespace vento {
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
@@ -77,8 +75,6 @@ void GroupSet::poll() {
   for (auto& [id, group] : memberships_) {
     group.routes.poll();
     group.is_real = group.is_implied = false;
-    if (!group.routes.get_peers().empty())
-      group.first_peer_time = std::min(group.first_peer_time, context_.now);
     const auto& revoked = group.view.holder.revoked_grants;
     revoked_grants_.insert(revoked_grants_.end(), revoked.begin(), revoked.end());
   }
@@ -94,13 +90,19 @@ void GroupSet::poll() {
       derive_addresses(group.view.holder, id, level, group.addresses);
       update_readiness(group);
       update_failure(group);
-      group.hop_limit = std::max(group.hop_limit, get_hop_limit(group));
     }
   }
-  // A sole locator would be preferred at once, so it is not installed while it is only announced.
-  if (!own_addresses_.empty() || own_state_.find_binding(BindingState::kActive) != nullptr)
+  if (!own_addresses_.empty() || can_install_first_locator())
     derive_addresses(own_state_, context_.self, 0, own_addresses_);
   originate_routes();
+}
+
+// A sole locator would be preferred at once, so it is not installed while it is only announced, or while the
+// node still lacks the routes of a group above it.
+bool GroupSet::can_install_first_locator() const {
+  if (own_state_.find_binding(BindingState::kActive) == nullptr) return false;
+  const Membership* group = get_ancestry(context_.self).failed_group;
+  return group == nullptr || group->is_failed || has_inherited_locators();
 }
 
 void GroupSet::attach_parents(const HolderState& holder, int level, bool is_real) {
@@ -183,49 +185,29 @@ void GroupSet::update_failure(Membership& group) {
       group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
 }
 
-// Hundreds of tiny networks appear during a mass start or when a hub returns. A route to each on every node
-// would delay the merges that remove them, so a tiny network is announced late and only nearby, a single node
-// not at all.
-std::uint64_t GroupSet::get_hop_limit(const Membership& root) const {
-  if (root.view.node_count >= kSmallNetworkSize) return kMaxPathLength;
-  const bool is_established =
-      root.first_peer_time != kNever && context_.has_reached(root.first_peer_time + kLazyPublishDelay);
-  std::uint64_t hop_limit = is_established ? 2 * std::bit_ceil(root.view.node_count + 1) : 0;
-  // Members adopt each other's limit, or the route would depend on the one member that raised it.
-  for (const Binding& binding : root.view.holder.bindings) {
-    const Route* route = global_routes_.find_route({DestinationKind::kNetwork, binding.network_id});
-    if (binding.is_root() && route != nullptr) hop_limit = std::max(hop_limit, route->value);
-  }
-  return hop_limit;
-}
-
 void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
-  const auto add_origins = [&](const HolderState& holder, HolderId id, int level, std::uint32_t cost,
-                               std::uint64_t hop_limit) {
+  std::vector<OwnNetwork> own_networks;
+  const auto add_origins = [&](const HolderState& holder, const Membership* group) {
+    const std::uint32_t cost = group != nullptr && group->is_failed ? kFailedGroupCost : 0;
     for (const Binding& binding : holder.bindings) {
-      if (!is_usable(binding, level)) continue;
+      if (!is_usable(binding, group != nullptr ? group->level : 0)) continue;
       if (!binding.is_root()) {
-        origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, cost, id});
-      } else if (hop_limit > 0) {
-        // Only the new root knows every route of the network, so a new member of the former root keeps
-        // forwarding.
-        const Route* current = global_routes_.find_route({DestinationKind::kNetwork, binding.network_id});
-        if (binding.is_sealed && current != nullptr && current->next_hop != 0) continue;
-        // An origin without a hop limit wins over nearer ones that have one.
-        origins.emplace_back(0, Route{{DestinationKind::kNetwork, binding.network_id},
-                                      cost + (hop_limit < kRaisedHopLimit ? kDrainPenalty : 0),
-                                      hop_limit});
+        origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position},
+                                                   cost,
+                                                   group != nullptr ? group->id : context_.self});
+      } else if (group != nullptr) {
+        own_networks.push_back({binding.network_id, cost, group->view.node_count,
+                                !group->routes.get_peers().empty(), binding.is_sealed});
       }
     }
   };
   origins.reserve(memberships_.size() + kMaxBindings);
-  add_origins(own_state_, context_.self, 0, 0, 0);
+  add_origins(own_state_, nullptr);
   for (const auto& [id, group] : memberships_) {
     // A failed part without holders would only attract the traffic of the other parts.
     if (group.is_ready && !(group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty()))
-      add_origins(group.view.holder, id, group.level, group.is_failed ? kFailedGroupCost : 0,
-                  group.hop_limit);
+      add_origins(group.view.holder, &group);
     for (const Prefix& locator : inherited_locators_) {
       // Above level 1 this is a last resort, for a child whose members all restarted and have only inherited
       // routes.
@@ -249,7 +231,7 @@ void GroupSet::originate_routes() {
     }
     return selected;
   };
-  global_routes_.set_origins(DestinationKind::kNetwork, select_origins(0));
+  network_routes_.poll(own_networks);
   for (auto& [id, group] : memberships_)
     group.routes.set_origins(DestinationKind::kChild, select_origins(id));
 }
@@ -307,13 +289,6 @@ std::vector<const Membership*> GroupSet::list_ancestors(const Membership& group)
     }
   }
   return ancestors;
-}
-
-Membership* GroupSet::find_root(GroupId id) {
-  Membership* group = find_group(id);
-  if (group == nullptr || group->view.holder.bindings.empty()) return group;
-  const Membership* parent = find_parent(group->view.holder.bindings.front(), group->level);
-  return parent != nullptr ? find_root(parent->id) : group;
 }
 
 const Membership* GroupSet::find_former_root(const Membership& parent) const {

@@ -6,7 +6,7 @@
 #pragma once
 
 #include "group/group_view.hpp"
-#include "routing/route_scope.hpp"
+#include "group/network_routes.hpp"
 
 namespace vento {
 
@@ -41,17 +41,10 @@ struct Membership {
   bool is_failed = false;
   /// The node has had no quorum since it last had no peers.
   bool was_isolated = false;
-  Instant first_peer_time = kNever;
-  /// How far the network is announced while this group is its root. Never lowered.
-  std::uint64_t hop_limit = 0;
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
 
-  /// Announces the network everywhere, and returns the previous hop limit.
-  std::uint64_t raise_hop_limit() {
-    return std::exchange(hop_limit, std::max<std::uint64_t>(hop_limit, kRaisedHopLimit));
-  }
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool contains_locator(const Prefix& locator) const {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
@@ -94,6 +87,7 @@ class GroupSet {
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
   [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
+  [[nodiscard]] const std::vector<Prefix>& get_inherited_locators() const { return inherited_locators_; }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -104,6 +98,7 @@ class GroupSet {
   /// The scope of all nodes, in which whole networks and gateways are the destinations.
   RouteScope& get_global_routes() { return global_routes_; }
   [[nodiscard]] const RouteScope& get_global_routes() const { return global_routes_; }
+  NetworkRoutes& get_network_routes() { return network_routes_; }
   HolderState& get_own_state() { return own_state_; }
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
@@ -117,8 +112,6 @@ class GroupSet {
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
   /// Returns `group` and the groups above it along all bindings that are not dropped.
   [[nodiscard]] std::vector<const Membership*> list_ancestors(const Membership& group) const;
-  /// Returns the highest known group above `id` along preferred bindings, or null if the node is not in `id`.
-  Membership* find_root(GroupId id);
   /// Returns the child above which `parent` was founded, if this node is in it and it is still there, or
   /// null.
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
@@ -130,17 +123,18 @@ class GroupSet {
  private:
   [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
+  [[nodiscard]] bool can_install_first_locator() const;
   void attach_parents(const HolderState& holder, int level, bool is_real);
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
   void update_readiness(Membership& group);
   void update_failure(Membership& group);
-  [[nodiscard]] std::uint64_t get_hop_limit(const Membership& root) const;
   void originate_routes();
 
   Context& context_;
   LinkLayer& links_;
   RouteScope global_routes_;
+  NetworkRoutes network_routes_{context_, global_routes_};
   std::map<GroupId, Membership> memberships_;
   NeighborMap<NodeSummary> summaries_;
   HolderState own_state_;

@@ -41,6 +41,17 @@ TEST_F(GroupSetTest, RevocationAboveAFormerRootOverridesItsStaleView) {
   EXPECT_TRUE(poll_addresses().empty());
 }
 
+TEST_F(GroupSetTest, FirstLocatorWaitsForTheRoutesOfEveryLevel) {
+  const Instant deadline = context.now + 100s;
+  groups.find_group(kGroup)->routes.set_origin(
+      {{DestinationKind::kVoter, context.self}, 0, VoterState{1, false, true}.to_value()}, true);
+  groups.accept_view({kGroup, {1, 2}, {{{.parent = 8, .grant = 3, .deadline = deadline}}}}, 0);
+  groups.accept_view({8, {1, 1}, {{{.network_id = kNetwork, .grant = 4, .deadline = deadline}}}}, 0);
+  EXPECT_TRUE(poll_addresses().empty());
+  groups.found_group(8, 2);
+  EXPECT_EQ(poll_addresses().size(), 1U);
+}
+
 TEST_F(GroupSetTest, RefusesInvalidAttachments) {
   EXPECT_EQ(groups.attach_group(0, 1), nullptr);
   EXPECT_EQ(groups.attach_group(context.self, 1), nullptr);

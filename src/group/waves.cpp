@@ -4,10 +4,18 @@ namespace vento {
 
 WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group, HolderId holder,
                          Position position) {
-  const WaveId id = context_.random.draw_id();
-  handle_batch(0, {.requests = {{id, group, kind, required_group, holder, position}}});
+  return start_wave({0, group, kind, required_group, holder, position});
+}
+
+WaveId Waves::start_wave(WaveKind kind, NetworkChange change) {
+  return start_wave({.kind = kind, .change = change});
+}
+
+WaveId Waves::start_wave(WaveRequest request) {
+  request.id = context_.random.draw_id();
+  handle_batch(0, {.requests = {request}});
   context_.request_pass();
-  return id;
+  return request.id;
 }
 
 std::optional<WaveResult> Waves::take_result(WaveId id) {
@@ -37,6 +45,7 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
       continue;
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
+    total.has_established_member |= result.has_established_member;
     for (Contact& contact : result.contacts) {
       if (contact.path.size() >= kMaxPathLength / 2) continue;
       contact.path.insert(contact.path.begin(), links_.get_neighbor(neighbor).incarnation);
@@ -78,7 +87,11 @@ void Waves::poll() {
   }
   for (auto entry = waves_.begin(); entry != waves_.end();) {
     Wave& wave = entry->second;
-    if (!wave.is_forwarded && can_forward(wave.request)) forward_wave(wave);
+    if (!wave.is_forwarded && wave.request.change.old_network != 0) {
+      poll_network_wave(wave);
+    } else if (!wave.is_forwarded && can_forward(wave.request)) {
+      forward_wave(wave);
+    }
     const bool is_complete =
         wave.is_forwarded && wave.neighbors.empty() &&
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
@@ -111,15 +124,35 @@ void Waves::forward_wave(Wave& wave) {
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
   // The members of a former root belong to its new parent before they have heard of it.
-  for (; group != nullptr; group = groups_.find_former_root(*group)) {
-    for (const auto& [neighbor, peer] : group->routes.get_peers()) {
-      if (!senders.contains(neighbor) && wave.neighbors.insert(neighbor).second)
-        get_outbox(neighbor).requests.push_back(wave.request);
-    }
+  for (; group != nullptr; group = groups_.find_former_root(*group))
+    forward_to_peers(wave, group->routes, senders);
+}
+
+void Waves::poll_network_wave(Wave& wave) {
+  NetworkRoutes& networks = groups_.get_network_routes();
+  const NetworkChange change = wave.request.change;
+  const bool is_needed = networks.is_admitted(change.old_network) && !networks.is_confirmed(change);
+  if (is_needed && wave.request.kind == WaveKind::kNetworkConfirmed) {
+    networks.add_confirmation(change);
+  } else if (is_needed) {
+    networks.remove_confirmations(change.new_network);
+    if (networks.require_network(change.new_network) && !networks.has_route(change.new_network)) return;
+  }
+  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  wave.is_forwarded = true;
+  if (is_needed && (wave.parent == 0 || networks.must_notify_neighbors(change)))
+    forward_to_peers(wave, groups_.get_global_routes(), senders);
+}
+
+void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const std::set<NeighborId>& senders) {
+  for (const auto& [neighbor, peer] : scope.get_peers()) {
+    if (!senders.contains(neighbor) && wave.neighbors.insert(neighbor).second)
+      get_outbox(neighbor).requests.push_back(wave.request);
   }
 }
 
 void Waves::finish_wave(Wave& wave) {
+  wave.result.has_established_member |= wave.request.kind == WaveKind::kSwitch && context_.is_established();
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);

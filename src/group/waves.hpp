@@ -1,4 +1,4 @@
-// Acknowledged floods inside a group (the echo algorithm).
+// Acknowledged floods (the echo algorithm), inside a group or among the nodes that route a network.
 //
 // A wave leaves a node only after all its pending views and routes for that neighbor, and a host sends
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
@@ -18,6 +18,10 @@ enum class WaveKind : std::uint8_t {
   kBarrier,  ///< Each member first becomes ready in `required_group` and the groups above it.
   kSurvey,   ///< Collects the adjacent groups of the same level and network.
   kSwitch,   ///< A barrier that each member answers only after its Context::drain_hold_end.
+  /// Has no group. Each node that has admitted the old network first gets a route to the new one.
+  kNetworkChange,
+  /// Tells the same nodes that a kNetworkChange wave has completed.
+  kNetworkConfirmed,
 };
 
 /// An adjacent group, and a child of the surveyed group that could move there.
@@ -47,8 +51,9 @@ struct WaveRequest {
   /// If set, each member also waits until its route to `position` of `required_group` leads to this holder.
   HolderId holder = 0;
   Position position = 0;
+  NetworkChange change;
 
-  VENTO_FIELDS(id, group, kind, required_group, holder, position)
+  VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network)
 };
 
 struct WaveResult {
@@ -56,8 +61,10 @@ struct WaveResult {
   /// A link failed or the wave timed out, so some members may have been missed.
   bool has_failed = false;
   std::vector<Contact> contacts;
+  /// For kSwitch: a member has had a locator for longer than kStartupPeriod, so it may have correspondents.
+  bool has_established_member = false;
 
-  VENTO_FIELDS(id, has_failed, contacts)
+  VENTO_FIELDS(id, has_failed, contacts, has_established_member)
 };
 
 struct WaveBatch {
@@ -68,11 +75,12 @@ struct WaveBatch {
 class Waves {
  public:
   /// `own_summary` is what this node currently tells its neighbors.
-  Waves(Context& context, LinkLayer& links, const GroupSet& groups, const NodeSummary& own_summary)
+  Waves(Context& context, LinkLayer& links, GroupSet& groups, const NodeSummary& own_summary)
       : context_(context), links_(links), groups_(groups), own_summary_(own_summary) {}
 
   WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
                     Position position = 0);
+  WaveId start_wave(WaveKind kind, NetworkChange change);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
 
@@ -94,7 +102,11 @@ class Waves {
     WaveResult result;
   };
 
+  WaveId start_wave(WaveRequest request);
   [[nodiscard]] bool can_forward(const WaveRequest& request) const;
+  /// Applies a wave that has no group, and forwards it once this node has the route.
+  void poll_network_wave(Wave& wave);
+  void forward_to_peers(Wave& wave, const RouteScope& scope, const std::set<NeighborId>& senders);
   void forward_wave(Wave& wave);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
@@ -103,7 +115,7 @@ class Waves {
 
   Context& context_;
   LinkLayer& links_;
-  const GroupSet& groups_;
+  GroupSet& groups_;
   const NodeSummary& own_summary_;
   std::map<WaveId, Wave> waves_;
   std::map<WaveId, WaveResult> results_;

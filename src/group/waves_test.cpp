@@ -43,6 +43,16 @@ TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, ReportsAnEstablishedMemberToAnInitiatorThatHasJustStarted) {
+  for (const bool is_peer_established : {false, true}) {
+    wave = waves.start_wave(7, WaveKind::kSwitch);
+    waves.poll();
+    waves.handle_batch(neighbor, {.results = {{.id = wave, .has_established_member = is_peer_established}}});
+    waves.poll();
+    EXPECT_EQ(waves.take_result(wave).value().has_established_member, is_peer_established);
+  }
+}
+
 TEST_F(WavesTest, FailsIfThePeerIsLost) {
   gossip.remove_neighbor(neighbor);
   waves.poll();

@@ -146,9 +146,8 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
   };
   border_timer_.update(context_,
                        ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
-  if (!border_timer_.has_lasted(context_, kStalledMergeDelay)) return;
-  Membership& root = *groups_.find_group(ancestry.groups.back()->id);
-  if (root.raise_hop_limit() < kRaisedHopLimit) context_.request_pass();
+  if (border_timer_.has_lasted(context_, kStalledMergeDelay))
+    groups_.get_network_routes().require_network(ancestry.network.id);
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

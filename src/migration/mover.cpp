@@ -110,7 +110,9 @@ void Mover::poll_commit(NodeCounts counts) {
     request_.send_time = context_.now;
     request_.lease_duration = context_.lease_duration;
     request_.counts = {counts.reachable};
-    request_.network = groups_.get_ancestry(holder_.id).network;
+    // A group refuses holders of a greater network, but a node whose lease is ending has to enter its own.
+    request_.network =
+        order_.reason == MoveReason::kSplit ? NetworkRank{} : groups_.get_ancestry(holder_.id).network;
     relay_.send_message(order_.path, request_, {.coordinator_of = request_.group});
   }
 }
@@ -199,15 +201,14 @@ void Mover::drop_all_bindings() {
 void Mover::poll_announcement() {
   const Binding* binding = holder_.state.find_binding(BindingState::kAnnounced);
   const Membership* destination = binding != nullptr ? groups_.find_group(binding->parent) : nullptr;
-  failure_timer_.update(context_, destination != nullptr && destination->is_failed &&
-                                      (destination->is_ready || destination->routes.get_peers().empty()));
-  if (binding == nullptr || context_.has_reached(deadline_) ||
+  const bool has_failed = destination != nullptr && has_destination_failed(*destination);
+  failure_timer_.update(context_, has_failed);
+  if (binding == nullptr || (state_ != State::kNotify && context_.has_reached(deadline_)) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
                                                      holder_.id, get_step_name()));
     // The members of the destination have to reach the holder at its old address again.
-    const Binding* active = holder_.state.find_binding(BindingState::kActive);
-    if (Membership* root = active != nullptr ? find_root(*active) : nullptr) root->raise_hop_limit();
+    notifier_.announce_old_networks(holder_.state, holder_.level);
     drop_bindings(BindingState::kAnnounced);
     enter_state(State::kIdle);
     return;
@@ -216,46 +217,23 @@ void Mover::poll_announcement() {
   if (state_ == State::kAttach && (destination == nullptr || destination->is_ready))
     enter_state(State::kAnnounce);
   if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
+  const bool is_notified = state_ >= State::kConfirm && notifier_.poll(holder_.state, holder_.level);
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
-  if (state_ == State::kNotify && notify_old_network(*binding)) {
+  // The waves of kNotify may cross the whole mesh, where one unresponsive node must not prevent every move.
+  if (state_ == State::kNotify && !has_failed && (is_notified || context_.has_reached(deadline_))) {
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
 }
 
-Membership* Mover::find_root(const Binding& binding) {
-  return binding.is_root() ? groups_.find_group(holder_.id) : groups_.find_root(binding.parent);
-}
-
-bool Mover::notify_old_network(const Binding& binding) {
-  const Binding* active = holder_.state.find_binding(BindingState::kActive);
-  Membership* old_root = active != nullptr ? find_root(*active) : nullptr;
-  Membership* new_root = find_root(binding);
-  if (new_root == nullptr || old_root == new_root) return true;
-  // Nodes of third networks get no wave, so they get time to learn a route that has only now been announced.
-  if (old_root != nullptr ? old_root->hop_limit > 0
-                          : holder_.level == 0 && groups_.has_inherited_locators()) {
-    const std::uint64_t hop_limit = new_root->raise_hop_limit();
-    if (hop_limit < kRaisedHopLimit) context_.request_pass();
-    if (hop_limit == 0) switch_time_ = context_.now + kDrainTime;
-    if (binding.is_root()) switch_time_ = std::max(switch_time_, state_time_ + kDrainTime);
-  }
-  if (!context_.has_reached(switch_time_)) return false;
-  if (old_root == nullptr || active->is_root() || old_root->routes.get_peers().empty()) return true;
-  if (old_root->hop_limit > 0) old_root->raise_hop_limit();
-  // Two young networks route each other only once GroupSet announces them.
-  if (new_root->hop_limit == 0 || old_root->hop_limit == 0)
-    announcement_time_ = context_.now + kLazyPublishDelay;
-  // Hundreds of holders may leave a failed network at once, so each covers only the small groups around it.
-  const Membership* scope = old_root;
-  if (!groups_.get_ancestry(holder_.id).is_complete()) {
-    scope = groups_.find_group(active->parent);
-    for (const Membership* ancestor : groups_.list_ancestors(*scope)) {
-      if (ancestor->view.node_count <= 2 * kSmallNetworkSize) scope = ancestor;
-    }
-  }
-  return run_wave(scope->id, 0);
+bool Mover::has_destination_failed(const Membership& destination) const {
+  const auto has_failed = [](const Membership* group) {
+    return group != nullptr && group->is_failed && (group->is_ready || group->routes.get_peers().empty());
+  };
+  // A holder whose address works must not exchange it for one below a failed group.
+  return has_failed(&destination) || (has_failed(groups_.get_ancestry(destination.id).failed_group) &&
+                                      groups_.get_ancestry(holder_.id).is_complete());
 }
 
 void Mover::poll_switch() {
@@ -263,7 +241,7 @@ void Mover::poll_switch() {
   const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
   if (active == nullptr || (parent != nullptr && parent->is_failed) || run_wave(holder_.id, active->parent) ||
       context_.has_reached(deadline_)) {
-    drain_end_ = std::max(context_.now, announcement_time_) + get_drain_time();
+    drain_end_ = context_.now + get_drain_time();
     enter_state(State::kIdle);
   }
 }
@@ -271,7 +249,7 @@ void Mover::poll_switch() {
 Duration Mover::get_drain_time() const {
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
-  if (context_.now - context_.start_time < kStartupPeriod) return kStartupDrainTime + transit_time;
+  if (!has_established_member_) return kStartupDrainTime + transit_time;
   // The holder of a split repair has no network, and its old prefix competes with the other part's.
   const bool is_merge = order_.reason == MoveReason::kMerge && request_.network.id != 0;
   return (is_merge ? kMergeDrainTime : kDrainTime) + transit_time;
@@ -308,7 +286,11 @@ void Mover::poll_removal() {
 bool Mover::run_wave(GroupId group, GroupId required_group) {
   if (wave_ != 0) {
     const auto result = waves_.take_result(wave_);
-    if (!result || !result->has_failed) return result.has_value();
+    if (!result) return false;
+    if (!result->has_failed) {
+      has_established_member_ = result->has_established_member;
+      return true;
+    }
   }
   if (state_ == State::kConfirm) {
     wave_ = waves_.start_wave(group, WaveKind::kBarrier, required_group, holder_.id,
@@ -324,11 +306,13 @@ void Mover::enter_state(State state) {
   state_ = state;
   state_time_ = context_.now;
   wave_ = 0;
+  has_established_member_ = true;
   retry_timer_ = {};
   deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : move_timeout_);
   if (state == State::kAttach) {
     grant_time_ = context_.now;
     failure_timer_.reset();
+    notifier_.reset();
   }
   if (state == State::kSwitch) drain_end_ = kNever;
   context_.request_pass();

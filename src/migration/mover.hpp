@@ -5,7 +5,7 @@
 //   kAttach    Publish the binding. The members join the destination's scope and learn its routes.
 //   kAnnounce  A wave through the mover: every member has the new locator and originates the new prefix.
 //   kConfirm   A wave through the destination: every member routes the new prefix.
-//   kNotify    If part of a network leaves it, a wave through the rest: every member routes the new network.
+//   kNotify    Waves that start with kConfirm: every node that routes the old network routes the new one.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
 //   kIdle      Older bindings drain, lose their locators, then their routes. LeaseKeeper releases them.
 //
@@ -13,6 +13,7 @@
 // table.
 #pragma once
 
+#include "migration/network_notifier.hpp"
 #include "placement/messages.hpp"
 
 namespace vento {
@@ -40,7 +41,8 @@ class Mover {
         groups_(services.groups),
         waves_(services.waves),
         relay_(services.relay),
-        holder_(holder) {}
+        holder_(holder),
+        notifier_(services) {}
 
   /// Keeps `order` briefly, and obeys it if it still applies when the holder is free.
   void handle_order(MoveOrder order, const Path& return_path);
@@ -78,10 +80,7 @@ class Mover {
   void accept_grant(const SlotReply& reply);
   void withdraw_request();
   void poll_announcement();
-  /// Returns the highest known group above the holder along `binding`, or null.
-  Membership* find_root(const Binding& binding);
-  /// Returns whether the step kNotify is complete.
-  bool notify_old_network(const Binding& binding);
+  [[nodiscard]] bool has_destination_failed(const Membership& destination) const;
   void poll_switch();
   void poll_drain();
   void poll_removal();
@@ -96,6 +95,7 @@ class Mover {
   Waves& waves_;
   Relay& relay_;
   Holder holder_;
+  NetworkNotifier notifier_;
   State state_ = State::kIdle;
   MoveOrder order_;
   std::optional<MoveOrder> pending_order_;
@@ -108,10 +108,8 @@ class Mover {
   WaveId wave_ = 0;
   WaveId removal_wave_ = 0;
   Instant grant_time_{};
-  /// By this time the old and the new network of the last move are announced.
-  Instant announcement_time_{};
-  /// The earliest end of kNotify.
-  Instant switch_time_{};
+  /// From the result of the last wave.
+  bool has_established_member_ = true;
   Instant state_time_{};
   /// The timeout of the current state.
   Instant deadline_{};

@@ -29,6 +29,7 @@ class Node::Components final : public LinkListener {
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
         kernel_table(context, links, groups, config.inherited_routes),
         locators(bootstrap.get_inherited_locators()) {
+    context.is_restarted = !locators.empty();
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);

@@ -31,15 +31,16 @@ inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
 /// Cost at which the part of a group without a coordinator advertises the group's prefix.
 inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
 inline constexpr std::uint32_t kMaxCost = 1U << 30;
-/// Smaller networks are announced only nearby.
+/// A node admits the routes to smaller networks in a burst of this size, and then one per interval.
 inline constexpr std::uint32_t kSmallNetworkSize = 32;
-/// A network of any size is announced everywhere once it has been next to another for this long.
+inline constexpr int kNetworkAdmissionBurst = 16;
+inline constexpr Duration kNetworkAdmissionInterval = 500ms;
+/// A node that has admitted this many networks ignores further small ones. Moves have the second limit.
+inline constexpr std::size_t kMaxForeignNetworks = 64;
+inline constexpr std::size_t kMaxRequiredNetworks = 128;
+/// A network of one node is announced once it has been next to another for this long.
 inline constexpr Duration kStalledMergeDelay = 8s;
 inline constexpr std::size_t kMaxPathLength = 255;
-/// The hop limit of a small network that has to be known everywhere. Only large ones have kMaxPathLength.
-inline constexpr std::size_t kRaisedHopLimit = kMaxPathLength - 1;
-/// A node that has routes to this many networks ignores further small ones.
-inline constexpr std::size_t kMaxForeignNetworks = 16;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// Route updates are added to a message until it has about this size.
 inline constexpr std::size_t kRouteBatchSize = 1000;

@@ -44,6 +44,9 @@ class Context {
   /// Returns the number of locators in a group of `level`.
   [[nodiscard]] std::uint64_t get_node_capacity(int level) const;
 
+  /// Returns whether the node has been in the mesh for long enough to have correspondents.
+  [[nodiscard]] bool is_established() const { return is_restarted || now - start_time >= kStartupPeriod; }
+
   void log_event(std::string_view kind, std::string detail, std::int64_t value = 0);
   std::vector<Event> take_events() { return std::exchange(events_, {}); }
 
@@ -56,6 +59,8 @@ class Context {
   Instant drain_hold_end{};
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
+  /// A previous daemon left a locator in the kernel.
+  bool is_restarted = false;
 
  private:
   GroupSizes group_sizes_;

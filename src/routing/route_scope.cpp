@@ -8,9 +8,7 @@ std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
 }
 
 bool is_exportable(const Route& route, const RouteScope::Peer& peer) {
-  const bool is_past_hop_limit =
-      route.destination.kind == DestinationKind::kNetwork && route.path.size() >= route.value;
-  return !is_past_hop_limit && route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
+  return route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
 }
 
 bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& peer) {
@@ -85,12 +83,11 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   }
 }
 
-// A power cut can leave hundreds of small networks, which all merge within seconds of reconnecting.
+// Small networks that wait for admission leave room for large ones and for gateways.
 bool RouteScope::has_room(const Route& route) const {
   const bool is_small_network =
-      route.destination.kind == DestinationKind::kNetwork && route.value < kMaxPathLength;
-  return entries_.size() < kMaxDestinationsPerScope &&
-         (!is_small_network || list_routes(DestinationKind::kNetwork).size() < kMaxForeignNetworks);
+      route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
+  return entries_.size() < kMaxDestinationsPerScope - (is_small_network ? kMaxDestinationsPerScope / 4 : 0);
 }
 
 void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
@@ -111,6 +108,11 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     }
     select_route(destination, entry);
   }
+}
+
+void RouteScope::admit_destination(Destination destination) {
+  Entry* entry = find_entry(destination);
+  if (entry != nullptr && !std::exchange(entry->is_admitted, true)) select_route(destination, *entry);
 }
 
 RouteScope::Entry* RouteScope::find_entry(Destination destination) const {
@@ -134,7 +136,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
   std::uint32_t infeasible_cost = kMaxCost;
   for (const Route& candidate : entry.candidates) {
-    if (selected_cost == 0) break;
+    if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     const std::uint32_t cost = add_costs(candidate.cost, peers_.at(candidate.next_hop).link_cost);
     const bool is_current = candidate.next_hop == previous_hop;
     const bool has_new_holder =
@@ -263,6 +265,14 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
     if (entry->second->best) routes.push_back(&*entry->second->best);
   }
   return routes;
+}
+
+std::vector<Destination> RouteScope::list_destinations(DestinationKind kind) const {
+  std::vector<Destination> destinations;
+  for (const auto& [destination, entry] : entries_) {
+    if (destination.kind == kind) destinations.push_back(destination);
+  }
+  return destinations;
 }
 
 std::span<const Route> RouteScope::get_candidates(Destination destination) const {

@@ -25,12 +25,15 @@ namespace vento {
 
 enum class DestinationKind : std::uint8_t {
   kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
-  kNetwork,  ///< `id` is a network ID and `value` a hop limit. Global scope only.
+  kNetwork,  ///< `id` is a network ID and `value` kSmallNetwork or kLargeNetwork. Global scope only.
   kGateway,  ///< `id` is a hash of the external prefix in `detail`. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
   kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
 };
+
+inline constexpr std::uint64_t kSmallNetwork = 254;
+inline constexpr std::uint64_t kLargeNetwork = 255;
 
 struct Destination {
   DestinationKind kind{};
@@ -102,6 +105,8 @@ class RouteScope {
   void set_penalties(std::uint32_t anchor_penalty, std::uint32_t transit_penalty);
 
   void apply_update(NeighborId neighbor, ScopeUpdate update);
+  /// The peers' paths to a network are kept, but none is selected before this call.
+  void admit_destination(Destination destination);
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
@@ -110,6 +115,8 @@ class RouteScope {
 
   [[nodiscard]] const Route* find_route(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
+  /// Includes the destinations that have no selected route.
+  [[nodiscard]] std::vector<Destination> list_destinations(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
   /// Returns the route to the coordinator or, without one, to the voter that all members select. May be null.
@@ -136,6 +143,7 @@ class RouteScope {
     std::uint32_t feasible_cost = kMaxCost;
     std::uint64_t feasible_value = 0;
     Instant hold_end{};
+    bool is_admitted = false;
   };
 
   [[nodiscard]] Entry* find_entry(Destination destination) const;
