@@ -158,7 +158,6 @@ void Daemon::run_until_stopped() {
     logger_.log_warning(
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
-  tunnel_driver_.poll(read_clock());
   wait_for_first_interface();
   poll_components();
   service_notifier_.send_state("READY=1");

@@ -2,7 +2,6 @@
 
 #include <net/if.h>
 #include <sodium.h>
-#include <sys/resource.h>
 
 #include "linux/clock.hpp"
 
@@ -13,29 +12,12 @@ namespace {
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
-/// If this many empty link changes block and exceed the threshold, they have waited for the RTNL lock.
-constexpr int kLockSampleCount = 16;
-constexpr Duration kContentionThreshold = 5ms;
-constexpr Duration kSetupBackoff = 3s;
-constexpr Duration kMaxSetupDelay = 60s;
-
-std::int64_t count_voluntary_context_switches() {
-  rusage usage{};
-  check_system_call(getrusage(RUSAGE_SELF, &usage), "getrusage");
-  return usage.ru_nvcsw;
-}
-
-// A slow or busy processor also exceeds the threshold, but without a voluntary context switch.
-bool is_lock_contended(NetlinkClient& client) {
-  const std::int64_t switch_count = count_voluntary_context_switches();
-  const Instant deadline = read_clock() + kContentionThreshold;
-  for (int count = 0; count < kLockSampleCount; ++count) {
-    client.queue_request(RTM_NEWLINK, 0, ifinfomsg{.ifi_index = kLoopbackIndex});
-    client.send_requests();
-    if (read_clock() > deadline && count_voluntary_context_switches() > switch_count) return true;
-  }
-  return false;
-}
+/// A kernel that takes longer to activate the first interface has a contended RTNL lock.
+constexpr Duration kContentionThreshold = 100ms;
+/// The devices then wait for a random multiple of that time, between this factor and three times it.
+constexpr int kSetupDelayFactor = 5;
+constexpr Duration kSetupRetryInterval = 1s;
+constexpr Duration kMaxSetupDelay = 90s;
 
 }  // namespace
 
@@ -90,10 +72,14 @@ Instant TunnelDriver::get_next_deadline() const {
 // start on one host, their addresses and routes come first.
 bool TunnelDriver::is_setup_deferred(Instant now) {
   if (!first_setup_at_ || now < *first_setup_at_) return first_setup_at_.has_value();
-  const bool is_retry = std::exchange(first_setup_at_, std::nullopt) != started_at_;
-  if (now >= started_at_ + kMaxSetupDelay) return false;
-  if ((is_retry && !directory_.is_settled()) || is_lock_contended(client_))
-    first_setup_at_ = now + kSetupBackoff + Duration(randombytes_uniform(kSetupBackoff.count()));
+  const bool is_first_poll = std::exchange(first_setup_at_, std::nullopt) == started_at_;
+  const Duration uptime = now - started_at_;
+  if (is_first_poll && uptime > kContentionThreshold) {
+    const Duration delay = std::min(kSetupDelayFactor * uptime, kMaxSetupDelay / 3);
+    first_setup_at_ = started_at_ + delay + Duration(randombytes_uniform(2 * delay.count()));
+  } else if (!is_first_poll && uptime < kMaxSetupDelay && !directory_.is_settled()) {
+    first_setup_at_ = now + kSetupRetryInterval + Duration(randombytes_uniform(uptime.count() / 2));
+  }
   return first_setup_at_.has_value();
 }
 
