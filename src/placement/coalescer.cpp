@@ -5,20 +5,30 @@
 namespace vento {
 
 void Coalescer::poll() {
-  if (std::exchange(slot_count_, table_.slots.size()) != table_.slots.size()) {
-    next_attempt_ = context_.now + context_.random.add_jitter(kCoalesceDelay);
-    survey_ = 0;
-  }
+  if (std::exchange(slot_count_, table_.slots.size()) != table_.slots.size()) survey_ = 0;
   if (survey_ != 0) {
     const auto result = services_.waves.take_result(survey_);
     if (!result) return;
     survey_ = 0;
     order_moves(result->contacts);
   }
-  if (4 * slot_count_ > context_.get_capacity(group_.level) || !context_.has_reached(next_attempt_)) return;
-  next_attempt_ = context_.schedule_pass(context_.random.add_jitter(kCoalesceInterval));
+  if (4 * slot_count_ > context_.get_capacity(group_.level)) {
+    earliest_attempt_ = attempt_time_ = kNever;
+    return;
+  }
+  if (earliest_attempt_ == kNever)
+    earliest_attempt_ = context_.now + context_.random.add_jitter(kCoalesceDelay);
+
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
+  // The end of a lease changes none of these counts.
+  std::uint64_t count_sum = services_.groups.get_summaries().size() + group_.view.node_count;
+  for (const Membership* ancestor : ancestry.groups) count_sum += ancestor->view.node_count;
+  if (std::exchange(count_sum_, count_sum) != count_sum && context_.now >= earliest_attempt_)
+    attempt_time_ = std::min(attempt_time_, context_.now + context_.random.add_jitter(kCoalesceEventDelay));
+  if (!context_.has_reached(attempt_time_)) return;
+  attempt_time_ = kNever;
   if (ancestry.is_complete() && !ancestry.groups.empty() && allocator_.is_idle()) {
+    earliest_attempt_ = kNever;
     survey_ = services_.waves.start_wave(group_.id, WaveKind::kSurvey);
   }
 }

@@ -105,8 +105,10 @@ inline constexpr std::size_t kMaxSearchedGroups = 1024;
 inline constexpr Duration kRefusalLifetime = 3s;
 /// An exhausted network is rebuilt under a new ID if a slot of its root would stay orphaned for longer.
 inline constexpr Duration kMaxOrphanWait = 45s;
+/// How long a group has to be underfull before each attempt to coalesce.
 inline constexpr Duration kCoalesceDelay = 600s;
-inline constexpr Duration kCoalesceInterval = 1800s;
+/// Time from the change of a node count that triggers the attempt until the attempt.
+inline constexpr Duration kCoalesceEventDelay = 25s;
 
 // Start, merge and split.
 inline constexpr Duration kStartupPeriod = 5s;
