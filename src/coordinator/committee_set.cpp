@@ -29,13 +29,15 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
       services_.relay.send_message(
           return_path, ReservationReply{request.search, request.group, result, request.plan_index});
   });
-  relay.set_handler<SurveyReply>([this](const SurveyReply& reply, const Path&) {
-    if (Coordinator* origin = find_coordinator(reply.search.origin))
-      origin->get_planner().handle_reply(reply);
-  });
-  relay.set_handler<ReservationReply>([this](const ReservationReply& reply, const Path& return_path) {
-    if (Coordinator* origin = find_coordinator(reply.search.origin))
-      origin->get_planner().handle_reply(reply, return_path);
+  const auto pass_to_planner = [this](const SearchId& id, const auto&... arguments) {
+    if (Coordinator* origin = find_coordinator(id.origin)) origin->get_planner().handle_reply(arguments...);
+  };
+  relay.set_handler<SurveyReply>(
+      [=](const SurveyReply& reply, const Path&) { pass_to_planner(reply.search, reply); });
+  relay.set_handler<SiblingReply>(
+      [=](const SiblingReply& reply, const Path&) { pass_to_planner(reply.division, reply); });
+  relay.set_handler<ReservationReply>([=](const ReservationReply& reply, const Path& return_path) {
+    pass_to_planner(reply.search, reply, return_path);
   });
 }
 
@@ -45,6 +47,7 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 }
 
 void CommitteeSet::poll() {
+  sibling_founder_.poll();
   for (auto& [id, entry] : entries_) {
     poll_seat(id, entry);
     if (entry.coordinator && entry.seat.is_coordinator()) entry.coordinator->poll(context_.is_shutting_down);
@@ -118,28 +121,28 @@ GroupId CommitteeSet::found_sibling(int level) {
   return id;
 }
 
-SiblingHost::Progress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
+SiblingProgress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
   Coordinator* coordinator = find_coordinator(sibling);
-  if (coordinator == nullptr || coordinator->get_table().is_closed) return Progress::kFailed;
-  if (services_.groups.get_ancestry(sibling).is_complete()) return Progress::kPlaced;
+  if (coordinator == nullptr || coordinator->get_table().is_closed) return SiblingProgress::kFailed;
+  if (services_.groups.get_ancestry(sibling).is_complete()) return SiblingProgress::kPlaced;
   Mover& mover = coordinator->get_mover();
-  if (mover.was_refused_within(kRefusalLifetime)) return Progress::kRefused;
+  if (mover.was_refused_within(kRefusalLifetime)) return SiblingProgress::kRefused;
 
   const Ancestry ancestry = services_.groups.get_ancestry(group);
-  if (!ancestry.is_complete()) return Progress::kPending;
+  if (!ancestry.is_complete()) return SiblingProgress::kPending;
   if (ancestry.groups.empty()) {
     if (Coordinator* root = find_coordinator(group)) root->add_parent_level();
-    return Progress::kPending;
+    return SiblingProgress::kPending;
   }
   if (mover.is_idle() && coordinator->get_table().holder.bindings.empty()) {
     mover.handle_order({MoveReason::kJoin, sibling, 0, ancestry.groups.front()->id}, {});
   }
-  return Progress::kPending;
+  return SiblingProgress::kPending;
 }
 
-void CommitteeSet::reserve_slot(GroupId sibling, const Reservation& reservation) {
-  if (Coordinator* coordinator = find_coordinator(sibling))
-    coordinator->get_allocator().add_reservation(reservation);
+SlotAllocator* CommitteeSet::find_allocator(GroupId group) {
+  Coordinator* coordinator = find_coordinator(group);
+  return coordinator != nullptr ? &coordinator->get_allocator() : nullptr;
 }
 
 }  // namespace vento

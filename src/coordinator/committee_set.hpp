@@ -33,8 +33,8 @@ class CommitteeSet final : public CoordinatorHost {
  private:
   void found_group(GroupId id, int level, const SlotTable& table) override;
   GroupId found_sibling(int level) override;
-  Progress place_sibling(GroupId sibling, GroupId group) override;
-  void reserve_slot(GroupId sibling, const Reservation& reservation) override;
+  SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
+  SlotAllocator* find_allocator(GroupId group) override;
 
   Entry& add_entry(GroupId group);
   void poll_seat(GroupId id, Entry& entry);
@@ -42,6 +42,7 @@ class CommitteeSet final : public CoordinatorHost {
   Services services_;
   Context& context_;
   std::map<GroupId, Entry> entries_;
+  SiblingFounder sibling_founder_{services_, *this};
 };
 
 }  // namespace vento

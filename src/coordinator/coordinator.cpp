@@ -16,7 +16,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       committed_table_(std::move(table)),
       allocator_(services, group, table_),
       split_detector_(context_, group, table_, allocator_),
-      planner_(services, group, table_, allocator_, host),
+      planner_(services, group, table_, allocator_),
       coalescer_(services, group, table_, allocator_),
       mover_(services, {group.id, group.level, table_.holder}),
       lease_keeper_(services, {group.id, group.level, table_.holder},

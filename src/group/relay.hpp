@@ -20,6 +20,8 @@ enum class MessageType : std::uint8_t {
   kReservationReply,
   kProbe,
   kProbeReply,
+  kSiblingRequest,
+  kSiblingReply,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,

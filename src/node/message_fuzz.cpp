@@ -51,7 +51,8 @@ class Mutator {
   void mutate_field(Envelope& envelope) {
     if (draw_index(4) == 3) return mutate_member(envelope);
     mutate_payload<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
-                   ReservationRequest, ReservationReply, Probe, ProbeReply, Search, Publication>(envelope);
+                   ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest, SiblingReply,
+                   Search, Publication>(envelope);
   }
 
   void mutate_field(ReplicaMessage& message) {

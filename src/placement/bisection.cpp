@@ -49,10 +49,24 @@ std::vector<DivisionItem> select_half_with_newcomer(std::vector<DivisionItem> it
                                                     std::vector<DivisionItem> half, std::size_t capacity) {
   if (std::ranges::any_of(half, &DivisionItem::is_newcomer) || items.size() - half.size() > capacity)
     return half;
+  remove_items(items, half);
+  return items;
+}
+
+void remove_items(std::vector<DivisionItem>& items, const std::vector<DivisionItem>& half) {
   std::erase_if(items, [&](const DivisionItem& item) {
     return std::ranges::find(half, item.holder, &DivisionItem::holder) != half.end();
   });
-  return items;
+}
+
+Path find_center(const std::vector<DivisionItem>& items) {
+  Path center = items.front().path;
+  for (const DivisionItem& item : items) {
+    const bool excludes_end = (item.is_newcomer || items.size() == 1) && !item.path.empty();
+    const std::span<const Incarnation> path(item.path.data(), item.path.size() - (excludes_end ? 1 : 0));
+    center.erase(std::ranges::mismatch(center, path).in1, center.end());
+  }
+  return center;
 }
 
 }  // namespace vento

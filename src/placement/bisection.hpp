@@ -24,4 +24,10 @@ std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std:
 std::vector<DivisionItem> select_half_with_newcomer(std::vector<DivisionItem> items,
                                                     std::vector<DivisionItem> half, std::size_t capacity);
 
+void remove_items(std::vector<DivisionItem>& items, const std::vector<DivisionItem>& half);
+
+/// Returns the path to the last node that all `items` are reached through. It is not a newcomer or a sole
+/// item.
+Path find_center(const std::vector<DivisionItem>& items);
+
 }  // namespace vento

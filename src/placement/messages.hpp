@@ -118,7 +118,7 @@ inline void send_order(Relay& relay, const Path& path, int holder_level, const M
   relay.send_message(path, order, {.coordinator_of = holder_level > 0 ? order.holder : 0});
 }
 
-/// Names one search or migration path, and the group whose coordinator runs it.
+/// Names one search, migration path or division, and the group whose coordinator runs it.
 struct SearchId {
   GroupId origin = 0;
   std::uint64_t nonce = 0;
@@ -177,6 +177,33 @@ struct ReservationReply {
   std::uint32_t plan_index = 0;
 
   VENTO_FIELDS(search, group, result, plan_index)
+};
+
+/// Asks a member of the group `division.origin` to found a sibling of it, or for the progress of that
+/// sibling.
+struct SiblingRequest {
+  static constexpr MessageType kType = MessageType::kSiblingRequest;
+  SearchId division;
+  /// Set only in the last request, which reserves a slot of the placed sibling for each of `beneficiaries`.
+  Duration reservation_time{};
+  std::vector<HolderId> beneficiaries;
+
+  [[nodiscard]] bool is_valid() const {
+    return reservation_time <= kReservationTime * kTopLevel && beneficiaries.size() <= PositionSet().size();
+  }
+  VENTO_FIELDS(division, reservation_time, beneficiaries)
+};
+
+enum class SiblingProgress : std::uint8_t { kPending, kPlaced, kRefused, kFailed };
+
+struct SiblingReply {
+  static constexpr MessageType kType = MessageType::kSiblingReply;
+  SearchId division;
+  GroupId sibling = 0;
+  SiblingProgress progress{};
+
+  [[nodiscard]] bool is_valid() const { return progress <= SiblingProgress::kFailed; }
+  VENTO_FIELDS(division, sibling, progress)
 };
 
 }  // namespace vento

@@ -1,9 +1,5 @@
 #include "placement/planner.hpp"
 
-#include <fmt/core.h>
-
-#include "placement/bisection.hpp"
-
 namespace vento {
 namespace {
 
@@ -23,11 +19,15 @@ void Planner::handle_reply(const ReservationReply& reply, const Path& return_pat
   for (MigrationPath& path : paths_) path.handle_reply(reply, return_path);
 }
 
+void Planner::handle_reply(const SiblingReply& reply) {
+  for (Division& division : divisions_) division.handle_reply(reply);
+}
+
 void Planner::poll() {
   poll_paths();
-  poll_siblings();
+  poll_divisions();
   const auto newcomers = allocator_.list_unserved_newcomers();
-  const std::size_t sibling_slot_count = siblings_.size() * context_.get_capacity(group_.level);
+  const std::size_t sibling_slot_count = divisions_.size() * context_.get_capacity(group_.level);
   if (newcomers.size() > sibling_slot_count) {
     if (context_.has_reached(backoff_end_)) serve_newcomers(std::span(newcomers).subspan(sibling_slot_count));
   } else if (search_ && paths_.empty() &&
@@ -47,7 +47,7 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
   for (int level = group_.level + 1; level <= root.level; ++level)
     can_divide |= (root.view.full_levels & to_level_mask(level)) == 0;
 
-  const bool is_crowd = newcomers.size() >= kCrowdSize || allocator_.is_filling_fast() || !siblings_.empty();
+  const bool is_crowd = newcomers.size() >= kCrowdSize || allocator_.is_filling_fast() || !divisions_.empty();
   if (!is_crowd && !is_level_full && group_.level == 1 && context_.now >= short_search_retry_) {
     if (find_paths(newcomers, PathSearch::Range::kShort)) return;
     short_search_retry_ = context_.now + kRefusalLifetime;
@@ -56,11 +56,13 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     // A division also frees slots in this group, so only the first sibling may have too few newcomers to fill
     // it.
     const std::size_t sibling_count = std::clamp<std::size_t>(
-        siblings_.size() + newcomers.size() / context_.get_capacity(group_.level), 1, kMaxSiblings);
-    while (siblings_.size() < sibling_count) {
-      siblings_[host_.found_sibling(group_.level)] = context_.now + 2 * kMoveTimeout;
-      context_.request_pass();
-    }
+        divisions_.size() + newcomers.size() / context_.get_capacity(group_.level), 1, kMaxSiblings);
+    if (sibling_count == divisions_.size()) return;
+    // Only the coordinator of a root can found its parent.
+    const bool is_local = &root == &group_ || context_.now < remote_founder_retry_;
+    const auto halves = select_halves(sibling_count);
+    while (divisions_.size() < halves.size())
+      divisions_.emplace_back(services_, group_, is_local ? Path() : find_center(halves[divisions_.size()]));
     return;
   }
   if (!is_level_full && context_.now >= long_search_retry_) {
@@ -101,19 +103,19 @@ void Planner::poll_paths() {
   });
 }
 
-void Planner::poll_siblings() {
-  std::erase_if(siblings_, [&](const auto& entry) {
-    const auto& [sibling, deadline] = entry;
-    switch (host_.place_sibling(sibling, group_.id)) {
-      case SiblingHost::Progress::kPending:
-        return context_.has_reached(deadline);
-      case SiblingHost::Progress::kPlaced:
-        order_division(sibling);
+void Planner::poll_divisions() {
+  divisions_.remove_if([&](Division& division) {
+    switch (division.poll()) {
+      case SiblingProgress::kPending:
+        return false;
+      case SiblingProgress::kPlaced:
+        finish_division(division);
         break;
-      case SiblingHost::Progress::kRefused:
+      case SiblingProgress::kRefused:
         division_retry_ = short_search_retry_ = context_.now + kRefusalLifetime;
         break;
-      case SiblingHost::Progress::kFailed:
+      case SiblingProgress::kFailed:
+        remote_founder_retry_ = context_.now + kRefusalLifetime;
         backoff_end_ = context_.schedule_pass(kRetryInterval / 2);
         break;
     }
@@ -121,31 +123,37 @@ void Planner::poll_siblings() {
   });
 }
 
-void Planner::order_division(GroupId sibling) {
+// The children and newcomers have changed since the division began, and siblings are placed in any order.
+void Planner::finish_division(Division& division) {
+  const auto halves = select_halves(divisions_.size());
+  const auto nearest = std::ranges::min_element(halves, {}, [&](const auto& half) {
+    return get_distance(find_center(half), division.get_founder_path());
+  });
+  division.order_moves(nearest != halves.end() ? *nearest : std::vector<DivisionItem>(), allocator_);
+}
+
+std::vector<std::vector<DivisionItem>> Planner::select_halves(std::size_t division_count) const {
   std::vector<DivisionItem> items;
   for (const Slot& slot : table_.slots) {
     const Route* route = find_holder_route(group_, slot);
     if (route != nullptr && route->cost < kFailedGroupCost && !allocator_.is_reserved(slot.holder))
       items.push_back({slot.holder, route->path});
   }
-  const auto newcomers = allocator_.list_unserved_newcomers();
-  if (newcomers.empty()) return;
-  for (const Newcomer* newcomer : newcomers)
+  for (const Newcomer* newcomer : allocator_.list_unserved_newcomers())
     items.push_back({newcomer->request.holder, newcomer->path, true});
 
   const std::size_t capacity = context_.get_capacity(group_.level);
-  auto movers = select_moving_half(context_.self, items, capacity);
-  // A group's slot is not released while any holder below it is absent, so no newcomer may wait for one.
-  if (group_.level > 1) movers = select_half_with_newcomer(items, std::move(movers), capacity);
-  const Instant expiry = context_.schedule_pass(kReservationTime * group_.level);
-  for (const DivisionItem& mover : movers) {
-    host_.reserve_slot(sibling, {.beneficiary = mover.holder, .expiry = expiry});
-    allocator_.add_reservation({.outgoing = mover.holder, .expiry = expiry});
-    send_order(services_.relay, mover.path, group_.level - 1,
-               {MoveReason::kDivision, mover.holder, group_.id, sibling});
+  std::vector<std::vector<DivisionItem>> halves;
+  auto excess_count = std::ranges::count_if(items, &DivisionItem::is_newcomer);
+  while (excess_count > 0 && halves.size() < division_count) {
+    auto half = select_moving_half(context_.self, items, capacity);
+    // A group's slot is not released while any holder below it is absent, so no newcomer may wait for one.
+    if (group_.level > 1) half = select_half_with_newcomer(items, std::move(half), capacity);
+    remove_items(items, half);
+    excess_count -= std::ssize(half);
+    halves.push_back(std::move(half));
   }
-  context_.log_event("division", fmt::format("{} of {} children of level {} group {:016x} move to {:016x}",
-                                             movers.size(), items.size(), group_.level, group_.id, sibling));
+  return halves;
 }
 
 }  // namespace vento

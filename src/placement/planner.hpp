@@ -9,67 +9,55 @@
 
 #include <list>
 
+#include "placement/division.hpp"
 #include "placement/migration_path.hpp"
 #include "placement/path_search.hpp"
 
 namespace vento {
 
-/// The other groups that this node coordinates.
-class SiblingHost {
- public:
-  enum class Progress : std::uint8_t { kPending, kPlaced, kRefused, kFailed };
-
-  virtual ~SiblingHost() = default;
-  /// Founds an empty group of `level`, with no binding, and returns its ID.
-  virtual GroupId found_sibling(int level) = 0;
-  /// Advances the placement of `sibling` in the parent of `group`, founding that parent if there is none.
-  virtual Progress place_sibling(GroupId sibling, GroupId group) = 0;
-  /// Reserves a slot of a placed `sibling`.
-  virtual void reserve_slot(GroupId sibling, const Reservation& reservation) = 0;
-};
-
 class Planner {
  public:
-  Planner(const Services& services, const Membership& group, const SlotTable& table, SlotAllocator& allocator,
-          SiblingHost& host)
+  Planner(const Services& services, const Membership& group, const SlotTable& table, SlotAllocator& allocator)
       : services_(services),
         context_(services.context),
         group_(group),
         table_(table),
-        allocator_(allocator),
-        host_(host) {}
+        allocator_(allocator) {}
 
   void handle_reply(const SurveyReply& reply);
   void handle_reply(const ReservationReply& reply, const Path& return_path);
+  void handle_reply(const SiblingReply& reply);
   void poll();
-  [[nodiscard]] bool is_idle() const { return siblings_.empty() && paths_.empty(); }
+  [[nodiscard]] bool is_idle() const { return divisions_.empty() && paths_.empty(); }
 
  private:
   void poll_paths();
-  void poll_siblings();
+  void poll_divisions();
   void serve_newcomers(std::span<const Newcomer* const> newcomers);
   /// Starts a path for each of `newcomers` as free slots are found. Returns false if there is none in
   /// `range`.
   bool find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range);
-  void order_division(GroupId sibling);
+  /// Returns what each of up to `division_count` successive divisions would move.
+  [[nodiscard]] std::vector<std::vector<DivisionItem>> select_halves(std::size_t division_count) const;
+  void finish_division(Division& division);
 
   Services services_;
   Context& context_;
   const Membership& group_;
   const SlotTable& table_;
   SlotAllocator& allocator_;
-  SiblingHost& host_;
   std::optional<PathSearch> search_;
   /// The paths that are being reserved.
   std::list<MigrationPath> paths_;
   std::set<HolderId> busy_children_;
-  /// The siblings that are waiting for a slot, each with its timeout.
-  std::map<GroupId, Instant> siblings_;
+  /// The divisions whose sibling is being placed.
+  std::list<Division> divisions_;
   /// Nothing new starts before this time.
   Instant backoff_end_{};
   /// Until these times, the strategy is known to fail.
   Instant short_search_retry_{};
   Instant division_retry_{};
+  Instant remote_founder_retry_{};
   Instant long_search_retry_{};
 };
 

@@ -39,7 +39,11 @@ class SlotAllocator {
 
   void handle_request(const SlotRequest& request, const Path& return_path);
   ReservationReply::Result handle_reservation(const ReservationRequest& request);
-  void add_reservation(const Reservation& reservation) { reservations_.push_back(reservation); }
+  /// Does nothing if the beneficiary has arrived first.
+  void add_reservation(const Reservation& reservation) {
+    if (table_.find_slot(&Slot::holder, reservation.beneficiary) == nullptr)
+      reservations_.push_back(reservation);
+  }
   /// Tells `newcomers` that the address space is exhausted, and removes them from the queue.
   void refuse_newcomers(std::span<const Newcomer* const> newcomers);
   /// Answers at once, without a quorum round.

@@ -1,0 +1,94 @@
+#include "placement/division.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+Division::Division(const Services& services, const Membership& group, Path founder_path)
+    : context_(services.context),
+      relay_(services.relay),
+      level_(group.level),
+      id_{group.id, context_.random.draw_id()},
+      founder_path_(std::move(founder_path)),
+      start_time_(context_.now),
+      deadline_(context_.now + kRequestTimeout) {
+  context_.request_pass();
+}
+
+void Division::handle_reply(const SiblingReply& reply) {
+  if (reply.division != id_ || last_reply_.progress != SiblingProgress::kPending) return;
+  last_reply_ = reply;
+  deadline_ = std::min(context_.now + kRequestTimeout + kMaxRetryInterval, start_time_ + 2 * kMoveTimeout);
+}
+
+SiblingProgress Division::poll() {
+  if (last_reply_.progress != SiblingProgress::kPending) return last_reply_.progress;
+  if (context_.has_reached(deadline_)) return SiblingProgress::kFailed;
+  if (retry_timer_.take_attempt(context_)) relay_.send_message(founder_path_, SiblingRequest{id_});
+  return SiblingProgress::kPending;
+}
+
+void Division::order_moves(const std::vector<DivisionItem>& movers, SlotAllocator& allocator) {
+  SiblingRequest request{id_, kReservationTime * level_};
+  for (const DivisionItem& mover : movers) request.beneficiaries.push_back(mover.holder);
+  relay_.send_message(founder_path_, request);
+  if (movers.empty()) return;
+  const Instant expiry = context_.schedule_pass(request.reservation_time);
+  for (const DivisionItem& mover : movers) {
+    allocator.add_reservation({.outgoing = mover.holder, .expiry = expiry});
+    send_order(relay_, mover.path, level_ - 1,
+               {MoveReason::kDivision, mover.holder, id_.origin, last_reply_.sibling, founder_path_});
+  }
+  context_.log_event("division", fmt::format("{} children of level {} group {:016x} move to {:016x}",
+                                             movers.size(), level_, id_.origin, last_reply_.sibling));
+}
+
+SiblingFounder::SiblingFounder(const Services& services, SiblingHost& host)
+    : services_(services), host_(host) {
+  services.relay.set_handler<SiblingRequest>([this](const SiblingRequest& request, const Path& return_path) {
+    handle_request(request, return_path);
+  });
+}
+
+void SiblingFounder::handle_request(const SiblingRequest& request, const Path& return_path) {
+  Context& context = services_.context;
+  const auto sibling = std::ranges::find(siblings_, request.division,
+                                         [](const Sibling& other) { return other.reply.division; });
+  if (request.reservation_time != Duration{}) {
+    if (sibling == siblings_.end()) return;
+    if (SlotAllocator* allocator = host_.find_allocator(sibling->reply.sibling)) {
+      allocator->handle_reservation({request.division});
+      const Instant expiry = context.schedule_pass(request.reservation_time);
+      for (const HolderId holder : request.beneficiaries)
+        allocator->add_reservation({.beneficiary = holder, .expiry = expiry});
+    }
+    siblings_.erase(sibling);
+    return;
+  }
+  const Membership* group = services_.groups.find_group(request.division.origin);
+  if (sibling != siblings_.end()) {
+    services_.relay.send_message(return_path, sibling->reply);
+  } else if (group == nullptr || context.is_shutting_down || siblings_.size() >= kMaxMemberships) {
+    services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kFailed});
+  } else {
+    siblings_.push_back(
+        {{request.division, host_.found_sibling(group->level)}, return_path, context.now + 2 * kMoveTimeout});
+  }
+}
+
+void SiblingFounder::poll() {
+  std::erase_if(siblings_, [&](const Sibling& sibling) { return services_.context.now >= sibling.expiry; });
+  for (auto& [reply, return_path, expiry] : siblings_) {
+    if (reply.progress != SiblingProgress::kPending) continue;
+    reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
+    // A reservation keeps the empty sibling open until its beneficiaries are known.
+    if (reply.progress == SiblingProgress::kPlaced) {
+      host_.find_allocator(reply.sibling)
+          ->handle_reservation(
+              {.search = reply.division, .beneficiary = reply.division.origin, .lifetime = kReservationTime});
+    }
+    if (reply.progress != SiblingProgress::kPending) services_.relay.send_message(return_path, reply);
+  }
+}
+
+}  // namespace vento
