@@ -52,7 +52,7 @@ std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& n
   }
   if (index == 0) return {};
   --entries_[index].free_slot_count;
-  has_found_slot_ = true;
+  ++taken_count_;
   std::vector<PathHop> hops;
   for (; index != 0; index = entries_[index].previous_index) hops.push_back(entries_[index].hop);
   hops.push_back({id_.origin, {}, newcomer, newcomer_path});

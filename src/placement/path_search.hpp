@@ -29,7 +29,7 @@ class PathSearch {
 
   [[nodiscard]] Range get_range() const { return range_; }
   [[nodiscard]] Instant get_start_time() const { return start_time_; }
-  [[nodiscard]] bool has_found_slot() const { return has_found_slot_; }
+  [[nodiscard]] std::size_t count_taken_slots() const { return taken_count_; }
 
  private:
   struct Entry {
@@ -52,7 +52,7 @@ class PathSearch {
   std::size_t surveyed_count_ = 0;
   /// The timeout of each outstanding survey.
   std::map<GroupId, Instant> deadlines_;
-  bool has_found_slot_ = false;
+  std::size_t taken_count_ = 0;
 };
 
 /// Answers the survey requests of other coordinators. Any member of the surveyed group can.

@@ -69,7 +69,16 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     if (find_paths(newcomers, PathSearch::Range::kLong)) return;
     long_search_retry_ = context_.now + kRefusalLifetime;
   }
-  allocator_.refuse_newcomers(newcomers);
+  // Divisions in progress free slots only after a drain, so the first refusal of nodes needs a second
+  // attempt.
+  const bool is_confirmed =
+      context_.now < std::exchange(exhaustion_end_, context_.now + 2 * kRefusalLifetime);
+  if (is_confirmed || group_.level > 1) {
+    allocator_.refuse_newcomers(newcomers);
+  } else {
+    backoff_end_ = division_retry_ = long_search_retry_ =
+        context_.schedule_pass(context_.random.add_jitter(3 * kDrainTime));
+  }
 }
 
 bool Planner::find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range) {
@@ -86,7 +95,7 @@ bool Planner::find_paths(std::span<const Newcomer* const> newcomers, PathSearch:
   if (newcomers.empty() || paths_.size() == kMaxPaths || search_->extend_search(newcomers.size()))
     return true;
   // Only a search that found nothing shows that there is no free slot. Any other has changed what it saw.
-  const bool must_repeat = range == PathSearch::Range::kLong && search_->has_found_slot();
+  const bool must_repeat = range == PathSearch::Range::kLong && search_->count_taken_slots() > 0;
   if (must_repeat) backoff_end_ = context_.schedule_pass(context_.random.add_jitter(kRetryInterval / 2));
   search_.reset();
   return must_repeat;
@@ -136,8 +145,11 @@ std::vector<std::vector<DivisionItem>> Planner::select_halves(std::size_t divisi
   std::vector<DivisionItem> items;
   for (const Slot& slot : table_.slots) {
     const Route* route = find_holder_route(group_, slot);
-    if (route != nullptr && route->cost < kFailedGroupCost && !allocator_.is_reserved(slot.holder))
-      items.push_back({slot.holder, route->path});
+    if (allocator_.is_reserved(slot.holder)) continue;
+    if (route != nullptr && route->cost < kFailedGroupCost) items.push_back({slot.holder, route->path});
+    // A holder whose route has yet to arrive would be left behind a moving branch.
+    if (route == nullptr && allocator_.is_arriving(slot))
+      items.push_back({slot.holder, allocator_.get_request_path(slot.grant)});
   }
   for (const Newcomer* newcomer : allocator_.list_unserved_newcomers())
     items.push_back({newcomer->request.holder, newcomer->path, true});

@@ -54,6 +54,8 @@ class Planner {
   std::list<Division> divisions_;
   /// Nothing new starts before this time.
   Instant backoff_end_{};
+  /// Until this time, newcomers for which no room is found are refused at once.
+  Instant exhaustion_end_{};
   /// Until these times, the strategy is known to fail.
   Instant short_search_retry_{};
   Instant division_retry_{};

@@ -163,8 +163,7 @@ ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequ
                 [&](const Reservation& reservation) { return reservation.search == request.search; });
   if (request.lifetime == Duration{} || reservations_.size() >= kMaxQueueLength) return kOutdated;
   if (request.outgoing != 0) {
-    if (std::ranges::find(reservations_, request.outgoing, &Reservation::outgoing) != reservations_.end())
-      return kChildReserved;
+    if (std::ranges::find(reservations_, request.outgoing, &Reservation::outgoing) != reservations_.end()) return kChildReserved;
     if (request.beneficiary != 0 && table_.find_slot(&Slot::holder, request.outgoing) == nullptr)
       return kOutdated;
   } else if (count_free_slots() == 0) {
@@ -292,6 +291,12 @@ bool SlotAllocator::is_filling_fast() const {
 bool SlotAllocator::has_left(GrantId grant) const {
   const auto lease = leases_.find(grant);
   return lease != leases_.end() && lease->second.has_left;
+}
+
+bool SlotAllocator::is_arriving(const Slot& slot) const {
+  const auto lease = leases_.find(slot.grant);
+  return slot.counts == NodeCounts{} && lease != leases_.end() && !lease->second.has_left &&
+         !lease->second.request_path.empty() && context_.now < lease->second.renewal_time + kRequestTimeout;
 }
 
 Path SlotAllocator::get_request_path(GrantId grant) const {
