@@ -6,6 +6,10 @@ void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& re
   if (return_path.empty()) return;
   set_path(return_path);
   replica_.handle_message(return_path.back(), message);
+  // An election that makes progress may take several round trips, each as long as the election delay.
+  using enum ReplicaMessage::Kind;
+  if (message.term == replica_.get_term() && (message.kind == kVoteRequest || message.kind == kAppend))
+    election_timer_.reset();
 }
 
 void CommitteeSeat::poll(bool is_shutting_down) {
@@ -52,11 +56,12 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
     election_timer_.reset();
     last_quorum_time_ = context_.now;
     election_backoff_ =
-        context_.random.add_jitter(std::min(2 * election_backoff_ + kVoterTimeout, 2 * kRequestTimeout));
+        context_.random.add_jitter(std::min(2 * election_backoff_ + initial_backoff_, 2 * kRequestTimeout));
   }
   const bool has_leader =
       replica_.get_role() == Replica::Role::kLeader || coordinator_term == replica_.get_term();
-  if (has_leader) election_backoff_ = {};
+  if (has_leader && election_backoff_ > Duration{})
+    initial_backoff_ = std::max(kVoterTimeout, 2 * std::exchange(election_backoff_, {}) / 3);
 
   const auto& voters = replica_.get_voters();
   const auto own_entry = std::ranges::find(voters, context_.self);

@@ -63,6 +63,8 @@ class CommitteeSeat {
   Instant last_quorum_time_{};
   /// Added to the election delay; grows with each term that had no coordinator.
   Duration election_backoff_{};
+  /// The backoff of the first such term. It stays high after a slow election, or no hand-over would succeed.
+  Duration initial_backoff_ = kVoterTimeout;
   std::optional<std::uint32_t> hand_over_node_count_;
   bool is_active_ = true;
   bool is_coordinator_ = false;

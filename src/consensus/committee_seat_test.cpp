@@ -22,5 +22,23 @@ TEST(CommitteeSeat, PausedLeaderStepsDownBeforeItsVotersCanForgetALaterTerm) {
   }
 }
 
+TEST(CommitteeSeat, DoesNotInterruptASlowElectionThatMakesProgress) {
+  TestLayers node;
+  Membership& group = *node.groups.found_group(7, 1);
+  group.routes.set_peer(node.neighbor, 1);
+  group.routes.apply_update(node.neighbor, {.routes = {{{DestinationKind::kVoter, 2}}}});
+  CommitteeSeat seat(node.context, node.groups, node.relay, group.id);
+  const auto receive_and_wait = [&](ReplicaMessage::Kind kind, Duration duration) {
+    seat.handle_message({kind, 1, {1, 1}, {node.context.self, 2}, {1}}, {2});
+    seat.poll(false);
+    node.context.now += duration;
+    seat.poll(false);
+  };
+  for (int round = 0; round < 5; ++round) receive_and_wait(ReplicaMessage::Kind::kAppend, kVoterTimeout / 2);
+  EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kFollower);
+  receive_and_wait(ReplicaMessage::Kind::kAppend, kRequestTimeout);
+  EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kCandidate);
+}
+
 }  // namespace
 }  // namespace vento
