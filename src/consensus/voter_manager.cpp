@@ -106,6 +106,11 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
     }
   }
 
+  // Another coordinator would see another tree, so this one stays unless it is clearly off center.
+  // Two nodes may each see the other at the center, so a node that gets the role back keeps it.
+  const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight ||
+                          seat_.has_handed_over(group.view.node_count);
+  const bool keeps_role = !excluded_nodes_.contains(context_.self) && (keeps_incumbents || is_central);
   std::vector<VoterCandidate> candidates;
   for (std::size_t vertex = 0; vertex < tree.get_vertices().size(); ++vertex) {
     const Incarnation node = tree.get_vertices()[vertex].node;
@@ -117,17 +122,14 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
     const int tier = endpoints[vertex].level >= std::min(group.level, 2) ? 1 : 2;
     candidates.push_back(
         {vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent, endpoints[vertex].cost});
+    if (vertex == 0 && keeps_role) candidates.back().tier = -1;
   }
   // A small group is cheap to renumber, and its committee would be most of its control traffic.
   const std::uint64_t node_count = tree.get_vertices()[0].weight / kWeightScale;
   const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
   std::vector<std::size_t> selected = select_voters(tree, std::move(candidates), max_count);
 
-  // Another coordinator would see another tree, so this one stays unless it is clearly off center.
-  // Two nodes may each see the other at the center, so a node that gets the role back keeps it.
-  const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight ||
-                          seat_.has_handed_over(group.view.node_count);
-  if (!selected.empty() && !excluded_nodes_.contains(context_.self) && (keeps_incumbents || is_central)) {
+  if (!selected.empty() && keeps_role) {
     if (std::erase(selected, 0) == 0) selected.pop_back();
     selected.insert(selected.begin(), 0);
   }

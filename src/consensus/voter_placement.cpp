@@ -1,6 +1,8 @@
 #include "consensus/voter_placement.hpp"
 
 #include <algorithm>
+#include <optional>
+#include <set>
 
 namespace vento {
 
@@ -25,6 +27,20 @@ std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCa
                       candidate.cost, !candidate.is_incumbent);
   });
 
+  // If the centroid fails, the heaviest branch regains the quorum by a detour to any branch that has a voter.
+  // Second voters in the other branches therefore come last in their tier.
+  std::optional<std::size_t> heaviest_branch;
+  std::set<std::size_t> used_branches;
+  std::vector<bool> is_surplus(tree.get_vertices().size());
+  for (const VoterCandidate& candidate : candidates) {
+    const std::size_t branch = tree.find_branch(centroid, candidate.vertex);
+    if (!heaviest_branch && branch != centroid && candidate.tier >= 0) heaviest_branch = branch;
+    is_surplus[candidate.vertex] = !used_branches.insert(branch).second && branch != heaviest_branch;
+  }
+  std::ranges::stable_sort(candidates, {}, [&](const VoterCandidate& candidate) {
+    return std::tuple<bool, int, bool>(candidate.vertex != centroid, candidate.tier,
+                                       is_surplus[candidate.vertex]);
+  });
   const auto select_balanced = [&](std::size_t voter_count, std::size_t branch_limit) {
     std::vector<std::size_t> selected;
     std::map<std::size_t, std::size_t> branch_counts;

@@ -10,7 +10,7 @@ namespace vento {
 struct VoterCandidate {
   /// Index in the PathTree.
   std::size_t vertex = 0;
-  /// A lower tier is chosen first, whatever the centrality.
+  /// A lower tier is chosen first, whatever the centrality. Negative for a coordinator that stays.
   int tier = 0;
   /// Of equally central candidates, the one with the lower path cost wins, and then an incumbent.
   bool is_incumbent = false;
