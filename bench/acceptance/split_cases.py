@@ -1,10 +1,10 @@
 """Splits aimed at the groups that the daemons formed, and the cost of random single failures."""
 
 import itertools
-from collections import defaultdict
 from collections.abc import Iterable
 from dataclasses import dataclass
 from functools import partial
+from random import Random
 
 from vento_lab import Operation
 from vento_lab.scenario import NodePair
@@ -44,44 +44,92 @@ def _list_parts(view: MeshView, graph: Graph, group: str, holders: set[int]) -> 
     return sorted(filter(None, (component & holders for component in components)), key=len, reverse=True)
 
 
+def _draw_region(random: Random, graph: Graph, start: int, members: set[int]) -> set[int]:
+    """Returns a connected set of `members` around `start`, of a random shape and up to 45% of them."""
+    size = max(1, round(len(members) * random.uniform(0.15, 0.45)))
+    region, frontier = {start}, sorted(graph[start])
+    # Half of the regions are elongated, so that they can pass a hub without stranding its branches.
+    is_elongated = random.random() < 0.5
+    while frontier and len(region) < size:
+        node = frontier.pop(-1 if is_elongated and len(region) > 1 else random.randrange(len(frontier)))
+        if node in members and node not in region:
+            region.add(node)
+            frontier += sorted(graph[node])
+    return region
+
+
 def _draw_split(
-    trial: Trial, view: MeshView, scenario: Document, kind: _SplitKind
+    random: Random, view: MeshView, scenario: Document, kind: _SplitKind
 ) -> tuple[str, list[NodePair]] | None:
-    """Returns a group and the links to cut, or None if the mesh has no such split."""
+    """Returns a group and the links to cut, or None if the search finds no such split."""
     graph = build_graph(scenario)
-    groups = list(view.list_groups(kind.level).items())
+    groups = [
+        (group, holders, holders | view.list_supporters(group))
+        for group, holders in view.list_groups(kind.level).items()
+    ]
     for _ in range(_SEARCH_ATTEMPT_COUNT):
-        group, holders = trial.random.choice(groups)
-        members, coordinator = holders | view.list_supporters(group), view.coordinators.get(group)
+        group, holders, members = random.choice(groups)
+        coordinator = view.coordinators.get(group)
         if coordinator is None:
             continue
-        start = coordinator if kind.has_coordinator else trial.random.choice(sorted(holders))
-        size = max(1, round(len(members) * trial.random.uniform(0.15, 0.45)))
-        region = set(search_breadth_first(graph, start, members)[:size])
-        outside = (members if kind.has_outside_path else set(graph)) - region
-        # The region takes the fragments that it would strand, so that the cut leaves two sides.
-        remainder = list_components(graph, outside)[0] if outside else outside
-        region |= outside - remainder
-        links = [(node, peer) for node in sorted(region) for peer in graph[node] if peer in remainder]
-        if not links or not region & holders or (coordinator in region) != kind.has_coordinator:
+        start = coordinator if kind.has_coordinator else random.choice(sorted(holders))
+        region = _draw_region(random, graph, start, members)
+        candidates = sorted(holders - region)
+        if not candidates:
             continue
+        # The larger part has most holders, so a random holder is usually in it.
+        start = random.choice(candidates)
+        larger_part = set(search_breadth_first(graph, start, members - region))
+        if not len(holders) / 2 < len(larger_part & holders) < len(holders):
+            continue
+        # The region takes the fragments that it would strand, so that the cut leaves two sides.
+        nodes = members if kind.has_outside_path else set(graph)
+        remainder = set(search_breadth_first(graph, start, nodes - (members - larger_part)))
+        region = nodes - remainder
+        if (coordinator in region) != kind.has_coordinator:
+            continue
+        links = [(node, peer) for node in sorted(region) for peer in graph[node] if peer in remainder]
         cut_graph = build_graph(scenario, links)
-        largest_part = _list_parts(view, cut_graph, group, holders)[0]
-        has_outside_path = len(list_components(cut_graph, cut_graph)) == 1
-        is_minority = 2 * len(largest_part) > len(holders) and not largest_part & region
-        if is_minority and has_outside_path == kind.has_outside_path:
+        if (len(search_breadth_first(cut_graph, start, graph)) == len(graph)) == kind.has_outside_path:
             return group, links
     return None
 
 
-def _is_repaired(run: Run, graph: Graph, groups: Iterable[str]) -> bool:
-    """Returns whether the mesh is settled, with the locators of each group in at most one part."""
+def _is_repaired(run: Run, graph: Graph, groups: Iterable[str], allows_detours: bool = False) -> bool:
+    """Returns whether the mesh is settled, with the locators of each group in at most one part.
+
+    Unless `allows_detours` is set, parts that only a detour connects have yet to be renumbered.
+    """
+    if not run.get_progress().settled:
+        return False
     view = run.view
-    return run.get_progress().settled and all(
-        len(_list_parts(view, graph, group, {node for node in graph if view.has_locator_in(node, group)}))
-        <= 1
-        for group in groups
-    )
+    detours = [] if allows_detours else view.list_events("detour")
+    for group in groups:
+        holders = {node for node in graph if view.has_locator_in(node, group)}
+        detour_nodes = {event["node"] for event in detours if group in event["detail"]}
+        components = list_components(graph, holders | (view.list_supporters(group) - detour_nodes))
+        if sum(bool(component & holders) for component in components) > 1:
+            return False
+    return True
+
+
+def _measure_split(
+    trial: Trial, run: Run, scenario: Document, cut: str, kind: _SplitKind
+) -> tuple[float, float] | None:
+    """Splits a group and heals it. Returns the times until all pairs were routed and until the renumbering."""
+    run.advance_time(3)
+    split = _draw_split(trial.random, run.view, scenario, kind)
+    if split is None:
+        return None
+    group, links = split
+    is_repaired = partial(_is_repaired, run, build_graph(scenario, links), [group])
+    run.view.events.clear()
+    run.apply_operation(Operation(cut, links=links))
+    routed_s = run.wait_until(partial(is_repaired, allows_detours=True), _REPAIR_TIMEOUT_S)
+    repair_s = routed_s + run.wait_until(is_repaired, _REPAIR_TIMEOUT_S - routed_s)
+    run.apply_operation(Operation("link_up", links=links))
+    run.wait_until_settled()
+    return routed_s, repair_s
 
 
 def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, False)) -> None:
@@ -95,33 +143,26 @@ def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, 
     sizes = (16, 8, 8, 8, 8, 8) if trial.node_count >= 200 else trial.select_group_sizes()
     run = trial.start_run(scenario, Settings(sizes, changes_any_link=True))
     top_level = _count_levels(run.view)
-    repair_times: defaultdict[bool, list[float]] = defaultdict(list)
-    missing_count = 0
-    for level, has_outside_path in itertools.product(range(top_level, 0, -1), outside_paths):
+    kinds = [
+        _SplitKind(level, has_outside_path, has_coordinator)
+        for level, has_outside_path in itertools.product(range(top_level, 0, -1), outside_paths)
+        for has_coordinator in ((True,) if trial.is_quick else (True, False))
         # No path lies outside the whole network.
-        if has_outside_path and level == top_level:
-            continue
-        for has_coordinator in (True,) if trial.is_quick else (True, False):
-            run.advance_time(3)
-            split = _draw_split(
-                trial, run.view, scenario, _SplitKind(level, has_outside_path, has_coordinator)
-            )
-            if split is None:
-                missing_count += 1
-                continue
-            group, links = split
-            run.apply_operation(Operation(cut, links=links))
-            is_repaired = partial(_is_repaired, run, build_graph(scenario, links), [group])
-            repair_s = run.wait_until(is_repaired, _REPAIR_TIMEOUT_S)
-            repair_times[has_outside_path].append(repair_s)
-            name = f"level_{level}_{'outside_path' if has_outside_path else 'isolated'}"
-            trial.add_measurement(f"{name}{'_with_coordinator' if has_coordinator else ''}_s", repair_s)
-            run.apply_operation(Operation("link_up", links=links))
-            run.wait_until_settled()
-    trial.add_measurement("impossible_split_count", missing_count, "= 0", needs_full_size=True)
-    trial.add_measurement("repair_max_s", max(itertools.chain(*repair_times.values()), default=None), "<= 60")
-    if times := repair_times[True]:
-        trial.add_measurement("outside_path_repair_max_s", max(times), "<= 10", needs_full_size=True)
+        if not (has_outside_path and level == top_level) and trial.is_in_shard(level + has_coordinator)
+    ]
+    times: dict[_SplitKind, tuple[float, float]] = {}
+    # Every repair changes the groups, so a split that was impossible at first is searched again at the end.
+    for kind in kinds * 2:
+        if kind not in times and (result := _measure_split(trial, run, scenario, cut, kind)):
+            times[kind] = result
+            name = f"level_{kind.level}_{'outside_path' if kind.has_outside_path else 'isolated'}"
+            trial.add_measurement(f"{name}{'_with_coordinator' if kind.has_coordinator else ''}_s", result[1])
+    trial.add_measurement("impossible_split_count", len(kinds) - len(times), "= 0", needs_full_size=True)
+    trial.add_measurement("repair_max_s", max((time for _, time in times.values()), default=None), "<= 60")
+    if outside_times := [result for kind, result in times.items() if kind.has_outside_path]:
+        routed_times, repair_times = zip(*outside_times)
+        trial.add_measurement("outside_path_routed_max_s", max(routed_times))
+        trial.add_measurement("outside_path_repair_max_s", max(repair_times), "<= 10", needs_full_size=True)
     trial.finish_run(run)
 
 
@@ -132,10 +173,10 @@ def run_single_failures(trial: Trial) -> None:
     routers = [node for node in graph if len(graph[node]) > 1]
     transit_links = [link for link in list_links(scenario) if all(node in routers for node in link)]
     run = trial.start_run(scenario, Settings(trial.select_group_sizes(), changes_any_link=True))
-    failure_count = 2 if trial.is_quick else max(2, trial.node_count // 10)
+    total_count = max(2, trial.shard_count, 0 if trial.is_quick else trial.node_count // 10)
+    failure_count = sum(map(trial.is_in_shard, range(total_count)))
     split_count = renumbered_count = majority_count = 0
-    for index in range(failure_count):
-        run.advance_time(5)
+    for index in range(total_count):
         if index % 2 == 0:
             nodes = [trial.random.choice(routers)]
             links = [(nodes[0], peer) for peer in graph[nodes[0]]]
@@ -143,6 +184,10 @@ def run_single_failures(trial: Trial) -> None:
         else:
             links = [trial.random.choice(transit_links)]
             failure, repair = Operation("link_cut", links=links), Operation("link_up", links=links)
+        if not trial.is_in_shard(index):
+            continue
+        run.advance_time(5)
+        run.view.events.clear()
         cut_graph = build_graph(scenario, links)
         splits = {
             group: parts
@@ -168,6 +213,7 @@ def run_single_failures(trial: Trial) -> None:
     report = trial.finish_run(run)
     trial.add_measurement("failure_count", failure_count)
     trial.add_measurement("failures_that_split_a_group", split_count)
+    trial.add_measurement("larger_part_renumbered_count", renumbered_count)
     percent = 100 * renumbered_count / failure_count
     trial.add_measurement("larger_part_renumbered_percent", percent, "< 2", needs_full_size=True)
     trial.add_measurement("majority_renumbered_percent", 100 * majority_count / failure_count)

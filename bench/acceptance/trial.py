@@ -40,6 +40,9 @@ class Trial:
     is_quick: bool = False
     # The undisturbed time at the end. `route_convergence` needs 30 s and the end conditions 120 s.
     stable_s: float = 125
+    # The split cases divide their faults among this many trials, of which this is number `shard_index`.
+    shard_count: int = 1
+    shard_index: int = 0
     measurements: list[Measurement] = field(default_factory=list)
     violations: list[str] = field(default_factory=list)
     resources: ExitStack = field(default_factory=ExitStack)
@@ -55,6 +58,9 @@ class Trial:
         if self.runner == "lab":
             return LabRun(scenario, settings, self.directory, self.resources)
         return SimulatorRun(scenario, settings, self.directory, self.resources, self.seed)
+
+    def is_in_shard(self, fault_index: int) -> bool:
+        return fault_index % self.shard_count == self.shard_index
 
     def select_group_sizes(self) -> tuple[int, ...]:
         """Returns the default sizes, unless the mesh is too small to have several such groups."""
