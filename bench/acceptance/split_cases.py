@@ -116,7 +116,7 @@ def _is_repaired(run: Run, graph: Graph, groups: Iterable[str], allows_detours: 
 def _measure_split(
     trial: Trial, run: Run, scenario: Document, cut: str, kind: _SplitKind
 ) -> tuple[float, float] | None:
-    """Splits a group and heals it. Returns the times until all pairs were routed and until the renumbering."""
+    """Splits and heals a group. Returns the times until all pairs were routed and until the renumbering."""
     run.advance_time(3)
     split = _draw_split(trial.random, run.view, scenario, kind)
     if split is None:

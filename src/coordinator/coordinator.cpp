@@ -18,6 +18,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       split_detector_(context_, group, table_, allocator_),
       planner_(services, group, table_, allocator_),
       coalescer_(services, group, table_, allocator_),
+      evictor_(services, group, table_, allocator_),
       mover_(services, {group.id, group.level, table_.holder}),
       lease_keeper_(services, {group.id, group.level, table_.holder},
                     [this](GrantId grant) {
@@ -63,7 +64,7 @@ void Coordinator::handle_reply(const SlotReply& reply) {
 void Coordinator::poll(bool is_shutting_down) {
   if (round_ && replica_.is_committed()) finish_round(*std::exchange(round_, std::nullopt));
   allocator_.poll();
-  split_detector_.poll();
+  split_detector_.poll(evictor_.count_evicted_nodes());
   // After a publication, the derived state of the group is out of date until the next pass.
   if (!publisher_.offer_view(build_view()) && !table_.is_closed) {
     if (table_.holder == committed_table_.holder && (!round_ || round_->table.holder == table_.holder))
@@ -71,6 +72,7 @@ void Coordinator::poll(bool is_shutting_down) {
     redirect_requests();
     planner_.poll();
     coalescer_.poll();
+    evictor_.poll();
   }
   if (round_ || !replica_.is_committed()) return;
 
@@ -79,6 +81,10 @@ void Coordinator::poll(bool is_shutting_down) {
   const bool is_round_needed = needs_round();
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;
+  // A successor would not know of the evicted nodes, and would take this part for the smaller one.
+  if (const NodeCounts counts = split_detector_.get_counts();
+      counts.lost > counts.reachable && !is_shutting_down)
+    hand_over_delay = kLostNodeLifetime;
   voter_manager_.poll(group_, hand_over_delay);
   if (is_round_needed && replica_.is_committed()) start_round();
 }

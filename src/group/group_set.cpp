@@ -1,6 +1,18 @@
 #include "group/group_set.hpp"
 
 namespace vento {
+namespace {
+
+/// Ranks the failed parts of a group by their voters, so that all have a route, and a detour, to the first.
+std::uint32_t get_failed_part_cost(const RouteScope& routes) {
+  constexpr std::uint32_t kTieBreakCount = 16;
+  const auto voters = routes.list_routes(DestinationKind::kVoter);
+  const auto rank = (kMaxVoters - std::min(kMaxVoters, voters.size())) * kTieBreakCount +
+                    (voters.empty() ? 0 : voters.front()->destination.id % kTieBreakCount);
+  return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
+}
+
+}  // namespace
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
   Membership* group = find_group(id);
@@ -163,6 +175,12 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
 // A node that forwards in a group must know every prefix that its peers route by.
 void GroupSet::update_readiness(Membership& group) {
   if (group.is_ready || !group.routes.is_synchronized()) return;
+  // With only the routes of a failed part, the node would attract and drop the traffic of a working one.
+  if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context_, kFailureDelay)) {
+    for (const auto& [neighbor, peer] : group.routes.get_peers()) {
+      if (!peer.is_synchronized && !summaries_.at(neighbor).find_membership(group.id)->is_failed) return;
+    }
+  }
   for (const Membership* ancestor : list_ancestors(group)) {
     if (ancestor->has_view()) continue;
     for (const auto& [neighbor, peer] : ancestor->routes.get_peers()) {

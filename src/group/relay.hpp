@@ -22,6 +22,8 @@ enum class MessageType : std::uint8_t {
   kProbeReply,
   kSiblingRequest,
   kSiblingReply,
+  kDetourRequest = 16,
+  kDetourNotice,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,

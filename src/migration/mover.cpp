@@ -68,7 +68,8 @@ void Mover::poll_order() {
   }
   order_ = std::move(order);
 
-  const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge;
+  const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge ||
+                         order_.reason == MoveReason::kEviction;
   request_ = {must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
               static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
   if (const auto previous = std::exchange(next_previous_locator_, std::nullopt)) {
@@ -95,6 +96,7 @@ bool Mover::is_applicable(const MoveOrder& order) const {
     case MoveReason::kMigrationPath:
     case MoveReason::kDivision:
     case MoveReason::kCoalescing:
+    case MoveReason::kEviction:
       return active != nullptr && active->parent == order.source;
     default:
       return false;
@@ -334,7 +336,7 @@ std::string_view Mover::get_step_name() const {
 
 std::string_view Mover::get_reason_name() const {
   constexpr std::array kNames{"join",  "migration path", "division", "coalescing",
-                              "merge", "new top level",  "split"};
+                              "merge", "new top level",  "split",    "eviction"};
   return kNames.at(static_cast<std::size_t>(order_.reason));
 }
 

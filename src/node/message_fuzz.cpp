@@ -11,6 +11,7 @@
 #include "consensus/committee_seat.hpp"
 #include "directory/directory.hpp"
 #include "group/gossip.hpp"
+#include "migration/detour_builder.hpp"
 #include "migration/retirement.hpp"
 #include "node/node.hpp"
 #include "placement/slot_table.hpp"
@@ -51,8 +52,8 @@ class Mutator {
   void mutate_field(Envelope& envelope) {
     if (draw_index(4) == 3) return mutate_member(envelope);
     mutate_payload<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
-                   ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest, SiblingReply,
-                   Search, Publication>(envelope);
+                   ReservationRequest, ReservationReply, Probe, ProbeReply, DetourRequest, DetourNotice,
+                   SiblingRequest, SiblingReply, Search, Publication>(envelope);
   }
 
   void mutate_field(ReplicaMessage& message) {

@@ -6,6 +6,7 @@
 #include "group/gossip.hpp"
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
+#include "migration/detour_builder.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
 
@@ -88,6 +89,7 @@ class Node::Components final : public LinkListener {
     survey_responder.poll();
     committees.poll();
     bootstrap.poll();
+    detour_builder.poll();
     border_watch.poll();
     if (repair_timer.poll()) bootstrap.found_network();
     mover.poll({1});
@@ -132,6 +134,7 @@ class Node::Components final : public LinkListener {
   // The host removes locators from the kernel before it sends the packets of the same poll.
   LeaseKeeper lease_keeper{services, holder, [](GrantId) { return true; }};
   RepairTimer repair_timer{services, holder, mover};
+  DetourBuilder detour_builder{services};
   BorderWatch border_watch{services, links, mover};
   Retirement retirement{services, [this](GroupId group) { return committees.has_seat(group); }};
   std::optional<RestartHint> stored_hint;

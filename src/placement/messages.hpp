@@ -93,6 +93,7 @@ enum class MoveReason : std::uint8_t {
   kMerge,  ///< Also the repair of a split, where the holder's network has rank zero.
   kRedirect,
   kSplit,
+  kEviction,  ///< Out of the smaller part of a group that a detour holds together.
 };
 
 /// Asks a holder to move to `destination`.

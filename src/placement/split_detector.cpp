@@ -2,7 +2,7 @@
 
 namespace vento {
 
-void SplitDetector::poll() {
+void SplitDetector::poll(std::uint64_t evicted_count) {
   std::map<GrantId, Instant> loss_times;
   std::uint64_t unrouted_count = 0;
   counts_ = {};
@@ -24,15 +24,16 @@ void SplitDetector::poll() {
     }
   }
   loss_times_ = std::move(loss_times);
+  const std::uint64_t seen_count = counts_.reachable + evicted_count;
   // A lost node that rejoins through another child is in both counts, so the earlier total decides.
   // A minority keeps that total, because its children forget their lost nodes before it has renumbered.
-  if (counts_.lost <= counts_.reachable && !is_minority_) {
+  if (counts_.lost <= seen_count && !is_minority_) {
     total_at_split_.reset();
   } else if (!total_at_split_) {
-    total_at_split_ = std::uint64_t{counts_.reachable} + counts_.lost;
+    total_at_split_ = seen_count + counts_.lost;
   }
-  const bool has_lost_majority = 2 * std::uint64_t{counts_.reachable} < total_at_split_.value_or(0);
-  direct_timer_.update(context_, 2 * unrouted_count > std::uint64_t{counts_.reachable} + counts_.lost);
+  const bool has_lost_majority = 2 * seen_count < total_at_split_.value_or(0);
+  direct_timer_.update(context_, 2 * unrouted_count > seen_count + counts_.lost);
   indirect_timer_.update(context_, has_lost_majority);
   is_minority_ = (has_lost_majority && group_.view.is_minority) ||
                  direct_timer_.has_lasted(context_, kMinorityDelay) ||

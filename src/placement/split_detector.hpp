@@ -11,7 +11,8 @@ class SplitDetector {
   SplitDetector(Context& context, const Membership& group, SlotTable& table, const SlotAllocator& allocator)
       : context_(context), group_(group), table_(table), allocator_(allocator) {}
 
-  void poll();
+  /// `evicted_count` nodes were reached over a detour and have moved out since. They are in no unseen part.
+  void poll(std::uint64_t evicted_count);
 
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }

@@ -139,6 +139,16 @@ inline constexpr Duration kIndirectMinorityDelay = 6s;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
 
+// Detours.
+inline constexpr std::size_t kMaxDetourLength = 32;
+/// A border node of a failed part waits this long for each node of its detour before it builds it.
+inline constexpr Duration kDetourHopDelay = 10ms;
+inline constexpr Duration kDetourNoticeInterval = 800ms;
+/// Age of a detour at which the smaller parts move out. Until then a restarted daemon may end the split.
+inline constexpr Duration kEvictionDelay = 1s;
+/// A detour whose parts found no other slots in this time stays, as ordinary connectivity identities.
+inline constexpr Duration kDetourLifetime = 45s;
+
 // Connectivity identities.
 /// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.
 inline constexpr Duration kGrantPinTime = 1s;

@@ -1,0 +1,108 @@
+#include "migration/detour_builder.hpp"
+
+#include <fmt/format.h>
+
+namespace vento {
+namespace {
+
+/// Returns whether a peer among `neighbors` has no path of its own to the coordinator.
+bool has_dependent_peer(const RouteScope& routes, const std::vector<NeighborId>& neighbors) {
+  const auto candidates = routes.get_candidates(kAnchorDestination);
+  return std::ranges::any_of(routes.get_peers(), [&](const auto& peer) {
+    return peer.second.is_synchronized && contains(neighbors, peer.first) &&
+           std::ranges::find(candidates, peer.first, &Route::next_hop) == candidates.end();
+  });
+}
+
+}  // namespace
+
+DetourBuilder::DetourBuilder(const Services& services)
+    : context_(services.context), groups_(services.groups), relay_(services.relay) {
+  relay_.set_handler<DetourRequest>([this](const DetourRequest& request, const Path& return_path) {
+    handle_request(request, return_path);
+  });
+}
+
+void DetourBuilder::poll() {
+  send_requests();
+  send_notices();
+}
+
+void DetourBuilder::handle_request(const DetourRequest& request, const Path& return_path) {
+  const Membership* group = groups_.find_group(request.group);
+  if (group == nullptr || return_path.empty()) return;
+  if (request.path.empty()) {
+    if (return_path.size() > 1 && group->is_ready) send_request(*group, return_path);
+    return;
+  }
+  if (request.path.size() > 1) send_request(*group, request.path);
+  // The relay has attached this node. If it is ready already, it was a member before.
+  if (group->is_ready) return;
+  Detour& detour = detours_[group->id] = {group->handle, context_.now};
+  for (const auto& [neighbor, peer] : group->routes.get_peers()) {
+    if (groups_.get_summaries().at(neighbor).find_membership(group->id)->is_ready)
+      detour.member_neighbors.push_back(neighbor);
+  }
+  context_.log_event("detour", fmt::format("level {} group {:016x}", group->level, group->id));
+}
+
+void DetourBuilder::send_requests() {
+  std::map<GroupId, Instant> request_times;
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    const Route* route = find_outside_route(group);
+    if (route == nullptr) continue;
+    // Several border nodes may have a route. The shortest starts first, and the failure ends for the others.
+    const auto scheduled = request_times_.find(id);
+    Instant& request_time = request_times[id] =
+        scheduled != request_times_.end()
+            ? scheduled->second
+            : context_.now + context_.random.add_jitter(std::ssize(route->path) * kDetourHopDelay);
+    if (!context_.has_reached(request_time)) continue;
+    relay_.send_message(route->path, DetourRequest{id});
+    request_time = context_.schedule_pass(kRetryInterval);
+  }
+  request_times_ = std::move(request_times);
+}
+
+const Route* DetourBuilder::find_outside_route(const Membership& group) const {
+  if (!group.is_failed || !group.is_ready || group.view.is_closed ||
+      group.routes.list_routes(DestinationKind::kChild).empty())
+    return nullptr;
+  const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+  const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
+  const Route* route =
+      parent != nullptr ? parent->routes.find_route({DestinationKind::kChild, active->position}) : nullptr;
+  const bool is_usable = route != nullptr && route->value == group.id && route->path.size() > 1 &&
+                         route->path.size() <= kMaxDetourLength;
+  return is_usable && !group.routes.get_peers().contains(route->next_hop) ? route : nullptr;
+}
+
+void DetourBuilder::send_request(const Membership& group, const Path& path) {
+  relay_.send_message({path.front()}, DetourRequest{group.id, {path.begin() + 1, path.end()}},
+                      {.attach_group = group.id, .attach_level = static_cast<std::uint8_t>(group.level)});
+}
+
+void DetourBuilder::send_notices() {
+  std::erase_if(detours_, [&](const auto& entry) {
+    const Membership* group = groups_.find_group(entry.first);
+    return group == nullptr || group->handle != entry.second.handle || group->is_real ||
+           context_.now - entry.second.start_time > kDetourLifetime;
+  });
+  for (auto& [id, detour] : detours_) {
+    const Membership& group = *groups_.find_group(id);
+    const Route* coordinator = group.routes.find_coordinator();
+    if (coordinator == nullptr) continue;
+    const bool is_confirmed = has_dependent_peer(group.routes, detour.member_neighbors);
+    const bool has_changed = std::exchange(detour.is_confirmed, is_confirmed) != is_confirmed;
+    if (!has_changed && !context_.has_reached(detour.next_notice)) continue;
+    detour.next_notice = context_.schedule_pass(kDetourNoticeInterval);
+    const Ancestry ancestry = groups_.get_ancestry(context_.self);
+    const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
+    relay_.send_message(coordinator->path,
+                        DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
+                                     context_.now - detour.start_time, is_confirmed},
+                        {.coordinator_of = id});
+  }
+}
+
+}  // namespace vento

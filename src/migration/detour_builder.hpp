@@ -1,0 +1,79 @@
+// Reconnects the parts of a split group over a path outside it.
+//
+// A failed part advertises its group at kFailedGroupCost, so the parent's route to the group leads from there
+// to a better part. The nodes on that route, the detour, become connectivity identities. That
+// restores the group's routes and its quorum. They report to the coordinator, whose Evictor moves the smaller
+// parts out, and then they retire like any other identity.
+#pragma once
+
+#include <map>
+
+#include "group/services.hpp"
+
+namespace vento {
+
+/// Travels from a failed part to a member of another, and then back hop by hop, attaching each node to
+/// `group`. In that direction, a node has the routes of the working part before it attracts that part's
+/// traffic.
+struct DetourRequest {
+  static constexpr MessageType kType = MessageType::kDetourRequest;
+
+  GroupId group = 0;
+  /// On the way back, from the receiver to the failed part; otherwise empty.
+  Path path;
+
+  [[nodiscard]] bool is_valid() const { return path.size() <= kMaxDetourLength; }
+  [[nodiscard]] std::uint64_t get_subject() const { return group; }
+  VENTO_FIELDS(group, path)
+};
+
+/// Tells the coordinator of `group` that the sender is on a detour.
+struct DetourNotice {
+  static constexpr MessageType kType = MessageType::kDetourNotice;
+
+  GroupId group = 0;
+  /// The sender's own group of the same level, or 0 if that does not work.
+  GroupId destination = 0;
+  /// For how long the sender has been on the detour.
+  Duration age{};
+  /// A neighbor that was a member before the detour routes to the coordinator through the sender, so its part
+  /// has detected the split.
+  bool is_confirmed = false;
+
+  [[nodiscard]] bool is_valid() const { return age >= Duration{} && age <= kDetourLifetime; }
+  [[nodiscard]] std::uint64_t get_subject() const { return group; }
+  VENTO_FIELDS(group, destination, age, is_confirmed)
+};
+
+class DetourBuilder {
+ public:
+  explicit DetourBuilder(const Services& services);
+  void poll();
+
+ private:
+  /// A membership that this node has because it is on a detour.
+  struct Detour {
+    std::uint32_t handle = 0;
+    Instant start_time{};
+    /// The neighbors that were members before the detour.
+    std::vector<NeighborId> member_neighbors;
+    bool is_confirmed = false;
+    Instant next_notice{};
+  };
+
+  void handle_request(const DetourRequest& request, const Path& return_path);
+  void send_requests();
+  void send_notices();
+  void send_request(const Membership& group, const Path& path);
+  /// Returns the route to another part of the failed `group` if it leaves the group at this node, or null.
+  [[nodiscard]] const Route* find_outside_route(const Membership& group) const;
+
+  Context& context_;
+  GroupSet& groups_;
+  Relay& relay_;
+  /// When to send the next request, for each group that has an outside route.
+  std::map<GroupId, Instant> request_times_;
+  std::map<GroupId, Detour> detours_;
+};
+
+}  // namespace vento

@@ -1,0 +1,62 @@
+// Split repair in a ring, where every split group has an outside path.
+#include <gtest/gtest.h>
+
+#include "sim/simulation.hpp"
+
+namespace vento::sim {
+namespace {
+
+constexpr NodeIndex kNodeCount = 20;
+
+RunInput build_ring() {
+  RunInput input{{}, {.group_sizes = {12, 8, 8, 8, 8, 8}}};
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    input.scenario.nodes.push_back({node});
+    input.scenario.links.push_back({node, (node + 1) % kNodeCount});
+  }
+  return input;
+}
+
+GroupId get_group(Mesh& mesh, NodeIndex node) {
+  return mesh.get_host(node).get_node()->get_status().locators.at(0).group_ids.front();
+}
+
+/// Returns the nodes in the level-1 group of `node` that follow each other from there at intervals of `step`.
+std::vector<NodeIndex> list_part(Mesh& mesh, NodeIndex node, NodeIndex step) {
+  std::vector<NodeIndex> part;
+  for (const GroupId group = get_group(mesh, node); get_group(mesh, node) == group;
+       node = (node + step) % kNodeCount)
+    part.push_back(node);
+  return part;
+}
+
+TEST(SplitRepair, ASilentCutRenumbersOnlyTheSmallerPartAndLeavesNoDetour) {
+  int split_count = 0;
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    SCOPED_TRACE(node);
+    const RunInput input = build_ring();
+    Mesh mesh(input);
+    mesh.start_hosts();
+    mesh.get_scheduler().run_until(20s);
+    const GroupId group = get_group(mesh, node);
+    auto smaller_part = list_part(mesh, node, kNodeCount - 1);
+    auto larger_part = list_part(mesh, (node + 1) % kNodeCount, 1);
+    if (get_group(mesh, larger_part.front()) != group || smaller_part.size() == larger_part.size()) continue;
+    if (smaller_part.size() > larger_part.size()) std::swap(smaller_part, larger_part);
+    ++split_count;
+
+    mesh.apply_operation({.kind = OperationKind::kLinkCut, .links = {{node, node}}});
+    mesh.get_scheduler().run_until(60s);
+    for (const NodeIndex member : larger_part) EXPECT_EQ(get_group(mesh, member), group);
+    for (const NodeIndex member : smaller_part) EXPECT_NE(get_group(mesh, member), group);
+    for (NodeIndex member = 0; member < kNodeCount; ++member) {
+      const NodeStatus status = mesh.get_host(member).get_node()->get_status();
+      for (const IdentityStatus& identity : status.connectivity_identities)
+        EXPECT_EQ(std::ranges::count(identity.group_ids, group), 0) << member;
+    }
+  }
+  EXPECT_GT(split_count, 10);
+}
+
+}  // namespace
+}  // namespace vento::sim
