@@ -60,6 +60,7 @@ class Checker::Components {
   }
 
   std::string describe_unsettled_state() { return convergence_.describe_unsettled_state(); }
+  [[nodiscard]] const Verdicts& get_verdicts() const { return verdicts_; }
   [[nodiscard]] const MeshState& get_mesh() const { return mesh_; }
 
   Report finish_run() {
@@ -321,6 +322,12 @@ void Checker::add_entry(const RecordEntry& entry) { components_->add_entry(entry
 Progress Checker::get_progress() { return components_->get_progress(); }
 std::string Checker::describe_unsettled_state() { return components_->describe_unsettled_state(); }
 Report Checker::finish_run() { return components_->finish_run(); }
+
+Report Checker::get_verdicts() const {
+  Report report;
+  components_->get_verdicts().write_report(report);
+  return report;
+}
 
 Walk Checker::walk_routes(NodeIndex source, const Ipv6Address& destination) const {
   const auto address = PrefixKey::from_address(destination);

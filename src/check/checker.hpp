@@ -38,6 +38,8 @@ class Checker {
 
   /// Incremental: cheap enough to call after every step.
   Progress get_progress();
+  /// Returns the fields `passed`, `promises` and `end_conditions` of the report so far.
+  [[nodiscard]] Report get_verdicts() const;
 
   /// Follows the current kernel routes from `source`.
   [[nodiscard]] Walk walk_routes(NodeIndex source, const Ipv6Address& destination) const;
