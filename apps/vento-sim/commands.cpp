@@ -19,6 +19,7 @@ void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.max_expiry_delay = overrides.max_expiry_delay.value_or(settings.max_expiry_delay);
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
   settings.configures_rates = overrides.configures_rates;
+  settings.thread_count = overrides.thread_count;
   if (overrides.lease_seconds) settings.lease_duration = 1s * *overrides.lease_seconds;
   if (overrides.group_sizes.size() > kTopLevel) {
     throw InputError(fmt::format("--group-sizes: expected 1 to {} sizes, got {}", kTopLevel,
@@ -48,7 +49,8 @@ bool publish_report(const Report& report, std::optional<OutputFile>& report_file
   return report.at("passed");
 }
 
-void add_debug_output(const RunOptions& options, Mesh& mesh) {
+Report run_with_debug_output(const DebugOptions& options, Simulation& simulation) {
+  Mesh& mesh = simulation.get_mesh();
   // Every line is flushed, so that the output is complete up to a crash.
   if (options.prints_trace || options.trace_filter.includes_routes) {
     mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
@@ -60,6 +62,9 @@ void add_debug_output(const RunOptions& options, Mesh& mesh) {
       std::cout << format_state_dump(mesh, options.trace_filter.node_ids) << std::flush;
     });
   }
+  Report report = simulation.run_scenario();
+  if (options.dumps_at_end) std::cout << format_state_dump(mesh, options.trace_filter.node_ids);
+  return report;
 }
 
 /// Prints the progress, and applies the next line of standard input if there is one.
@@ -107,7 +112,6 @@ bool execute_run(const RunOptions& options) {
     html_report.emplace(mesh.get_scenario());
     mesh.get_recorder().add_observer([&](const RecordEntry& entry) { html_report->add_entry(entry); });
   }
-  add_debug_output(options, mesh);
   if (options.is_interactive) {
     simulation.set_end_handler([&, index = ScenarioIndex(mesh.get_scenario())] {
       if (record_file) record_file->get_stream().flush();
@@ -115,8 +119,7 @@ bool execute_run(const RunOptions& options) {
     });
   }
 
-  const Report report = simulation.run_scenario();
-  if (options.dumps_at_end) std::cout << format_state_dump(mesh, options.trace_filter.node_ids);
+  const Report report = run_with_debug_output(options.debug, simulation);
   if (record_file) record_file->close_file();
   if (html_report) html_report->write_page(options.html_path, report);
   return publish_report(report, report_file);
@@ -127,7 +130,11 @@ bool execute_age(const AgeOptions& options) {
   apply_overrides(options.overrides, settings);
   std::optional<OutputFile> report_file = open_optional_file(options.report_path);
   OutputFile series_file(options.series_path);
-  const Report report = run_ageing(options.churn, settings, series_file.get_stream());
+  Random random(settings.seed);
+  ChurnSchedule schedule = generate_churn(options.churn, random);
+  Simulation simulation({std::move(schedule.scenario), settings});
+  observe_ageing(simulation, std::move(schedule.day_end_times), series_file.get_stream(), std::cout);
+  const Report report = run_with_debug_output(options.debug, simulation);
   series_file.close_file();
   return publish_report(report, report_file);
 }

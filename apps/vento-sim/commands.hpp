@@ -14,6 +14,16 @@ struct SettingOverrides {
   std::optional<Duration> max_expiry_delay;
   std::optional<Duration> settle_timeout;
   bool configures_rates = false;
+  std::uint32_t thread_count = 1;
+};
+
+struct DebugOptions {
+  bool prints_trace = false;
+  /// Its `node_ids` also select the nodes of a state dump.
+  TraceFilter trace_filter;
+  /// Since the daemons were started, like the times in the trace.
+  std::vector<double> dump_times_s;
+  bool dumps_at_end = false;
 };
 
 struct RunOptions {
@@ -23,12 +33,7 @@ struct RunOptions {
   std::string report_path;
   std::string record_path;
   std::string html_path;
-  bool prints_trace = false;
-  /// Its `node_ids` also select the nodes of a state dump.
-  TraceFilter trace_filter;
-  /// Since the daemons were started, like the times in the trace.
-  std::vector<double> dump_times_s;
-  bool dumps_at_end = false;
+  DebugOptions debug;
   bool is_interactive = false;
 };
 
@@ -36,6 +41,7 @@ struct AgeOptions {
   ChurnOptions churn;
   SettingOverrides overrides;
   std::uint32_t idle_interval_scale = 20;
+  DebugOptions debug;
   std::string series_path;
   std::string report_path;
 };

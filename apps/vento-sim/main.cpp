@@ -63,6 +63,8 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                      "Fail if the cold start takes longer (default 120)");
   command.add_flag("--configure-rates", overrides.configures_rates,
                    "Tell each daemon the rates of its links");
+  add_integer_option(command, "--threads", overrides.thread_count, 1, 64,
+                     "Threads that run the nodes (default 1)");
 }
 
 CLI::Option* add_shape_option(CLI::App& command, Shape& shape) {
@@ -88,14 +90,7 @@ void add_graph_options(CLI::App& command, GraphOptions& graph) {
       ->excludes(nodes);
 }
 
-void add_run_options(CLI::App& command, RunOptions& options) {
-  add_file_option(command, "SCENARIO", options.scenario_path, "Scenario file")->required();
-  add_file_option(command, "--report", options.report_path, "Write the report as JSON");
-  add_file_option(command, "--record", options.record_path, "Write the run record as JSON Lines");
-  add_file_option(command, "--html", options.html_path, "Write a page that replays the run");
-  add_setting_options(command, options.overrides);
-  command.add_flag("--interactive", options.is_interactive,
-                   "When the scenario ends, read further events and a later end from standard input");
+void add_debug_options(CLI::App& command, DebugOptions& options) {
   command.add_flag("--trace", options.prints_trace,
                    "Print operations, events, and locator and identity changes");
   command.add_flag("--trace-routes", options.trace_filter.includes_routes,
@@ -112,6 +107,17 @@ void add_run_options(CLI::App& command, RunOptions& options) {
                   "Limit the trace and the dumps to these node IDs")
       ->delimiter(',')
       ->allow_extra_args(false);
+}
+
+void add_run_options(CLI::App& command, RunOptions& options) {
+  add_file_option(command, "SCENARIO", options.scenario_path, "Scenario file")->required();
+  add_file_option(command, "--report", options.report_path, "Write the report as JSON");
+  add_file_option(command, "--record", options.record_path, "Write the run record as JSON Lines");
+  add_file_option(command, "--html", options.html_path, "Write a page that replays the run");
+  add_setting_options(command, options.overrides);
+  command.add_flag("--interactive", options.is_interactive,
+                   "When the scenario ends, read further events and a later end from standard input");
+  add_debug_options(command, options.debug);
 }
 
 void add_island_options(CLI::App& command, GeneratorOptions& options) {
@@ -178,15 +184,22 @@ void add_age_options(CLI::App& command, AgeOptions& options) {
   add_file_option(command, "--output", options.series_path, "Write one CSV row per day")->required();
   add_file_option(command, "--report", options.report_path, "Write the report as JSON");
   add_graph_options(command, options.churn.graph);
+  add_debug_options(command, options.debug);
   add_setting_options(command, options.overrides);
   add_seconds_option(command, "--event-interval-s", options.churn.event_interval,
-                     "Simulated time between two joins or departures (default 0.25)");
+                     "Simulated time between two joins or departures (default 0.025)");
+  add_seconds_option(command, "--day-end-delay-s", options.churn.day_end_delay,
+                     "Simulated time after the last event of a day (default 31)");
+  command.add_flag("--fragmenting-splits", options.churn.has_fragmenting_splits,
+                   "Split into hundreds of parts instead of two");
   command.option_defaults()->always_capture_default();
   add_integer_option(command, "--days", options.churn.day_count, 1, 36500, "Number of days");
   add_integer_option(command, "--joins-per-day", options.churn.daily_join_count, 0, 1000,
                      "Joins, and as many departures, on each day");
   add_integer_option(command, "--split-interval-days", options.churn.split_interval_days, 1, 36500,
                      "Days between two splits, each followed by a merge");
+  command.add_option("--link-delay-ms", options.churn.link_delay_ms, "Least delay of a link")
+      ->check(create_range_validator(0.0, 1e4));
   add_integer_option(command, "--idle-interval-scale", options.idle_interval_scale, 1, 1000,
                      "Factor on the idle keepalive and hello intervals");
 }

@@ -12,7 +12,8 @@ using enum OperationKind;
 
 /// Both the length of a split and the time left for the merge after it.
 constexpr Duration kSplitDuration = 65s;
-constexpr Duration kDayEndDelay = 5s;
+/// From a graceful stop to the power loss.
+constexpr Duration kShutdownDuration = 125ms;
 constexpr std::size_t kRunningNodesPerVacantSite = 10;
 
 /// Tracks which sites have a running node, and keeps those connected.
@@ -51,7 +52,34 @@ class Occupancy {
     }
   }
 
+  /// Returns a connected region of about as many sites as `sites`, whose complement is connected too. It has
+  /// the first of `sites` and everything that their removal cuts off.
+  [[nodiscard]] NodeList find_separable_region(NodeList sites) const {
+    const std::size_t max_size = sites.size();
+    std::erase_if(sites, [&](NodeIndex site) { return !is_running(site); });
+    while (true) {
+      NodeList region = find_largest_part(find_largest_part(sites));
+      if (region.size() <= max_size || sites.size() <= 1) return region;
+      sites.resize(sites.size() * 9 / 10);
+    }
+  }
+
  private:
+  /// Returns the running sites of the largest connected part outside `region`.
+  [[nodiscard]] NodeList find_largest_part(const NodeList& region) const {
+    AdjacencyLists remaining = running_adjacency_;
+    for (const NodeIndex site : region) remaining[site].clear();
+    NodeList largest_part;
+    for (NodeIndex start = 0; start < remaining.size(); ++start) {
+      if (remaining[start].empty()) continue;
+      NodeList part = search_breadth_first(remaining, start).order;
+      std::erase_if(part, [&](NodeIndex site) { return remaining[site].empty(); });
+      for (const NodeIndex site : part) remaining[site].clear();
+      if (part.size() > largest_part.size()) largest_part = std::move(part);
+    }
+    return largest_part;
+  }
+
   [[nodiscard]] NodeList list_running_neighbors(NodeIndex site) const {
     NodeList neighbors = adjacency_[site];
     std::erase_if(neighbors, [&](NodeIndex neighbor) { return !is_running(neighbor); });
@@ -90,16 +118,22 @@ ChurnSchedule generate_churn(const ChurnOptions& options, Random& random) {
   };
   for (NodeIndex site = 0; site < scenario.nodes.size(); ++site)
     scenario.nodes[site].up = occupancy.is_running(site);
-  for (ScenarioLink& link : scenario.links) link.up = has_running_ends(link);
+  for (ScenarioLink& link : scenario.links) {
+    link.up = has_running_ends(link);
+    link.delay_ms = std::max(link.delay_ms, options.link_delay_ms);
+  }
 
   // Every change toggles the carrier, so its detection does not depend on the idle keepalive interval.
   Duration at{};
+  std::vector<Duration> start_times(scenario.nodes.size());
   for (std::uint32_t day = 1; day <= options.day_count; ++day) {
+    at += kShutdownDuration;
     for (std::uint32_t index = 0; index < options.daily_join_count; ++index) {
       const NodeList departing{occupancy.draw_departure()};
       at += options.event_interval;
       if (draw_chance(random, 50))
-        add_node_event(scenario, at - options.event_interval / 2, kStop, departing);
+        add_node_event(scenario, std::max(at - kShutdownDuration, start_times[departing.front()]), kStop,
+                       departing);
       add_node_event(scenario, at, kPowerOff, departing);
       add_link_event(scenario, at, kLinkDown, find_boundary_links(scenario, departing));
 
@@ -108,17 +142,20 @@ ChurnSchedule generate_churn(const ChurnOptions& options, Random& random) {
       add_node_event(scenario, at, kWipeState, joining);
       add_link_event(scenario, at, kLinkUp, find_live_boundary(joining));
       add_node_event(scenario, at, kStart, joining);
+      start_times[joining.front()] = at;
     }
     if (day % options.split_interval_days == 0) {
       const std::size_t region_size =
           draw_between(random, scenario.nodes.size() / 20, scenario.nodes.size() / 3);
-      const LinkList boundary = find_live_boundary(
-          find_peripheral_region(scenario, random.draw_below(scenario.nodes.size()), region_size));
+      NodeList region =
+          find_peripheral_region(scenario, random.draw_below(scenario.nodes.size()), region_size);
+      if (!options.has_fragmenting_splits) region = occupancy.find_separable_region(region);
+      const LinkList boundary = find_live_boundary(region);
       add_link_event(scenario, at += options.event_interval, kLinkDown, boundary);
       add_link_event(scenario, at += kSplitDuration, kLinkUp, boundary);
       at += kSplitDuration;
     }
-    schedule.day_end_times.push_back(at += kDayEndDelay);
+    schedule.day_end_times.push_back(at += options.day_end_delay);
   }
   scenario.duration = at + kStableTail;
   return schedule;

@@ -13,7 +13,15 @@ struct ChurnOptions {
   std::uint32_t daily_join_count = 40;
   std::uint32_t split_interval_days = 15;
   /// Simulated time between two joins or departures.
-  Duration event_interval = 250ms;
+  Duration event_interval = 25ms;
+  /// Simulated time after the last event of a day. It exceeds the 30 s in which routes must converge.
+  Duration day_end_delay = 31s;
+  /// A split cuts every link around a region, which also isolates hundreds of small parts. Otherwise these
+  /// stay with the region. Off because of its CPU time; turn it on to stress repairs
+  /// (journal/scaling-and-ageing.md).
+  bool has_fragmenting_splits = false;
+  /// Of every link. It is also the lookahead of a run on several threads.
+  double link_delay_ms = 2;
 };
 
 struct ChurnSchedule {

@@ -131,5 +131,25 @@ TEST(Churn, KeepsTheNodeCountAndStrandsNoNode) {
   EXPECT_EQ(schedule.day_end_times.size(), 4U);
 }
 
+TEST(Churn, SplitLeavesTwoConnectedParts) {
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    Random random(seed);
+    Scenario scenario =
+        generate_churn(
+            {.graph = {.node_count = 200}, .day_count = 1, .daily_join_count = 0, .split_interval_days = 1},
+            random)
+            .scenario;
+    const LinkList& boundary = scenario.events.at(0).operation.links;
+    const ScenarioLink cut_link = scenario.links[boundary.front().link];
+    for (const DirectedLink& link : boundary) scenario.links[link.link].up = false;
+    std::erase_if(scenario.links, [](const ScenarioLink& link) { return !link.up; });
+    const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+    EXPECT_EQ(search_breadth_first(adjacency, cut_link.source).order.size() +
+                  search_breadth_first(adjacency, cut_link.target).order.size(),
+              200U)
+        << seed;
+  }
+}
+
 }  // namespace
 }  // namespace vento::sim

@@ -1,13 +1,13 @@
 #include "sim/ageing.hpp"
 
 #include <fmt/format.h>
-#include <malloc.h>
+#include <jemalloc/jemalloc.h>
 
 #include <bitset>
 #include <map>
+#include <set>
 
 #include "scenario/json_field.hpp"
-#include "sim/simulation.hpp"
 
 namespace vento::sim {
 namespace {
@@ -51,48 +51,81 @@ AddressSpaceUsage measure_address_space(const Mesh& mesh) {
   return usage;
 }
 
+std::size_t get_allocated_byte_count() {
+  // A write to `epoch` refreshes the statistics.
+  std::uint64_t epoch = 0;
+  std::size_t byte_count = 0;
+  std::size_t size = sizeof byte_count;
+  if (mallctl("epoch", nullptr, nullptr, &epoch, sizeof epoch) != 0 ||
+      mallctl("stats.allocated", &byte_count, &size, nullptr, 0) != 0) {
+    throw std::runtime_error("jemalloc does not report stats.allocated");
+  }
+  return byte_count;
+}
+
+std::vector<std::string> list_violations(const Checker& checker) {
+  std::vector<std::string> lines;
+  const Report verdicts = checker.get_verdicts();
+  for (const auto& [promise, verdict] : verdicts.at("promises").items()) {
+    for (const Report& violation : verdict.at("violations")) {
+      lines.push_back(fmt::format("{} violated at t={:.6f} s: {}", promise, violation.at("t").get<double>(),
+                                  violation.at("message").get<std::string>()));
+    }
+  }
+  return lines;
+}
+
 constexpr std::string_view kHeader =
     "day,simulated_s,node_count,unaddressed_count,network_count,level_count,level_1_group_count,"
-    "route_count_mean,route_count_max,connectivity_identity_count,orphaned_slot_count,heap_kib_per_node,"
-    "violation_count\n";
+    "route_count_mean,route_count_max,kernel_route_count_mean,"
+    "connectivity_identity_count,orphaned_slot_count,heap_kib_per_node,"
+    "packet_count,violation_count\n";
 
 std::string format_row(Simulation& simulation, std::size_t day) {
-  const Mesh& mesh = simulation.get_mesh();
+  Mesh& mesh = simulation.get_mesh();
   std::size_t route_count = 0;
+  std::size_t kernel_route_count = 0;
   std::size_t max_route_count = 0;
   for (const Host& host : mesh.get_hosts()) {
-    const std::size_t count = std::ranges::count_if(
-        host.get_kernel().get_routes(), [](const KernelRoute& route) { return route.interface_index != 0; });
+    if (!host.is_running()) continue;
+    const auto has_next_hop = [](const KernelRoute& route) { return route.interface_index != 0; };
+    kernel_route_count += std::ranges::count_if(host.get_kernel().get_routes(), has_next_hop);
+    const std::size_t count =
+        std::ranges::count_if(host.get_node()->get_routes(), has_next_hop, &RouteStatus::route);
     route_count += count;
     max_route_count = std::max(max_route_count, count);
   }
   const AddressSpaceUsage usage = measure_address_space(mesh);
   const Progress& progress = simulation.get_progress();
   const auto node_count = static_cast<double>(progress.running_count);
-  const struct mallinfo2 heap = mallinfo2();
-  return fmt::format("{},{:.1f},{},{},{},{},{},{:.2f},{},{},{},{:.2f},{}\n", day, to_seconds(mesh.get_time()),
-                     progress.running_count, progress.unaddressed_count, progress.network_count,
-                     usage.level_count, usage.level_1_group_count, route_count / node_count, max_route_count,
-                     progress.identity_count, usage.orphaned_slot_count,
-                     (heap.uordblks + heap.hblkhd) / node_count / 1024, progress.violation_count);
+  return fmt::format(
+      "{},{:.1f},{},{},{},{},{},{:.2f},{},{:.2f},{},{},{:.2f},{},{}\n", day, to_seconds(mesh.get_time()),
+      progress.running_count, progress.unaddressed_count, progress.network_count, usage.level_count,
+      usage.level_1_group_count, route_count / node_count, max_route_count, kernel_route_count / node_count,
+      progress.identity_count, usage.orphaned_slot_count, get_allocated_byte_count() / node_count / 1024,
+      mesh.get_network().get_totals().packet_count, progress.violation_count);
 }
 
 }  // namespace
 
-Report run_ageing(const ChurnOptions& options, const Settings& settings, std::ostream& series) {
-  Random random(settings.seed);
-  ChurnSchedule schedule = generate_churn(options, random);
-  Simulation simulation({std::move(schedule.scenario), settings});
+void observe_ageing(Simulation& simulation, std::vector<Duration> day_end_times, std::ostream& series,
+                    std::ostream& log) {
   series << kHeader;
-  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
-    if (!std::holds_alternative<TimeZeroEntry>(entry.body)) return;
-    for (std::size_t day = 1; day <= schedule.day_end_times.size(); ++day) {
-      simulation.get_mesh().get_scheduler().schedule_action(
-          entry.time + schedule.day_end_times[day - 1],
-          [&, day] { series << format_row(simulation, day) << std::flush; });
-    }
-  });
-  return simulation.run_scenario();
+  const auto printed_lines = std::make_shared<std::set<std::string>>();
+  simulation.get_mesh().get_recorder().add_observer(
+      [&, printed_lines, times = std::move(day_end_times)](const RecordEntry& entry) {
+        if (!std::holds_alternative<TimeZeroEntry>(entry.body)) return;
+        for (std::size_t day = 1; day <= times.size(); ++day) {
+          simulation.get_mesh().get_scheduler().schedule_action(
+              entry.time + times[day - 1], [&, printed_lines, day] {
+                series << format_row(simulation, day) << std::flush;
+                for (const std::string& line : list_violations(simulation.get_checker())) {
+                  if (printed_lines->insert(line).second)
+                    log << fmt::format("day {}: {}\n", day, line) << std::flush;
+                }
+              });
+        }
+      });
 }
 
 }  // namespace vento::sim

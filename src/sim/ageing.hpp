@@ -1,15 +1,15 @@
-// Runs years of churn and samples the quantities that must level off.
+// Samples the quantities that must level off during years of churn.
 #pragma once
 
 #include <ostream>
 
-#include "check/checker.hpp"
-#include "generate/churn.hpp"
-#include "sim/settings.hpp"
+#include "sim/simulation.hpp"
 
 namespace vento::sim {
 
-/// Writes a CSV header and one row per day to `series`. docs/simulator.md defines the columns.
-Report run_ageing(const ChurnOptions& options, const Settings& settings, std::ostream& series);
+/// Writes a CSV header to `series`. At each of `day_end_times`, which count from time 0, the run then writes
+/// a row there and the new violations to `log`. docs/simulator.md defines the columns.
+void observe_ageing(Simulation& simulation, std::vector<Duration> day_end_times, std::ostream& series,
+                    std::ostream& log);
 
 }  // namespace vento::sim

@@ -27,7 +27,7 @@ struct CoreCall {
 };
 
 CoreCall& get_current_call() {
-  static constinit CoreCall call;
+  thread_local constinit CoreCall call;
   return call;
 }
 

@@ -1,4 +1,4 @@
-// All hosts and links of a scenario on one event queue.
+// All hosts and links of a scenario.
 #pragma once
 
 #include <deque>
@@ -19,19 +19,19 @@ class Mesh {
   void start_hosts();
   /// Records `operation` and applies it.
   void apply_operation(const Operation& operation);
+  void run_until(Duration time) { executor_.run_until(time); }
 
   [[nodiscard]] const Scenario& get_scenario() const { return input_.scenario; }
-  [[nodiscard]] Duration get_time() const { return scheduler_.get_time(); }
-  [[nodiscard]] Scheduler& get_scheduler() { return scheduler_; }
-  [[nodiscard]] Recorder& get_recorder() { return recorder_; }
+  [[nodiscard]] Duration get_time() const { return executor_.get_time(); }
+  [[nodiscard]] Scheduler& get_scheduler() { return executor_.get_main_scheduler(); }
+  [[nodiscard]] Recorder& get_recorder() { return executor_.get_main_recorder(); }
   [[nodiscard]] ModelNetwork& get_network() { return network_; }
   [[nodiscard]] Host& get_host(NodeIndex node) { return hosts_[node]; }
   [[nodiscard]] const std::deque<Host>& get_hosts() const { return hosts_; }
 
  private:
   const RunInput& input_;
-  Scheduler scheduler_;
-  Recorder recorder_{scheduler_};
+  Executor executor_;
   ModelNetwork network_;
   /// A deque, because timers and the network hold pointers to hosts.
   std::deque<Host> hosts_;

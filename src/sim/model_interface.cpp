@@ -6,6 +6,10 @@
 
 namespace vento::sim {
 
+Duration ModelInterface::get_latency(const ScenarioLink& link) {
+  return kBaseLatency + Duration(std::llround(link.delay_ms * 1000));
+}
+
 void ModelInterface::apply_operation(OperationKind kind) {
   if (kind != OperationKind::kLinkCut) has_carrier_ = kind == OperationKind::kLinkUp;
   if (kind != OperationKind::kLinkDown) is_cut_ = kind == OperationKind::kLinkCut;
@@ -30,7 +34,7 @@ ModelInterface::ArrivalTimes ModelInterface::transmit_frame(Duration now, std::s
       (is_multicast && draw_chance(random_, link_.multicast_loss_percent))) {
     return {};
   }
-  const Duration delay = kBaseLatency + Duration(std::llround(link_.delay_ms * 1000));
+  const Duration delay = get_latency(link_);
   const Duration arrival = *sent_at + delay;
   const auto draw_late_arrival = [&] {
     return arrival + Duration(random_.draw_below((kMaxReorderDelay + delay).count()));

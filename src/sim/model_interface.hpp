@@ -23,6 +23,8 @@ class ModelInterface {
   ModelInterface(const ScenarioLink& link, const Random& random)
       : link_(link), has_carrier_(link.up), random_(random) {}
 
+  /// Returns the least time that a frame takes on `link`.
+  static Duration get_latency(const ScenarioLink& link);
   [[nodiscard]] double get_rate_kbit() const { return link_.rate_kbit; }
   [[nodiscard]] bool has_carrier() const { return has_carrier_; }
   [[nodiscard]] bool is_delivering() const { return has_carrier_ && !is_cut_; }

@@ -14,9 +14,8 @@ Ipv6Address get_link_local_address(NodeIndex node) {
   return address;
 }
 
-ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Scheduler& scheduler,
-                           const Recorder& recorder)
-    : scenario_(scenario), scheduler_(scheduler), recorder_(recorder), endpoints_(scenario.nodes.size()) {
+ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executor& executor)
+    : scenario_(scenario), executor_(executor), endpoints_(scenario.nodes.size()) {
   for (LinkIndex link_index = 0; link_index < scenario.links.size(); ++link_index) {
     const ScenarioLink& link = scenario.links[link_index];
     const auto add_port = [&](NodeIndex node, NodeIndex peer, InterfaceIndex peer_interface_index) {
@@ -41,24 +40,35 @@ void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
   Port& port = get_port(sender, packet.interface_index);
   if (!port.interface.has_carrier()) return;
   const std::size_t byte_count = packet.payload.size() + kPacketOverhead;
-  ++totals_.packet_count;
-  totals_.byte_count += byte_count;
+  ++endpoints_[sender].totals.packet_count;
+  endpoints_[sender].totals.byte_count += byte_count;
   if (scenario_.links[port.link].rate_kbit > 0)
-    recorder_.record_entry(ControlEntry{sender, port.link, byte_count});
+    executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
 
   const bool is_multicast = packet.destination == kLinkMulticastGroup;
-  const auto arrivals = port.interface.transmit_frame(scheduler_.get_time(), byte_count, is_multicast);
+  const auto arrivals =
+      port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
   if (arrivals.empty() || (!is_multicast && packet.destination != get_link_local_address(port.peer))) return;
   if (arrivals.size() > 1) schedule_delivery(arrivals.back(), sender, port, packet.payload);
   schedule_delivery(arrivals.front(), sender, port, std::move(packet.payload));
 }
 
 void ModelNetwork::schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload) {
-  scheduler_.schedule_action(time, [this, sender, &port, payload = std::move(payload)]() mutable {
-    if (!port.interface.is_delivering()) return;
-    endpoints_[port.peer].listener->handle_packet({port.peer_interface_index, get_link_local_address(sender),
-                                                   std::move(payload), scheduler_.get_time()});
-  });
+  executor_.schedule_arrival(
+      sender, port.peer, time, [this, time, sender, &port, payload = std::move(payload)]() mutable {
+        if (!port.interface.is_delivering()) return;
+        endpoints_[port.peer].listener->handle_packet(
+            {port.peer_interface_index, get_link_local_address(sender), std::move(payload), time});
+      });
+}
+
+ControlTotals ModelNetwork::get_totals() const {
+  ControlTotals totals;
+  for (const Endpoint& endpoint : endpoints_) {
+    totals.packet_count += endpoint.totals.packet_count;
+    totals.byte_count += endpoint.totals.byte_count;
+  }
+  return totals;
 }
 
 void ModelNetwork::apply_operation(const Operation& operation) {

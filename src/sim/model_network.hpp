@@ -2,8 +2,8 @@
 #pragma once
 
 #include "link/link_types.hpp"
+#include "sim/executor.hpp"
 #include "sim/model_interface.hpp"
-#include "sim/recorder.hpp"
 
 namespace vento::sim {
 
@@ -36,7 +36,7 @@ class NetworkListener {
 
 class ModelNetwork {
  public:
-  ModelNetwork(const Scenario& scenario, std::uint64_t seed, Scheduler& scheduler, const Recorder& recorder);
+  ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executor& executor);
 
   /// Every node needs a listener before the first packet or operation.
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
@@ -50,22 +50,21 @@ class ModelNetwork {
   [[nodiscard]] Port& get_port(NodeIndex node, InterfaceIndex index) {
     return endpoints_[node].ports.at(index - 1);
   }
-  [[nodiscard]] const ControlTotals& get_totals() const { return totals_; }
+  [[nodiscard]] ControlTotals get_totals() const;
 
  private:
   struct Endpoint {
     NetworkListener* listener = nullptr;
     std::vector<Port> ports;
+    ControlTotals totals;
   };
 
   void schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload);
   void apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind);
 
   const Scenario& scenario_;
-  Scheduler& scheduler_;
-  const Recorder& recorder_;
+  Executor& executor_;
   std::vector<Endpoint> endpoints_;
-  ControlTotals totals_;
 };
 
 Ipv6Address get_link_local_address(NodeIndex node);

@@ -128,9 +128,8 @@ struct CountingListener : NetworkListener {
 
 TEST(ModelNetwork, AppliesLinkOperationsPerDirection) {
   const Scenario scenario{.nodes = {{0}, {1}}, .links = {{0, 1}}};
-  Scheduler scheduler;
-  const Recorder recorder(scheduler);
-  ModelNetwork network(scenario, 1, scheduler, recorder);
+  Executor executor(1, 1ms);
+  ModelNetwork network(scenario, 1, executor);
   // Returns the packets that nodes 0 and 1 receive, and the carrier changes of both.
   const auto exchange_packets_after = [&](OperationKind kind, bool one_way) {
     std::array<CountingListener, 2> listeners;
@@ -138,7 +137,7 @@ TEST(ModelNetwork, AppliesLinkOperationsPerDirection) {
     network.apply_operation({kind, {}, {{0, 1}}, one_way});
     for (const NodeIndex node : {0, 1})
       network.send_packet(node, {1, get_link_local_address(1 - node), {42}});
-    scheduler.run_until(scheduler.get_time() + 1s);
+    executor.run_until(executor.get_time() + 1s);
     return std::array{listeners[0].packet_count, listeners[1].packet_count,
                       listeners[0].carrier_change_count + listeners[1].carrier_change_count};
   };

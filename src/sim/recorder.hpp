@@ -14,8 +14,9 @@ class Recorder {
 
   void add_observer(Observer observer) { observers_.push_back(std::move(observer)); }
 
-  void record_entry(EntryBody body) const {
-    const RecordEntry entry{scheduler_.get_time(), std::move(body)};
+  void record_entry(EntryBody body) const { publish_entry({scheduler_.get_time(), std::move(body)}); }
+
+  void publish_entry(const RecordEntry& entry) const {
     for (const Observer& observer : observers_) observer(entry);
   }
 

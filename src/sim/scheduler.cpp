@@ -39,7 +39,7 @@ void Scheduler::run_until(Duration time) {
     now_ = entry.time;
     action();
   }
-  now_ = std::max(now_, time);
+  advance_time(time);
 }
 
 void Timer::set_deadline(Duration deadline) {

@@ -22,6 +22,12 @@ class Scheduler {
   void schedule_periodic_action(Duration time, Duration interval, Action action);
   /// Runs all actions up to and including `time`.
   void run_until(Duration time);
+  /// Returns Duration::max() if the queue is empty.
+  [[nodiscard]] Duration get_next_time() const {
+    return queue_.empty() ? Duration::max() : queue_.top().time;
+  }
+  /// Runs no action. `time` must not exceed get_next_time().
+  void advance_time(Duration time) { now_ = std::max(now_, time); }
 
  private:
   struct QueueEntry {

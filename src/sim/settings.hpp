@@ -23,6 +23,8 @@ struct Settings {
   bool configures_rates = false;
   /// See LinkConfig::idle_interval_scale.
   std::uint32_t idle_interval_scale = 1;
+  /// See Executor.
+  std::uint32_t thread_count = 1;
 };
 
 /// The complete input of a run. Its file form is a scenario with the additional key `simulator`.

@@ -55,7 +55,7 @@ Report Simulation::run_scenario() {
 }
 
 bool Simulation::run_step(Duration end_time) {
-  mesh_.get_scheduler().run_until(std::min(mesh_.get_time() + kProgressInterval, end_time));
+  mesh_.run_until(std::min(mesh_.get_time() + kProgressInterval, end_time));
   progress_ = checker_.get_progress();
   return progress_.settled && progress_.moving_count == 0;
 }

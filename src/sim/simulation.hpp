@@ -21,6 +21,7 @@ class Simulation {
   [[nodiscard]] std::optional<Duration> get_time_zero() const { return time_zero_; }
   /// Returns the checker's progress, which is updated every kProgressInterval.
   [[nodiscard]] const Progress& get_progress() const { return progress_; }
+  [[nodiscard]] const Checker& get_checker() const { return checker_; }
   /// Adds an event after time 0. It takes effect exactly as if it ended the scenario file's list.
   void schedule_event(const ScenarioEvent& event);
   /// Replaces Scenario::duration during the run.

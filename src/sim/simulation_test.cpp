@@ -3,7 +3,7 @@
 
 #include <gtest/gtest.h>
 
-#include "generate/scenario_kinds.hpp"
+#include "generate/churn.hpp"
 #include "sim/ageing.hpp"
 #include "sim/state_dump.hpp"
 
@@ -24,7 +24,7 @@ class ChainOfThree : public testing::Test {
     run_for(20s);
   }
 
-  void run_for(Duration duration) { mesh.get_scheduler().run_until(mesh.get_time() + duration); }
+  void run_for(Duration duration) { mesh.run_until(mesh.get_time() + duration); }
 
   void apply_to_middle(std::initializer_list<OperationKind> kinds) {
     for (const OperationKind kind : kinds) mesh.apply_operation({kind, {1}});
@@ -72,10 +72,10 @@ TEST_F(ChainOfThree, StateOperationsApplyAfterAStoppingDaemonExits) {
   EXPECT_EQ(get_node_id(1), get_node_id(0));
 }
 
-std::string record_merge(std::uint64_t seed, bool dumps_state) {
+std::string record_merge(std::uint64_t seed, bool dumps_state, std::uint32_t thread_count = 1) {
   Simulation simulation(
       {generate_scenario("merge", {.island_sizes = {8, 5}, .flow_count = 2, .duration = 15s}),
-       {.seed = seed}});
+       {.seed = seed, .thread_count = thread_count}});
   Mesh& mesh = simulation.get_mesh();
   std::string record;
   mesh.get_recorder().add_observer(
@@ -90,6 +90,29 @@ TEST(Simulation, RecordDependsOnlyOnTheSeed) {
   const std::string record = record_merge(1, false);
   EXPECT_TRUE(record == record_merge(1, true));
   EXPECT_FALSE(record == record_merge(2, false));
+}
+
+TEST(Simulation, RecordIsTheSameWithAnyThreadCountAboveOne) {
+  EXPECT_TRUE(record_merge(1, false, 2) == record_merge(1, false, 3));
+}
+
+TEST(Simulation, SeveralThreadsRecordInTimeOrder) {
+  Simulation simulation(
+      {generate_scenario("merge", {.island_sizes = {30, 20}, .duration = 15s}), {.thread_count = 2}});
+  std::vector<Duration> times;
+  simulation.get_mesh().get_recorder().add_observer(
+      [&](const RecordEntry& entry) { times.push_back(entry.time); });
+  const Report report = simulation.run_scenario();
+  EXPECT_TRUE(std::ranges::is_sorted(times));
+  EXPECT_EQ(report.at("passed"), true);
+  EXPECT_EQ(report.at("network_count"), 1);
+}
+
+TEST(Executor, PassesOnTheExceptionOfAShard) {
+  Executor executor(2, 1ms);
+  executor.get_scheduler(0).schedule_action(1s, [] {});
+  executor.get_scheduler(1).schedule_action(1s, [] { throw RunFailure("spin", "node 1"); });
+  EXPECT_THROW(executor.run_until(2s), RunFailure);
 }
 
 TEST(Simulation, FlowLosesExactlyThePacketsAfterACut) {
@@ -119,10 +142,17 @@ TEST(Simulation, FailsIfTheColdStartExceedsTheTimeout) {
 
 TEST(Ageing, WritesOneRowPerDay) {
   std::ostringstream series;
-  run_ageing({.graph = {.node_count = 20}, .day_count = 3, .daily_join_count = 2}, {}, series);
+  std::ostringstream log;
+  Random random(1);
+  const ChurnSchedule schedule =
+      generate_churn({.graph = {.node_count = 20}, .day_count = 3, .daily_join_count = 2}, random);
+  Simulation simulation({schedule.scenario, {}});
+  observe_ageing(simulation, schedule.day_end_times, series, log);
+  simulation.run_scenario();
+  EXPECT_EQ(log.view(), "");
   EXPECT_TRUE(series.view().starts_with("day,"));
   EXPECT_EQ(std::ranges::count(series.view(), '\n'), 4);
-  EXPECT_EQ(std::ranges::count(series.view(), ','), 4 * 12);
+  EXPECT_EQ(std::ranges::count(series.view(), ','), 4 * 14);
 }
 
 }  // namespace

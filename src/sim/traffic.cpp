@@ -12,10 +12,8 @@ constexpr int kHopLimit = 255;
 Traffic::Traffic(Mesh& mesh, std::uint64_t seed)
     : mesh_(mesh), random_(derive_random(seed, RandomStream::kTraffic)) {
   mesh.get_recorder().add_observer([this](const RecordEntry& entry) {
-    const auto* address = std::get_if<AddressEntry>(&entry.body);
-    if (address != nullptr && mesh_.get_host(address->node).get_kernel().get_locators().size() > 1) {
+    if (const auto* address = std::get_if<AddressEntry>(&entry.body))
       probe_sources_by_mover_.try_emplace(address->node);
-    }
   });
 }
 

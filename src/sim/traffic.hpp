@@ -32,7 +32,7 @@ class Traffic {
 
   Mesh& mesh_;
   Random random_;
-  /// Each node with several locators, and a node that has reached it and must continue to.
+  /// Each node with several or just changed locators, and a node that has reached it and must continue to.
   std::map<NodeIndex, std::optional<NodeIndex>> probe_sources_by_mover_;
 };
 
