@@ -22,11 +22,10 @@ records of the two machines that lost power were not collected.
 The bound of 16 has a price: two of 10,000 campaign seeds, in which more than 16 small networks meet at a hub, probably fail
 because of it.
 
+The unanswered mover probes of these runs have [their own entry](shards.md).
+
 ## Open
 
-- Mover probes go unanswered across machines although the recorded routes deliver them: 2% of the rounds here, and in
-  every run of one reference seed. I expected overloaded tunnels, but connection times between the machines stayed under
-  60 ms in the one failing run where I measured them (6 rounds lost). Per-packet attribution is the next step.
 - A power cut in one valley renumbered all three.
 - 3,700 daemons on one 32-core machine still end in hundreds of networks (598 after 115 s).
 - Two adjacent hubs sometimes route to each other for over 1 s on a saturated host. A backlog of route updates between them
