@@ -14,7 +14,7 @@ class RunResult:
     case_name: str
     daemon: str
     exit_status: int
-    # Empty if the run failed.
+    # Has only `wall_time_s` if the run failed.
     report: Mapping[str, Any]
 
 
@@ -40,7 +40,7 @@ def format_table(cases: Sequence[Case], daemons: Sequence[str], results: Sequenc
         columns = [
             [run for run in results if (run.case_name, run.daemon) == (case.name, name)] for name in daemons
         ]
-        for field in case.report_fields:
+        for field in (*case.report_fields, "wall_time_s"):
             rows.append([case.name, f"`{field}`", *(_summarize_field(runs, field) for runs in columns)])
         passed = (_format_share([run.exit_status == 0 for run in runs]) for runs in columns)
         saturated = (
