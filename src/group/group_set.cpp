@@ -67,8 +67,39 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
       group.peer_versions.erase(neighbor);
     }
   }
-  summaries_[neighbor] = std::move(summary);
+  attach_new_roots(summaries_[neighbor] = std::move(summary));
   ++summary_version_;
+}
+
+// The view that names a new root may be delayed, or never arrive if the old root is split. The members of the
+// old root would meanwhile have no route to its siblings, and would answer their waves.
+void GroupSet::attach_new_roots(const NodeSummary& neighbor) {
+  for (const auto& [id, group] : memberships_) {
+    const NetworkId network_id = get_root_network(group);
+    if (network_id == 0) continue;
+    for (const MembershipSummary& other : neighbor.memberships) {
+      if (other.level > group.level && !other.is_failed &&
+          other.id == derive_group_id(network_id, other.level))
+        attach_group(other.id, other.level);
+    }
+  }
+}
+
+NetworkId GroupSet::get_root_network(const Membership& group) const {
+  const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+  if (active == nullptr || active->network_id == 0) return 0;
+  const Membership* parent = find_parent(*active, group.level);
+  return parent == nullptr || !parent->has_view() ? active->network_id : 0;
+}
+
+void GroupSet::imply_new_roots(const Membership& group) {
+  const NetworkId network_id = get_root_network(group);
+  for (int level = group.level + 1; network_id != 0 && level <= kTopLevel; ++level) {
+    if (Membership* root = find_group(derive_group_id(network_id, level))) {
+      root->is_implied = true;
+      root->is_real |= group.is_real;
+    }
+  }
 }
 
 void GroupSet::remove_neighbor(NeighborId neighbor) {
@@ -93,7 +124,9 @@ void GroupSet::poll() {
   attach_parents(own_state_, 0, true);
   for (int level = 1; level < kTopLevel; ++level) {
     for (const auto& [id, group] : memberships_) {
-      if (group.level == level) attach_parents(group.view.holder, level, group.is_real);
+      if (group.level != level) continue;
+      attach_parents(group.view.holder, level, group.is_real);
+      imply_new_roots(group);
     }
   }
   for (int level = kTopLevel; level >= 1; --level) {
@@ -203,11 +236,17 @@ void GroupSet::update_failure(Membership& group) {
       group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
 }
 
+std::uint32_t GroupSet::get_origin_cost(const Membership& group) const {
+  if (!group.is_failed) return 0;
+  // Of several failed parts, one whose nodes have no other address needs the traffic most.
+  return kFailedGroupCost + (get_ancestry(context_.self).is_complete() ? kFailedGroupCost / 2 : 0);
+}
+
 void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
   std::vector<OwnNetwork> own_networks;
   const auto add_origins = [&](const HolderState& holder, const Membership* group) {
-    const std::uint32_t cost = group != nullptr && group->is_failed ? kFailedGroupCost : 0;
+    const std::uint32_t cost = group != nullptr ? get_origin_cost(*group) : 0;
     for (const Binding& binding : holder.bindings) {
       if (!is_usable(binding, group != nullptr ? group->level : 0)) continue;
       if (!binding.is_root()) {

@@ -125,6 +125,13 @@ class GroupSet {
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool can_install_first_locator() const;
   void attach_parents(const HolderState& holder, int level, bool is_real);
+  /// Returns the network of which `group` is the highest group with a view, or 0.
+  [[nodiscard]] NetworkId get_root_network(const Membership& group) const;
+  /// Attaches to the groups of `neighbor` that were founded above a root of this node.
+  void attach_new_roots(const NodeSummary& neighbor);
+  /// Keeps the memberships that attach_new_roots added above `group`.
+  void imply_new_roots(const Membership& group);
+  [[nodiscard]] std::uint32_t get_origin_cost(const Membership& group) const;
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
   void update_readiness(Membership& group);

@@ -26,11 +26,13 @@ void Bootstrap::poll() {
   });
   std::vector<Prefix> prefixes(inherited_locators_.size());
   std::ranges::transform(inherited_locators_, prefixes.begin(), to_prefix);
-  // The groups of an inherited locator have to route it until a new locator works.
+  // The groups of an inherited locator have to route it until a new locator works, even if they move.
+  if (prefixes.empty()) inherited_groups_.clear();
   for (auto& [id, group] : groups_.get_memberships()) {
     for (const Prefix& locator : prefixes) {
-      if (group.contains_locator(locator)) groups_.attach_group(id, group.level, kGrantPinTime);
+      if (group.contains_locator(locator)) inherited_groups_.insert(id);
     }
+    if (inherited_groups_.contains(id)) groups_.attach_group(id, group.level, kGrantPinTime);
   }
   groups_.set_inherited_locators(std::move(prefixes));
   restore_memberships();

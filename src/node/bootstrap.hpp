@@ -51,6 +51,8 @@ class Bootstrap {
   Mover& mover_;
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
+  /// The groups that have contained one of inherited_locators_.
+  std::set<GroupId> inherited_groups_;
   std::set<GroupId> restored_groups_;
   std::uint64_t summary_version_ = 0;
   /// When the first neighbor appeared.
