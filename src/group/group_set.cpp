@@ -225,8 +225,14 @@ void GroupSet::update_readiness(Membership& group) {
 }
 
 void GroupSet::update_failure(Membership& group) {
-  group.failure_timer.update(context_, !group.routes.has_quorum());
-  group.election_timer.update(context_, group.routes.find_coordinator() == nullptr);
+  // However long the routes of a working peer take to arrive, a new member has no evidence of a failure.
+  const bool is_synchronizing =
+      !group.is_ready && std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+        const MembershipSummary* other = summaries_.at(peer.first).find_membership(group.id);
+        return other->is_ready && !other->is_failed;
+      });
+  group.failure_timer.update(context_, !is_synchronizing && !group.routes.has_quorum());
+  group.election_timer.update(context_, !is_synchronizing && group.routes.find_coordinator() == nullptr);
   // Without peers there is no route or election to wait for.
   const bool is_isolated = group.is_ready && !group.routes.has_quorum() && group.routes.get_peers().empty();
   group.was_isolated = is_isolated || (group.was_isolated && !group.routes.has_quorum());
@@ -360,6 +366,16 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
   const Membership* group = find_group(holder);
   const auto& addresses = group != nullptr ? group->addresses : own_addresses_;
   return addresses.empty() || context_.has_reached(addresses.front().deadline - interval);
+}
+
+bool GroupSet::has_unready_peer(const Membership& group) const {
+  const std::vector<const Membership*> ancestors = list_ancestors(group);
+  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+    return std::ranges::any_of(ancestors, [&](const Membership* ancestor) {
+      const MembershipSummary* other = summaries_.at(peer.first).find_membership(ancestor->id);
+      return ancestor->is_ready && !ancestor->is_failed && (other == nullptr || !other->is_ready);
+    });
+  });
 }
 
 bool GroupSet::has_dependent_leaf(const Membership& group) const {

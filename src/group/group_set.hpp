@@ -117,6 +117,9 @@ class GroupSet {
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
   /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
   [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;
+  /// Returns whether a peer in `group` is still learning its routes or those of a group above it, and so
+  /// does not originate its prefix yet.
+  [[nodiscard]] bool has_unready_peer(const Membership& group) const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -56,7 +56,7 @@ void Retirement::poll() {
           kIdentityPenalty + static_cast<std::uint32_t>(context_.random.draw_below(kIdentityPenalty));
       identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
     }
-    if (poll_identity(group, identity)) {
+    if (poll_identity(group, identity) && !groups_.has_unready_peer(group)) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {
