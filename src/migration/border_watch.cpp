@@ -138,11 +138,10 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
 }
 
 // Networks that stay adjacent, for example in an exhausted address space, need routes to each other
-// everywhere.
+// everywhere. A neighbor without an address counts too, since other networks may be behind it.
 void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
   const auto is_foreign = [&](const auto& neighbor) {
-    const NetworkId network_id = neighbor.second.network.id;
-    return network_id != 0 && network_id != ancestry.network.id;
+    return neighbor.second.network.id != ancestry.network.id;
   };
   border_timer_.update(context_,
                        ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));

@@ -25,7 +25,8 @@ void Retirement::handle_probe(Probe probe) {
                            is_peer(probe.return_path.front()) &&
                            (probe.remaining_path.empty() || is_peer(probe.remaining_path.front()));
   if (!is_accepted || probe.remaining_path.empty()) {
-    relay_.send_message(probe.return_path, ProbeReply{probe.group, probe.nonce, is_accepted});
+    relay_.send_message(probe.return_path,
+                        ProbeReply{probe.group, probe.nonce, is_accepted, probe.get_subject()});
     return;
   }
   const Incarnation next_hop = probe.remaining_path.front();

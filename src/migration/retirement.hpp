@@ -42,7 +42,10 @@ struct ProbeReply {
   GroupId group = 0;
   std::uint64_t nonce = 0;
   bool has_arrived = false;
+  /// That of the probe, so that the replies of attempts that timed out do not pile up. Not on the wire.
+  std::uint64_t subject = 0;
 
+  [[nodiscard]] std::uint64_t get_subject() const { return subject; }
   VENTO_FIELDS(group, nonce, has_arrived)
 };
 
