@@ -66,6 +66,7 @@ Node Daemon::create_node() {
                          .restart_hint = state_store_.get_state().restart_hint,
                          .inherited_locators = std::move(inherited.locators),
                          .inherited_routes = std::move(inherited.routes),
+                         .confirms_activation = true,
                          .node_key = state_store_.get_state().node_key,
                          .is_node_key_stored = state_store_.is_key_loaded()};
   logger_.log_event(
@@ -159,6 +160,8 @@ void Daemon::run_until_stopped() {
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
   wait_for_first_interface();
+  // The core measures that wait, which must not include the creation of the tunnel devices.
+  apply_output(node_.poll(read_clock()));
   poll_components();
   service_notifier_.send_state("READY=1");
   while (shutdown_deadline_ == kNever ||
@@ -187,9 +190,15 @@ void Daemon::apply_output(Output output) {
   for (const Event& event : output.events) logger_.log_event(event);
   // A locator may replace an identity, which therefore stays in the log until the kernel has the locator.
   KernelLocatorTable& locator_table = kernel_.get_locator_table();
-  if (output.identities_changed) {
-    is_identity_log_stale_ = output.locators || locator_table.is_activation_pending();
-    logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
+  const bool was_activation_pending = locator_table.is_activation_pending();
+  if (output.identities_changed || (output.locators && was_activation_pending)) {
+    NodeStatus status = node_.get_status();
+    for (const Locator& locator : status.locators) {
+      if (was_activation_pending)
+        status.connectivity_identities.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
+    }
+    is_identity_log_stale_ = output.locators || was_activation_pending;
+    logger_.log_identities(status.connectivity_identities, is_identity_log_stale_);
   }
   kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
@@ -201,9 +210,9 @@ void Daemon::apply_output(Output output) {
   if (are_locators_active && std::exchange(is_identity_log_stale_, false))
     logger_.log_identities(node_.get_status().connectivity_identities, false);
   kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
-  // A packet, or its retransmission, may confirm that a locator is active or gone. The node is silent
-  // until that is true.
-  if (are_locators_active && !locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
+  if (are_locators_active) node_.confirm_activation();
+  // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until it is.
+  if (!locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

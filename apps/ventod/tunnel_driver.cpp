@@ -13,7 +13,7 @@ constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
 /// A kernel that takes longer to activate the first interface has a contended RTNL lock.
-constexpr Duration kContentionThreshold = 100ms;
+constexpr Duration kContentionThreshold = 50ms;
 /// The devices then wait for a random multiple of that time, between this factor and three times it.
 constexpr int kSetupDelayFactor = 5;
 constexpr Duration kSetupRetryInterval = 1s;

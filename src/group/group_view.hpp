@@ -130,7 +130,7 @@ struct BootState {
 struct NodeSummary {
   std::vector<MembershipSummary> memberships;
   NetworkRank network;
-  /// Zero once the sender has a binding.
+  /// Zero once the sender has left the election.
   BootState boot;
   /// The sender has one neighbor.
   bool is_leaf = false;

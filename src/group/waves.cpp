@@ -1,6 +1,14 @@
 #include "group/waves.hpp"
 
 namespace vento {
+namespace {
+
+/// A barrier through a mover proves that its members receive packets at their new locators.
+bool awaits_activation(const Context& context, const WaveRequest& request) {
+  return context.is_activation_pending && request.kind == WaveKind::kBarrier && request.holder == 0;
+}
+
+}  // namespace
 
 WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group, HolderId holder,
                          Position position) {
@@ -93,7 +101,7 @@ void Waves::poll() {
       forward_wave(wave);
     }
     const bool is_complete =
-        wave.is_forwarded && wave.neighbors.empty() &&
+        wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(context_, wave.request) &&
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
     if (is_complete || context_.has_reached(wave.deadline)) {
       wave.result.has_failed |= !is_complete;

@@ -1,7 +1,6 @@
 #include "kernel/locator_table.hpp"
 
 #include <algorithm>
-#include <thread>
 
 #include "linux/clock.hpp"
 
@@ -11,7 +10,6 @@ namespace {
 /// A lifetime is relative, so a pause between reading the clock and the netlink call extends it. This bound
 /// leaves half of the 30 s reuse margin for clock drift and for late expiry in the kernel.
 constexpr Duration kInstallTimeout = 15s;
-constexpr Duration kActivationTimeout = 1s;
 
 }  // namespace
 
@@ -49,15 +47,14 @@ void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   for (const Locator& locator : previous) {
     if (!has_locator(locator.address)) pending_removals_.insert(locator.address);
   }
-  bool has_new_address = false;
+
   for (const Locator& locator : locators_) {
     if (std::find(previous.begin(), previous.end(), locator) != previous.end()) continue;
     install_locator(locator);
     if (std::ranges::find(previous, locator.address, &Locator::address) != previous.end()) continue;
     pending_activations_.insert(locator.address);
-    has_new_address = true;
   }
-  if (has_new_address) wait_for_activation();
+
   remove_pending_locators();
 }
 
@@ -107,15 +104,6 @@ bool KernelLocatorTable::is_activation_pending() {
            rtnetlink_.is_local_address(address);
   });
   return !pending_activations_.empty();
-}
-
-/// Activation usually takes microseconds, and this wait is then cheaper than the retransmission of packets.
-void KernelLocatorTable::wait_for_activation() {
-  const Instant deadline = read_clock() + kActivationTimeout;
-  for (Duration interval = 100us; is_activation_pending() && read_clock() < deadline;) {
-    std::this_thread::sleep_for(interval);
-    interval = std::min<Duration>(2 * interval, 20ms);
-  }
 }
 
 void KernelLocatorTable::remove_pending_locators() {

@@ -33,7 +33,7 @@ class KernelLocatorTable {
 
  private:
   void install_locator(const Locator& locator);
-  void wait_for_activation();
+
   void remove_pending_locators();
 
   Rtnetlink& rtnetlink_;

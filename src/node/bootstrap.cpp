@@ -40,12 +40,13 @@ void Bootstrap::poll() {
     mover_.handle_order({has_binding ? MoveReason::kSplit : MoveReason::kJoin, context_.self, 0,
                          std::exchange(founded_group_, 0)},
                         {});
+    return;
   }
+
   if (has_binding) {
-    boot_ = {};
+    election_.leave_election();
     hint_.reset();
     has_had_binding_ = true;
-    quiet_timer_.reset();
     return;
   }
   if (!mover_.is_idle() || groups_.find_group(founded_group_) != nullptr || try_reclaim()) return;
@@ -53,10 +54,12 @@ void Bootstrap::poll() {
   const auto target =
       select_join_target(groups_, links_, 0, hint_ ? hint_->group : 0, mover_.get_destination());
   if (!target) {
-    poll_founding();
+    if (!election_.poll_election()) return;
+    found_network();
+    election_.restart_timer();
     return;
   }
-  quiet_timer_.reset();
+  election_.restart_timer();
   // The nodes behind a slow link form a network of their own, which crosses the link as one request.
   if (!has_had_binding_ && is_bottleneck(groups_, links_, *target)) {
     found_network();
@@ -105,42 +108,6 @@ bool Bootstrap::try_reclaim() {
     }
   }
   return contact_time_ != kNever && !context_.has_reached(contact_time_ + kReclaimTimeout);
-}
-
-void Bootstrap::poll_founding() {
-  const auto& summaries = groups_.get_summaries();
-  // A leaf ranks last, because all requests to the first coordinator would share its one link.
-  const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
-  Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
-  const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  const bool hears_network =
-      std::ranges::any_of(networks, [](const Route* route) { return route->cost < kFailedGroupCost; });
-  int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
-  for (const auto& [neighbor, summary] : summaries) {
-    if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
-    silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);
-  }
-  boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
-  const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
-  if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) {
-    quiet_timer_.reset();
-    // If this node was slow to start, so are the others.
-    if (context_.now < context_.start_time + 2 * kStartupPeriod)
-      startup_time_ = context_.now - context_.start_time;
-  }
-  quiet_timer_.update(context_, !hears_network);
-
-  // The lowest node may have died, so every node has a timeout, spread by its ID.
-  Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
-  // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
-  // A failed network may yet recover, or repair itself.
-  if (founder == own_rank && networks.empty())
-    delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
-  if (delay > kFounderDelay) delay += startup_time_;
-  if (!inherited_locators_.empty() && summaries.empty()) delay = kFounderTimeout;
-  if (!quiet_timer_.has_lasted(context_, delay)) return;
-  quiet_timer_.reset();
-  found_network();
 }
 
 }  // namespace vento

@@ -7,6 +7,7 @@
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
+#include "node/founder_election.hpp"
 
 namespace vento {
 
@@ -27,6 +28,7 @@ class Bootstrap {
         links_(links),
         committees_(committees),
         mover_(mover),
+        election_(context_, groups_, links),
         hint_(hint),
         inherited_locators_(std::move(inherited_locators)) {}
 
@@ -34,7 +36,7 @@ class Bootstrap {
   void found_network() { founded_group_ = committees_.found_network(); }
   void poll();
 
-  [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
+  [[nodiscard]] const BootState& get_boot_state() const { return election_.get_boot_state(); }
   /// Returns the locators of the previous daemon that stay in the kernel for now.
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
@@ -42,13 +44,13 @@ class Bootstrap {
   void restore_memberships();
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();
-  void poll_founding();
 
   Context& context_;
   GroupSet& groups_;
   const LinkLayer& links_;
   CommitteeSet& committees_;
   Mover& mover_;
+  FounderElection election_;
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.
@@ -59,13 +61,8 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
-  BootState boot_;
-  Duration startup_time_{};
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
-  std::size_t neighbor_count_ = 0;
-  /// For how long the node has heard of no network, no new neighbor and no lower founder.
-  ConditionTimer quiet_timer_;
 };
 
 }  // namespace vento

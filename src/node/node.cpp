@@ -31,6 +31,7 @@ class Node::Components final : public LinkListener {
         kernel_table(context, links, groups, config.inherited_routes),
         locators(bootstrap.get_inherited_locators()) {
     context.is_restarted = !locators.empty();
+    if (config.confirms_activation) active_locators = locators;
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
@@ -81,8 +82,16 @@ class Node::Components final : public LinkListener {
     context.request_pass();
   }
 
+  [[nodiscard]] bool is_activation_pending() const {
+    return active_locators && std::ranges::any_of(groups.get_own_addresses(), [&](const GroupAddress& own) {
+             return std::ranges::find(*active_locators, own.prefix.to_ipv6().address, &Locator::address) ==
+                    active_locators->end();
+           });
+  }
+
   void run_pass() {
     groups.poll();
+    context.is_activation_pending = is_activation_pending();
     if (directory) directory->observe_groups();
     relay.poll();
     services.waves.poll();
@@ -142,6 +151,8 @@ class Node::Components final : public LinkListener {
   KernelTable kernel_table;
   std::unique_ptr<Directory> directory;
   std::vector<Locator> locators;
+  /// Set if the host confirms activations.
+  std::optional<std::vector<Locator>> active_locators;
   std::vector<IdentityGroups> identity_groups;
 };
 
@@ -173,6 +184,11 @@ Instant Node::get_next_deadline() const {
   const Components& parts = *components_;
   return std::min({parts.context.get_next_pass(), parts.links.get_next_deadline(),
                    parts.directory ? parts.directory->get_next_deadline() : kNever});
+}
+
+void Node::confirm_activation() {
+  components_->active_locators = components_->locators;
+  if (components_->context.is_activation_pending) components_->context.request_pass();
 }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {

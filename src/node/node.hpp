@@ -26,6 +26,8 @@ struct NodeConfig {
   std::vector<Locator> inherited_locators;
   /// Routes that a previous daemon left in this kernel. The core replaces or removes each of them.
   std::vector<KernelRoute> inherited_routes;
+  /// The host calls Node::confirm_activation. Otherwise a locator works as soon as it is in an Output.
+  bool confirms_activation = false;
   /// Without it the node has no stable address and stores no directory records.
   std::optional<NodeKey> node_key;
   /// `node_key` was read from a disk, which may be a copy of another node's.
@@ -59,6 +61,8 @@ class Node {
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
 
+  /// Reports that the kernel delivers packets to all locators of the latest Output.
+  void confirm_activation();
   /// Sets the prefixes outside the mesh that this node is a gateway to.
   void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.

@@ -57,6 +57,8 @@ class Context {
   Instant now;
   /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
   Instant drain_hold_end{};
+  /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
+  bool is_activation_pending = false;
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
   /// A previous daemon left a locator in the kernel.

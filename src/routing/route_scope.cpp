@@ -108,6 +108,15 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     }
     select_route(destination, entry);
   }
+  if (update.query != 0) {
+    peer->second.due_answer = update.query;
+    links_.request_batched_transmission(neighbor);
+  }
+  if (update.answer == 0) return;
+  const std::uint32_t previous_answer = std::exchange(peer->second.answered_query, update.answer);
+  for (const auto& [destination, entry] : entries_) {
+    if (entry->query > previous_answer && context_.now >= entry->hold_end) select_route(destination, *entry);
+  }
 }
 
 void RouteScope::admit_destination(Destination destination) {
@@ -137,11 +146,14 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   std::uint32_t infeasible_cost = kMaxCost;
   for (const Route& candidate : entry.candidates) {
     if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
-    const std::uint32_t cost = add_costs(candidate.cost, peers_.at(candidate.next_hop).link_cost);
+    const Peer& peer = peers_.at(candidate.next_hop);
+    const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
+    const bool is_queried =
+        peer.answered_query < entry.query && entry.query <= peer.due_query && context_.now >= entry.hold_end;
     const bool is_current = candidate.next_hop == previous_hop;
     const bool has_new_holder =
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
-    if (!is_current && !has_new_holder && candidate.cost >= entry.feasible_cost &&
+    if (!is_current && !has_new_holder && (candidate.cost >= entry.feasible_cost || is_queried) &&
         candidate.path.size() > 1) {
       infeasible_cost = std::min(infeasible_cost, cost);
     } else if (is_current ? cost <= selected_cost
@@ -151,13 +163,26 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     }
   }
 
-  if (selected_cost > previous_cost) entry.hold_end = context_.now + kRouteHoldTime;
+  if (selected_cost > previous_cost) {
+    entry.hold_end = context_.now + kRouteHoldTime;
+    entry.query = ++last_query_;
+  }
+  if (infeasible_cost < selected_cost) query_peers(entry, selected_cost);
   if (infeasible_cost < selected_cost || selected == nullptr) held_[destination] = entry.hold_end;
   if (selected != nullptr) {
     entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
     entry.feasible_value = selected->value;
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
+}
+
+void RouteScope::query_peers(const Entry& entry, std::uint32_t max_cost) {
+  for (const Route& candidate : entry.candidates) {
+    Peer& peer = peers_.at(candidate.next_hop);
+    if (peer.due_query >= entry.query || add_costs(candidate.cost, peer.link_cost) >= max_cost) continue;
+    peer.due_query = entry.query;
+    links_.request_batched_transmission(candidate.next_hop);
+  }
 }
 
 bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) const {
@@ -216,7 +241,8 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_exporting_ || found == peers_.end()) return true;
   Peer& peer = found->second;
-  if (peer.dirty.empty() && peer.is_complete) return true;
+  if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0)
+    return true;
   ScopeUpdate update{.handle = peer.handle};
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
@@ -233,8 +259,10 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   if (peer.dirty.empty()) {
     peer.dirty.shrink_to_fit();
     update.is_complete = !std::exchange(peer.is_complete, true);
+    if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
+    update.answer = std::exchange(peer.due_answer, 0);
   }
-  if (update.is_complete || !update.routes.empty()) updates.push_back(std::move(update));
+  if (peer.dirty.empty() || !update.routes.empty()) updates.push_back(std::move(update));
   return peer.dirty.empty();
 }
 

@@ -6,8 +6,8 @@
 //
 // When a route gets worse, only alternatives that were already closer to the destination are used during
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
-// On a slow shared segment it takes longer than that, so a node also never switches to a path that a peer on
-// that path contradicts.
+// Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
+// has answered a query, and never to a path that a peer on that path contradicts.
 #pragma once
 
 #include <bitset>
@@ -66,8 +66,11 @@ struct ScopeUpdate {
   std::vector<Route> routes;
   /// The receiver now has all routes of the sender.
   bool is_complete = false;
+  /// Asks the receiver to send this number as `answer`, after all its pending routes. 0 is no query.
+  std::uint32_t query = 0;
+  std::uint32_t answer = 0;
 
-  VENTO_FIELDS(handle, routes, is_complete)
+  VENTO_FIELDS(handle, routes, is_complete, query, answer)
 };
 
 template <typename Value>
@@ -85,6 +88,12 @@ class RouteScope {
     /// The peer has been sent all routes, and has sent all of its own.
     bool is_complete = false;
     bool is_synchronized = false;
+    /// The latest query for the peer, the latest that was sent, and the latest that it has answered.
+    std::uint32_t due_query = 0;
+    std::uint32_t sent_query = 0;
+    std::uint32_t answered_query = 0;
+    /// The peer's query that is still to be answered, or 0.
+    std::uint32_t due_answer = 0;
   };
 
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
@@ -143,6 +152,8 @@ class RouteScope {
     std::uint32_t feasible_cost = kMaxCost;
     std::uint64_t feasible_value = 0;
     Instant hold_end{};
+    /// The number of the queries that follow the latest worsening.
+    std::uint32_t query = 0;
     bool is_admitted = false;
   };
 
@@ -152,6 +163,8 @@ class RouteScope {
   /// Returns whether the path of `candidate` leads through another peer that advertises a different one or
   /// none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
+  /// Queries the peers whose paths cost less than `max_cost`.
+  void query_peers(const Entry& entry, std::uint32_t max_cost);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
@@ -169,6 +182,7 @@ class RouteScope {
   /// Destinations to select again when their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
   NeighborMap<Peer> peers_;
+  std::uint32_t last_query_ = 0;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;

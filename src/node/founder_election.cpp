@@ -1,0 +1,53 @@
+#include "node/founder_election.hpp"
+
+namespace vento {
+namespace {
+
+/// A kernel that is slow to activate this node's first interface takes far longer for all those of a hub.
+constexpr int kHubDelayFactor = 100;
+
+}  // namespace
+
+void FounderElection::leave_election() {
+  boot_ = {};
+  interface_delay_ = Duration{};
+  quiet_timer_.reset();
+}
+
+bool FounderElection::poll_election() {
+  if (!interface_delay_) interface_delay_ = context_.now - context_.start_time;
+  const auto& summaries = groups_.get_summaries();
+  // A leaf ranks last, because all requests to the first coordinator would share its one link.
+  const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
+  Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
+  const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
+  const bool hears_network =
+      std::ranges::any_of(networks, [](const Route* route) { return route->cost < kFailedGroupCost; });
+  int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
+  for (const auto& [neighbor, summary] : summaries) {
+    if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
+    silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);
+  }
+  boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
+  const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
+  if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) {
+    quiet_timer_.reset();
+    // If this node was slow to start, so are the others.
+    if (context_.now < context_.start_time + 2 * kStartupPeriod)
+      startup_time_ = context_.now - context_.start_time;
+  }
+  quiet_timer_.update(context_, !hears_network);
+
+  // The lowest node may have died, so every node has a timeout, spread by its ID.
+  Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
+  // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
+  // A failed network may yet recover, or repair itself.
+  if (founder == own_rank && networks.empty())
+    delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
+  if (delay > kFounderDelay)
+    delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
+  if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;
+  return quiet_timer_.has_lasted(context_, delay);
+}
+
+}  // namespace vento

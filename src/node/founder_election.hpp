@@ -1,0 +1,36 @@
+// Selects the one node among those booting together that founds a network.
+//
+// Booting nodes flood the lowest rank, and its owner founds a network once nothing new has appeared for a
+// while.
+#pragma once
+
+#include "group/group_set.hpp"
+
+namespace vento {
+
+class FounderElection {
+ public:
+  FounderElection(Context& context, const GroupSet& groups, const LinkLayer& links)
+      : context_(context), groups_(groups), links_(links) {}
+
+  /// Returns whether this node has won, or has waited too long for the winner.
+  bool poll_election();
+  void restart_timer() { quiet_timer_.reset(); }
+  void leave_election();
+
+  [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
+
+ private:
+  Context& context_;
+  const GroupSet& groups_;
+  const LinkLayer& links_;
+  BootState boot_;
+  /// The time from the start to the first poll, for which the host waits until an interface works.
+  std::optional<Duration> interface_delay_;
+  Duration startup_time_{};
+  std::size_t neighbor_count_ = 0;
+  /// For how long the node has heard of no network, no new neighbor and no lower founder.
+  ConditionTimer quiet_timer_;
+};
+
+}  // namespace vento
