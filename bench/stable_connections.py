@@ -1,25 +1,22 @@
-"""An iperf3 transfer, a curl download and an interactive TCP session between two namespaces."""
+"""iperf3 transfers, a curl download and an interactive TCP session between two namespaces."""
 
-import hashlib
 import json
-import os
 import signal
-import socket
 import subprocess
-import threading
+import sys
 import time
-from collections.abc import Iterable, Iterator
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 from itertools import groupby
+from pathlib import Path
+from typing import Any
 
 from vento_lab import LabError, Mesh
 from vento_lab.stable_probe import read_stable_address
 
-_HTTP_PORT, _ECHO_PORT = 8080, 8007
-_WRITE_INTERVAL_S = 0.02
+_TCP_IPERF_PORT, _UDP_IPERF_PORT = 5201, 5202
 _IPERF_INTERVAL_S = 0.1
-_TIMEOUT_S = 90
+_ENDPOINT_COMMAND = (sys.executable, Path(__file__).with_name("stable_endpoint.py"))
 
 
 def run_shell(mesh: Mesh, node: int, script: str) -> str:
@@ -34,7 +31,7 @@ def require(condition: object, message: str) -> None:
         raise LabError(message)
 
 
-def attach_lan_host(mesh: Mesh, router: int) -> int:
+def _attach_lan_host(mesh: Mesh, router: int) -> int:
     """Connects a host without a daemon to the interface "lan" of `router`. Returns its namespace's key."""
     host = -1 - router
     namespace = mesh.network.namespaces[host] = mesh.network.create_namespace({"default/accept_dad": 0})
@@ -51,103 +48,81 @@ def get_address(mesh: Mesh, node: int) -> str:
     return str(address)
 
 
-def start_iperf_server(mesh: Mesh, node: int) -> None:
-    mesh.start_process(node, ["iperf3", "--server"], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+def start_iperf_server(mesh: Mesh, node: int, port: int = _TCP_IPERF_PORT) -> None:
+    command = ["iperf3", "--server", f"--port={port}"]
+    mesh.start_process(node, command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
     require(
-        mesh.wait_until(lambda: ":5201" in run_shell(mesh, node, "ss -ltn"), 30), "iperf3 does not listen"
+        mesh.wait_until(lambda: f":{port}" in run_shell(mesh, node, "ss -ltn"), 30), "iperf3 does not listen"
     )
 
 
+class _IperfTransfer:
+    """`receiver` runs the iperf3 client."""
+
+    def __init__(self, mesh: Mesh, sender: int, receiver: int, port: int, options: str) -> None:
+        start_iperf_server(mesh, sender, port)
+        command = (
+            f"iperf3 -c {get_address(mesh, sender)} -p {port} --reverse --json -t 0 -i {_IPERF_INTERVAL_S}"
+        )
+        self._process = mesh.start_process(receiver, f"{command} {options}".split(), stdout=subprocess.PIPE)
+
+    def finish_transfer(self) -> list[dict[str, Any]]:
+        """Returns the receiver's totals of each complete interval."""
+        self._process.send_signal(signal.SIGINT)
+        report = json.loads(self._process.communicate()[0])
+        require(report["error"].startswith("interrupt"), f"iperf3: {report['error']}")
+        intervals = [interval["sum"] for interval in report["intervals"][:-1]]
+        require(any(interval["bytes"] for interval in intervals), "iperf3 received nothing")
+        return intervals
+
+
 class _Connections:
-    def __init__(self, mesh: Mesh, client: int, server: int, resources: ExitStack) -> None:
-        address = get_address(mesh, server)
-        start_iperf_server(mesh, server)
-        pool = resources.enter_context(ThreadPoolExecutor(4))
-        self._stop = threading.Event()
-        resources.callback(self._stop.set)
-        with mesh.network.namespaces[client].enter():
-            session = resources.enter_context(socket.socket(socket.AF_INET6))
-        with mesh.network.namespaces[server].enter():
-            listeners = [
-                resources.enter_context(socket.create_server(("::", port), family=socket.AF_INET6))
-                for port in (_HTTP_PORT, _ECHO_PORT)
-            ]
-        iperf = f"iperf3 --client {address} --reverse --json -t 0 -b 1M -l 1400 -i {_IPERF_INTERVAL_S}"
-        self._iperf = mesh.start_process(client, iperf.split(), stdout=subprocess.PIPE)
-        curl = f"curl -sSN --noproxy * -y {_TIMEOUT_S} http://[{address}]:{_HTTP_PORT}/"
-        self._curl = mesh.start_process(client, curl.split(), stdout=subprocess.PIPE, bufsize=0)
-        for endpoint in (session, *listeners):
-            endpoint.settimeout(_TIMEOUT_S)
-        session.connect((address, _ECHO_PORT))
-        download, echo = (resources.enter_context(listener.accept()[0]) for listener in listeners)
-        for endpoint in (download, echo):
-            endpoint.settimeout(_TIMEOUT_S)
-        self._sent_digest = pool.submit(self._serve_download, download)
-        self._download = pool.submit(self._read_download)
-        self._echo = pool.submit(self._serve_echo, echo)
-        self._session = pool.submit(self._type_characters, session)
+    def __init__(self, mesh: Mesh, client: int, server: int) -> None:
+        self._stream = _IperfTransfer(mesh, server, client, _TCP_IPERF_PORT, "-b 1M -l 1400")
+        # 500 packets per second reveal an interruption that the TCP connections would meet only rarely.
+        self._datagrams = _IperfTransfer(mesh, server, client, _UDP_IPERF_PORT, "--udp -b 400K -l 100")
+        pipes = {"stdin": subprocess.PIPE, "stdout": subprocess.PIPE}
+        self._server = mesh.start_process(server, _ENDPOINT_COMMAND, **pipes)
+        self._wait_for_server(b"listening\n")
+        self._client = mesh.start_process(client, [*_ENDPOINT_COMMAND, get_address(mesh, server)], **pipes)
+        self._wait_for_server(b"connected\n")
 
-    def _serve_download(self, connection: socket.socket) -> bytes:
-        digest = hashlib.sha256()
-        connection.recv(4096)
-        connection.sendall(b"HTTP/1.0 200 OK\r\n\r\n")
-        while not self._stop.wait(_WRITE_INTERVAL_S):
-            digest.update(block := os.urandom(4096))
-            connection.sendall(block)
-        connection.shutdown(socket.SHUT_WR)
-        return digest.digest()
-
-    def _read_download(self) -> tuple[bytes, float]:
-        digest, times = hashlib.sha256(), []
-        while self._curl.stdout and (block := self._curl.stdout.read(65536)):
-            digest.update(block)
-            times.append(time.monotonic())
-        return digest.digest(), max(later - earlier for earlier, later in zip(times, times[1:]))
-
-    @staticmethod
-    def _serve_echo(connection: socket.socket) -> None:
-        while character := connection.recv(1):
-            connection.sendall(character)
-
-    def _type_characters(self, session: socket.socket) -> float:
-        max_delay_s = 0.0
-        while not self._stop.wait(_WRITE_INTERVAL_S):
-            start_s = time.monotonic()
-            session.sendall(b"x")
-            require(session.recv(1) == b"x", "the interactive session ended")
-            max_delay_s = max(max_delay_s, time.monotonic() - start_s)
-        session.shutdown(socket.SHUT_WR)
-        return max_delay_s
+    def _wait_for_server(self, expected_line: bytes) -> None:
+        output = self._server.stdout
+        require(output and output.readline() == expected_line, f"the server did not print {expected_line!r}")
 
     def finish_transfers(self) -> dict[str, float]:
         """Returns the longest stall of each connection. Raises an error if one was reset or lost data."""
-        self._stop.set()
-        session_stall_s = self._session.result()
-        self._echo.result()
-        digest, curl_stall_s = self._download.result()
-        require(self._curl.wait() == 0 and digest == self._sent_digest.result(), "the download is incomplete")
-        self._iperf.send_signal(signal.SIGINT)
-        report = json.loads(self._iperf.communicate()[0])
-        require(report["error"].startswith("interrupt"), f"iperf3: {report['error']}")
-        is_empty = [interval["sum"]["bytes"] == 0 for interval in report["intervals"][:-1]]
-        require(not all(is_empty), "iperf3 received nothing")
+        outputs = [process.communicate()[0] for process in (self._client, self._server)]
+        require(all(outputs), "the session or the download failed")
+        stalls, sent = map(json.loads, outputs)
+        require(stalls.pop("digest") == sent["digest"], "the download is incomplete")
+        is_empty = [interval["bytes"] == 0 for interval in self._stream.finish_transfer()]
         empty_count = max(len(list(run)) * is_stall for is_stall, run in groupby(is_empty))
         return {
-            "session_stall_s": session_stall_s,
-            "curl_stall_s": curl_stall_s,
+            **stalls,
             "iperf3_stall_s": empty_count * _IPERF_INTERVAL_S,
+            "lost_datagram_count": sum(
+                interval["lost_packets"] for interval in self._datagrams.finish_transfer()
+            ),
         }
 
 
 @contextmanager
-def run_connections(mesh: Mesh, pairs: Iterable[tuple[int, int]]) -> Iterator[dict[str, float]]:
-    """Runs the three connections for each pair. After the block, the result holds their longest stalls."""
-    stalls: dict[str, float] = {}
-    with ExitStack() as resources:
-        connections = [_Connections(mesh, client, server, resources) for client, server in pairs]
-        time.sleep(0.5)
-        yield stalls
-        time.sleep(0.5)
-        for entry in connections:
-            for name, stall_s in entry.finish_transfers().items():
-                stalls[name] = max(stalls.get(name, 0), round(stall_s, 3))
+def run_connections(mesh: Mesh, pairs: Sequence[tuple[int, int]]) -> Iterator[dict[str, dict[str, float]]]:
+    """Runs the connections between each pair of routers, and between hosts on their LANs.
+
+    After the block, the result holds the worst pair's figures under "routers" and "lan_hosts".
+    """
+    lan_pairs = [(_attach_lan_host(mesh, client), _attach_lan_host(mesh, server)) for client, server in pairs]
+    results: dict[str, dict[str, float]] = {}
+    connections = {
+        kind: [_Connections(mesh, client, server) for client, server in ends]
+        for kind, ends in (("routers", pairs), ("lan_hosts", lan_pairs))
+    }
+    time.sleep(0.5)
+    yield results
+    time.sleep(0.5)
+    for kind, entries in connections.items():
+        rows = [entry.finish_transfers() for entry in entries]
+        results[kind] = {name: round(max(row[name] for row in rows), 3) for name in rows[0]}
