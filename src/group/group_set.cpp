@@ -242,17 +242,11 @@ void GroupSet::update_failure(Membership& group) {
       group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
 }
 
-std::uint32_t GroupSet::get_origin_cost(const Membership& group) const {
-  if (!group.is_failed) return 0;
-  // Of several failed parts, one whose nodes have no other address needs the traffic most.
-  return kFailedGroupCost + (get_ancestry(context_.self).is_complete() ? kFailedGroupCost / 2 : 0);
-}
-
 void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
   std::vector<OwnNetwork> own_networks;
   const auto add_origins = [&](const HolderState& holder, const Membership* group) {
-    const std::uint32_t cost = group != nullptr ? get_origin_cost(*group) : 0;
+    const std::uint32_t cost = group != nullptr && group->is_failed ? get_failed_part_cost(group->routes) : 0;
     for (const Binding& binding : holder.bindings) {
       if (!is_usable(binding, group != nullptr ? group->level : 0)) continue;
       if (!binding.is_root()) {
@@ -260,8 +254,11 @@ void GroupSet::originate_routes() {
                                                    cost,
                                                    group != nullptr ? group->id : context_.self});
       } else if (group != nullptr) {
-        own_networks.push_back({binding.network_id, cost, group->view.node_count,
-                                !group->routes.get_peers().empty(), binding.is_sealed});
+        // Of several failed parts, one whose nodes have no other address needs the traffic most.
+        const bool has_moved = group->is_failed && get_ancestry(context_.self).is_complete();
+        own_networks.push_back({binding.network_id, cost + (has_moved ? kFailedGroupCost / 2 : 0),
+                                group->view.node_count, !group->routes.get_peers().empty(),
+                                binding.is_sealed});
       }
     }
   };

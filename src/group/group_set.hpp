@@ -134,7 +134,6 @@ class GroupSet {
   void attach_new_roots(const NodeSummary& neighbor);
   /// Keeps the memberships that attach_new_roots added above `group`.
   void imply_new_roots(const Membership& group);
-  [[nodiscard]] std::uint32_t get_origin_cost(const Membership& group) const;
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
   void update_readiness(Membership& group);
