@@ -44,10 +44,8 @@ KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& gro
 }
 
 KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route& route) const {
-  const bool is_neighbor_locator =
-      route.destination.kind == DestinationKind::kChild && prefix.length == 128 && route.path.size() == 1;
   return {make_kernel_route(links_, prefix, route.next_hop), route.cost,
-          is_neighbor_locator ? route.next_hop : 0};
+          route.path.size() == 1 ? route.next_hop : 0};
 }
 
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
@@ -135,9 +133,9 @@ void KernelTable::update_child(const Prefix& parent, Position position) {
   const bool is_known = known != entries_.end() && known->route.prefix == prefix;
   const Route* best = find_child_route(parent, position);
   const Entry entry = best != nullptr ? make_entry(prefix, *best) : Entry{};
-  if (best != nullptr && !restart_filter_.is_postponed(entry.route)) {
+  if (best != nullptr && !restart_filter_.is_postponed(entry.route, entry.origin)) {
     if (!is_known) known = entries_.emplace(known);
-    *known = {.route = entry.route, .owner = entry.owner};
+    *known = {.route = entry.route, .origin = entry.origin};
   } else if (is_known && !retain_entry(*known)) {
     entries_.erase(known);
   }
@@ -168,7 +166,8 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
     return false;
   }
   // A neighbor that has given up its locator would send the packets back.
-  if (groups_.get_summaries().contains(std::exchange(entry.owner, 0))) entry.route = {entry.route.prefix};
+  if (prefix && prefix->level == 0 && groups_.get_summaries().contains(std::exchange(entry.origin, 0)))
+    entry.route = {entry.route.prefix};
   entry.expiry = std::min(entry.expiry, context_.now + kStaleRouteLifetime);
   next_expiry_ = std::min(next_expiry_, entry.expiry + kExpiryBatchDelay);
   return true;
@@ -184,11 +183,11 @@ void KernelTable::update_all_routes() {
   };
   auto previous = previous_entries.begin();
   for (const Entry& entry : current_entries) {
-    if (restart_filter_.is_postponed(entry.route)) continue;
+    if (restart_filter_.is_postponed(entry.route, entry.origin)) continue;
     for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_entry(*previous);
     if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
-    entries_.push_back({.route = entry.route, .owner = entry.owner});
+    entries_.push_back({.route = entry.route, .origin = entry.origin});
   }
   std::for_each(previous, previous_entries.end(), withdraw_entry);
 }

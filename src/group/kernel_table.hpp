@@ -15,8 +15,8 @@ class KernelTable {
   struct Entry {
     KernelRoute route;
     std::uint32_t cost = 0;
-    /// See ForwardingEntry::owner.
-    NeighborId owner = 0;
+    /// See ForwardingEntry::origin.
+    NeighborId origin = 0;
   };
 
   KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,

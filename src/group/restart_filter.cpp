@@ -1,7 +1,5 @@
 #include "group/restart_filter.hpp"
 
-#include <set>
-
 namespace vento {
 namespace {
 
@@ -21,12 +19,18 @@ RestartFilter::RestartFilter(Context& context, const LinkLayer& links, const Gro
 }
 
 bool RestartFilter::poll() {
-  if (state_ != State::kFinished && context_.has_reached(context_.start_time + kStaleRouteLifetime)) {
+  if (state_ == State::kFinished) return false;
+  if (context_.has_reached(context_.start_time + kStaleRouteLifetime)) {
     state_ = State::kFinished;
     inherited_routes_ = {};
     return true;
   }
-  if (state_ != State::kRejoining || !has_rejoined()) return false;
+  const std::set<NeighborId> previous_peers = std::exchange(pending_peers_, {});
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (group.is_ready) continue;
+    for (const auto& [neighbor, peer] : group.routes.get_peers()) pending_peers_.insert(neighbor);
+  }
+  if (state_ != State::kRejoining || !has_rejoined()) return pending_peers_ != previous_peers;
   state_ = State::kLearning;
   return true;
 }
@@ -36,8 +40,7 @@ bool RestartFilter::has_rejoined() {
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
   no_new_neighbor_timer_.update(context_, !summaries.empty());
   if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
-  const auto is_ready = [](const auto& group) { return group.second.is_ready; };
-  if (summaries.empty() || !std::ranges::all_of(groups_.get_memberships(), is_ready)) return false;
+  if (summaries.empty() || !pending_peers_.empty()) return false;
   std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
   for (const auto& [neighbor, summary] : summaries) {
     const NeighborInfo& info = links_.get_neighbor(neighbor);
@@ -48,10 +51,11 @@ bool RestartFilter::has_rejoined() {
   });
 }
 
-bool RestartFilter::is_postponed(const KernelRoute& route) const {
+bool RestartFilter::is_postponed(const KernelRoute& route, NeighborId origin) const {
   if (state_ == State::kFinished || route.prefix.length == 128 || !kLocatorSpace.contains(route.prefix))
     return false;
-  if (state_ == State::kLearning && route.interface_index != 0) return false;
+  // The members of a group that this node is rejoining may still forward through it.
+  if (route.interface_index != 0 && !pending_peers_.contains(origin)) return false;
   // In descending order, the first match is the longest.
   const auto inherited = std::ranges::find_if(inherited_routes_, [&](const KernelRoute& candidate) {
     return kLocatorSpace.contains(candidate.prefix) && candidate.prefix.contains(route.prefix);

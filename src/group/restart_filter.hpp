@@ -1,6 +1,8 @@
 // Decides which routes a restarted daemon may not install yet, so that the inherited ones keep forwarding.
 #pragma once
 
+#include <set>
+
 #include "address/kernel_state.hpp"
 #include "group/group_set.hpp"
 
@@ -11,19 +13,17 @@ class RestartFilter {
   RestartFilter(Context& context, const LinkLayer& links, const GroupSet& groups,
                 std::vector<KernelRoute> inherited_routes);
 
-  /// Returns whether the state has changed.
+  /// Returns whether the result of another method may have changed.
   bool poll();
   [[nodiscard]] bool is_rejoining() const { return state_ == State::kRejoining; }
-  [[nodiscard]] bool is_postponed(const KernelRoute& route) const;
+  /// `origin` is the neighbor that originates `route`, or 0.
+  [[nodiscard]] bool is_postponed(const KernelRoute& route, NeighborId origin) const;
 
  private:
   enum class State : std::uint8_t {
-    /// The node is not back in all its groups. A route to one of them would lead to a member that still
-    /// forwards through this node, so routes to groups wait.
-    kRejoining,
-    /// Neighbors that restarted too know only part of each group, so a route for an own group could hide an
-    /// inherited route that still works.
-    kLearning,
+    kRejoining,  ///< The node may not be back in all its groups.
+    kLearning,   ///< Neighbors that restarted too may know only part of each group.
+
     kFinished,
   };
 
@@ -35,6 +35,8 @@ class RestartFilter {
   std::vector<KernelRoute> inherited_routes_;
   State state_;
   std::size_t neighbor_count_ = 0;
+  /// The peers in the groups that are not ready.
+  std::set<NeighborId> pending_peers_;
   ConditionTimer no_new_neighbor_timer_;
 };
 

@@ -18,8 +18,8 @@ struct ForwardingEntry {
   /// Set while the route is stale.
   Instant expiry = kNever;
   bool is_inherited = false;
-  /// The neighbor whose locator the prefix is, or 0.
-  NeighborId owner = 0;
+  /// The neighbor that originates the route, or 0 if its path is longer.
+  NeighborId origin = 0;
 };
 
 class RouteAggregator {
