@@ -102,7 +102,6 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
                                                    Disconnection previous) {
   const Duration now = context_.clock.now;
   ++split_count_;
-  const auto get_size = [](const auto& entry) { return entry.second; };
   const auto largest = group.holder_counts.find(find_largest_part(group));
   std::vector<NodeIndex> largest_part;
   std::vector<NodeIndex> other_parts;
@@ -116,17 +115,32 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
   if (has_outside_path) {
     for (const NodeIndex node : largest_part) split_times_[node] = now;
   }
-  if (std::ranges::count(group.holder_counts, largest->second, get_size) == 1) {
-    larger_parts_.push_back({now, group_id, std::move(largest_part), other_parts});
-    for (const NodeIndex node : other_parts)
-      larger_parts_.back().prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
-  }
+  record_larger_part(group_id, group);
   Disconnection disconnection{.first_split_time = previous.part_count == 0 ? now : previous.first_split_time,
                               .last_split_time = now,
                               .separation_times = std::move(previous.separation_times)};
   for (const NodeIndex node : other_parts) disconnection.separation_times.try_emplace(node, now);
   update_deadline(disconnection, group);
   return disconnection;
+}
+
+// A moving node has locators in two groups. It adds to the size of a part only in the one that it prefers.
+void SplitCheck::record_larger_part(GroupId group_id, const Group& group) {
+  std::map<PartLabel, std::vector<NodeIndex>> parts;
+  for (const NodeIndex node : group.holders) {
+    const GroupIds& group_ids = context_.mesh.get_kernel(node).get_locators().front().group_ids;
+    if (std::ranges::count(group_ids, group_id) > 0) parts[group.members.get_label(node)].push_back(node);
+  }
+  const auto get_size = [](const auto& entry) { return entry.second.size(); };
+  const auto largest = std::ranges::max_element(parts, {}, get_size);
+  if (largest == parts.end() || std::ranges::count(parts, get_size(*largest), get_size) > 1) return;
+  LargerPart part{context_.clock.now, group_id, std::move(largest->second)};
+  for (const NodeIndex node : group.holders) {
+    if (group.members.get_label(node) == largest->first) continue;
+    part.smaller_part_holders.push_back(node);
+    part.prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
+  }
+  larger_parts_.push_back(std::move(part));
 }
 
 void SplitCheck::update_deadline(Disconnection& disconnection, const Group& group) const {

@@ -131,6 +131,33 @@ TEST_F(RenumberedLargerPartTest, PassesIfTheSmallerPartTakesTheGroupToAnotherPre
   expect_pass();
 }
 
+TEST_F(GroupTest, NodesThatSwitchedBeforeTheSplitAreNoLargerPart) {
+  for (const Position node : {1, 2}) {
+    add_routes(4s, node, make_locator(2, node));
+    add_locator(4s, node, make_locator(2, node), 0xc);
+  }
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  for (const NodeIndex node : {1, 2}) remove_locator(6s, node, get_initial_locator(node));
+  finish_run(66s);
+  EXPECT_EQ(get_promise("group_connectivity")["violation_count"], 0);
+}
+
+TEST_F(GroupTest, ANodeThatSwitchedBeforeTheSplitCausesNoTie) {
+  move_node(4s, 3, make_locator(0, 3), kGroupA);
+  add_routes(4s, 0, make_locator(2, 0));
+  add_locator(4s, 0, make_locator(2, 0), 0xc);
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_link(5s, OperationKind::kLinkCut, 1);
+  remove_locator(6s, 0, get_initial_locator(0));
+  move_node(6s, 2, make_locator(3, 0), 0xd);
+  add_locator(6s, 3, make_locator(3, 1), 0xd);
+  remove_locator(6s, 3, make_locator(0, 3));
+  finish_run(66s);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "a smaller part kept the prefix",
+                      get_promise("group_connectivity").dump());
+}
+
 class RestartedTargetTest : public RingFixture {
  protected:
   RestartedTargetTest() {
