@@ -28,18 +28,18 @@ std::vector<std::size_t> select_voters(const PathTree& tree, std::vector<VoterCa
   });
 
   // If the centroid fails, the heaviest branch regains the quorum by a detour to any branch that has a voter.
-  // Second voters in the other branches therefore come last in their tier.
+  // Within a tier, it therefore comes first, and second voters in the other branches last.
   std::optional<std::size_t> heaviest_branch;
   std::set<std::size_t> used_branches;
-  std::vector<bool> is_surplus(tree.get_vertices().size());
+  std::vector<int> branch_ranks(tree.get_vertices().size());
   for (const VoterCandidate& candidate : candidates) {
     const std::size_t branch = tree.find_branch(centroid, candidate.vertex);
     if (!heaviest_branch && branch != centroid && candidate.tier >= 0) heaviest_branch = branch;
-    is_surplus[candidate.vertex] = !used_branches.insert(branch).second && branch != heaviest_branch;
+    if (branch != heaviest_branch)
+      branch_ranks[candidate.vertex] = used_branches.insert(branch).second ? 1 : 2;
   }
   std::ranges::stable_sort(candidates, {}, [&](const VoterCandidate& candidate) {
-    return std::tuple<bool, int, bool>(candidate.vertex != centroid, candidate.tier,
-                                       is_surplus[candidate.vertex]);
+    return std::tuple(candidate.vertex != centroid, candidate.tier, branch_ranks[candidate.vertex]);
   });
   const auto select_balanced = [&](std::size_t voter_count, std::size_t branch_limit) {
     std::vector<std::size_t> selected;

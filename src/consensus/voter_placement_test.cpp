@@ -60,7 +60,7 @@ TEST(VoterPlacement, ChoosesTheCentroidThenLowTiersThenIncumbents) {
 }
 
 TEST(VoterPlacement, FillsTheHeaviestBranchAndSpreadsTheOtherVoters) {
-  const Group group({{}, {2}, {2, 3}, {2, 3, 4}, {2, 3, 4, 5}, {6}, {6, 7}, {6, 7, 8}, {9}, {10}});
+  const Group group({{}, {2}, {2, 3}, {2, 4}, {2, 5}, {6}, {6, 7}, {6, 7, 8}, {9}, {10}, {11}});
   const auto voters = select_voters(group.tree, group.candidates);
   EXPECT_EQ(std::set(voters.begin(), voters.end()), (std::set<std::size_t>{0, 1, 2, 3, 5, 8, 9}));
 }

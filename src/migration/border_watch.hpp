@@ -57,6 +57,7 @@ class BorderWatch {
   const LinkLayer& links_;
   const Mover& mover_;
   ConditionTimer failure_timer_;
+  std::size_t working_level_count_ = 0;
   /// For how long a neighbor has been in another network.
   ConditionTimer border_timer_;
   /// The node count of this network has kept rising until shortly before growth_end_.
