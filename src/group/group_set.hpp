@@ -41,6 +41,8 @@ struct Membership {
   bool is_failed = false;
   /// The node has had no quorum since it last had no peers.
   bool was_isolated = false;
+  /// What the node adds to the costs that it advertises while it is a connectivity identity.
+  std::uint32_t transit_penalty = 0;
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;

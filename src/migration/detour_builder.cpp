@@ -29,7 +29,7 @@ void DetourBuilder::poll() {
 }
 
 void DetourBuilder::handle_request(const DetourRequest& request, const Path& return_path) {
-  const Membership* group = groups_.find_group(request.group);
+  Membership* group = groups_.find_group(request.group);
   if (group == nullptr || return_path.empty()) return;
   if (request.path.empty()) {
     if (return_path.size() > 1 && group->is_ready) send_request(*group, return_path);
@@ -38,6 +38,7 @@ void DetourBuilder::handle_request(const DetourRequest& request, const Path& ret
   if (request.path.size() > 1) send_request(*group, request.path);
   // The relay has attached this node. If it is ready already, it was a member before.
   if (group->is_ready) return;
+  group->transit_penalty = kDetourPenalty;
   Detour& detour = detours_[group->id] = {group->handle, context_.now};
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     if (groups_.get_summaries().at(neighbor).find_membership(group->id)->is_ready)

@@ -62,7 +62,7 @@ void Retirement::poll() {
       retired.push_back(id);
     } else {
       group.routes.set_penalties(get_anchor_penalty(group, identity),
-                                 identity.state == State::kDraining ? kDrainPenalty : 0);
+                                 identity.state == State::kDraining ? kDrainPenalty : group.transit_penalty);
     }
   }
   for (const GroupId id : retired) {

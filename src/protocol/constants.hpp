@@ -143,6 +143,8 @@ inline constexpr Duration kLostNodeLifetime = 20s;
 inline constexpr std::size_t kMaxDetourLength = 32;
 /// A border node of a failed part waits this long for each node of its detour before it builds it.
 inline constexpr Duration kDetourHopDelay = 10ms;
+/// Keeps the routes inside a part off a detour, where the coordinator would take them for another part.
+inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
 inline constexpr Duration kDetourNoticeInterval = 800ms;
 /// Age of a detour at which the smaller parts move out. Until then a restarted daemon may end the split.
 inline constexpr Duration kEvictionDelay = 1s;
