@@ -20,6 +20,8 @@ struct Forwarder : TestLayers {
       groups.accept_view({id, {1, 1}, {{root}}}, 0);
     }
     groups.poll();
+    // These tests concern the routes to children.
+    groups.get_global_routes().set_origins(DestinationKind::kNetwork, {});
   }
 
   void apply_changes() {

@@ -31,6 +31,15 @@ TEST_F(WavesTest, CompletesOnceThePeerAnswers) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, WaitsForTheKernelToActivateALocator) {
+  context.is_activation_pending = true;
+  acknowledge_wave();
+  EXPECT_FALSE(waves.take_result(wave));
+  context.is_activation_pending = false;
+  waves.poll();
+  EXPECT_FALSE(waves.take_result(wave).value().has_failed);
+}
+
 TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
   RouteScope& routes = groups.found_group(8, 1)->routes;
   routes.set_origin({{DestinationKind::kChild, 2}, 0, 41}, true);

@@ -15,6 +15,7 @@ class RouteScopeTest : public testing::Test {
  protected:
   RouteScopeTest() {
     network.run_for(1s);
+    scope.enable_export();
     peers = network.left.link->get_neighbors();
     for (const NeighborStatus& peer : peers) {
       scope.set_peer(peer.id, 1);
@@ -32,8 +33,18 @@ class RouteScopeTest : public testing::Test {
                        {.routes = {{.destination = kDestination, .is_withdrawn = true}}});
   }
 
+  void answer_queries() {
+    for (const NeighborStatus& peer : peers) {
+      std::vector<ScopeUpdate> updates;
+      std::size_t size = 0;
+      scope.collect_updates(peer.id, updates, size);
+      for (const ScopeUpdate& update : updates) scope.apply_update(peer.id, {.answer = update.query});
+    }
+  }
+
   /// Returns 0 if there is no route.
   NeighborId get_next_hop_after_hold_time() {
+    answer_queries();
     context.now += kRouteHoldTime;
     scope.poll();
     const Route* route = scope.find_route(kDestination);
@@ -52,6 +63,17 @@ TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   withdraw_path(0);
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {kOrigin + 1, kOrigin});
+  withdraw_path(0);
+  context.now += 10 * kRouteHoldTime;
+  scope.poll();
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  answer_queries();
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
 TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
