@@ -24,6 +24,9 @@ CASES: dict[str, Case] = {
     "nearly-full-at-hubs": partial(placement_cases.run_nearly_full_crowd, hub_count=3),
     "nearly-full-scattered": partial(placement_cases.run_nearly_full_crowd, hub_count=0),
     "nearly-full-rooftops": partial(placement_cases.run_nearly_full_crowd, hub_count=0, shape="rooftops"),
+    "nearly-full-surge": partial(
+        placement_cases.run_nearly_full_crowd, hub_count=0, shape="rooftops", crowd_ratio=1
+    ),
     "half-full-at-hubs": placement_cases.run_half_full_crowd,
     "exhaustion": placement_cases.run_exhaustion,
     "bypass": partial(retirement_cases.run_bypass, mover_count=1),

@@ -13,6 +13,8 @@ _SMALL_GROUP_SIZE = 4
 _NEARLY_FULL_SHARE = 0.9
 _HALF_FULL_SHARE = 0.5
 _SHORT_LEASE_S = 20
+# Newcomers per node of the initial mesh.
+_CROWD_RATIO = 0.3
 
 
 def _fit_group_sizes(capacity: float) -> list[int]:
@@ -37,9 +39,14 @@ def measure_joins(trial: Trial, run: Run, scenario: Document, max_latency_target
 
 
 def _play_crowd(
-    trial: Trial, node_count: int, hub_count: int, settings: Settings, shape: str = "hubs"
+    trial: Trial,
+    node_count: int,
+    hub_count: int,
+    settings: Settings,
+    shape: str = "hubs",
+    crowd_ratio: float = _CROWD_RATIO,
 ) -> tuple[Run, Document]:
-    crowd_size = round(0.3 * node_count)
+    crowd_size = round(crowd_ratio * node_count)
     scenario = trial.generate_scenario(
         "crowd", shape=shape, nodes=node_count, crowd_size=crowd_size, hub_count=hub_count, flow_count=8
     )
@@ -73,13 +80,19 @@ def run_crowd(trial: Trial, hub_count: int) -> None:
     trial.add_measurement("first_start_to_all_routed_s", routed_s, "<= 10", needs_full_size=True)
 
 
-def run_nearly_full_crowd(trial: Trial, hub_count: int, shape: str = "hubs") -> None:
+def run_nearly_full_crowd(
+    trial: Trial, hub_count: int, shape: str = "hubs", crowd_ratio: float = _CROWD_RATIO
+) -> None:
     sizes = _fit_group_sizes(1.3 * trial.node_count / _NEARLY_FULL_SHARE)
-    node_count = int(_NEARLY_FULL_SHARE * math.prod(sizes) / 1.3)
-    run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes), shape)
+    node_count = int(_NEARLY_FULL_SHARE * math.prod(sizes) / (1 + crowd_ratio))
+    run, report = _play_crowd(trial, node_count, hub_count, Settings(sizes), shape, crowd_ratio)
     trial.add_measurement("occupancy_percent", 100 * report["node_count"] / math.prod(sizes))
     trial.add_measurement("settled_s", report["settled_s"], "<= 10", needs_full_size=True)
-    trial.add_measurement("group_move_level_count", _count_group_move_levels(run))
+    # Before a smaller crowd arrives, the initial mesh has taken every slot above level 2.
+    target = ">= 2" if crowd_ratio > _CROWD_RATIO else ""
+    trial.add_measurement(
+        "group_move_level_count", _count_group_move_levels(run), target, needs_full_size=True
+    )
     path_lengths = [event["value"] for event in run.view.list_events("migration_path")]
     trial.add_measurement("migration_path_count", len(path_lengths), ">= 1")
     # Hubs make most groups adjacent, so only a graph of large diameter forces long paths.
