@@ -56,8 +56,8 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
   }
 }
 
-void Coordinator::handle_reply(const SlotReply& reply) {
-  mover_.handle_reply(reply);
+void Coordinator::handle_reply(const SlotReply& reply, const Path& return_path) {
+  mover_.handle_reply(reply, return_path);
   lease_keeper_.handle_reply(reply);
 }
 

@@ -30,7 +30,7 @@ class Coordinator {
               SlotTable table);
 
   void handle_request(const SlotRequest& request, const Path& return_path);
-  void handle_reply(const SlotReply& reply);
+  void handle_reply(const SlotReply& reply, const Path& return_path);
   /// Makes this root the first child of a new root, without renumbering. Does nothing during a move.
   void add_parent_level();
   void poll(bool is_shutting_down);

@@ -128,17 +128,23 @@ void Mover::cancel_request() {
 void Mover::withdraw_request() {
   // A reclaimed slot covers a locator that is in the kernel already, so it has to expire instead.
   if (request_.replaced_grant != 0) return;
-  relay_.send_message(
-      order_.path,
-      SlotRequest{Operation::kRelease, request_.group, holder_.id, request_.holder_level, request_.grant},
-      {.coordinator_of = request_.group});
+  if (withdrawals_.size() == kMaxBindings) withdrawals_.erase(withdrawals_.begin());
+  withdrawals_.push_back(
+      {Operation::kRelease, request_.group, holder_.id, request_.holder_level, request_.grant});
+  relay_.send_message(order_.path, withdrawals_.back(), {.coordinator_of = request_.group});
 }
 
-void Mover::handle_reply(const SlotReply& reply) {
+void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
+  // The withdrawal may have been lost, and the slot would then stay unused until it expires.
+  const auto withdrawal = std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant);
+  if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted)
+    relay_.send_message(return_path, *withdrawal, {.coordinator_of = withdrawal->group});
   if (state_ != State::kCommit || reply.grant != request_.grant) return;
   if (reply.result == Result::kGranted) {
     accept_grant(reply);
   } else if (reply.result == Result::kWaiting) {
+    // The member at the end of the original path may leave the group before the slot is free.
+    order_.path = return_path;
     deadline_ = std::min(context_.now + request_timeout_, state_time_ + 2 * kMoveTimeout);
   } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
     request_.replaced_grant = reply.current_grant;

@@ -46,7 +46,7 @@ class Mover {
 
   /// Keeps `order` briefly, and obeys it if it still applies when the holder is free.
   void handle_order(MoveOrder order, const Path& return_path);
-  void handle_reply(const SlotReply& reply);
+  void handle_reply(const SlotReply& reply, const Path& return_path);
   /// Applies to the next request only.
   void set_previous_locator(const PreviousLocator& locator) { next_previous_locator_ = locator; }
   /// Moves the group to a new network ID, which needs no grant. Requires can_start().
@@ -101,6 +101,8 @@ class Mover {
   std::optional<MoveOrder> pending_order_;
   std::optional<Instant> order_time_;
   SlotRequest request_;
+  /// The releases of the latest requests that ended without a grant.
+  std::vector<SlotRequest> withdrawals_;
   std::optional<PreviousLocator> next_previous_locator_;
   Instant reclaim_deadline_{};
   RetryTimer retry_timer_;

@@ -35,12 +35,12 @@ class Node::Components final : public LinkListener {
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
-    relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path&) {
+    relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path& return_path) {
       if (reply.holder == context.self) {
-        mover.handle_reply(reply);
+        mover.handle_reply(reply, return_path);
         lease_keeper.handle_reply(reply);
       } else if (Coordinator* coordinator = committees.find_coordinator(reply.holder)) {
-        coordinator->handle_reply(reply);
+        coordinator->handle_reply(reply, return_path);
       }
     });
     relay.set_handler<MoveOrder>([this](const MoveOrder& order, const Path& return_path) {
