@@ -64,6 +64,8 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
   Replica& replica = entry.seat.get_replica();
   if (entry.coordinator && find_coordinator(id) == nullptr) {
     if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
+    // The successor does not know of a request in progress, so its slot would stay unused until it expires.
+    entry.coordinator->get_mover().cancel_request();
     entry.coordinator.reset();
   }
   entry.seat.poll(context_.is_shutting_down);
