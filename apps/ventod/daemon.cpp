@@ -188,18 +188,17 @@ void Daemon::poll_components() {
 
 void Daemon::apply_output(Output output) {
   for (const Event& event : output.events) logger_.log_event(event);
-  // A locator may replace an identity, which therefore stays in the log until the kernel has the locator.
+  // Until the kernel has activated a new locator, the node is in its groups as a connectivity identity.
   KernelLocatorTable& locator_table = kernel_.get_locator_table();
-  const bool was_activation_pending = locator_table.is_activation_pending();
-  if (output.identities_changed || (output.locators && was_activation_pending)) {
-    NodeStatus status = node_.get_status();
-    for (const Locator& locator : status.locators) {
-      if (was_activation_pending)
-        status.connectivity_identities.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
-    }
-    is_identity_log_stale_ = output.locators || was_activation_pending;
-    logger_.log_identities(status.connectivity_identities, is_identity_log_stale_);
+  std::vector<IdentityStatus> new_memberships;
+  for (const Locator& locator : output.locators.value_or(std::vector<Locator>())) {
+    if (!locator_table.has_locator(locator.address))
+      new_memberships.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
   }
+  is_identity_log_stale_ |= !new_memberships.empty();
+  if (!new_memberships.empty()) logger_.log_identities(new_memberships, true);
+  if (output.identities_changed)
+    logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
   kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
   if (output.locators) {

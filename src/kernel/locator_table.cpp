@@ -10,6 +10,14 @@ namespace {
 /// A lifetime is relative, so a pause between reading the clock and the netlink call extends it. This bound
 /// leaves half of the 30 s reuse margin for clock drift and for late expiry in the kernel.
 constexpr Duration kInstallTimeout = 15s;
+/// A lifetime is extended only by more than this fraction of itself, since each write takes the RTNL lock.
+constexpr int kMinExtensionDivisor = 32;
+
+bool needs_update(const Locator& installed, const Locator& locator) {
+  const Duration extension = locator.deadline - installed.deadline;
+  return installed.preferred != locator.preferred || extension < Duration{} ||
+         extension > std::max((installed.deadline - read_clock()) / kMinExtensionDivisor, Duration{});
+}
 
 }  // namespace
 
@@ -48,11 +56,14 @@ void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
     if (!has_locator(locator.address)) pending_removals_.insert(locator.address);
   }
 
-  for (const Locator& locator : locators_) {
-    if (std::find(previous.begin(), previous.end(), locator) != previous.end()) continue;
+  for (Locator& locator : locators_) {
+    const auto installed = std::ranges::find(previous, locator.address, &Locator::address);
+    if (installed != previous.end() && !needs_update(*installed, locator)) {
+      locator.deadline = installed->deadline;
+      continue;
+    }
     install_locator(locator);
-    if (std::ranges::find(previous, locator.address, &Locator::address) != previous.end()) continue;
-    pending_activations_.insert(locator.address);
+    if (installed == previous.end()) pending_activations_.insert(locator.address);
   }
 
   remove_pending_locators();
