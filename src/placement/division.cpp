@@ -4,32 +4,35 @@
 
 namespace vento {
 
-Division::Division(const Services& services, const Membership& group, Path founder_path)
+Division::Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor)
     : context_(services.context),
       relay_(services.relay),
       level_(group.level),
+      reply_timeout_(kRequestTimeout * timeout_factor),
+      reservation_time_(kReservationTime * level_ * timeout_factor),
       id_{group.id, context_.random.draw_id()},
       founder_path_(std::move(founder_path)),
       start_time_(context_.now),
-      deadline_(context_.now + kRequestTimeout) {
+      deadline_(context_.now + reply_timeout_) {
   context_.request_pass();
 }
 
 void Division::handle_reply(const SiblingReply& reply) {
   if (reply.division != id_ || last_reply_.progress != SiblingProgress::kPending) return;
   last_reply_ = reply;
-  deadline_ = std::min(context_.now + kRequestTimeout + kMaxRetryInterval, start_time_ + 2 * kMoveTimeout);
+  deadline_ = std::min(context_.now + reply_timeout_ + kMaxRetryInterval, start_time_ + 2 * kMoveTimeout);
 }
 
 SiblingProgress Division::poll() {
   if (last_reply_.progress != SiblingProgress::kPending) return last_reply_.progress;
   if (context_.has_reached(deadline_)) return SiblingProgress::kFailed;
-  if (retry_timer_.take_attempt(context_)) relay_.send_message(founder_path_, SiblingRequest{id_});
+  if (retry_timer_.take_attempt(context_))
+    relay_.send_message(founder_path_, SiblingRequest{id_, reservation_time_});
   return SiblingProgress::kPending;
 }
 
 void Division::order_moves(const std::vector<DivisionItem>& movers, SlotAllocator& allocator) {
-  SiblingRequest request{id_, kReservationTime * level_};
+  SiblingRequest request{id_, reservation_time_, true};
   for (const DivisionItem& mover : movers) request.beneficiaries.push_back(mover.holder);
   relay_.send_message(founder_path_, request);
   if (movers.empty()) return;
@@ -54,7 +57,7 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
   Context& context = services_.context;
   const auto sibling = std::ranges::find(siblings_, request.division,
                                          [](const Sibling& other) { return other.reply.division; });
-  if (request.reservation_time != Duration{}) {
+  if (request.is_last) {
     if (sibling == siblings_.end()) return;
     if (SlotAllocator* allocator = host_.find_allocator(sibling->reply.sibling)) {
       allocator->handle_reservation({request.division});
@@ -71,21 +74,23 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
   } else if (group == nullptr || context.is_shutting_down || siblings_.size() >= kMaxMemberships) {
     services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kFailed});
   } else {
-    siblings_.push_back(
-        {{request.division, host_.found_sibling(group->level)}, return_path, context.now + 2 * kMoveTimeout});
+    siblings_.push_back({{request.division, host_.found_sibling(group->level)},
+                         return_path,
+                         request.reservation_time,
+                         context.now + 2 * kMoveTimeout});
   }
 }
 
 void SiblingFounder::poll() {
   std::erase_if(siblings_, [&](const Sibling& sibling) { return services_.context.now >= sibling.expiry; });
-  for (auto& [reply, return_path, expiry] : siblings_) {
+  for (auto& [reply, return_path, reservation_time, expiry] : siblings_) {
     if (reply.progress != SiblingProgress::kPending) continue;
     reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
     // A reservation keeps the empty sibling open until its beneficiaries are known.
     if (reply.progress == SiblingProgress::kPlaced) {
       host_.find_allocator(reply.sibling)
           ->handle_reservation(
-              {.search = reply.division, .beneficiary = reply.division.origin, .lifetime = kReservationTime});
+              {.search = reply.division, .beneficiary = reply.division.origin, .lifetime = reservation_time});
     }
     if (reply.progress != SiblingProgress::kPending) services_.relay.send_message(return_path, reply);
   }

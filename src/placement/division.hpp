@@ -13,7 +13,7 @@ namespace vento {
 class Division {
  public:
   /// `founder_path` leads to a member of `group`.
-  Division(const Services& services, const Membership& group, Path founder_path);
+  Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor);
 
   void handle_reply(const SiblingReply& reply);
   SiblingProgress poll();
@@ -25,6 +25,8 @@ class Division {
   Context& context_;
   Relay& relay_;
   int level_;
+  Duration reply_timeout_;
+  Duration reservation_time_;
   SearchId id_;
   Path founder_path_;
   SiblingReply last_reply_;
@@ -57,6 +59,7 @@ class SiblingFounder {
   struct Sibling {
     SiblingReply reply;
     Path return_path;
+    Duration reservation_time{};
     Instant expiry{};
   };
 

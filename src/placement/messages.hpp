@@ -185,14 +185,16 @@ struct ReservationReply {
 struct SiblingRequest {
   static constexpr MessageType kType = MessageType::kSiblingRequest;
   SearchId division;
-  /// Set only in the last request, which reserves a slot of the placed sibling for each of `beneficiaries`.
+  /// How long the placed sibling waits for the last request, and then for `beneficiaries`.
   Duration reservation_time{};
+  bool is_last = false;
   std::vector<HolderId> beneficiaries;
 
   [[nodiscard]] bool is_valid() const {
-    return reservation_time <= kReservationTime * kTopLevel && beneficiaries.size() <= PositionSet().size();
+    return reservation_time <= kReservationTime * kTopLevel * kMaxPlacementTimeoutFactor &&
+           beneficiaries.size() <= PositionSet().size();
   }
-  VENTO_FIELDS(division, reservation_time, beneficiaries)
+  VENTO_FIELDS(division, reservation_time, is_last, beneficiaries)
 };
 
 enum class SiblingProgress : std::uint8_t { kPending, kPlaced, kRefused, kFailed };

@@ -11,6 +11,7 @@ MigrationPath::MigrationPath(const Services& services, int level, SlotAllocator&
       allocator_(allocator),
       busy_children_(busy_children),
       level_(level),
+      timeout_factor_(allocator.get_timeout_factor()),
       hops_(std::move(hops)),
       id_{hops_.front().group, context_.random.draw_id()} {
   update_plan();
@@ -32,11 +33,11 @@ void MigrationPath::update_plan() {
   }
   // A newcomer that is to enter another group needs no further path, and no slot here.
   if (steps_.front().group_index != 0) {
-    allocator_.handle_reservation(
-        {id_, id_.origin, 0, hops_.front().child, plan_index_, kRequestTimeout + kReservationTime});
+    allocator_.handle_reservation({id_, id_.origin, 0, hops_.front().child, plan_index_,
+                                   (kRequestTimeout + kReservationTime) * timeout_factor_});
   }
   denied_child_ = 0;
-  deadline_ = context_.now + kRequestTimeout;
+  deadline_ = context_.now + kRequestTimeout * timeout_factor_;
   retry_timer_ = {};
 }
 
@@ -87,9 +88,9 @@ void MigrationPath::request_reservation(std::size_t step_index) {
   const PathStep& step = steps_[step_index];
   const PathHop& hop = hops_[step.group_index];
   const auto later_count = static_cast<std::uint8_t>(steps_.size() - 1 - step_index);
-  send_request(hop,
-               {id_, hop.group, hops_[step.holder_index].child, get_outgoing_child(step_index), plan_index_,
-                kReservationTime * (later_count + 1), step_index == 0 ? later_count : std::uint8_t{0}});
+  send_request(hop, {id_, hop.group, hops_[step.holder_index].child, get_outgoing_child(step_index),
+                     plan_index_, kReservationTime * timeout_factor_ * (later_count + 1),
+                     step_index == 0 ? later_count : std::uint8_t{0}});
 }
 
 void MigrationPath::send_request(const PathHop& hop, const ReservationRequest& request) {

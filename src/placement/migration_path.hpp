@@ -42,6 +42,7 @@ class MigrationPath {
   SlotAllocator& allocator_;
   std::set<HolderId>& busy_children_;
   int level_;
+  int timeout_factor_;
   std::vector<PathHop> hops_;
   SearchId id_;
   State state_ = State::kReserving;

@@ -34,7 +34,8 @@ std::vector<PathStep> plan_steps(const std::vector<PathHop>& hops, int level,
       for (std::size_t next = index + 1; next <= last_index; ++next) {
         const std::size_t cost = get_entry_cost(index, next - 1) + (1U << level) - 1 +
                                  (hops[next].needs_identity ? kIdentityCost : 0) + plans[next].cost;
-        if (cost >= plans[index].cost || busy_children.contains(hops[next].child)) continue;
+        if (cost >= plans[index].cost || hops[next].child == 0 || busy_children.contains(hops[next].child))
+          continue;
         plans[index] = {cost, plans[next].steps};
         plans[index].steps.insert(plans[index].steps.begin(), {index, next - 1});
       }

@@ -17,7 +17,7 @@ struct PathHop {
   GroupId group = 0;
   /// Leads to a member of `group`.
   Path path;
-  /// The child of the previous group that is nearest to `group`. In the first hop, the newcomer.
+  /// The child of the previous group that is nearest to `group`, or 0. In the first hop, the newcomer.
   HolderId child = 0;
   Path child_path;
   /// A move of `child` would probably leave a connectivity identity.

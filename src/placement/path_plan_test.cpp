@@ -30,6 +30,12 @@ TEST(PathPlanTest, BypassesBusyChildren) {
   EXPECT_EQ(plan_steps(make_line(4, 3), 1, {101, 102, 103}), (Steps{{0, 3}}));
 }
 
+TEST(PathPlanTest, CrossesAGroupWithoutABorderChild) {
+  auto hops = make_line(3, 3);
+  hops[1].child = 0;
+  EXPECT_EQ(plan_steps(hops, 1, {}), (Steps{{0, 1}, {2, 2}}));
+}
+
 TEST(PathPlanTest, MovesNoChildThatSavesTooFewIdentities) {
   auto hops = make_line(2, 1);
   EXPECT_EQ(plan_steps(hops, 1, {}), (Steps{{0, 0}, {1, 1}}));

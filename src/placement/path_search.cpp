@@ -23,8 +23,9 @@ void PathSearch::handle_reply(const SurveyReply& reply) {
   const Path path = entries_[index].hop.path;
   for (const Contact& contact : reply.contacts) {
     // While division is possible, it is better than a move that leaves a connectivity identity.
-    if (contact.child == 0 || (range_ == Range::kShort && (contact.needs_identity || contact.is_slow)) ||
-        find_index(contact.group) < entries_.size() || entries_.size() == kMaxSearchedGroups)
+    const bool is_costly = contact.child == 0 || contact.needs_identity || contact.is_slow;
+    if ((range_ == Range::kShort && is_costly) || find_index(contact.group) < entries_.size() ||
+        entries_.size() == kMaxSearchedGroups)
       continue;
     const Path child_path(contact.path.begin(), contact.path.begin() + contact.child_distance);
     entries_.push_back({{contact.group, join_paths(context_.self, path, contact.path), contact.child,

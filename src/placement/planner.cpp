@@ -62,7 +62,8 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     const bool is_local = &root == &group_ || context_.now < remote_founder_retry_;
     const auto halves = select_halves(sibling_count);
     while (divisions_.size() < halves.size())
-      divisions_.emplace_back(services_, group_, is_local ? Path() : find_center(halves[divisions_.size()]));
+      divisions_.emplace_back(services_, group_, is_local ? Path() : find_center(halves[divisions_.size()]),
+                              allocator_.get_timeout_factor());
     return;
   }
   if (!is_level_full && context_.now >= long_search_retry_) {
@@ -124,6 +125,7 @@ void Planner::poll_divisions() {
         division_retry_ = short_search_retry_ = context_.now + kRefusalLifetime;
         break;
       case SiblingProgress::kFailed:
+        allocator_.record_timeout();
         remote_founder_retry_ = context_.now + kRefusalLifetime;
         backoff_end_ = context_.schedule_pass(kRetryInterval / 2);
         break;

@@ -10,6 +10,8 @@ using Result = SlotReply::Result;
 
 /// A group fills fast if it made this many unreserved grants within kStartupPeriod.
 constexpr std::size_t kFastGrantCount = 6;
+/// The timeout factor returns to 1 after this long without a timeout.
+constexpr Duration kTimeoutFactorLifetime = 60s;
 
 }  // namespace
 
@@ -163,7 +165,8 @@ ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequ
                 [&](const Reservation& reservation) { return reservation.search == request.search; });
   if (request.lifetime == Duration{} || reservations_.size() >= kMaxQueueLength) return kOutdated;
   if (request.outgoing != 0) {
-    if (std::ranges::find(reservations_, request.outgoing, &Reservation::outgoing) != reservations_.end()) return kChildReserved;
+    if (std::ranges::find(reservations_, request.outgoing, &Reservation::outgoing) != reservations_.end())
+      return kChildReserved;
     if (request.beneficiary != 0 && table_.find_slot(&Slot::holder, request.outgoing) == nullptr)
       return kOutdated;
   } else if (count_free_slots() == 0) {
@@ -198,20 +201,31 @@ void SlotAllocator::poll() {
       return false;
     });
   }
-  std::erase_if(newcomers_, [&](const Newcomer& newcomer) { return context_.has_reached(newcomer.expiry); });
+  const auto has_expired = [&](const auto& entry) { return context_.has_reached(entry.expiry); };
+  if (std::erase_if(newcomers_, has_expired) + std::erase_if(reservations_, has_expired) > 0)
+    record_timeout();
   std::erase_if(reservations_, [&](const Reservation& reservation) {
-    return context_.has_reached(reservation.expiry) ||
-           (reservation.beneficiary == 0 &&
-            table_.find_slot(&Slot::holder, reservation.outgoing) == nullptr &&
-            std::ranges::none_of(newcomers_, [&](const Newcomer& newcomer) {
-              return newcomer.request.holder == reservation.outgoing;
-            }));
+    return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) == nullptr &&
+           std::ranges::none_of(newcomers_, [&](const Newcomer& newcomer) {
+             return newcomer.request.holder == reservation.outgoing;
+           });
   });
   std::erase_if(newcomers_, [&](const Newcomer& newcomer) {
     const bool is_granted = can_grant(newcomer.request.holder);
     if (is_granted) grant_slot(newcomer);
     return is_granted;
   });
+}
+
+void SlotAllocator::record_timeout() {
+  // The reservations of one attempt expire at about the same time, and count once.
+  if (timeout_factor_ > 1 && context_.now < last_timeout_ + kRequestTimeout) return;
+  timeout_factor_ = std::min(2 * get_timeout_factor(), kMaxPlacementTimeoutFactor);
+  last_timeout_ = context_.now;
+}
+
+int SlotAllocator::get_timeout_factor() const {
+  return context_.now < last_timeout_ + kTimeoutFactorLifetime ? timeout_factor_ : 1;
 }
 
 bool SlotAllocator::has_free_slot(const Reservation& reservation) const {

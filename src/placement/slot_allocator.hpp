@@ -48,6 +48,7 @@ class SlotAllocator {
   void refuse_newcomers(std::span<const Newcomer* const> newcomers);
   /// Answers at once, without a quorum round.
   void send_result(const SlotRequest& request, const Path& path, SlotReply::Result result);
+  void record_timeout();
   void poll();
 
   /// Returns when the next quorum round has to begin for the deferred replies.
@@ -68,6 +69,9 @@ class SlotAllocator {
   [[nodiscard]] bool is_idle() const { return newcomers_.empty() && reservations_.empty(); }
   /// Returns whether newcomers are being refused while the slot of a lost holder is far from its expiry.
   [[nodiscard]] bool is_blocked_by_orphan() const;
+  /// Returns what the timeouts of new divisions and paths are multiplied by. It doubles while they keep
+  /// timing out, or behind a congested link every sibling would close before its first child arrives.
+  [[nodiscard]] int get_timeout_factor() const;
   /// Returns whether slots are being granted faster than migration paths could free them.
   [[nodiscard]] bool is_filling_fast() const;
   /// Returns whether the holder of `grant` has announced that it moved away.
@@ -110,6 +114,8 @@ class SlotAllocator {
   std::vector<DeferredReply> deferred_replies_;
   Instant round_deadline_ = kNever;
   Instant refusal_time_ = kNever;
+  int timeout_factor_ = 1;
+  Instant last_timeout_{};
   /// Until this time, the view may still offer a slot that a migration path has taken.
   Instant contention_end_{};
   /// Times of the latest grants that had no reservation.

@@ -144,6 +144,17 @@ TEST_F(SlotAllocatorTest, ReservationExcludesOtherSearchesUntilItExpires) {
   EXPECT_EQ(reserve_slot(12, 1), ReservationResult::kReserved);
 }
 
+TEST_F(SlotAllocatorTest, TimeoutsGrowWhileReservationsExpire) {
+  for (const int expected_factor : {1, 2, 4, 4}) {
+    EXPECT_EQ(allocator->get_timeout_factor(), expected_factor);
+    reserve_slot(11, 0);
+    reserve_slot(12, 0);
+    advance_time(kRequestTimeout);
+  }
+  advance_time(kLease);
+  EXPECT_EQ(allocator->get_timeout_factor(), 1);
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);

@@ -92,6 +92,7 @@ inline constexpr Duration kStartupDrainTime = 50ms;
 inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = 3s;
+inline constexpr int kMaxPlacementTimeoutFactor = 4;
 /// Most moves of a migration path that is preferred to a division, and of any migration path.
 /// Each move delays the join by a drain time: see journal/group-sizes.md and journal/crowd-placement.md.
 inline constexpr std::size_t kShortPathLength = 1;
