@@ -38,9 +38,11 @@ bool print_table(const Invocation& invocation, const Json& rows, std::string_vie
 }
 
 bool run_keygen(const Invocation& invocation) {
-  // The shell creates the file of `ventoctl keygen > FILE` readable for everyone.
+  // The shell creates the file of `ventoctl keygen > FILE` readable for everyone. A file without that
+  // access keeps its mode, because the service reads the packaged key file through its group.
   struct stat status {};
-  if (fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0)
+  if (fstat(STDOUT_FILENO, &status) == 0 && S_ISREG(status.st_mode) && status.st_size == 0 &&
+      (status.st_mode & S_IRWXO) != 0)
     fchmod(STDOUT_FILENO, 0600);
   return print_report(invocation, {{"key", generate_mesh_key()}},
                       [](const Json& report) { return format_value(report.at("key")) + "\n"; });

@@ -40,8 +40,8 @@ std::vector<MeshKey> parse_mesh_keys(std::string_view text, const std::string& p
     }
   }
   if (keys.empty() || keys.size() > kMaxKeyCount) {
-    throw ConfigError(
-        fmt::format("key-file: {}: expected 1 to {} keys, got {}", path, kMaxKeyCount, keys.size()));
+    throw ConfigError(fmt::format("key-file: {}: expected 1 to {} keys, got {}{}", path, kMaxKeyCount,
+                                  keys.size(), keys.empty() ? "; 'ventoctl keygen' prints a new one" : ""));
   }
   return keys;
 }

@@ -17,11 +17,14 @@ def get_problems(host, check):
     )
 
 
-def test_keygen_makes_its_output_file_private(tmp_path):
+@pytest.mark.parametrize("mode, expected_mode", [(0o644, 0o600), (0o664, 0o600), (0o640, 0o640)])
+def test_keygen_makes_its_output_file_private(tmp_path, mode, expected_mode):
     path = tmp_path / "mesh.key"
+    path.touch()
+    path.chmod(mode)
     with path.open("w") as file:
         subprocess.run([VENTOCTL, "keygen"], stdout=file, check=True)
-    assert path.stat().st_mode & 0o777 == 0o600
+    assert path.stat().st_mode & 0o777 == expected_mode
     assert len(base64.b64decode(path.read_text())) == 32
     assert path.read_text() != generate_key()
 
