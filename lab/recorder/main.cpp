@@ -9,6 +9,7 @@
 
 #include <deque>
 #include <span>
+#include <thread>
 
 #include "recorder/kernel_event.hpp"
 #include "recorder/subscription.hpp"
@@ -20,6 +21,7 @@ namespace {
 
 constexpr int kReceiveBufferSize = 1 << 29;
 constexpr int kPollTimeoutMs = 2;
+constexpr std::chrono::milliseconds kBatchInterval{1};
 constexpr std::uint32_t kInputKey = UINT32_MAX;
 
 class Recorder {
@@ -64,6 +66,8 @@ class Recorder {
       address_feed_.flush();
       record_.flush();
       previous_pass_s = pass_s;
+      // Otherwise the kernel wakes the recorder for every event, while it holds the RTNL lock.
+      if (event_count > 0 && is_order_exact()) std::this_thread::sleep_for(kBatchInterval);
     }
   }
 
@@ -80,12 +84,15 @@ class Recorder {
     return set_receive_buffer_size(descriptor, kReceiveBufferSize);
   }
 
+  /// One socket on one host returns the notifications in the order of the changes.
+  [[nodiscard]] bool is_order_exact() const {
+    return subscriptions_.size() == 1 && header_.at("uncertainty_s") == 0;
+  }
+
   void drain_subscription(std::uint32_t index, double previous_pass_s) {
-    // One socket on one host returns the notifications in the order of the changes.
-    const bool is_order_exact = subscriptions_.size() == 1 && header_.at("uncertainty_s") == 0;
     while (const auto notification = subscriptions_[index].receive_notification()) {
       const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), worker_.get_time(),
-                                 address_space_, is_order_exact ? 0 : worker_.get_time() - previous_pass_s};
+                                 address_space_, is_order_exact() ? 0 : worker_.get_time() - previous_pass_s};
       if (const auto route_line = format_route_event(*notification->message, context)) {
         record_.write_line(*route_line);
       } else if (const auto address_line = format_address_event(*notification->message, context)) {
