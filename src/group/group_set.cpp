@@ -12,6 +12,11 @@ std::uint32_t get_failed_part_cost(const RouteScope& routes) {
   return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
 }
 
+std::uint32_t get_origin_cost(const Membership& group) {
+  if (group.is_failed) return get_failed_part_cost(group.routes);
+  return group.is_draining ? kDrainPenalty : 0;
+}
+
 }  // namespace
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
@@ -246,7 +251,7 @@ void GroupSet::originate_routes() {
   std::vector<std::pair<GroupId, Route>> origins;
   std::vector<OwnNetwork> own_networks;
   const auto add_origins = [&](const HolderState& holder, const Membership* group) {
-    const std::uint32_t cost = group != nullptr && group->is_failed ? get_failed_part_cost(group->routes) : 0;
+    const std::uint32_t cost = group != nullptr ? get_origin_cost(*group) : 0;
     for (const Binding& binding : holder.bindings) {
       if (!is_usable(binding, group != nullptr ? group->level : 0)) continue;
       if (!binding.is_root()) {
@@ -363,6 +368,20 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
   const Membership* group = find_group(holder);
   const auto& addresses = group != nullptr ? group->addresses : own_addresses_;
   return addresses.empty() || context_.has_reached(addresses.front().deadline - interval);
+}
+
+bool GroupSet::confirm_outside_routes(const Membership& group) {
+  if (group.is_failed || !group.is_ready) return true;
+  bool is_confirmed = true;
+  for (const Binding& binding : group.view.holder.bindings) {
+    if (!is_usable(binding, group.level)) continue;
+    if (binding.is_root()) {
+      is_confirmed &= global_routes_.confirm_route({DestinationKind::kNetwork, binding.network_id});
+    } else if (Membership* parent = find_group(binding.parent); parent != nullptr && parent->is_ready) {
+      is_confirmed &= parent->routes.confirm_route({DestinationKind::kChild, binding.position});
+    }
+  }
+  return is_confirmed;
 }
 
 bool GroupSet::has_unready_peer(const Membership& group) const {

@@ -43,6 +43,8 @@ struct Membership {
   bool was_isolated = false;
   /// What the node adds to the costs that it advertises while it is a connectivity identity.
   std::uint32_t transit_penalty = 0;
+  /// The identity is about to retire, so it prefers any other origin of the group.
+  bool is_draining = false;
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
@@ -119,6 +121,8 @@ class GroupSet {
   [[nodiscard]] const Membership* find_former_root(const Membership& parent) const;
   /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
   [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;
+  /// Returns whether neighbors have confirmed the routes by which this node will reach the draining `group`.
+  bool confirm_outside_routes(const Membership& group);
   /// Returns whether a peer in `group` is still learning its routes or those of a group above it, and so
   /// does not originate its prefix yet.
   [[nodiscard]] bool has_unready_peer(const Membership& group) const;

@@ -3,6 +3,14 @@
 #include <fmt/core.h>
 
 namespace vento {
+namespace {
+
+bool is_bypassed(const RouteScope& routes, DestinationKind kind) {
+  return std::ranges::all_of(routes.list_routes(kind),
+                             [&](const Route* route) { return routes.is_bypassed(route->destination); });
+}
+
+}  // namespace
 
 Retirement::Retirement(const Services& services, std::function<bool(GroupId)> has_seat)
     : context_(services.context),
@@ -48,6 +56,7 @@ void Retirement::poll() {
   for (auto& [id, group] : groups_.get_memberships()) {
     if (group.is_implied) {
       identities_.erase(id);
+      set_draining(group, false);
       group.routes.set_penalties(0, 0);
       continue;
     }
@@ -61,14 +70,19 @@ void Retirement::poll() {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {
+      set_draining(group, identity.state == State::kDraining);
       group.routes.set_penalties(get_anchor_penalty(group, identity),
-                                 identity.state == State::kDraining ? kDrainPenalty : group.transit_penalty);
+                                 group.is_draining ? kDrainPenalty : group.transit_penalty);
     }
   }
   for (const GroupId id : retired) {
     identities_.erase(id);
     groups_.detach_group(id);
   }
+}
+
+void Retirement::set_draining(Membership& group, bool is_draining) {
+  if (std::exchange(group.is_draining, is_draining) != is_draining) context_.request_pass();
 }
 
 bool Retirement::poll_identity(Membership& group, Identity& identity) {
@@ -96,22 +110,29 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
     if (must_stay || has_new_peer || has_timed_out) cancel_attempt(identity);
   }
   if (must_stay) return false;
-  if (routes.get_peers().size() <= 1) return true;
+  if (routes.get_peers().empty()) return true;
 
-  if (identity.state == State::kNeeded && routes.is_bypassed(kAnchorDestination) &&
-      context_.has_reached(identity.deadline)) {
+  const bool is_leaf = routes.get_peers().size() == 1;
+  if (is_leaf ? identity.state != State::kDraining
+              : identity.state == State::kRetiring && identity.pending_nonces.empty()) {
+    enter_state(group, identity, State::kDraining);
+  } else if (identity.state == State::kNeeded && routes.is_bypassed(kAnchorDestination) &&
+             context_.has_reached(identity.deadline)) {
     start_probes(group, identity);
-  } else if (identity.state == State::kRetiring && identity.pending_nonces.empty()) {
-    identity.state = State::kDraining;
-    identity.deadline = context_.schedule_pass(identity.timeout_factor * kRerouteTimeout);
   }
-  return identity.state == State::kDraining &&
-         std::ranges::all_of(std::array{DestinationKind::kChild, DestinationKind::kVoter},
-                             [&](DestinationKind kind) {
-                               return std::ranges::all_of(routes.list_routes(kind), [&](const Route* route) {
-                                 return routes.is_bypassed(route->destination);
-                               });
-                             });
+  // Adjacent identities often retire together, and must not each take the other for the remaining origin.
+  return identity.state == State::kDraining && group.is_draining && groups_.confirm_outside_routes(group) &&
+         (is_leaf ||
+          (is_bypassed(routes, DestinationKind::kChild) && is_bypassed(routes, DestinationKind::kVoter)));
+}
+
+void Retirement::enter_state(const Membership& group, Identity& identity, State state) {
+  identity.state = state;
+  identity.deadline = context_.schedule_pass(identity.timeout_factor *
+                                             (state == State::kRetiring ? kProbeTimeout : kRerouteTimeout));
+  identity.pending_nonces.clear();
+  identity.peers.clear();
+  for (const auto& [neighbor, peer] : group.routes.get_peers()) identity.peers[neighbor] = peer.handle;
 }
 
 void Retirement::start_probes(const Membership& group, Identity& identity) {
@@ -123,10 +144,7 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
   });
   const auto has_other_anchor = [&](const Route& route) { return route.path.back() != first_path.back(); };
   if (std::ranges::any_of(candidates, has_other_anchor)) return;
-  identity.state = State::kRetiring;
-  identity.deadline = context_.schedule_pass(identity.timeout_factor * kProbeTimeout);
-  identity.peers.clear();
-  for (const auto& [neighbor, peer] : group.routes.get_peers()) identity.peers[neighbor] = peer.handle;
+  enter_state(group, identity, State::kRetiring);
   for (const Route& route : candidates) {
     const std::uint64_t nonce = *identity.pending_nonces.insert(context_.random.draw_id()).first;
     relay_.send_message({route.path.front()},

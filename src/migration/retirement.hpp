@@ -5,7 +5,9 @@
 //   kRetiring  The node is marked and relays no probe. Its own probes follow each peer's path towards the
 //              anchor, up to the first node on all of them. A new peer voids the attempt, and so does the
 //              probe of a node with a lower ID.
-//   kDraining  All probes returned. The node advertises a high cost and leaves once no peer routes via it.
+//   kDraining  All probes returned, or there is only one peer. The node advertises a high cost, inside the
+//              group and for the group. It leaves once no peer routes via it and a neighbor has confirmed
+//              its route to the group.
 //
 // Marking precedes probing, so of two identities that are each other's only bypass at most one retires.
 #pragma once
@@ -82,9 +84,12 @@ class Retirement {
   void handle_reply(const ProbeReply& reply);
   /// Returns whether the node may leave `group` now.
   bool poll_identity(Membership& group, Identity& identity);
+  /// `state` is kRetiring or kDraining.
+  void enter_state(const Membership& group, Identity& identity, State state);
   void start_probes(const Membership& group, Identity& identity);
   [[nodiscard]] std::uint32_t get_anchor_penalty(const Membership& group, Identity& identity);
   void cancel_attempt(Identity& identity);
+  void set_draining(Membership& group, bool is_draining);
 
   Context& context_;
   GroupSet& groups_;

@@ -80,12 +80,16 @@ void Bootstrap::restore_memberships() {
   if (std::exchange(summary_version_, version) == version) return;
   const auto& summaries = groups_.get_summaries();
   for (const auto& [neighbor, summary] : summaries) {
+    // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
+    const bool was_peer = std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
+      return summary.network.id == 0 || summary.network.id == to_prefix(locator).network_id;
+    });
     for (const MembershipSummary& group : summary.memberships) {
-      if ((!group.is_failed && inherited_locators_.empty()) || restored_groups_.contains(group.id)) continue;
-      const bool is_needed = !inherited_locators_.empty() ||
-                             (group.is_ready && std::ranges::count_if(summaries, [&](const auto& other) {
-                                                  return other.second.find_membership(group.id) != nullptr;
-                                                }) > 1);
+      if ((!group.is_failed && !was_peer) || restored_groups_.contains(group.id)) continue;
+      const bool is_needed =
+          was_peer || (group.is_ready && std::ranges::count_if(summaries, [&](const auto& other) {
+                                           return other.second.find_membership(group.id) != nullptr;
+                                         }) > 1);
       if (!is_needed) continue;
       restored_groups_.insert(group.id);
       groups_.attach_group(group.id, group.level, kReclaimTimeout);

@@ -119,6 +119,13 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   }
 }
 
+bool RouteScope::confirm_route(Destination destination) {
+  const Entry* entry = find_entry(destination);
+  if (entry == nullptr || !entry->best || entry->best->next_hop == 0) return false;
+  query_peers(*entry, entry->best->cost + 1);
+  return peers_.at(entry->best->next_hop).answered_query >= entry->query;
+}
+
 void RouteScope::admit_destination(Destination destination) {
   Entry* entry = find_entry(destination);
   if (entry != nullptr && !std::exchange(entry->is_admitted, true)) select_route(destination, *entry);

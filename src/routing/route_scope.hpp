@@ -116,6 +116,9 @@ class RouteScope {
   void apply_update(NeighborId neighbor, ScopeUpdate update);
   /// The peers' paths to a network are kept, but none is selected before this call.
   void admit_destination(Destination destination);
+  /// Returns whether the route leads through a peer that has answered a query since the route last got worse,
+  /// and so does not lead back. Sends the query as needed.
+  bool confirm_route(Destination destination);
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
