@@ -118,6 +118,14 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
 }
 
 void GroupSet::poll() {
+  // Only a daemon that was paused still has an expired binding. The positions that it knows may have been
+  // reused, and neighbors that were paused too would confirm its routes to them.
+  const Binding* active = own_state_.find_binding(BindingState::kActive);
+  if (active != nullptr && context_.now > active->deadline + kStaleRouteLifetime) {
+    own_state_.bindings.clear();
+    memberships_.clear();
+    context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
+  }
   global_routes_.poll();
   revoked_grants_ = own_state_.revoked_grants;
   for (auto& [id, group] : memberships_) {
