@@ -41,6 +41,7 @@ class Host final : public NetworkListener {
   [[nodiscard]] ProcessState get_state() const { return state_; }
   [[nodiscard]] bool is_running() const { return state_ == ProcessState::kRunning; }
   [[nodiscard]] const ModelKernel& get_kernel() const { return kernel_; }
+  [[nodiscard]] ModelKernel& get_kernel() { return kernel_; }
   [[nodiscard]] const ModelDisk& get_disk() const { return disk_; }
   [[nodiscard]] Instant get_local_time() const { return clock_.to_local(scheduler_.get_time()); }
   /// Returns null in the state kExited.

@@ -131,6 +131,26 @@ TEST(Simulation, FlowLosesExactlyThePacketsAfterACut) {
   EXPECT_EQ(total.lost_count, 100U);
 }
 
+TEST(Traffic, LoopingPacketIsLostWithoutFillingTheQueue) {
+  RunInput input = build_chain();
+  input.scenario.links[0].rate_kbit = 256;
+  Mesh mesh(input);
+  Traffic traffic(mesh, 1);
+  const Ipv6Prefix target = Prefix{1}.get_ancestor(0).to_ipv6();
+  mesh.get_host(2).get_kernel().set_locators({}, {{.address = target.address, .deadline = kNever}});
+  for (const NodeIndex node : {0, 1}) mesh.get_host(node).get_kernel().replace_route({target, 1});
+  std::size_t lost_count = 0;
+  mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* flow = std::get_if<FlowEntry>(&entry.body);
+    if (flow == nullptr) return;
+    lost_count += flow->lost_count;
+    EXPECT_TRUE(mesh.get_network().get_port(0, 1).interface.enqueue_frame(entry.time, 1000));
+  });
+  traffic.start_sending();
+  mesh.run_until(1s);
+  EXPECT_EQ(lost_count, 10U);
+}
+
 TEST(Simulation, FailsIfTheColdStartExceedsTheTimeout) {
   RunInput input = build_chain();
   input.scenario.links[0].delay_ms = 5000;

@@ -5,7 +5,7 @@
 namespace vento::sim {
 namespace {
 
-constexpr int kHopLimit = 255;
+constexpr std::size_t kHopLimit = 255;
 
 }  // namespace
 
@@ -35,7 +35,11 @@ void Traffic::start_sending() {
 bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination,
                              PacketKind kind) {
   NodeIndex node = source;
-  for (int hop_count = 0; hop_count <= kHopLimit; ++hop_count) {
+  // A looping packet is lost at once. It would otherwise occupy one queue a hundred times in the same
+  // instant.
+  for (std::vector<NodeIndex> path;
+       path.size() <= kHopLimit && std::ranges::find(path, node) == path.end();) {
+    path.push_back(node);
     Host& host = mesh_.get_host(node);
     if (host.get_kernel().has_address(destination)) return node == target;
     const InterfaceIndex index = host.get_kernel().find_output_interface(destination);
