@@ -180,7 +180,9 @@ void Mover::accept_grant(const SlotReply& reply) {
                              .deadline = reply.send_time + reply.lease_duration});
   refusal_time_.reset();
   request_timeout_ = kRequestTimeout;
-  move_timeout_ = std::min(kMoveTimeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
+  // User traffic starts to fill the link of a merge only after the commit.
+  const Duration base_timeout = is_merging() ? 3 * kMoveTimeout : kMoveTimeout;
+  move_timeout_ = std::min(base_timeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
   enter_state(is_immediate ? State::kIdle : State::kAttach);
 }
 
@@ -258,10 +260,12 @@ Duration Mover::get_drain_time() const {
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (!has_established_member_) return kStartupDrainTime + transit_time;
-  // The holder of a split repair has no network, and its old prefix competes with the other part's.
-  const bool is_merge = order_.reason == MoveReason::kMerge && request_.network.id != 0;
-  return (is_merge ? kMergeDrainTime : kDrainTime) + transit_time;
+  // The old prefix of a split repair competes with the other part's.
+  return (is_merging() ? kMergeDrainTime : kDrainTime) + transit_time;
 }
+
+// The holder of a split repair has no network.
+bool Mover::is_merging() const { return order_.reason == MoveReason::kMerge && request_.network.id != 0; }
 
 void Mover::poll_drain() {
   if (!context_.has_reached(drain_end_)) return;

@@ -88,6 +88,7 @@ class Mover {
   bool run_wave(GroupId group, GroupId required_group);
   void drop_bindings(BindingState state);
   [[nodiscard]] Duration get_drain_time() const;
+  [[nodiscard]] bool is_merging() const;
   void enter_state(State state);
 
   Context& context_;
