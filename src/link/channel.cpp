@@ -39,7 +39,8 @@ Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, boo
       neighbor_(neighbor) {}
 
 bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key) {
-  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message), replacement_key);
+  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message), replacement_key,
+                                                                quality_.get_congestion_delay() > 0s);
   counters_.refused_message_count += is_accepted ? 0 : 1;
   return is_accepted;
 }
@@ -144,6 +145,9 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
                                           : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
+    if (allows_fragments_) {
+      size_limiter_.record_outcome(now, packet->is_large, acknowledged_.contains(packet->number));
+    }
   }
   flight_.erase(flight_.begin(), packet);
   if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
@@ -181,7 +185,8 @@ void Channel::run_probe_timer(Instant now) {
   }
   liveness_.record_probe(now);
   is_probe_due_ = true;
-  if (liveness_.get_retry_count() <= kMaxTailRepeatCount) {
+  // A full queue may admit only a bare probe.
+  if (liveness_.get_retry_count() <= (quality_.get_congestion_delay() > 0s ? 1 : kMaxTailRepeatCount)) {
     for (StreamSender& sender : senders_) {
       sender.retransmit_tail(kMaxRepeatedTailSize);
     }
@@ -196,7 +201,9 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
     --trial_packet_count_;
     is_probe_due_ = true;
   }
-  SegmentBatch batch{next_number_, segment_capacity, fields.segments, counters_.retransmission_count};
+  const bool is_limited = size_limiter_.is_limited(now);
+  SegmentBatch batch{next_number_, is_limited ? SizeLimiter::kSegmentCapacity : segment_capacity,
+                     fields.segments, counters_.retransmission_count, is_limited};
   select_segments(now, fields.is_padded, batch);
   if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
     return false;
@@ -268,16 +275,42 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
     return;
   }
-  flight_.push_back({fields.number, now, size});
+  std::size_t data_size = 0;
+  for (const Segment& segment : fields.segments) {
+    data_size += segment.data.size();
+  }
+  flight_.push_back({fields.number, now, static_cast<std::uint32_t>(size), data_size > kFragmentSize});
   flight_size_ += size;
   liveness_.record_transmission(now);
+  if (!fields.segments.empty()) {
+    size_limiter_.record_transmission(now, fields.number);
+  }
+  if (size_limiter_.is_limited(now)) {
+    repeat_segments();
+    return;
+  }
 
   const bool is_budget_low = !fields.segments.empty() && pacer_.get_release_time(Priority::kDirectory) > now;
   // A large flight is a train already, and its acknowledgments will tell as much as a trial.
   const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
-  if (policy_.configured_capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded) {
+  // Without user traffic, a long round trip more likely comes from an overloaded host.
+  const bool is_full = quality_.get_congestion_delay() > 0s && now < policy_.probing.busy_until;
+  if (policy_.configured_capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded && !is_full) {
     trial_packet_count_ = capacity_estimator_.start_trial(now);
     flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
+  }
+}
+
+// A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.
+void Channel::repeat_segments() {
+  const auto has_sendable_segment = [this] {
+    return get_sender(Priority::kControl).has_sendable_segment() ||
+           get_sender(Priority::kRouting).has_sendable_segment();
+  };
+  for (std::size_t copy_count = 2; copy_count <= size_limiter_.get_copy_count() && !has_sendable_segment();
+       ++copy_count) {
+    get_sender(Priority::kControl).repeat_segment(copy_count);
+    get_sender(Priority::kRouting).repeat_segment(copy_count);
   }
 }
 
@@ -297,7 +330,8 @@ Instant Channel::get_send_time(Priority priority) const {
   }
   const Instant borrow_time =
       uses_shared_budget() ? policy_.shared_budget.get_release_time(priority) : kNever;
-  return std::max(data_time, std::min(pacer_.get_release_time(priority), borrow_time));
+  return std::max({data_time, size_limiter_.get_release_time(priority),
+                   std::min(pacer_.get_release_time(priority), borrow_time)});
 }
 
 Instant Channel::get_deadline() const {

@@ -8,6 +8,7 @@
 #include "link/message_stream.hpp"
 #include "link/pacer.hpp"
 #include "link/priority_credits.hpp"
+#include "link/size_limiter.hpp"
 
 namespace vento::link_detail {
 
@@ -40,6 +41,8 @@ class Channel {
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
   void request_hello_report(Instant now);
+  /// Records that the neighbor can reassemble fragments.
+  void allow_fragments() { allows_fragments_ = true; }
 
   /// Delivers the messages that `fields` completes. Returns false if the packet was counted and dropped.
   bool receive_packet(Instant now, Instant arrived_at, const ChannelFields& fields);
@@ -61,7 +64,9 @@ class Channel {
   struct SentPacket {
     PacketNumber number = 0;
     Instant sent_at;
-    std::size_t size = 0;
+    std::uint32_t size = 0;
+    /// See SizeLimiter.
+    bool is_large = false;
   };
 
   void apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields);
@@ -69,6 +74,7 @@ class Channel {
   void retire_packets(Instant now, Instant arrived_at, const ChannelFields& fields);
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
+  void repeat_segments();
   void update_pacer(Instant now);
   [[nodiscard]] std::int64_t get_capacity() const;
   [[nodiscard]] bool uses_shared_budget() const {
@@ -94,6 +100,7 @@ class Channel {
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;
+  SizeLimiter size_limiter_{quality_};
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
   std::array<StreamReceiver, kPriorityCount> receivers_;
@@ -117,6 +124,7 @@ class Channel {
   bool is_probe_due_ = true;
   bool is_hello_report_due_ = false;
   bool has_stream_error_ = false;
+  bool allows_fragments_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -60,8 +60,8 @@ class LinkLayer {
   /// Queues `message`. It arrives exactly once, or both ends see the adjacency go down.
   /// Returns false, and drops the message, if the queue is full or the neighbor is unknown.
   /// A wholly unsent message of this priority with the same non-zero `replacement_key` is dropped, and
-  /// `message`
-  /// takes its position in the queue.
+  /// `message` takes its position in the queue. On a congested link, `message` also waits until a sent one
+  /// with that key is acknowledged, and later messages may pass it.
   bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0);
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;

@@ -14,6 +14,9 @@ constexpr Duration kMaxRetransmissionTimeout = 5s;
 constexpr Duration kMinDeviationMargin = 5ms;
 /// Limits how far one long stall of this process can raise the retransmission and failure timeouts.
 constexpr Duration kMaxResponseTimeStep = 1s;
+constexpr Duration kUncongestedRoundTrip = 100ms;
+/// An acknowledgment waits for this fraction of the congestion delay.
+constexpr int kCongestionAckDivisor = 8;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
@@ -68,6 +71,9 @@ void LinkQuality::record_response_time(Duration sample) {
 }
 
 void LinkQuality::record_round_trip(Instant now, Duration sample) {
+  congestion_delay_ = std::clamp(std::min(latest_round_trip_, sample) - kUncongestedRoundTrip,
+                                 Duration::zero(), kMaxRetransmissionTimeout);
+  latest_round_trip_ = sample;
   current_minimum_ = std::min(current_minimum_, sample);
   ++period_sample_count_;
   const Duration period = now - minimum_period_start_;
@@ -109,12 +115,15 @@ Duration LinkQuality::get_retransmission_timeout() const {
   // The margin can be small, because an early timeout costs only one short packet.
   const Duration margin =
       std::max(std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin);
-  return std::clamp(smoothed_round_trip_ + margin + kAckDelay, kMinRetransmissionTimeout,
-                    kMaxRetransmissionTimeout);
+  return std::clamp(
+      (congestion_delay_ > 0s ? std::max(smoothed_round_trip_, latest_round_trip_) : smoothed_round_trip_) +
+          margin + kAckDelay + congestion_delay_ / kCongestionAckDivisor,
+      kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
 }
 
 Duration LinkQuality::get_ack_delay() const {
-  return std::max(kAckDelay, kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
+  return std::max(kAckDelay + congestion_delay_ / kCongestionAckDivisor,
+                  kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
 }
 
 float LinkQuality::get_round_trip_loss() const {

@@ -42,8 +42,10 @@ class LinkQuality {
 
   [[nodiscard]] std::uint32_t get_cost() const { return cost_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
+  /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
+  [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
   [[nodiscard]] Duration get_retransmission_timeout() const;
-  /// Returns kAckDelay, or more if the neighbor's minimum retransmission timeout allows it.
+  /// Returns kAckDelay, or more if the neighbor's retransmission timeout allows it.
   [[nodiscard]] Duration get_ack_delay() const;
   /// The probability that a packet or its reply is lost.
   [[nodiscard]] float get_round_trip_loss() const;
@@ -59,6 +61,8 @@ class LinkQuality {
   Duration round_trip_deviation_;
   Duration current_minimum_;
   Duration previous_minimum_;
+  Duration latest_round_trip_{};
+  Duration congestion_delay_{};
   Instant minimum_period_start_;
   Instant cost_updated_at_;
   std::uint32_t period_sample_count_ = 0;

@@ -17,6 +17,9 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
+constexpr std::uint32_t kSpacedRetryCount = 3;
+/// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
+constexpr int kCongestedProbeFactor = 10;
 
 }  // namespace
 
@@ -24,7 +27,7 @@ void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
     waiting_since_ = now;
     reception_count_ = 0;
-    retry_at_ = now + std::min(get_retry_timeout(), kMaxFirstRetryDelay);
+    retry_at_ = now + std::min(get_retry_timeout(), get_max_first_retry_delay());
   }
 }
 
@@ -37,7 +40,8 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   if (oldest_sent_at != kNever) {
     const Duration timeout = get_retry_timeout();
     waiting_since_ = now;
-    retry_at_ = std::min(std::max(oldest_sent_at + timeout, now + timeout / 2), now + kMaxFirstRetryDelay);
+    retry_at_ =
+        std::min(std::max(oldest_sent_at + timeout, now + timeout / 2), now + get_max_first_retry_delay());
   }
 }
 
@@ -49,7 +53,10 @@ void Liveness::record_probe(Instant now) {
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
-  retry_at_ = now + std::min(backoff, std::max(limit, policy_.shared_retry_interval));
+  // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
+  const Duration congestion_interval =
+      retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() * 2 / 3 : Duration::zero();
+  retry_at_ = now + std::min(backoff, std::max({limit, policy_.shared_retry_interval, congestion_interval}));
 }
 
 Instant Liveness::get_deadline() const {
@@ -57,13 +64,19 @@ Instant Liveness::get_deadline() const {
     return retry_at_;
   }
   const bool is_busy = progress_at_ + policy_.busy_interval < policy_.busy_until;
-  const Duration interval = is_busy ? policy_.busy_interval : policy_.idle_interval;
+  const Duration busy_interval = std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
+                                            policy_.busy_interval, kIdleProbeInterval);
+  const Duration interval = is_busy ? busy_interval : policy_.idle_interval;
   const int advance_count = (starts_next_exchange_ ? 2 : 0) + (is_primary_ ? 1 : 0);
   return progress_at_ + interval - advance_count * interval / kAdvanceDivisor;
 }
 
 bool Liveness::has_failed(Instant now) const {
   return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout();
+}
+
+Duration Liveness::get_max_first_retry_delay() const {
+  return kMaxFirstRetryDelay + quality_.get_congestion_delay();
 }
 
 Duration Liveness::get_failure_timeout() const {
@@ -76,7 +89,7 @@ Duration Liveness::get_failure_timeout() const {
   } else if (is_silent && quality_.has_loss_estimate()) {
     timeout = kBusyFailureTimeout;
   }
-  return timeout + 3 * quality_.get_retransmission_timeout() +
+  return timeout + 3 * quality_.get_retransmission_timeout() + quality_.get_congestion_delay() +
          std::chrono::duration_cast<Duration>(kLossTimeoutScale * quality_.get_round_trip_loss());
 }
 

@@ -47,6 +47,7 @@ class Liveness {
   [[nodiscard]] Duration get_retry_timeout() const {
     return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
   }
+  [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
 
   const ProbePolicy& policy_;

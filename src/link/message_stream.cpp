@@ -6,21 +6,23 @@ namespace vento::link_detail {
 namespace {
 
 /// A message is not split to fill less free space than this.
-constexpr std::size_t kMinFragmentSize = 128;
+constexpr std::size_t kMinSplitSize = 128;
 
 }  // namespace
 
-bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key) {
+bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested) {
   const auto replaced = replaceable_messages_.find(replacement_key);
   const bool is_new = replaced == replaceable_messages_.end();
   const std::size_t byte_count =
       queued_byte_count_ + message.size() - (is_new ? 0 : replaced->second->size());
   if (message.size() > kMaxMessageSize || byte_count > kMaxQueuedByteCount ||
-      (is_new && queue_.size() >= kMaxQueuedMessageCount)) {
+      (is_new && queue_.size() + held_messages_.size() >= kMaxQueuedMessageCount)) {
     return false;
   }
   queued_byte_count_ = byte_count;
-  Bytes& data = is_new ? queue_.emplace_back(QueuedMessage{{}, replacement_key}).data : *replaced->second;
+  auto& list =
+      is_congested && replacement_key != 0 && is_unacknowledged(replacement_key) ? held_messages_ : queue_;
+  Bytes& data = is_new ? list.emplace_back(QueuedMessage{{}, replacement_key}).data : *replaced->second;
   data = std::move(message);
   if (replacement_key != 0) {
     replaceable_messages_[replacement_key] = &data;
@@ -29,30 +31,60 @@ bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key)
 }
 
 void StreamSender::fill_batch(SegmentBatch& batch) {
-  for (auto segment = unacknowledged_.begin(); lost_count_ > 0; ++segment) {
-    if (segment->packet_number == kLost) {
-      if (segment->data.size() + kMaxSegmentOverhead > batch.free_size) {
-        return;
-      }
-      add_segment(batch, *segment);
-      --lost_count_;
-      ++batch.retransmission_count;
+  for (std::size_t index = 0; lost_count_ > 0; ++index) {
+    if (!unacknowledged_[index].is_lost) {
+      continue;
     }
+    if (batch.is_size_limited && unacknowledged_[index].data.size() > kFragmentSize) {
+      split_segment(index);
+    }
+    SentSegment& segment = unacknowledged_[index];
+    if (segment.get_encoded_size() > batch.free_size) {
+      return;
+    }
+    add_segment(batch, segment);
+    segment.is_lost = false;
+    --lost_count_;
+    ++batch.retransmission_count;
   }
+  const std::size_t max_size = batch.is_size_limited ? kFragmentSize : kMaxPacketSize;
   while (has_sendable_segment() &&
-         std::min(queue_.front().data.size() - front_offset_, kMinFragmentSize) + kMaxSegmentOverhead <=
+         std::min({queue_.front().data.size() - front_offset_, kMinSplitSize, max_size}) +
+                 kMaxSegmentOverhead <=
              batch.free_size) {
-    add_segment(batch, cut_segment(batch.free_size - kMaxSegmentOverhead));
+    add_segment(batch, cut_segment(std::min(batch.free_size - kMaxSegmentOverhead, max_size)));
   }
 }
 
+void StreamSender::split_segment(std::size_t index) {
+  SentSegment fragment = std::move(unacknowledged_[index]);
+  const Bytes data = std::exchange(fragment.data, {});
+  fragment.fragment_count = static_cast<std::uint8_t>((data.size() + kFragmentSize - 1) / kFragmentSize);
+  lost_count_ += fragment.fragment_count - 1;
+  auto position = unacknowledged_.erase(unacknowledged_.begin() + static_cast<std::ptrdiff_t>(index));
+  for (ByteSpan rest = data; !rest.empty(); ++fragment.fragment_index) {
+    const ByteSpan part = rest.first(std::min(rest.size(), kFragmentSize));
+    rest = rest.subspan(part.size());
+    fragment.data.assign(part.begin(), part.end());
+    position = std::next(unacknowledged_.insert(position, fragment));
+  }
+}
+
+void StreamSender::mark_lost(SentSegment& segment) {
+  lost_count_ += std::exchange(segment.is_lost, true) ? 0 : 1;
+}
+
 StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
-  replaceable_messages_.erase(std::exchange(queue_.front().replacement_key, 0));
-  Bytes& message = queue_.front().data;
+  auto& [message, replacement_key] = queue_.front();
+  if (front_offset_ == 0) {
+    replaceable_messages_.erase(replacement_key);
+  }
   const ByteSpan data =
       ByteSpan(message).subspan(front_offset_, std::min(message.size() - front_offset_, max_size));
   front_offset_ += data.size();
-  SentSegment segment{.sequence = next_sequence_++, .ends_message = front_offset_ == message.size()};
+  SentSegment segment{.sequence = next_sequence_++,
+                      .replacement_key = replacement_key,
+                      .ends_message = front_offset_ == message.size()};
   segment.data = data.size() == message.size() ? std::move(message) : Bytes(data.begin(), data.end());
   if (segment.ends_message) {
     queue_.pop_front();
@@ -62,24 +94,46 @@ StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
 }
 
 void StreamSender::add_segment(SegmentBatch& batch, SentSegment& segment) const {
-  segment.packet_number = batch.packet_number;
-  batch.segments.push_back({priority_, segment.sequence, segment.ends_message, segment.data});
-  batch.free_size -= segment.data.size() + kMaxSegmentOverhead;
+  segment.packet_numbers.push_back(batch.packet_number);
+  batch.segments.push_back({priority_, segment.sequence, segment.ends_message, segment.data,
+                            segment.fragment_index, segment.fragment_count});
+  batch.free_size -= segment.get_encoded_size();
 }
 
 void StreamSender::apply_acknowledgment(const PacketWindow& window) {
+  const auto has_arrived = [&](const SentSegment& segment) {
+    return std::any_of(segment.packet_numbers.begin(), segment.packet_numbers.end(),
+                       [&](PacketNumber number) { return window.contains(number); });
+  };
   for (SentSegment& segment : unacknowledged_) {
-    if (window.contains(segment.packet_number)) {
+    auto& numbers = segment.packet_numbers;
+    if (has_arrived(segment)) {
       queued_byte_count_ -= segment.data.size();
-    } else if (segment.packet_number <= window.largest) {
-      segment.packet_number = kLost;
-      ++lost_count_;
+      lost_count_ -= segment.is_lost ? 1 : 0;
+      continue;
+    }
+    numbers.erase(numbers.begin(), std::upper_bound(numbers.begin(), numbers.end(), window.largest));
+    if (numbers.empty()) {
+      mark_lost(segment);
     }
   }
-  std::erase_if(unacknowledged_,
-                [&](const SentSegment& segment) { return window.contains(segment.packet_number); });
+  std::erase_if(unacknowledged_, has_arrived);
+  release_held_messages();
   if (unacknowledged_.empty() && queue_.empty()) {
     unacknowledged_.shrink_to_fit();
+  }
+}
+
+bool StreamSender::is_unacknowledged(std::uint64_t replacement_key) const {
+  return std::ranges::find(unacknowledged_, replacement_key, &SentSegment::replacement_key) !=
+         unacknowledged_.end();
+}
+
+void StreamSender::release_held_messages() {
+  for (auto next = held_messages_.begin(); next != held_messages_.end();) {
+    if (const auto message = next++; !is_unacknowledged(message->replacement_key)) {
+      queue_.splice(queue_.end(), held_messages_, message);
+    }
   }
 }
 
@@ -90,9 +144,16 @@ void StreamSender::retransmit_tail(std::size_t max_size) {
   }
   if (size <= max_size) {
     for (SentSegment& segment : unacknowledged_) {
-      segment.packet_number = kLost;
+      mark_lost(segment);
     }
-    lost_count_ = static_cast<std::uint32_t>(unacknowledged_.size());
+  }
+}
+
+void StreamSender::repeat_segment(std::size_t max_copy_count) {
+  const auto segment = std::ranges::min_element(
+      unacknowledged_, {}, [](const SentSegment& sent) { return sent.packet_numbers.size(); });
+  if (segment != unacknowledged_.end() && segment->packet_numbers.size() < max_copy_count) {
+    mark_lost(*segment);
   }
 }
 
@@ -100,20 +161,54 @@ bool StreamReceiver::receive_segment(const Segment& segment, const MessageHandle
   if (segment.sequence >= next_sequence_ + kSegmentWindowSize) {
     return false;
   }
-  if (segment.sequence != next_sequence_) {
-    if (segment.sequence > next_sequence_) {
-      early_segments_[segment.sequence] = {segment.ends_message,
-                                           Bytes(segment.data.begin(), segment.data.end())};
-    }
+  if (segment.sequence < next_sequence_) {
     return true;
   }
-  bool is_valid = append_segment(segment, handle_message);
-  while (is_valid && early_segments_.contains(next_sequence_)) {
+  bool is_valid = true;
+  if (segment.fragment_count != 0) {
+    is_valid = store_fragment(segment);
+  } else if (segment.sequence > next_sequence_) {
+    early_segments_[segment.sequence] = {.ends_message = segment.ends_message,
+                                         .data = Bytes(segment.data.begin(), segment.data.end())};
+  } else {
+    early_segments_.erase(next_sequence_);
+    is_valid = append_segment(segment, handle_message);
+  }
+  while (is_valid && has_next_segment()) {
     const EarlySegment early = std::move(early_segments_.extract(next_sequence_).mapped());
     is_valid =
         append_segment({segment.priority, next_sequence_, early.ends_message, early.data}, handle_message);
   }
   return is_valid;
+}
+
+bool StreamReceiver::store_fragment(const Segment& fragment) {
+  static_assert(kMaxFragmentCount < 32);
+  const auto [entry, is_new] = early_segments_.try_emplace(fragment.sequence);
+  EarlySegment& segment = entry->second;
+  if (is_new) {
+    segment = {fragment.ends_message, fragment.fragment_count, (1U << fragment.fragment_count) - 1,
+               Bytes(fragment.fragment_count * kFragmentSize)};
+  }
+  const std::uint32_t bit = 1U << fragment.fragment_index;
+  if ((segment.missing_mask & bit) == 0) {
+    return true;
+  }
+  if (segment.fragment_count != fragment.fragment_count) {
+    return false;
+  }
+  segment.missing_mask &= ~bit;
+  const std::size_t offset = fragment.fragment_index * kFragmentSize;
+  std::ranges::copy(fragment.data, segment.data.data() + offset);
+  if (fragment.fragment_index + 1 == fragment.fragment_count) {
+    segment.data.resize(offset + fragment.data.size());
+  }
+  return true;
+}
+
+bool StreamReceiver::has_next_segment() const {
+  const auto entry = early_segments_.find(next_sequence_);
+  return entry != early_segments_.end() && entry->second.missing_mask == 0;
 }
 
 bool StreamReceiver::append_segment(const Segment& segment, const MessageHandler& handle_message) {

@@ -1,6 +1,8 @@
 // The two ends of one priority's ordered message stream: segmentation and retransmission, and reassembly.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
+
 #include <functional>
 #include <list>
 #include <map>
@@ -21,6 +23,8 @@ struct SegmentBatch {
   std::size_t free_size = 0;
   SegmentList& segments;
   std::uint64_t& retransmission_count;
+  /// Lost segments of more than kFragmentSize bytes are sent as fragments.
+  bool is_size_limited = false;
 };
 
 class StreamSender {
@@ -28,13 +32,17 @@ class StreamSender {
   explicit StreamSender(Priority priority) : priority_(priority) {}
 
   /// Returns false if `message` exceeds kMaxMessageSize or the queue is full.
-  bool enqueue_message(Bytes message, std::uint64_t replacement_key);
+  /// With `is_congested`, the message is held back while an earlier one with its key is unacknowledged.
+  bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested);
   /// Adds lost segments, then new ones, while they fit. Their data stays valid until it is acknowledged.
   void fill_batch(SegmentBatch& batch);
   /// Releases the segments that arrived, and marks those in other packets up to `window.largest` as lost.
   void apply_acknowledgment(const PacketWindow& window);
   /// Marks every unacknowledged segment as lost if together they have at most `max_size` bytes.
   void retransmit_tail(std::size_t max_size);
+  /// Marks the oldest segment with the fewest copies in flight as lost, if it has fewer than
+  /// `max_copy_count`.
+  void repeat_segment(std::size_t max_copy_count);
 
   [[nodiscard]] bool has_sendable_segment() const {
     return lost_count_ > 0 || (!queue_.empty() && is_window_open());
@@ -44,9 +52,6 @@ class StreamSender {
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
 
  private:
-  /// The packet number of a segment that awaits retransmission.
-  static constexpr PacketNumber kLost = ~PacketNumber{0};
-
   struct QueuedMessage {
     Bytes data;
     std::uint64_t replacement_key = 0;
@@ -54,20 +59,39 @@ class StreamSender {
 
   struct SentSegment {
     std::uint64_t sequence = 0;
-    PacketNumber packet_number = 0;
+    std::uint64_t replacement_key = 0;
     bool ends_message = false;
+    /// It awaits retransmission.
+    bool is_lost = false;
+    std::uint8_t fragment_index = 0;
+    std::uint8_t fragment_count = 0;
+    /// The packets that carry a copy and may still arrive.
+    boost::container::small_vector<PacketNumber, 1> packet_numbers;
     Bytes data;
+
+    [[nodiscard]] std::size_t get_encoded_size() const {
+      return data.size() + (fragment_count != 0 ? kMaxFragmentOverhead : kMaxSegmentOverhead);
+    }
   };
+
+  // A batch points into `data` while `unacknowledged_` grows.
+  static_assert(std::is_nothrow_move_constructible_v<SentSegment>);
 
   [[nodiscard]] bool is_window_open() const {
     return unacknowledged_.empty() || next_sequence_ - unacknowledged_.front().sequence < kSegmentWindowSize;
   }
   /// Moves at most `max_size` bytes of the first queued message to a new unacknowledged segment.
   SentSegment& cut_segment(std::size_t max_size);
+  /// Replaces the lost segment at `index` by its fragments.
+  void split_segment(std::size_t index);
+  [[nodiscard]] bool is_unacknowledged(std::uint64_t replacement_key) const;
+  void release_held_messages();
+  void mark_lost(SentSegment& segment);
   void add_segment(SegmentBatch& batch, SentSegment& segment) const;
 
   std::list<QueuedMessage> queue_;
-  /// The wholly unsent messages in `queue_`, by non-zero replacement key.
+  std::list<QueuedMessage> held_messages_;
+  /// The wholly unsent messages in both lists, by non-zero replacement key.
   std::map<std::uint64_t, Bytes*> replaceable_messages_;
   /// Ordered by sequence.
   std::vector<SentSegment> unacknowledged_;
@@ -84,15 +108,21 @@ class StreamReceiver {
   using MessageHandler = std::function<void(Priority, ByteSpan)>;
 
   /// Passes each message that `segment` completes to `handle_message`. Returns false if the sender exceeded
-  /// kSegmentWindowSize or kMaxMessageSize; the stream is then unusable.
+  /// kSegmentWindowSize or kMaxMessageSize, or sent contradictory fragments; the stream is then unusable.
   bool receive_segment(const Segment& segment, const MessageHandler& handle_message);
 
  private:
   struct EarlySegment {
     bool ends_message = false;
+    /// Both 0 for a whole segment. Bit i is set if fragment i has not arrived.
+    std::uint8_t fragment_count = 0;
+    std::uint32_t missing_mask = 0;
     Bytes data;
   };
 
+  /// Returns false if `fragment` contradicts an earlier one.
+  bool store_fragment(const Segment& fragment);
+  [[nodiscard]] bool has_next_segment() const;
   bool append_segment(const Segment& segment, const MessageHandler& handle_message);
 
   std::uint64_t next_sequence_ = 0;

@@ -33,12 +33,14 @@ enum Field : std::uint8_t {
   kTrainSize = 20,
   kTrainDuration = 21,
   kTrainLongestGap = 22,
+  kFragmentHeader = 23,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
 constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
+constexpr std::uint64_t kFragmentSupportFlag = 16;
 constexpr std::size_t kPaddingOverhead = 4;
 constexpr std::size_t kMaxFieldsSize = kMaxPacketSize - 1 - kTagSize;
 
@@ -101,8 +103,15 @@ void write_channel(Writer& writer, const ChannelFields& channel) {
     write_varint(writer, kSegmentHeader,
                  segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
                      (segment.ends_message ? 1U : 0U));
+    write_varint(writer, kFragmentHeader, unsigned{segment.fragment_count} << 8U | segment.fragment_index);
     write_bytes(writer, kSegmentData, segment.data);
   }
+}
+
+bool is_valid_fragment(const Segment& fragment) {
+  const bool is_last = fragment.fragment_index + 1 == fragment.fragment_count;
+  return fragment.fragment_index < fragment.fragment_count &&
+         (is_last ? fragment.data.size() <= kFragmentSize : fragment.data.size() == kFragmentSize);
 }
 
 ByteSpan read_bytes(protozero::pbf_reader& reader) {
@@ -126,6 +135,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   HandshakeFields& handshake = fields.handshake;
   ChannelFields& channel = fields.channel;
   std::uint64_t segment_header = 0;
+  std::uint64_t fragment_header = 0;
   std::uint64_t flags = 0;
   bool is_valid = true;
   while (is_valid && reader.next()) {
@@ -160,12 +170,18 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
       case as_varint(kSegmentHeader):
         segment_header = reader.get_uint64();
         break;
+      case as_varint(kFragmentHeader):
+        fragment_header = reader.get_uint64();
+        break;
       case as_bytes(kSegmentData): {
         const std::uint64_t priority = segment_header >> 1U & 3U;
-        is_valid = priority < kPriorityCount;
         channel.segments.push_back({static_cast<Priority>(priority), segment_header >> 3U,
-                                    (segment_header & 1U) != 0, read_bytes(reader)});
-        segment_header = 0;
+                                    (segment_header & 1U) != 0, read_bytes(reader),
+                                    static_cast<std::uint8_t>(fragment_header),
+                                    static_cast<std::uint8_t>(fragment_header >> 8U)});
+        is_valid = priority < kPriorityCount && fragment_header >> 8U <= kMaxFragmentCount &&
+                   (fragment_header == 0 || is_valid_fragment(channel.segments.back()));
+        segment_header = fragment_header = 0;
         break;
       }
       case as_fixed64(kIncarnation):
@@ -206,6 +222,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   channel.is_probe = (flags & kProbeFlag) != 0;
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
+  handshake.accepts_fragments = (flags & kFragmentSupportFlag) != 0;
   return is_valid;
 }
 
@@ -232,6 +249,7 @@ Bytes encode_packet(const PacketFields& fields) {
   write_fixed64(writer, kSessionId, fields.session_id);
   write_varint(writer, kFlags,
                (fields.channel.continues_train ? kTrainFlag : 0) |
+                   (fields.handshake.accepts_fragments ? kFragmentSupportFlag : 0) |
                    (fields.channel.is_probe ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));

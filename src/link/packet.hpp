@@ -11,6 +11,10 @@ inline constexpr std::size_t kTagSize = 8;
 inline constexpr std::int64_t kFullPacketSize = kMaxPacketSize + kPacketOverhead;
 /// Upper bound on the encoded size of a segment without its data.
 inline constexpr std::size_t kMaxSegmentOverhead = 12;
+/// The data size of every fragment of a segment, except the last.
+inline constexpr std::size_t kFragmentSize = 40;
+inline constexpr std::size_t kMaxFragmentCount = (kMaxPacketSize + kFragmentSize - 1) / kFragmentSize;
+inline constexpr std::size_t kMaxFragmentOverhead = kMaxSegmentOverhead + 4;
 /// ChannelFields::ack_delay saturates at this value, which yields no round-trip sample.
 inline constexpr Duration kMaxEncodedAckDelay = 1s;
 
@@ -45,6 +49,8 @@ struct HandshakeFields {
   std::uint8_t hello_index = 0;
   /// The sender of this hello has no evidence yet that its multicast is delivered.
   bool requests_hello_report = false;
+  /// In a challenge or accept: the sender can reassemble fragments.
+  bool accepts_fragments = false;
 
   bool operator==(const HandshakeFields&) const = default;
 };
@@ -56,6 +62,9 @@ struct Segment {
   std::uint64_t sequence = 0;
   bool ends_message = false;
   ByteSpan data;
+  /// If the count is non-zero, `data` is only one fragment of the segment.
+  std::uint8_t fragment_index = 0;
+  std::uint8_t fragment_count = 0;
 };
 using SegmentList = std::vector<Segment>;
 

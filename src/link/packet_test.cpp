@@ -54,7 +54,11 @@ TEST(PacketTest, RejectsMalformedPackets) {
   const Bytes truncated_segment{0x42, 100};
   const Bytes unknown_priority{0x38, 6, 0x42, 0};
   const Bytes short_mac_address{0x5a, 1, 0};
-  for (const Bytes& field : {truncated_segment, unknown_priority, short_mac_address}) {
+  const Bytes fragment_past_count{0xb8, 1, 0x82, 4, 0x42, 1, 0};
+  const Bytes short_first_fragment{0xb8, 1, 0x80, 4, 0x42, 1, 0};
+  const Bytes too_many_fragments{0xb8, 1, 0x9f, 0x40, 0x42, 1, 0};
+  for (const Bytes& field : {truncated_segment, unknown_priority, short_mac_address, fragment_past_count,
+                             short_first_fragment, too_many_fragments}) {
     Bytes payload = encode_acknowledgment();
     payload.insert(payload.end() - kTagSize, field.begin(), field.end());
     EXPECT_FALSE(decode_packet(payload));

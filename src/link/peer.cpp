@@ -185,6 +185,9 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.cost = get_cost();
+  if (handshake.accepts_fragments) {
+    session_->channel.allow_fragments();
+  }
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
@@ -266,6 +269,7 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
 HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   HandshakeFields handshake = context_.local.make_handshake(now, *interface_);
   handshake.node_id = context_.local.node_id;
+  handshake.accepts_fragments = true;
   handshake.token = tokens.local;
   handshake.echoed_token = tokens.remote;
   handshake.echoed_timestamp = handshake.timestamp + tokens.timestamp_offset;

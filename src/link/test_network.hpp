@@ -26,6 +26,8 @@ struct Conditions {
   /// Bytes that pass at once after an idle time, as in a token bucket filter.
   std::int64_t shaper_burst_size = 0;
   Duration max_queue_delay = 1s;
+  /// A frame is dropped unless all of it fits in the queue, so a full queue admits only small frames.
+  bool has_byte_limit = false;
 
   [[nodiscard]] Duration get_serialization_time(std::int64_t size) const {
     return Duration(rate_kbit == 0 ? 0 : size * 8000 / rate_kbit);
@@ -85,12 +87,13 @@ struct Host : LinkListener {
 
   /// Returns when a frame leaves the transmit queue, or no value if the queue is full.
   std::optional<Instant> enqueue_frame(Instant now, std::size_t size) {
-    if (queue_empty_at > now + conditions.max_queue_delay) {
+    const Duration frame_time = conditions.get_serialization_time(static_cast<std::int64_t>(size));
+    if (queue_empty_at + (conditions.has_byte_limit ? frame_time : 0s) > now + conditions.max_queue_delay) {
       return std::nullopt;
     }
     queue_empty_at =
         std::max(queue_empty_at, now - conditions.get_serialization_time(conditions.shaper_burst_size)) +
-        conditions.get_serialization_time(static_cast<std::int64_t>(size));
+        frame_time;
     return std::max(now, queue_empty_at);
   }
 

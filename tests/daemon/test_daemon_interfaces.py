@@ -72,16 +72,44 @@ def test_two_interfaces_share_a_segment(network):
     wait_until_settled([first, second])
 
 
-def test_40_nodes_share_a_slow_segment(network):
-    hosts = [network.add_host() for _ in range(40)]
+def add_slow_segment(network, hosts):
     switch = network.add_segment(hosts)
     for index, host in enumerate(hosts):
         switch.run_command(
             f"tc qdisc add dev mesh{index}-{host.name} root tbf rate 256kbit burst 3000 latency 200ms"
         )
+    return switch
+
+
+def test_40_nodes_share_a_slow_segment(network):
+    hosts = [network.add_host() for _ in range(40)]
+    add_slow_segment(network, hosts)
     for host in hosts:
         host.start_daemon()
     wait_until_settled(hosts, timeout_s=120)
+
+
+def test_two_networks_merge_on_a_slow_segment(network):
+    hosts = [network.add_host() for _ in range(40)]
+    switch = add_slow_segment(network, hosts)
+    switch.run_command("ip link add name other up type bridge mcast_snooping 0")
+
+    def move_ports(bridge):
+        commands = [f"link set mesh{index}-{hosts[index].name} master {bridge}\n" for index in range(15)]
+        switch.run_command("ip -batch -", stdin_text="".join(commands))
+
+    def has_network_count(count):
+        statuses = [host.get_report("status") for host in hosts]
+        has_single_locators = all(len(status["locators"]) == 1 for status in statuses)
+        return has_single_locators and len({status["network_id"] for status in statuses}) == count
+
+    move_ports("other")
+    for host in hosts:
+        host.start_daemon()
+    wait_until(lambda: has_network_count(2), 120)
+    move_ports("segment")
+    wait_until(lambda: has_network_count(1), 120)
+    wait_until_settled(hosts[::8])
 
 
 @pytest.mark.parametrize(

@@ -1,0 +1,119 @@
+// The channel on a slow link that user traffic fills. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "link/message_stream.hpp"
+#include "link/test_network.hpp"
+
+namespace vento::link_test {
+namespace {
+
+using link_detail::kFragmentSize;
+using link_detail::Segment;
+
+constexpr Conditions kSlowBridge{
+    .delay = 25ms, .loss_percent = 10, .rate_kbit = 64, .max_queue_delay = 2s, .has_byte_limit = true};
+constexpr std::size_t kUserFrameSize = 162;
+
+/// Offers `rate_pps` user frames per second in each direction, and returns the share that the queues drop.
+double run_user_traffic(Network& network, int rate_pps, int second_count) {
+  const int frame_count = rate_pps * second_count;
+  int dropped_count = 0;
+  for (int frame = 0; frame < frame_count; ++frame) {
+    for (Host& host : network.hosts) {
+      dropped_count += host.enqueue_frame(network.now, kUserFrameSize) ? 0 : 1;
+    }
+    network.run_busy_for(Duration(1s) / rate_pps);
+  }
+  return dropped_count / (2.0 * frame_count);
+}
+
+Bytes draw_message(Random& random, std::size_t size) {
+  Bytes message(size);
+  std::ranges::generate(message, [&] { return random.draw_below(256); });
+  return message;
+}
+
+class CongestionTest : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, CongestionTest, testing::Range(0, 20));
+
+TEST_P(CongestionTest, ProbesLeaveRoomForTrafficThatFillsTheLink) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  EXPECT_LT(run_user_traffic(network, 49, 300), 0.01);
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 74, GetParam());
+  const std::vector expected{draw_message(network.random, 1500), draw_message(network.random, 100)};
+  for (const Bytes& message : expected) {
+    network.left.link->send_message(network.left.neighbor, Priority::kRouting, message);
+  }
+  run_user_traffic(network, 74, 120);
+  EXPECT_TRUE(network.right.messages[Priority::kRouting] == expected);
+  EXPECT_EQ(network.get_down_count(), 0);
+
+  // Small packets would need over 10 s for this transfer.
+  network.run_for(60s);
+  network.left.send_messages(Priority::kControl, 1, 10'000);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 10s));
+}
+
+TEST_P(CongestionTest, DetectsASilentCutOfAnOverloadedLink) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 74, 60);
+  network.set_loss(100);
+  EXPECT_TRUE(network.wait_for_failure(40s));
+}
+
+TEST(CongestionScenarioTest, HoldsBackRetriesUntilTheFirstCopyIsAcknowledged) {
+  Network network(1, {.delay = 500ms});
+  network.run_for(30s);
+  for (std::size_t size = 1; size <= 5; ++size) {
+    network.left.link->send_message(network.left.neighbor, Priority::kControl, Bytes(size), 1);
+    network.run_for(100ms);
+  }
+  network.run_for(5s);
+  EXPECT_TRUE(network.right.messages[Priority::kControl] == (std::vector{Bytes(1), Bytes(5)}));
+  EXPECT_EQ(network.left.link->get_neighbors().at(0).queued_byte_count, 0U);
+}
+
+TEST_P(CongestionTest, ReassemblesAnyMixOfFragmentsAndWholeSegments) {
+  Random random(GetParam());
+  std::vector<Bytes> expected(10);
+  std::vector<Segment> segments;
+  for (std::size_t sequence = 0; sequence < expected.size(); ++sequence) {
+    const ByteSpan data = expected[sequence] = draw_message(random, 1 + random.draw_below(kMaxPacketSize));
+    const auto count = static_cast<std::uint8_t>((data.size() + kFragmentSize - 1) / kFragmentSize);
+    for (std::uint8_t index = 0; index < count; ++index) {
+      const ByteSpan rest = data.subspan(index * kFragmentSize);
+      segments.insert(segments.end(), 1 + random.draw_below(2),
+                      {Priority::kControl, sequence, true, rest.first(std::min(rest.size(), kFragmentSize)),
+                       index, count});
+    }
+    segments.insert(segments.end(), random.draw_below(2), {Priority::kControl, sequence, true, data});
+  }
+  link_detail::StreamReceiver receiver;
+  std::vector<Bytes> messages;
+  for (; !segments.empty(); segments.pop_back()) {
+    std::swap(segments.back(), segments[random.draw_below(segments.size())]);
+    ASSERT_TRUE(receiver.receive_segment(segments.back(), [&](Priority, ByteSpan message) {
+      messages.emplace_back(message.begin(), message.end());
+    }));
+  }
+  EXPECT_TRUE(messages == expected);
+}
+
+TEST(CongestionScenarioTest, RejectsFragmentsWithDifferentCounts) {
+  const auto fail_test = [](Priority, ByteSpan) { FAIL() << "no message is complete"; };
+  const Bytes data(kFragmentSize);
+  link_detail::StreamReceiver receiver;
+  EXPECT_TRUE(receiver.receive_segment({.data = data, .fragment_index = 0, .fragment_count = 3}, fail_test));
+  EXPECT_FALSE(receiver.receive_segment({.data = data, .fragment_index = 1, .fragment_count = 2}, fail_test));
+}
+
+}  // namespace
+}  // namespace vento::link_test

@@ -1,0 +1,54 @@
+#include "link/size_limiter.hpp"
+
+#include <cmath>
+
+namespace vento::link_detail {
+namespace {
+
+/// Consecutive losses of large packets on a congested link that start the limit.
+constexpr std::uint32_t kMinLargeLossCount = 3;
+/// The limit lasts for this multiple of the congestion delay.
+constexpr int kLimitDurationFactor = 8;
+/// If small packets are lost this often, the queue is still overloaded and the limit is extended.
+constexpr float kOverloadLossRatio = 0.25F;
+constexpr float kSmallLossGain = 1.0F / 8;
+/// Copies reduce the probability that a segment needs another round trip to this value.
+constexpr float kResidualLossRatio = 0.1F;
+constexpr std::size_t kMaxCopyCount = 8;
+constexpr Duration kMinSmallPacketInterval = 36ms;
+constexpr PacketNumber kJitterRangeMilliseconds = 29;
+
+}  // namespace
+
+void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
+  if (is_large) {
+    large_loss_count_ = has_arrived ? 0 : large_loss_count_ + 1;
+  } else {
+    small_loss_ratio_ += ((has_arrived ? 0.0F : 1.0F) - small_loss_ratio_) * kSmallLossGain;
+  }
+  if (is_large ? large_loss_count_ >= kMinLargeLossCount
+               : is_limited(now) && small_loss_ratio_ >= kOverloadLossRatio) {
+    limited_until_ = now + kLimitDurationFactor * quality_.get_congestion_delay();
+  }
+}
+
+void SizeLimiter::record_transmission(Instant now, PacketNumber number) {
+  // The interval varies, so that the packets do not stay in phase with a periodic flow.
+  const std::chrono::milliseconds jitter(number * number % kJitterRangeMilliseconds);
+  release_time_ = is_limited(now) ? now + kMinSmallPacketInterval + jitter : Instant::min();
+}
+
+Instant SizeLimiter::get_release_time(Priority priority) const {
+  return release_time_ +
+         (priority == Priority::kDirectory ? quality_.get_congestion_delay() : Duration::zero());
+}
+
+std::size_t SizeLimiter::get_copy_count() const {
+  std::size_t copy_count = 1;
+  while (copy_count < kMaxCopyCount && std::pow(small_loss_ratio_, copy_count) > kResidualLossRatio) {
+    ++copy_count;
+  }
+  return copy_count;
+}
+
+}  // namespace vento::link_detail

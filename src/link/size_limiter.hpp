@@ -1,0 +1,39 @@
+// Detects that a link loses large packets and delivers small ones, and then schedules small packets.
+//
+// An overloaded queue with a limit in bytes has room only for packets as small as those that fill it, and
+// only for the first of a burst. A packet is *large* if it has more than kFragmentSize bytes of segment data.
+#pragma once
+
+#include "link/link_quality.hpp"
+
+namespace vento::link_detail {
+
+class SizeLimiter {
+ public:
+  /// The room for segments in a packet while the limit applies.
+  static constexpr std::size_t kSegmentCapacity = kFragmentSize + kMaxFragmentOverhead;
+
+  explicit SizeLimiter(const LinkQuality& quality) : quality_(quality) {}
+
+  /// Records what an acknowledgment said about one packet.
+  void record_outcome(Instant now, bool is_large, bool has_arrived);
+  /// Records a packet with segments.
+  void record_transmission(Instant now, PacketNumber number);
+
+  [[nodiscard]] bool is_limited(Instant now) const { return now < limited_until_; }
+  /// Returns the earliest time for the next packet with segments of `priority`.
+  [[nodiscard]] Instant get_release_time(Priority priority) const;
+  /// Returns how many copies of a segment may be in flight while the limit applies.
+  [[nodiscard]] std::size_t get_copy_count() const;
+
+ private:
+  const LinkQuality& quality_;
+  Instant limited_until_ = Instant::min();
+  Instant release_time_ = Instant::min();
+  /// A moving average over the small packets.
+  float small_loss_ratio_ = 0;
+  /// Since the last large packet that arrived.
+  std::uint32_t large_loss_count_ = 0;
+};
+
+}  // namespace vento::link_detail
