@@ -55,7 +55,13 @@ bool RestartFilter::is_postponed(const KernelRoute& route, NeighborId origin) co
   if (state_ == State::kFinished || route.prefix.length == 128 || !kLocatorSpace.contains(route.prefix))
     return false;
   // The members of a group that this node is rejoining may still forward through it.
-  if (route.interface_index != 0 && !pending_peers_.contains(origin)) return false;
+  // If they did, the kernel has a route inside that group.
+  const auto is_inside = [&](const KernelRoute& inherited) {
+    return inherited.prefix != route.prefix && route.prefix.contains(inherited.prefix);
+  };
+  if (route.interface_index != 0 &&
+      (!pending_peers_.contains(origin) || std::ranges::none_of(inherited_routes_, is_inside)))
+    return false;
   // In descending order, the first match is the longest.
   const auto inherited = std::ranges::find_if(inherited_routes_, [&](const KernelRoute& candidate) {
     return kLocatorSpace.contains(candidate.prefix) && candidate.prefix.contains(route.prefix);

@@ -6,8 +6,8 @@
 //              anchor, up to the first node on all of them. A new peer voids the attempt, and so does the
 //              probe of a node with a lower ID.
 //   kDraining  All probes returned, or there is only one peer. The node advertises a high cost, inside the
-//              group and for the group. It leaves once no peer routes via it and a neighbor has confirmed
-//              its route to the group.
+//              group and for the group. It leaves once no peer routes via it and its neighbors have
+//              acknowledged its new route to the group.
 //
 // Marking precedes probing, so of two identities that are each other's only bypass at most one retires.
 #pragma once

@@ -122,8 +122,13 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
 bool RouteScope::confirm_route(Destination destination) {
   const Entry* entry = find_entry(destination);
   if (entry == nullptr || !entry->best || entry->best->next_hop == 0) return false;
-  query_peers(*entry, entry->best->cost + 1);
-  return peers_.at(entry->best->next_hop).answered_query >= entry->query;
+  bool is_confirmed = true;
+  for (auto& [neighbor, peer] : peers_) {
+    if (!peer.is_synchronized || peer.answered_query >= entry->query) continue;
+    query_peer(neighbor, peer, entry->query);
+    is_confirmed = false;
+  }
+  return is_confirmed;
 }
 
 void RouteScope::admit_destination(Destination destination) {
@@ -186,10 +191,15 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
 void RouteScope::query_peers(const Entry& entry, std::uint32_t max_cost) {
   for (const Route& candidate : entry.candidates) {
     Peer& peer = peers_.at(candidate.next_hop);
-    if (peer.due_query >= entry.query || add_costs(candidate.cost, peer.link_cost) >= max_cost) continue;
-    peer.due_query = entry.query;
-    links_.request_batched_transmission(candidate.next_hop);
+    if (add_costs(candidate.cost, peer.link_cost) < max_cost)
+      query_peer(candidate.next_hop, peer, entry.query);
   }
+}
+
+void RouteScope::query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query) {
+  if (peer.due_query >= query) return;
+  peer.due_query = query;
+  links_.request_batched_transmission(neighbor);
 }
 
 bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) const {

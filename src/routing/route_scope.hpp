@@ -116,8 +116,8 @@ class RouteScope {
   void apply_update(NeighborId neighbor, ScopeUpdate update);
   /// The peers' paths to a network are kept, but none is selected before this call.
   void admit_destination(Destination destination);
-  /// Returns whether the route leads through a peer that has answered a query since the route last got worse,
-  /// and so does not lead back. Sends the query as needed.
+  /// Returns whether the route leads through a peer, and every peer has answered a query since it last got
+  /// worse, so that none relies on its earlier cost. Sends the queries as needed.
   bool confirm_route(Destination destination);
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
@@ -168,6 +168,7 @@ class RouteScope {
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Queries the peers whose paths cost less than `max_cost`.
   void query_peers(const Entry& entry, std::uint32_t max_cost);
+  void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
