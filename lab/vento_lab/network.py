@@ -11,7 +11,6 @@ VXLAN device, and each host applies the attributes to the frames that its own no
 
 import math
 import os
-import socket
 import time
 from collections.abc import Iterable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -54,6 +53,12 @@ def _get_port_index(link: Link, node: int) -> int:
 
 def _describe_device(name: str, index: int, namespace: Namespace) -> str:
     return f"name {name} index {index} netns {namespace.path} numtxqueues 1 numrxqueues 1"
+
+
+def _read_device_byte_counts() -> dict[str, int]:
+    """Returns the bytes sent by each device of this thread's namespace, without taking the RTNL lock."""
+    rows = (line.split(":") for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:])
+    return {name.strip(): int(counters.split()[8]) for name, counters in rows}
 
 
 class Network:
@@ -147,11 +152,10 @@ class Network:
         byte_counts = {}
         for node, namespace in self.namespaces.items():
             with namespace.enter():
-                lines = Path("/proc/thread-self/net/dev").read_text().splitlines()
-            for line in lines:
-                name, _, counters = line.strip().partition(":")
+                device_byte_counts = _read_device_byte_counts()
+            for name, byte_count in device_byte_counts.items():
                 if name.startswith(INTERFACE_PREFIX):
-                    byte_counts[node, int(name.removeprefix(INTERFACE_PREFIX))] = int(counters.split()[8])
+                    byte_counts[node, int(name.removeprefix(INTERFACE_PREFIX))] = byte_count
         return byte_counts
 
     def close(self) -> None:
@@ -219,6 +223,6 @@ class Network:
 
     def _delete_daemon_devices(self, node: int) -> None:
         with self.namespaces[node].enter():
-            devices = {name for _, name in socket.if_nameindex()} - {"lo", *self.get_interface_names(node)}
+            devices = _read_device_byte_counts().keys() - {"lo", *self.get_interface_names(node)}
             if devices:
                 self._run_ip(f"link delete {name}" for name in devices)

@@ -1,8 +1,8 @@
 """Samples the host's processor load and RTNL latency, and the daemons' peak resident set sizes."""
 
 import contextlib
+import ctypes
 import re
-import socket
 import statistics
 from collections.abc import Callable
 from pathlib import Path
@@ -12,6 +12,10 @@ from .record import Record
 # The kernel keeps each process's peak, so memory needs fewer samples than the load.
 _LOAD_SAMPLES_PER_MEMORY_SAMPLE = 10
 _PEAK_RSS_PATTERN = re.compile(rb"VmHWM:\s*(\d+)")
+
+# socket.if_nameindex keeps the interpreter lock while it waits, which would stop all of the lab's threads.
+_libc = ctypes.CDLL(None)
+_libc.if_nameindex.restype = ctypes.c_void_p
 
 
 def _read_cpu_ticks() -> tuple[int, int]:
@@ -45,7 +49,8 @@ class ResourceMonitor:
     def measure_rtnl_wait(self) -> None:
         """Listing interfaces takes the lock that every route change in every namespace needs."""
         start_s = self._record.get_time()
-        socket.if_nameindex()
+        if interfaces := _libc.if_nameindex():
+            _libc.if_freenameindex(ctypes.c_void_p(interfaces))
         self._max_rtnl_wait_s = max(self._max_rtnl_wait_s, self._record.get_time() - start_s)
 
     def record_summary(self) -> None:
