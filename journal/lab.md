@@ -34,7 +34,7 @@ Notifications have no timestamp, so the recorder polls every 2 ms and reports th
 
 ## Priorities
 
-Daemons first ran at nice 10, to keep the lab punctual. They then had to yield to every unrelated compiler on the
+Daemons first ran at nice 10, so that they would not delay the lab. They then had to yield to every unrelated compiler on the
 host. As root, the lab now raises its own priority instead.
 
 ## Link attributes
@@ -49,3 +49,13 @@ so it gets 20.
 
 Receipts sent back to the source could be lost themselves and would count as flow loss. Source and target therefore
 log their own counts per 100 ms, and the counts are joined after the run, on one host as on many.
+
+## The lab's own cost
+
+With 3,700 daemons the set-up takes 20 s and the verdict 6 to 8 s. In 70 s of a cold start that did not settle, the Python
+process used 20 to 25 s of CPU (set-up included), the traffic worker 7 s and the recorder 14 s. Reading events in batches
+of 1 ms brought the recorder to 9 s, in one run of a newer daemon. Its namespace search, which the kernel charges to the
+daemons, took 0.6 cores, against 1.7 for the walk over their own subscriptions and 13 for the daemons in all.
+
+Measuring the wait for the RTNL lock with `socket.if_nameindex` stopped every thread of the lab for as long, because that
+call keeps the interpreter lock. Logs were collected up to 4 s late. The lab now calls libc through ctypes.

@@ -95,7 +95,7 @@ int run_command(int argument_count, char** arguments) {
       ->type_name("FILE")
       ->needs(records);
   auto* const validate =
-      app.add_flag("--validate", options.validate, "Print the normalised scenario")->excludes(records);
+      app.add_flag("--validate", options.validate, "Print the normalized scenario")->excludes(records);
   app.add_flag("--follow", options.follow, "Read a record from standard input and answer its query lines")
       ->excludes(records, validate);
   try {

@@ -63,8 +63,8 @@ class Recorder {
         }
       }
       if (event_count > 0) raise_uncertainty(worker_.get_time() - previous_pass_s);
-      address_feed_.flush();
-      record_.flush();
+      address_feed_.flush_lines();
+      record_.flush_lines();
       previous_pass_s = pass_s;
       // Otherwise the kernel wakes the recorder for every event, while it holds the RTNL lock.
       if (event_count > 0 && is_order_exact()) std::this_thread::sleep_for(kBatchInterval);

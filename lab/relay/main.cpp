@@ -151,7 +151,7 @@ class Relay {
                       {"byte_count", byte_count}};
       record_.write_line(line.dump());
     }
-    record_.flush();
+    record_.flush_lines();
   }
 
   /// Loss that the scenario does not specify would be attributed to the daemons, so it ends the run.

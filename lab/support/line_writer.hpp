@@ -15,11 +15,11 @@ class LineWriter {
   explicit LineWriter(const std::string& path) : file_(path, O_WRONLY | O_APPEND | O_CREAT) {}
 
   void write_line(std::string_view line) {
-    if (buffer_.size() + line.size() >= PIPE_BUF) flush();
+    if (buffer_.size() + line.size() >= PIPE_BUF) flush_lines();
     buffer_.append(line).push_back('\n');
   }
 
-  void flush() {
+  void flush_lines() {
     file_.write_all(buffer_);
     buffer_.clear();
   }

@@ -58,7 +58,7 @@ void FlowGenerator::write_counts() {
                                    counts.sent_count, counts.received_count));
   }
   counts_.clear();
-  output_.flush();
+  output_.flush_lines();
 }
 
 }  // namespace vento::lab

@@ -79,7 +79,7 @@ void Prober::write_results() {
     record_.write_line(
         Json{{"type", "counter"}, {"t", now_s}, {"name", "late_probe_answers"}, {"count", count}}.dump());
   }
-  record_.flush();
+  record_.flush_lines();
 }
 
 // Draws a node that prefers the same network as the mover. Other networks may not have heard of it yet.

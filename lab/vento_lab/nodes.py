@@ -20,7 +20,7 @@ from .scenario import Operation, Scenario
 from .storage import apply_state_operation
 
 _STOP_TIMEOUT_S = 10
-# Daemons yield the processors to the lab, so that operations and timestamps stay punctual.
+# Daemons yield the processors to the lab, so that operations and timestamps are not delayed.
 DAEMON_NICE_INCREMENT = 10
 # Blocks until standard input ends, so that many daemons start at the same instant.
 _BARRIER_COMMAND = ("/bin/sh", "-c", 'read -r _; exec "$@"', "sh")

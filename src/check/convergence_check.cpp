@@ -16,7 +16,7 @@ Report format_interval(Duration start, std::optional<Duration> end) {
 
 }  // namespace
 
-void ConditionTimer::update(bool holds, const RunClock& clock) {
+void ConditionTimer::update_condition(bool holds, const RunClock& clock) {
   if (holds == holds_) return;
   holds_ = holds;
   if (!holds) {
@@ -94,8 +94,8 @@ bool ConvergenceCheck::is_reachable() {
 void ConvergenceCheck::finish_step() {
   const bool reachable = is_reachable();
   if (reachable) context_.verdicts.route_convergence.add_checks();
-  reachable_.update(reachable, context_.clock);
-  settled_.update(reachable && has_one_network_per_component(), context_.clock);
+  reachable_.update_condition(reachable, context_.clock);
+  settled_.update_condition(reachable && has_one_network_per_component(), context_.clock);
 }
 
 void ConvergenceCheck::check_deadlines() {

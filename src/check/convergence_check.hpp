@@ -12,7 +12,7 @@ namespace vento {
 /// Since when a condition has held. It ignores interruptions within the timestamp uncertainty.
 class ConditionTimer {
  public:
-  void update(bool holds, const RunClock& clock);
+  void update_condition(bool holds, const RunClock& clock);
   [[nodiscard]] std::optional<Duration> get_start() const {
     return holds_ ? std::optional(start_) : std::nullopt;
   }

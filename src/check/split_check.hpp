@@ -1,4 +1,4 @@
-// The membership half of `group_connectivity`: no voluntary action disconnects a group (invariant I4), and a
+// The membership half of `group_connectivity`: no voluntary action disconnects a group, and a
 // group that a fault splits is renumbered in time. At the end it finds the redundant identities.
 #pragma once
 
