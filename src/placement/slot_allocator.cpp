@@ -48,8 +48,10 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
     case Operation::kRelease:
       std::erase_if(newcomers_,
                     [&](const Newcomer& newcomer) { return newcomer.request.grant == request.grant; });
-      // The holder may already be waiting to return, as a step of another path.
       for (Reservation& reservation : reservations_) {
+        if (request.send_time == Instant{} && reservation.beneficiary == request.holder)
+          reservation.beneficiary = 0;
+        // The holder may already be waiting to return, as a step of another path.
         if (slot != nullptr && reservation.outgoing == slot->holder) reservation.outgoing = 0;
       }
       std::erase_if(table_.slots, [&](const Slot& held) { return held.grant == request.grant; });

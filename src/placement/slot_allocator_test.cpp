@@ -155,6 +155,13 @@ TEST_F(SlotAllocatorTest, TimeoutsGrowWhileReservationsExpire) {
   EXPECT_EQ(allocator->get_timeout_factor(), 1);
 }
 
+TEST_F(SlotAllocatorTest, WithdrawalEndsAReservation) {
+  reserve_slot(11, 0);
+  EXPECT_EQ(allocator->count_free_slots(), 3U);
+  allocator->handle_request({kRelease, group.id, 11, 0, 11}, {});
+  EXPECT_EQ(allocator->count_free_slots(), 4U);
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);
