@@ -152,6 +152,8 @@ void GroupSet::poll() {
   }
   if (!own_addresses_.empty() || can_install_first_locator())
     derive_addresses(own_state_, context_.self, 0, own_addresses_);
+  // A node takes part in a move only once it has a locator that works.
+  if (context_.awaits_first_activation && own_addresses_.size() > 1) own_addresses_.resize(1);
   originate_routes();
 }
 

@@ -35,6 +35,14 @@ TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
   EXPECT_TRUE(poll_addresses().empty());
 }
 
+TEST_F(GroupSetTest, SecondLocatorWaitsUntilTheFirstIsActive) {
+  groups.get_own_state().add_binding({.parent = kGroup, .position = 1, .grant = 3, .state = BindingState::kAnnounced, .deadline = context.now + kLease});
+  context.awaits_first_activation = true;
+  EXPECT_EQ(poll_addresses().size(), 1U);
+  context.awaits_first_activation = false;
+  EXPECT_EQ(poll_addresses().size(), 2U);
+}
+
 TEST_F(GroupSetTest, RevocationAboveAFormerRootOverridesItsStaleView) {
   ASSERT_EQ(poll_addresses().size(), 1U);
   groups.get_own_state().revoked_grants = {derive_group_id(kNetwork, 3)};

@@ -172,7 +172,7 @@ void Mover::accept_grant(const SlotReply& reply) {
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
   const bool is_late_join = was_refused() || context_.now - context_.start_time > kMoveTimeout ||
                             (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
-  const bool is_immediate = is_first && !is_late_join;
+  const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
   holder_.state.add_binding({.parent = request_.group,
                              .position = reply.position,
                              .grant = reply.grant,

@@ -90,6 +90,7 @@ class Node::Components final : public LinkListener {
   }
 
   void run_pass() {
+    context.awaits_first_activation = active_locators && active_locators->empty();
     groups.poll();
     context.is_activation_pending = is_activation_pending();
     if (directory) directory->observe_groups();

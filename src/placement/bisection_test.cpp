@@ -75,5 +75,12 @@ TEST(Bisection, ANewcomerMovesIfItsHalfFits) {
   EXPECT_EQ(select_holders(items[2], 2), (std::set<HolderId>{3}));
 }
 
+TEST(FindCenterTest, ReturnsTheLastSharedMember) {
+  EXPECT_EQ(find_center({{1, {2, 3}}, {2, {2, 3, 4}}}), (Path{2, 3}));
+  EXPECT_EQ(find_center({{1, {2, 3}, true}, {2, {2, 3, 4}, true}}), Path{2});
+  EXPECT_EQ(find_center({{1, {2, 3}}}), Path{2});
+  EXPECT_EQ(find_center({{1, {2}}, {2, {}, true}}), Path{});
+}
+
 }  // namespace
 }  // namespace vento

@@ -79,10 +79,13 @@ struct SlotReply {
   Position position = 0;
   std::vector<GrantId> revoked_grants;
   GrantId current_grant = 0;
+  /// The group has several prefixes, so even a first locator has to be routed before it is installed.
+  bool is_group_moving = false;
 
   [[nodiscard]] bool is_valid() const { return revoked_grants.size() <= kMaxQueueLength; }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
-  VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant)
+  VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant,
+               is_group_moving)
 };
 
 enum class MoveReason : std::uint8_t {

@@ -119,6 +119,11 @@ void Planner::poll_divisions() {
       case SiblingProgress::kPending:
         return false;
       case SiblingProgress::kPlaced:
+        // A node should not start to move before its first locator is routed.
+        if (group_.level == 1 && std::ranges::any_of(table_.slots, [&](const Slot& slot) {
+              return allocator_.is_arriving(slot, kGrantPinTime);
+            }))
+          return false;
         finish_division(division);
         break;
       case SiblingProgress::kRefused:
@@ -150,7 +155,7 @@ std::vector<std::vector<DivisionItem>> Planner::select_halves(std::size_t divisi
     if (allocator_.is_reserved(slot.holder)) continue;
     if (route != nullptr && route->cost < kFailedGroupCost) items.push_back({slot.holder, route->path});
     // A holder whose route has yet to arrive would be left behind a moving branch.
-    if (route == nullptr && allocator_.is_arriving(slot))
+    if (route == nullptr && allocator_.is_arriving(slot, kRequestTimeout))
       items.push_back({slot.holder, allocator_.get_request_path(slot.grant)});
   }
   for (const Newcomer* newcomer : allocator_.list_unserved_newcomers())

@@ -142,7 +142,10 @@ void SlotAllocator::renew_lease(const Slot& slot, const SlotRequest& request, co
   const Duration lease = std::chrono::seconds(slot.lease_seconds);
   next_expiry_ = std::min(next_expiry_, context_.now + get_reuse_delay(lease));
   SlotReply reply{result, request.holder, request.grant, request.send_time, lease, slot.position};
-  if (result == Result::kGranted) reply.revoked_grants = table_.holder.revoked_grants;
+  if (result == Result::kGranted) {
+    reply.revoked_grants = table_.holder.revoked_grants;
+    reply.is_group_moving = group_.addresses.size() > 1;
+  }
   defer_reply(path, std::move(reply),
               request.operation == Operation::kRenew ? lease / kRenewalBatchDivisor : Duration{});
 }
@@ -309,10 +312,10 @@ bool SlotAllocator::has_left(GrantId grant) const {
   return lease != leases_.end() && lease->second.has_left;
 }
 
-bool SlotAllocator::is_arriving(const Slot& slot) const {
+bool SlotAllocator::is_arriving(const Slot& slot, Duration max_age) const {
   const auto lease = leases_.find(slot.grant);
   return slot.counts == NodeCounts{} && lease != leases_.end() && !lease->second.has_left &&
-         !lease->second.request_path.empty() && context_.now < lease->second.renewal_time + kRequestTimeout;
+         !lease->second.request_path.empty() && !context_.has_reached(lease->second.renewal_time + max_age);
 }
 
 Path SlotAllocator::get_request_path(GrantId grant) const {

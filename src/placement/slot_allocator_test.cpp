@@ -162,6 +162,22 @@ TEST_F(SlotAllocatorTest, WithdrawalEndsAReservation) {
   EXPECT_EQ(allocator->count_free_slots(), 4U);
 }
 
+TEST_F(SlotAllocatorTest, GrantTellsWhetherTheGroupIsMoving) {
+  EXPECT_FALSE(send_request(kJoin, 1).is_group_moving);
+  group.addresses.push_back({.prefix = Prefix{10}.get_ancestor(1)});
+  EXPECT_TRUE(send_request(kJoin, 2).is_group_moving);
+}
+
+TEST_F(SlotAllocatorTest, HolderIsArrivingUntilItIsReachableOrOverdue) {
+  allocator->handle_request(make_request(kJoin, 1), {5, 1});
+  Slot& slot = table.slots.at(0);
+  advance_time(1s);
+  EXPECT_TRUE(allocator->is_arriving(slot, 2s));
+  EXPECT_FALSE(allocator->is_arriving(slot, 1s));
+  slot.counts = {1};
+  EXPECT_FALSE(allocator->is_arriving(slot, 2s));
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);
