@@ -154,6 +154,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
 
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
+  // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
+  if (selected == nullptr && entry.best && previous_hop == 0) entry.feasible_cost = kMaxCost;
   std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
   std::uint32_t infeasible_cost = kMaxCost;
   for (const Route& candidate : entry.candidates) {

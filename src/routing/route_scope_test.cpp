@@ -76,6 +76,29 @@ TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
+TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {
+  scope.set_origin({kDestination, 0, kOrigin}, true);
+  advertise_path(0, {kOrigin + 1, kOrigin});
+  scope.set_origin({kDestination, 0, kOrigin}, false);
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
+}
+
+TEST_F(RouteScopeTest, DrainingOriginWaitsForTheAnswerOfEveryPeer) {
+  scope.enable_export();
+  scope.set_origin({kDestination, 0, kOrigin}, true);
+  advertise_path(0, {});
+  EXPECT_FALSE(scope.confirm_route(kDestination));
+  scope.set_origin({kDestination, kDrainPenalty, kOrigin}, true);
+  for (const NeighborStatus& peer : peers) {
+    EXPECT_FALSE(scope.confirm_route(kDestination));
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    scope.collect_updates(peer.id, updates, size);
+    scope.apply_update(peer.id, {.answer = updates.at(0).query});
+  }
+  EXPECT_TRUE(scope.confirm_route(kDestination));
+}
+
 TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {peers[0].info.incarnation, kOrigin});
