@@ -1,23 +1,8 @@
 #include "group/group_set.hpp"
 
+#include "group/route_origins.hpp"
+
 namespace vento {
-namespace {
-
-/// Ranks the failed parts of a group by their voters, so that all have a route, and a detour, to the first.
-std::uint32_t get_failed_part_cost(const RouteScope& routes) {
-  constexpr std::uint32_t kTieBreakCount = 16;
-  const auto voters = routes.list_routes(DestinationKind::kVoter);
-  const auto rank = (kMaxVoters - std::min(kMaxVoters, voters.size())) * kTieBreakCount +
-                    (voters.empty() ? 0 : voters.front()->destination.id % kTieBreakCount);
-  return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
-}
-
-std::uint32_t get_origin_cost(const Membership& group) {
-  if (group.is_failed) return get_failed_part_cost(group.routes);
-  return group.is_draining ? kDrainPenalty : 0;
-}
-
-}  // namespace
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
   Membership* group = find_group(id);
@@ -117,15 +102,18 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
   }
 }
 
-void GroupSet::poll() {
-  // Only a daemon that was paused still has an expired binding. The positions that it knows may have been
-  // reused, and neighbors that were paused too would confirm its routes to them.
+// Only a daemon that was paused still has an expired binding. The positions that it knows may have been
+// reused, and neighbors that were paused too would confirm its routes to them.
+void GroupSet::leave_outdated_groups() {
   const Binding* active = own_state_.find_binding(BindingState::kActive);
-  if (active != nullptr && context_.now > active->deadline + kStaleRouteLifetime) {
-    own_state_.bindings.clear();
-    memberships_.clear();
-    context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
-  }
+  if (active == nullptr || context_.now <= active->deadline + kStaleRouteLifetime) return;
+  own_state_.bindings.clear();
+  memberships_.clear();
+  context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
+}
+
+void GroupSet::poll() {
+  leave_outdated_groups();
   global_routes_.poll();
   revoked_grants_ = own_state_.revoked_grants;
   for (auto& [id, group] : memberships_) {
@@ -258,57 +246,20 @@ void GroupSet::update_failure(Membership& group) {
 }
 
 void GroupSet::originate_routes() {
-  std::vector<std::pair<GroupId, Route>> origins;
-  std::vector<OwnNetwork> own_networks;
-  const auto add_origins = [&](const HolderState& holder, const Membership* group) {
-    const std::uint32_t cost = group != nullptr ? get_origin_cost(*group) : 0;
-    for (const Binding& binding : holder.bindings) {
-      if (!is_usable(binding, group != nullptr ? group->level : 0)) continue;
-      if (!binding.is_root()) {
-        origins.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position},
-                                                   cost,
-                                                   group != nullptr ? group->id : context_.self});
-      } else if (group != nullptr) {
-        // Of several failed parts, one whose nodes have no other address needs the traffic most.
-        const bool has_moved = group->is_failed && get_ancestry(context_.self).is_complete();
-        own_networks.push_back({binding.network_id, cost + (has_moved ? kFailedGroupCost / 2 : 0),
-                                group->view.node_count, !group->routes.get_peers().empty(),
-                                binding.is_sealed});
-      }
-    }
-  };
-  origins.reserve(memberships_.size() + kMaxBindings);
-  add_origins(own_state_, nullptr);
+  RouteOrigins origins(context_.self);
+  for (const Binding& binding : own_state_.bindings) {
+    if (is_usable(binding, 0)) origins.add_own_binding(binding);
+  }
   for (const auto& [id, group] : memberships_) {
-    // A failed part without holders would only attract the traffic of the other parts.
-    if (group.is_ready && !(group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty()))
-      add_origins(group.view.holder, &group);
+    const bool has_moved = group.is_failed && get_ancestry(context_.self).is_complete();
+    for (const Binding& binding : group.view.holder.bindings) {
+      if (is_usable(binding, group.level)) origins.add_group_binding(group, binding, has_moved);
+    }
     for (const Prefix& locator : inherited_locators_) {
-      // Above level 1 this is a last resort, for a child whose members all restarted and have only inherited
-      // routes.
-      if (group.contains_locator(locator))
-        origins.emplace_back(id, Route{{DestinationKind::kChild, locator.get_position(group.level - 1)},
-                                       group.level == 1 ? 0 : 2 * kFailedGroupCost,
-                                       context_.self});
+      if (group.contains_locator(locator)) origins.add_inherited_locator(group, locator);
     }
   }
-  // Of several origins for one destination, the cheapest counts.
-  std::ranges::sort(origins, {}, [](const auto& origin) {
-    return std::tuple(origin.second.cost, origin.second.destination, ~origin.second.value);
-  });
-  std::vector<Route> selected;
-  const auto select_origins = [&](GroupId scope) -> const std::vector<Route>& {
-    selected.clear();
-    for (const auto& [parent, route] : origins) {
-      if (parent == scope &&
-          std::ranges::find(selected, route.destination, &Route::destination) == selected.end())
-        selected.push_back(route);
-    }
-    return selected;
-  };
-  network_routes_.poll(own_networks);
-  for (auto& [id, group] : memberships_)
-    group.routes.set_origins(DestinationKind::kChild, select_origins(id));
+  origins.apply_origins(memberships_, network_routes_);
 }
 
 Membership* GroupSet::find_group(GroupId id) {

@@ -5,60 +5,10 @@
 // that no binding implies is a connectivity identity; it lasts until detach is called.
 #pragma once
 
-#include "group/group_view.hpp"
+#include "group/membership.hpp"
 #include "group/network_routes.hpp"
 
 namespace vento {
-
-struct GroupAddress {
-  Prefix prefix;
-  /// Zero below the level of `prefix`.
-  GroupIds group_ids{};
-  /// The earliest lease deadline from here to the root.
-  Instant deadline{};
-  /// The prefix is routed, but has no locators any more.
-  bool is_removing = false;
-};
-
-struct Membership {
-  GroupId id = 0;
-  int level = 0;
-  std::uint32_t handle = 0;
-  RouteScope routes;
-  /// Has version zero until one arrives.
-  GroupView view;
-  /// The newest view version that each peer is known to have.
-  NeighborMap<ViewVersion> peer_versions;
-  /// Preferred first.
-  std::vector<GroupAddress> addresses;
-  /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
-  bool is_ready = false;
-  /// The node's own bindings lead to this group.
-  bool is_real = false;
-  /// A binding of this node or of another membership names this group.
-  bool is_implied = false;
-  /// No quorum is reachable, or the coordinator has given up the prefix.
-  bool is_failed = false;
-  /// The node has had no quorum since it last had no peers.
-  bool was_isolated = false;
-  /// What the node adds to the costs that it advertises while it is a connectivity identity.
-  std::uint32_t transit_penalty = 0;
-  /// The identity is about to retire, so it prefers any other origin of the group.
-  bool is_draining = false;
-  Instant pinned_until{};
-  ConditionTimer failure_timer;
-  ConditionTimer election_timer;
-
-  [[nodiscard]] bool has_view() const { return view.id != 0; }
-  [[nodiscard]] bool contains_locator(const Prefix& locator) const {
-    return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
-           addresses.end();
-  }
-  /// Returns whether this is the level-1 group of `locator`.
-  [[nodiscard]] bool has_locator_prefix(const Prefix& locator) const {
-    return level == 1 && contains_locator(locator);
-  }
-};
 
 /// The groups above a holder along active bindings.
 struct Ancestry {
@@ -133,6 +83,7 @@ class GroupSet {
   [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool can_install_first_locator() const;
+  void leave_outdated_groups();
   void attach_parents(const HolderState& holder, int level, bool is_real);
   /// Returns the network of which `group` is the highest group with a view, or 0.
   [[nodiscard]] NetworkId get_root_network(const Membership& group) const;

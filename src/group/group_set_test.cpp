@@ -60,6 +60,35 @@ TEST_F(GroupSetTest, FirstLocatorWaitsForTheRoutesOfEveryLevel) {
   EXPECT_EQ(poll_addresses().size(), 1U);
 }
 
+TEST_F(GroupSetTest, LeavesAllGroupsAfterAPausePastTheLease) {
+  context.now += kLease;
+  groups.poll();
+  EXPECT_NE(groups.find_group(kGroup), nullptr);
+  context.now += kReuseMargin;
+  groups.poll();
+  EXPECT_TRUE(groups.get_memberships().empty());
+}
+
+TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
+  const GroupId root = derive_group_id(kNetwork, 3);
+  groups.set_summary(neighbor, {{{root, 3, 1}, {8, 3, 2}}});
+  groups.poll();
+  ASSERT_NE(groups.find_group(root), nullptr);
+  EXPECT_TRUE(groups.find_group(root)->is_implied);
+  EXPECT_EQ(groups.find_group(8), nullptr);
+}
+
+TEST_F(GroupSetTest, GroupDoesNotFailWhileAWorkingPeerIsSendingItsRoutes) {
+  const Membership& group = *groups.attach_group(8, 1);
+  for (const bool has_peer_failed : {false, true}) {
+    groups.set_summary(neighbor, {{{8, 1, 1, true, has_peer_failed}}});
+    groups.poll();
+    context.now += 2 * kFailureDelay;
+    groups.poll();
+    EXPECT_EQ(group.is_failed, has_peer_failed);
+  }
+}
+
 TEST_F(GroupSetTest, RefusesInvalidAttachments) {
   EXPECT_EQ(groups.attach_group(0, 1), nullptr);
   EXPECT_EQ(groups.attach_group(context.self, 1), nullptr);

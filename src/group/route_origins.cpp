@@ -1,0 +1,67 @@
+#include "group/route_origins.hpp"
+
+namespace vento {
+namespace {
+
+/// Ranks the failed parts of a group by their voters, so that all have a route, and a detour, to the first.
+std::uint32_t get_failed_part_cost(const RouteScope& routes) {
+  constexpr std::uint32_t kTieBreakCount = 16;
+  const auto voters = routes.list_routes(DestinationKind::kVoter);
+  const auto rank = (kMaxVoters - std::min(kMaxVoters, voters.size())) * kTieBreakCount +
+                    (voters.empty() ? 0 : voters.front()->destination.id % kTieBreakCount);
+  return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
+}
+
+std::uint32_t get_origin_cost(const Membership& group) {
+  if (group.is_failed) return get_failed_part_cost(group.routes);
+  return group.is_draining ? kDrainPenalty : 0;
+}
+
+}  // namespace
+
+void RouteOrigins::add_own_binding(const Binding& binding) {
+  children_.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, 0, self_});
+}
+
+void RouteOrigins::add_group_binding(const Membership& group, const Binding& binding, bool has_moved) {
+  // A failed part without holders would only attract the traffic of the other parts.
+  if (!group.is_ready || (group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty()))
+    return;
+  const std::uint32_t cost = get_origin_cost(group);
+  if (binding.is_root()) {
+    // Of several failed parts, one whose nodes have no other address needs the traffic most.
+    networks_.push_back({binding.network_id, cost + (has_moved ? kFailedGroupCost / 2 : 0),
+                         group.view.node_count, !group.routes.get_peers().empty(), binding.is_sealed});
+  } else {
+    children_.emplace_back(binding.parent,
+                           Route{{DestinationKind::kChild, binding.position}, cost, group.id});
+  }
+}
+
+void RouteOrigins::add_inherited_locator(const Membership& group, const Prefix& locator) {
+  // Above level 1 this is a last resort, for a child whose members all restarted and have only inherited
+  // routes.
+  children_.emplace_back(group.id, Route{{DestinationKind::kChild, locator.get_position(group.level - 1)},
+                                         group.level == 1 ? 0 : 2 * kFailedGroupCost,
+                                         self_});
+}
+
+void RouteOrigins::apply_origins(std::map<GroupId, Membership>& memberships, NetworkRoutes& network_routes) {
+  network_routes.poll(networks_);
+  // Of several origins for one destination, the cheapest counts.
+  std::ranges::sort(children_, {}, [](const auto& origin) {
+    return std::tuple(origin.second.cost, origin.second.destination, ~origin.second.value);
+  });
+  std::vector<Route> selected;
+  for (auto& [id, group] : memberships) {
+    selected.clear();
+    for (const auto& [parent, route] : children_) {
+      if (parent == id &&
+          std::ranges::find(selected, route.destination, &Route::destination) == selected.end())
+        selected.push_back(route);
+    }
+    group.routes.set_origins(DestinationKind::kChild, selected);
+  }
+}
+
+}  // namespace vento
