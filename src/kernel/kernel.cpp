@@ -62,9 +62,12 @@ void Kernel::set_interface_globs(Instant now, std::vector<std::string> globs) {
 }
 
 void Kernel::receive_notifications(Instant now) {
+  bool has_message = false;
   const bool is_complete = subscription_.receive_notifications([&](const nlmsghdr& message) {
+    has_message = true;
     if (apply_notification(message)) schedule_reconciliation(now);
   });
+  if (has_message) locator_table_.query_activations();
   interface_table_.commit_addresses();
   if (!is_complete) {
     ++counters_.netlink_overrun_count;

@@ -42,8 +42,10 @@ class KernelTest : public testing::Test {
   }
   void wait_for_activation() {
     const Instant deadline = read_clock() + 30s;
-    while (kernel->get_locator_table().is_activation_pending() && read_clock() < deadline)
+    while (kernel->get_locator_table().is_activation_pending() && read_clock() < deadline) {
       std::this_thread::sleep_for(1ms);
+      kernel->receive_notifications(read_clock());
+    }
   }
   std::map<Ipv6Address, AddressEntry> dump_locators() {
     std::map<Ipv6Address, AddressEntry> locators;

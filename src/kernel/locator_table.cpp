@@ -53,7 +53,9 @@ bool KernelLocatorTable::has_active_locator() const {
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
   for (const Locator& locator : previous) {
-    if (!has_locator(locator.address)) pending_removals_.insert(locator.address);
+    if (has_locator(locator.address)) continue;
+    pending_removals_.insert(locator.address);
+    pending_activations_.erase(locator.address);
   }
 
   for (Locator& locator : locators_) {
@@ -62,8 +64,8 @@ void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
       locator.deadline = installed->deadline;
       continue;
     }
-    install_locator(locator);
     if (installed == previous.end()) pending_activations_.insert(locator.address);
+    install_locator(locator);
   }
 
   remove_pending_locators();
@@ -87,6 +89,7 @@ void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& ins
   remove_pending_locators();
   for (const Locator& locator : missing) install_locator(locator);
   remove_pending_locators();
+  query_activations();
 }
 
 void KernelLocatorTable::install_locator(const Locator& locator) {
@@ -94,6 +97,7 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
   const auto lifetime = static_cast<std::uint32_t>(
       std::clamp<std::int64_t>((locator.deadline - read_clock()) / 1s, 0, kInfiniteLifetime - 1));
   if (lifetime == 0) {
+    pending_activations_.erase(locator.address);
     pending_removals_.insert(locator.address);
     return;
   }
@@ -108,13 +112,12 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
 
 /// The kernel adds the local route of a new address from a work queue, even without duplicate address
 /// detection.
-bool KernelLocatorTable::is_activation_pending() {
+void KernelLocatorTable::query_activations() {
   std::erase_if(pending_activations_, [this](const Ipv6Address& address) {
     const auto locator = std::ranges::find(locators_, address, &Locator::address);
     return locator == locators_.end() || locator->deadline < read_clock() + 1s ||
            rtnetlink_.is_local_address(address);
   });
-  return !pending_activations_.empty();
 }
 
 void KernelLocatorTable::remove_pending_locators() {

@@ -25,10 +25,10 @@ class KernelLocatorTable {
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
   /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
   [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
-  /// Queries the kernel. While true, it does not yet deliver packets to a new locator, so the node must not
-  /// announce or confirm that locator.
-  bool is_activation_pending();
-  /// Uses the result of the last is_activation_pending.
+  /// Asks the kernel which new locators it has activated. Call after notifications.
+  void query_activations();
+  /// While true, the kernel does not yet deliver packets to a new locator.
+  [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
   [[nodiscard]] bool has_active_locator() const;
 
  private:
