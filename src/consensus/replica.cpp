@@ -68,8 +68,7 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       if (message.stamp > stamp_ && contains(voters_, sender)) newer_voters_.insert(sender);
       if (const auto follower = followers_.find(sender);
           follower != followers_.end() && message.stamp.first == term_) {
-        follower->second.acknowledged_index =
-            std::max(follower->second.acknowledged_index, message.stamp.second);
+        handle_acknowledgment(follower->second, message.stamp.second);
       }
       break;
     case Kind::kVoteRequest:
@@ -97,11 +96,24 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
   }
 }
 
+void Replica::handle_acknowledgment(Follower& follower, std::uint64_t index) const {
+  if (index <= follower.acknowledged_index) return;
+  follower.acknowledged_index = index;
+  if (index < follower.sent_index || follower.send_time == kNever) return;
+  const Duration round_trip_time = context_.now - std::exchange(follower.send_time, kNever);
+  follower.retry_interval = std::clamp(2 * round_trip_time, kRetryInterval, kMaxRetryInterval);
+  // The quorum did not need a follower that lags, so its appends leave most of a slow link to other messages.
+  const bool is_lagging = index < stamp_.second;
+  follower.next_append = context_.now + (is_lagging ? std::min(2 * round_trip_time, kVoterTimeout) : Duration{});
+}
+
 void Replica::poll() {
   for (auto& [node, follower] : followers_) {
     if (follower.acknowledged_index == stamp_.second) continue;
-    if (follower.acknowledged_index >= follower.sent_index) follower.retry_timer = {};
-    if (!follower.retry_timer.take_attempt(context_)) continue;
+    if (!context_.has_reached(follower.next_append)) continue;
+    follower.next_append = context_.schedule_pass(context_.random.add_jitter(follower.retry_interval));
+    follower.retry_interval = std::min(2 * follower.retry_interval, kMaxRetryInterval);
+    follower.send_time = std::min(follower.send_time, context_.now);
     follower.sent_index = stamp_.second;
     send_message(node, {.kind = Kind::kAppend,
                         .voters = voters_,

@@ -86,10 +86,15 @@ class Replica {
     std::uint64_t acknowledged_index = 0;
     /// One append is in flight at a time, so a slow follower gets only the newest state.
     std::uint64_t sent_index = 0;
-    RetryTimer retry_timer;
+    /// When the oldest unanswered append was sent.
+    Instant send_time = kNever;
+    Instant next_append{};
+    /// Follows the round-trip time, and doubles with each unanswered append.
+    Duration retry_interval = kRetryInterval;
   };
 
   void count_votes();
+  void handle_acknowledgment(Follower& follower, std::uint64_t index) const;
   void send_message(Incarnation receiver, ReplicaMessage message);
 
   Context& context_;
