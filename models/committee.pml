@@ -39,7 +39,7 @@ typedef Replica {
   unsigned role : 2;
   unsigned term : 3;
   unsigned stored : 3;
-  unsigned replies : 4;  /* Who has sent a vote to this candidate, or an acknowledgement to this leader. */
+  unsigned replies : 4;  /* Who has sent a vote to this candidate, or an acknowledgment to this leader. */
   unsigned has_voted : 1
 }
 Replica replicas[4];

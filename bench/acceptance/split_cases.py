@@ -48,7 +48,7 @@ def _draw_region(random: Random, graph: Graph, start: int, members: set[int]) ->
     """Returns a connected set of `members` around `start`, of a random shape and up to 45% of them."""
     size = max(1, round(len(members) * random.uniform(0.15, 0.45)))
     region, frontier = {start}, sorted(graph[start])
-    # Half of the regions are elongated, so that they can pass a hub without stranding its branches.
+    # Half of the regions are elongated, so that they can pass a hub without isolating its branches.
     is_elongated = random.random() < 0.5
     while frontier and len(region) < size:
         node = frontier.pop(-1 if is_elongated and len(region) > 1 else random.randrange(len(frontier)))
@@ -82,7 +82,7 @@ def _draw_split(
         larger_part = set(search_breadth_first(graph, start, members - region))
         if not len(holders) / 2 < len(larger_part & holders) < len(holders):
             continue
-        # The region takes the fragments that it would strand, so that the cut leaves two sides.
+        # The region takes the fragments that it would isolate, so that the cut leaves two sides.
         nodes = members if kind.has_outside_path else set(graph)
         remainder = set(search_breadth_first(graph, start, nodes - (members - larger_part)))
         region = nodes - remainder

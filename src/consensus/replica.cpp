@@ -104,7 +104,8 @@ void Replica::handle_acknowledgment(Follower& follower, std::uint64_t index) con
   follower.retry_interval = std::clamp(2 * round_trip_time, kRetryInterval, kMaxRetryInterval);
   // The quorum did not need a follower that lags, so its appends leave most of a slow link to other messages.
   const bool is_lagging = index < stamp_.second;
-  follower.next_append = context_.now + (is_lagging ? std::min(2 * round_trip_time, kVoterTimeout) : Duration{});
+  follower.next_append =
+      context_.now + (is_lagging ? std::min(2 * round_trip_time, kVoterTimeout) : Duration{});
 }
 
 void Replica::poll() {

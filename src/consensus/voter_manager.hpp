@@ -1,5 +1,5 @@
-// The coordinator's upkeep of its committee: it replaces dead and departing voters, moves voters towards the
-// center of the group, and hands the coordinator role over. One voter changes per committed round.
+// The coordinator's maintenance of its committee: it replaces dead and departing voters, moves voters towards
+// the center of the group, and hands the coordinator role over. One voter changes per committed round.
 #pragma once
 
 #include <functional>

@@ -24,6 +24,7 @@ enum class MessageType : std::uint8_t {
   kSiblingReply,
   kDetourRequest = 16,
   kDetourNotice,
+  kPresenceReport,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,

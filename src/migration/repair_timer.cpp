@@ -1,5 +1,7 @@
 #include "migration/repair_timer.hpp"
 
+#include "placement/split_detector.hpp"
+
 namespace vento {
 
 bool RepairTimer::poll() {
@@ -16,6 +18,7 @@ bool RepairTimer::poll() {
     founding_time_ = kNever;
     return false;
   }
+  if (ancestry.failed_group != nullptr) report_presence(*ancestry.failed_group);
   // There is no point in waiting for a link to return if the address will not last until then.
   const Membership* parent = ancestry.failed_group;
   const bool is_urgent = parent == nullptr || parent->view.is_closed ||
@@ -45,6 +48,19 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
     return groups_.is_address_expiring(holder_.id,
                                        kLastRepairMargin + (holder_.level + 1) * kLastRepairLevelMargin);
   return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);
+}
+
+void RepairTimer::report_presence(const Membership& failed_parent) {
+  if (!failure_timer_.has_lasted(context_, kMinorityDelay) || !context_.has_reached(next_report_)) return;
+  next_report_ = context_.schedule_pass(kPresenceInterval);
+  const Membership* group = groups_.find_group(holder_.id);
+  for (const Membership* ancestor : groups_.list_ancestors(failed_parent)) {
+    const Route* coordinator = ancestor->routes.find_coordinator();
+    if (ancestor == &failed_parent || coordinator == nullptr) continue;
+    relay_.send_message(coordinator->path, PresenceReport{ancestor->id, holder_.id,
+                                                          group != nullptr ? group->view.node_count : 1});
+    if (!ancestor->is_failed) break;
+  }
 }
 
 bool RepairTimer::start_founding() {

@@ -12,7 +12,11 @@ namespace vento {
 class RepairTimer {
  public:
   RepairTimer(const Services& services, const Holder& holder, Mover& mover)
-      : context_(services.context), groups_(services.groups), holder_(holder), mover_(mover) {}
+      : context_(services.context),
+        groups_(services.groups),
+        relay_(services.relay),
+        holder_(holder),
+        mover_(mover) {}
 
   /// Returns whether the holder should found a network now. Call in every pass.
   bool poll();
@@ -20,17 +24,21 @@ class RepairTimer {
  private:
   /// Returns whether the address is so close to its expiry that the holder cannot wait for anything.
   [[nodiscard]] bool is_repair_overdue(const Ancestry& ancestry) const;
+  /// Keeps the groups above `failed_parent` from counting the holder for the other part of a split.
+  void report_presence(const Membership& failed_parent);
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;
 
   Context& context_;
   const GroupSet& groups_;
+  Relay& relay_;
   Holder holder_;
   Mover& mover_;
   ConditionTimer failure_timer_;
   Instant founding_time_ = kNever;
   Instant next_founding_{};
+  Instant next_report_{};
 };
 
 }  // namespace vento

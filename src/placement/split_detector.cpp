@@ -2,9 +2,29 @@
 
 namespace vento {
 
+void SplitDetector::handle_report(const PresenceReport& report) {
+  if (presences_.size() >= kMaxQueueLength) return;
+  Presence& presence = presences_.try_emplace(report.holder, Presence{context_.now}).first->second;
+  presence = {presence.first_report_time, context_.now, report.node_count};
+}
+
+void SplitDetector::apply_reports() {
+  std::erase_if(presences_, [&](const auto& entry) {
+    return context_.now >= entry.second.first_report_time + kLostNodeLifetime;
+  });
+  for (const auto& [holder, presence] : presences_) {
+    const std::uint32_t node_count = std::min(presence.node_count, counts_.lost);
+    counts_.lost -= node_count;
+    // A holder that no longer reports has moved, and its new parent counts it.
+    if (!context_.has_reached(presence.last_report_time + 3 * kPresenceInterval / 2))
+      counts_.reachable += node_count;
+  }
+}
+
 void SplitDetector::poll(std::uint64_t evicted_count) {
   std::map<GrantId, Instant> loss_times;
   std::uint64_t unrouted_count = 0;
+  std::uint32_t newcomer_count = 0;
   counts_ = {};
   reachable_child_count_ = 0;
   for (Slot& slot : table_.slots) {
@@ -21,8 +41,15 @@ void SplitDetector::poll(std::uint64_t evicted_count) {
       if (!is_minority_ && context_.has_reached(loss_time + kLostNodeLifetime)) slot.counts = {};
       counts_.lost += slot.counts.reachable + slot.counts.lost;
       if (route == nullptr) unrouted_count += slot.counts.reachable + slot.counts.lost;
+    } else if (group_.level == 1 && !allocator_.has_left(slot.grant) &&
+               allocator_.was_requested_within(slot.grant, kLostNodeLifetime)) {
+      ++newcomer_count;
     }
   }
+  // A node uses its first locator at once, so a split may come between that and the arrival of its route.
+  if (counts_.lost > 0) counts_.lost += newcomer_count;
+  if (counts_.lost == 0) presences_.clear();
+  apply_reports();
   loss_times_ = std::move(loss_times);
   const std::uint64_t seen_count = counts_.reachable + evicted_count;
   // A lost node that rejoins through another child is in both counts, so the earlier total decides.

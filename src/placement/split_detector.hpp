@@ -6,11 +6,24 @@
 
 namespace vento {
 
+/// From a holder whose parent has failed, to a group above that parent which the holder still reaches.
+struct PresenceReport {
+  static constexpr MessageType kType = MessageType::kPresenceReport;
+
+  GroupId group = 0;
+  HolderId holder = 0;
+  std::uint32_t node_count = 0;
+
+  [[nodiscard]] std::uint64_t get_subject() const { return holder; }
+  VENTO_FIELDS(group, holder, node_count)
+};
+
 class SplitDetector {
  public:
   SplitDetector(Context& context, const Membership& group, SlotTable& table, const SlotAllocator& allocator)
       : context_(context), group_(group), table_(table), allocator_(allocator) {}
 
+  void handle_report(const PresenceReport& report);
   /// `evicted_count` nodes were reached over a detour and have moved out since. They are in no unseen part.
   void poll(std::uint64_t evicted_count);
 
@@ -19,12 +32,22 @@ class SplitDetector {
   [[nodiscard]] bool is_minority() const { return is_minority_; }
 
  private:
+  struct Presence {
+    Instant first_report_time{};
+    Instant last_report_time{};
+    std::uint32_t node_count = 0;
+  };
+
+  /// Corrects counts_ for the nodes that a failed group below has lost, but that are in this part.
+  void apply_reports();
+
   Context& context_;
   const Membership& group_;
   SlotTable& table_;
   const SlotAllocator& allocator_;
   /// When each unreachable holder that still counts was first missed.
   std::map<GrantId, Instant> loss_times_;
+  std::map<HolderId, Presence> presences_;
   NodeCounts counts_;
   /// The sum of both counts when the lost nodes began to outnumber the reachable ones.
   std::optional<std::uint64_t> total_at_split_;

@@ -137,6 +137,8 @@ inline constexpr Duration kLastRepairLevelMargin = 1s;
 /// unreachable, and if the loss is inside children, whose nodes may yet rejoin through a sibling.
 inline constexpr Duration kMinorityDelay = 1s;
 inline constexpr Duration kIndirectMinorityDelay = 6s;
+/// How often the children of a failed group tell the groups above it that they are still connected.
+inline constexpr Duration kPresenceInterval = 2s;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
 
