@@ -318,12 +318,6 @@ bool SlotAllocator::is_arriving(const Slot& slot, Duration max_age) const {
          !lease->second.request_path.empty() && !context_.has_reached(lease->second.renewal_time + max_age);
 }
 
-bool SlotAllocator::was_requested_within(GrantId grant, Duration interval) const {
-  const auto lease = leases_.find(grant);
-  return lease != leases_.end() && lease->second.counts.reachable > 0 &&
-         context_.now - lease->second.renewal_time < interval;
-}
-
 Path SlotAllocator::get_request_path(GrantId grant) const {
   const auto lease = leases_.find(grant);
   return lease != leases_.end() ? lease->second.request_path : Path();

@@ -78,9 +78,6 @@ class SlotAllocator {
   [[nodiscard]] bool has_left(GrantId grant) const;
   /// Returns whether the holder of `slot` got it within `max_age`, and has not been reachable yet.
   [[nodiscard]] bool is_arriving(const Slot& slot, Duration max_age) const;
-  [[nodiscard]] bool was_requested_within(GrantId grant, Duration interval) const;
-  /// Returns whether the holder of `slot` has just got it, and has not been reachable yet.
-  [[nodiscard]] bool is_arriving(const Slot& slot) const;
   /// Returns what the holder of `grant` last reported to this coordinator, or one node.
   [[nodiscard]] NodeCounts get_reported_counts(GrantId grant) const;
   /// Returns the path to the sender of the last request under `grant`, or the empty path.

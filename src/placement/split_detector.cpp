@@ -41,8 +41,7 @@ void SplitDetector::poll(std::uint64_t evicted_count) {
       if (!is_minority_ && context_.has_reached(loss_time + kLostNodeLifetime)) slot.counts = {};
       counts_.lost += slot.counts.reachable + slot.counts.lost;
       if (route == nullptr) unrouted_count += slot.counts.reachable + slot.counts.lost;
-    } else if (group_.level == 1 && !allocator_.has_left(slot.grant) &&
-               allocator_.was_requested_within(slot.grant, kLostNodeLifetime)) {
+    } else if (group_.level == 1 && allocator_.is_arriving(slot, kLostNodeLifetime)) {
       ++newcomer_count;
     }
   }

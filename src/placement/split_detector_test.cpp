@@ -51,7 +51,7 @@ TEST_F(SplitDetectorTest, ConnectedNodesOfAFailedChildCountForThisPart) {
 TEST_F(SplitDetectorTest, ANodeThatWasCutOffRightAfterItsGrantCountsAsLost) {
   add_parts(1, 1);
   EXPECT_FALSE(is_minority_after(kIndirectMinorityDelay));
-  allocator.handle_request({SlotRequest::Operation::kJoin, group.id, 3, 0, 3, context.now, kLease, {1}}, {});
+  allocator.handle_request({SlotRequest::Operation::kJoin, group.id, 3, 0, 3, context.now, kLease, {1}}, {3});
   EXPECT_TRUE(is_minority_after(kIndirectMinorityDelay));
 }
 
