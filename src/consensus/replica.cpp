@@ -48,7 +48,7 @@ void Replica::step_down() {
 void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) {
   observe_term(message.term);
   if (message.term < term_) {
-    if (message.kind == Kind::kAppend || message.kind == Kind::kVoteRequest)
+    if (message.kind == Kind::kAppend || message.kind == Kind::kPatch || message.kind == Kind::kVoteRequest)
       send_message(sender, {Kind::kAppendReply});
     return;
   }
@@ -62,6 +62,10 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
         voters_ = message.voters;
         if (!message.value.empty()) value_ = message.value;
       }
+      send_message(sender, {Kind::kAppendReply});
+      break;
+    case Kind::kPatch:
+      apply_patch(message);
       send_message(sender, {Kind::kAppendReply});
       break;
     case Kind::kAppendReply:
@@ -115,11 +119,40 @@ void Replica::poll() {
     follower.next_append = context_.schedule_pass(context_.random.add_jitter(follower.retry_interval));
     follower.retry_interval = std::min(2 * follower.retry_interval, kMaxRetryInterval);
     follower.send_time = std::min(follower.send_time, context_.now);
+    send_message(node, make_append(follower));
     follower.sent_index = stamp_.second;
-    send_message(node, {.kind = Kind::kAppend,
-                        .voters = voters_,
-                        .value = follower.acknowledged_index < value_index_ ? value_ : Bytes()});
+    follower.sent_value = value_;
   }
+}
+
+ReplicaMessage Replica::make_append(const Follower& follower) const {
+  if (follower.acknowledged_index >= value_index_) return {.kind = Kind::kAppend, .voters = voters_};
+  // A retransmission has the whole value, since the follower's state is unknown.
+  if (follower.sent_index == 0 || follower.acknowledged_index != follower.sent_index)
+    return {.kind = Kind::kAppend, .voters = voters_, .value = value_};
+  const auto [begin, base_begin] = std::ranges::mismatch(value_, follower.sent_value);
+  const auto end = std::mismatch(value_.rbegin(), std::reverse_iterator(begin), follower.sent_value.rbegin(),
+                                 std::reverse_iterator(base_begin))
+                       .first.base();
+  return {.kind = Kind::kPatch,
+          .voters = voters_,
+          .value = {begin, end},
+          .base_index = follower.sent_index,
+          .prefix_size = static_cast<std::uint32_t>(begin - value_.begin()),
+          .suffix_size = static_cast<std::uint32_t>(value_.end() - end)};
+}
+
+void Replica::apply_patch(const ReplicaMessage& patch) {
+  if (stamp_ != Stamp{term_, patch.base_index} || patch.stamp <= stamp_ ||
+      std::uint64_t{patch.prefix_size} + patch.suffix_size > value_.size())
+    return;
+  const auto gap = value_.erase(value_.begin() + patch.prefix_size, value_.end() - patch.suffix_size);
+  value_.insert(gap, patch.value.begin(), patch.value.end());
+  stamp_ = patch.stamp;
+  voters_ = patch.voters;
+  newer_voters_.clear();
+  step_down();
+  role_ = Role::kFollower;
 }
 
 void Replica::propose_value(Bytes value) {

@@ -18,7 +18,7 @@ namespace vento {
 using Stamp = std::pair<std::uint64_t, std::uint64_t>;
 
 struct ReplicaMessage {
-  enum class Kind : std::uint8_t { kAppend, kAppendReply, kVoteRequest, kVoteGranted, kHandOver };
+  enum class Kind : std::uint8_t { kAppend, kAppendReply, kVoteRequest, kVoteGranted, kHandOver, kPatch };
 
   Kind kind{};
   std::uint64_t term = 0;
@@ -29,9 +29,15 @@ struct ReplicaMessage {
   Bytes value;
   /// The receiver is neither a voter nor about to become one.
   bool is_dismissal = false;
+  /// kPatch is an append whose `value` omits the first and last bytes that it shares with the state
+  /// `base_index` of the same term.
+  std::uint64_t base_index = 0;
+  std::uint32_t prefix_size = 0;
+  std::uint32_t suffix_size = 0;
 
   [[nodiscard]] bool is_valid() const { return voters.size() <= kMaxVoters; }
-  VENTO_FIELDS(kind, term, stamp.first, stamp.second, voters, value, is_dismissal)
+  VENTO_FIELDS(kind, term, stamp.first, stamp.second, voters, value, is_dismissal, base_index, prefix_size,
+               suffix_size)
 };
 
 class Replica {
@@ -86,6 +92,7 @@ class Replica {
     std::uint64_t acknowledged_index = 0;
     /// One append is in flight at a time, so a slow follower gets only the newest state.
     std::uint64_t sent_index = 0;
+    Bytes sent_value;
     /// When the oldest unanswered append was sent.
     Instant send_time = kNever;
     Instant next_append{};
@@ -94,6 +101,8 @@ class Replica {
   };
 
   void count_votes();
+  void apply_patch(const ReplicaMessage& patch);
+  [[nodiscard]] ReplicaMessage make_append(const Follower& follower) const;
   void handle_acknowledgment(Follower& follower, std::uint64_t index) const;
   void send_message(Incarnation receiver, ReplicaMessage message);
 

@@ -203,5 +203,37 @@ TEST_F(ThreeVoters, HandOverElectsTheSuccessorWhichThenSendsNothing) {
   EXPECT_TRUE(get_replica(2).take_messages().empty());
 }
 
+TEST(Replica, SendsOnlyTheChangedBytesAndTheWholeValueAfterALoss) {
+  Context leader_context{Instant(1h), {4, 4, 4, 4, 4, 4}, 300s, {1}};
+  Context follower_context{Instant(1h), {4, 4, 4, 4, 4, 4}, 300s, {2}};
+  Replica leader(leader_context);
+  Replica follower(follower_context);
+  const auto deliver_append = [&] {
+    leader.poll();
+    const ReplicaMessage append = leader.take_messages().at(0).second;
+    for (int copy = 0; copy < 2; ++copy) follower.handle_message(leader_context.self, append);
+    leader.handle_message(follower_context.self, follower.take_messages().at(0).second);
+    EXPECT_EQ(follower.get_value(), leader.get_value());
+    return append.value.size();
+  };
+  Bytes value(500);
+  leader.found_committee(value);
+  leader.add_learner(follower_context.self);
+  EXPECT_EQ(deliver_append(), value.size());
+  Random random(1);
+  for (int round = 0; round < 200; ++round) {
+    const auto position = value.begin() + static_cast<int>(random.draw_below(value.size() - 2));
+    value.insert(value.erase(position, position + round % 3), random.draw_below(3), round % 2);
+    leader.propose_value(value);
+    EXPECT_LE(deliver_append(), 2U);
+  }
+  value.push_back(7);
+  leader.propose_value(value);
+  leader.poll();
+  leader.take_messages();
+  leader_context.now += 2 * kMaxRetryInterval;
+  EXPECT_EQ(deliver_append(), value.size());
+}
+
 }  // namespace
 }  // namespace vento
