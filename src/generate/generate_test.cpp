@@ -119,7 +119,7 @@ TEST(ScenarioKinds, GrowthStaysConnected) {
   EXPECT_EQ(expect_connected_throughout(generate_scenario("growth", {.graph = {.node_count = 120}})), 120U);
 }
 
-TEST(Churn, KeepsTheNodeCountAndStrandsNoNode) {
+TEST(Churn, KeepsTheNodeCountAndIsolatesNoNode) {
   Random random(1);
   const ChurnSchedule schedule =
       generate_churn({.graph = {.node_count = 100}, .day_count = 4, .split_interval_days = 2}, random);

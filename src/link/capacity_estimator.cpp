@@ -10,6 +10,7 @@ constexpr std::int64_t kShaperBurstSize = 4096;
 constexpr std::int64_t kMinTrainSize = 400;
 constexpr Duration kMinTrainDuration = 50us;
 constexpr Duration kMaxTrainDuration = 10s;
+constexpr Duration kShortRoundTrip = 5ms;
 constexpr int kFullTrialPacketCount = 5;
 /// Successful trials take about 5% of the link's time.
 constexpr std::int64_t kBytesBetweenTrials = 100 * kFullPacketSize;
@@ -35,7 +36,13 @@ void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool contin
   }
   const Duration gap = arrived_at - previous_arrival;
   current_ = {current_.size + static_cast<std::uint32_t>(size), current_.duration + gap,
-              std::max(current_.longest_gap, gap)};
+              std::max(current_.longest_gap, gap), current_.peak_rate};
+  const std::int64_t shaped_size =
+      std::min<std::int64_t>(current_.size - kShaperBurstSize, static_cast<std::int64_t>(size));
+  if (shaped_size >= kFullPacketSize / 2) {
+    current_.peak_rate = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+        shaped_size * 1s / std::max(gap, kMinTrainDuration), current_.peak_rate, kMaxPeakRate));
+  }
   if (current_.size >= longest_.size) {
     longest_ = current_;
   }
@@ -51,9 +58,14 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
   // The jitter of a link with a long delay can compress a train.
   const Duration min_duration = std::max(min_round_trip / 16, kMinTrainDuration);
   // The second estimate leaves out the longest gap, in which the sender may have been preempted.
-  const std::int64_t rate = std::max((size - kShaperBurstSize) * 1s / std::max(train.duration, min_duration),
-                                     (size - kShaperBurstSize - kFullPacketSize) * 1s /
-                                         std::max(train.duration - train.longest_gap, min_duration));
+  const std::int64_t train_rate =
+      std::max((size - kShaperBurstSize) * 1s / std::max(train.duration, min_duration),
+               (size - kShaperBurstSize - kFullPacketSize) * 1s /
+                   std::max(train.duration - train.longest_gap, min_duration));
+  // A sender that is preempted several times leaves only single short gaps. They are weak evidence, so they
+  // count half, and only on a short link. One standing queue undoes the result.
+  const std::int64_t rate =
+      std::max<std::int64_t>(train_rate, min_round_trip < kShortRoundTrip ? train.peak_rate / 2 : 0);
   was_last_train_fast_ = train.duration * (2 * kDefaultCapacity) < size * 1s;
   if (train.duration * capacity_ < 2 * size * 1s) {
     // The link is as fast as estimated, so this channel does not cause the delay.

@@ -1,6 +1,7 @@
 // Reliable delivery, priorities and pacing. All times are simulated.
 #include <gtest/gtest.h>
 
+#include "link/capacity_estimator.hpp"
 #include "link/message_stream.hpp"
 #include "link/test_network.hpp"
 
@@ -210,6 +211,24 @@ TEST(ChannelScenarioTest, CountsRefusedAndMalformedMessages) {
   EXPECT_EQ(network.left.link->get_counters().refused_message_count, 3U);
   network.run_for(10s);
   EXPECT_EQ(network.right.link->get_counters().malformed_message_count, link_detail::kMaxQueuedMessageCount);
+}
+
+TEST(CapacityEstimatorTest, TellsRepeatedPreemptionFromAShaper) {
+  const auto estimate_capacity = [](std::initializer_list<Duration> gaps, Duration round_trip) {
+    link_detail::TrainMeter meter;
+    Instant now{1h};
+    meter.record_packet(now, 100, false);
+    for (const Duration gap : gaps) {
+      meter.record_packet(now += gap, link_detail::kFullPacketSize, true);
+    }
+    link_detail::TrialSchedule schedule;
+    link_detail::CapacityEstimator estimator(schedule);
+    estimator.record_train(now, meter.take_report(), round_trip);
+    return estimator.get_capacity();
+  };
+  EXPECT_EQ(estimate_capacity({60ms, 50ms, 70ms, 1ms, 90ms}, 100us), 8 * link_detail::kDefaultCapacity);
+  EXPECT_EQ(estimate_capacity({60ms, 50ms, 70ms, 1ms, 90ms}, 50ms), link_detail::kDefaultCapacity);
+  EXPECT_EQ(estimate_capacity({10us, 10us, 10us, 37ms, 40ms}, 100us), link_detail::kDefaultCapacity);
 }
 
 TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {

@@ -34,6 +34,7 @@ enum Field : std::uint8_t {
   kTrainDuration = 21,
   kTrainLongestGap = 22,
   kFragmentHeader = 23,
+  kTrainPeakRate = 24,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -99,6 +100,7 @@ void write_channel(Writer& writer, const ChannelFields& channel) {
   write_varint(writer, kTrainSize, channel.train.size);
   write_varint(writer, kTrainDuration, channel.train.duration.count());
   write_varint(writer, kTrainLongestGap, channel.train.longest_gap.count());
+  write_varint(writer, kTrainPeakRate, channel.train.peak_rate);
   for (const Segment& segment : channel.segments) {
     write_varint(writer, kSegmentHeader,
                  segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
@@ -169,6 +171,9 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kSegmentHeader):
         segment_header = reader.get_uint64();
+        break;
+      case as_varint(kTrainPeakRate):
+        channel.train.peak_rate = std::min(reader.get_uint32(), kMaxPeakRate);
         break;
       case as_varint(kFragmentHeader):
         fragment_header = reader.get_uint64();

@@ -18,6 +18,8 @@ inline constexpr std::size_t kMaxFragmentOverhead = kMaxSegmentOverhead + 4;
 /// ChannelFields::ack_delay saturates at this value, which yields no round-trip sample.
 inline constexpr Duration kMaxEncodedAckDelay = 1s;
 
+inline constexpr std::uint32_t kMaxPeakRate = 512'000;
+
 using PacketNumber = std::uint64_t;
 
 enum class PacketType : std::uint8_t {
@@ -74,6 +76,9 @@ struct TrainReport {
   std::uint32_t size = 0;
   Duration duration{};
   Duration longest_gap{};
+  /// The highest rate of a single large packet beyond a shaper's burst, in bytes per second, up to
+  /// kMaxPeakRate.
+  std::uint32_t peak_rate = 0;
 };
 
 struct ChannelFields {
@@ -108,7 +113,7 @@ struct PacketFields {
 
 /// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.
 constexpr std::size_t get_segment_capacity(PacketType type) {
-  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 141 : 71);
+  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 146 : 76);
 }
 
 /// Returns the packet with a zero tag, for Authenticator::sign_packet.

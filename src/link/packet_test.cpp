@@ -26,8 +26,9 @@ TEST(PacketTest, EncodingIsIndependentOfByteOrder) {
 TEST(PacketTest, FullPacketWithLargestValuesFitsAndDecodes) {
   for (const PacketType type : {PacketType::kAccept, PacketType::kData}) {
     const Bytes data(get_segment_capacity(type) - kMaxSegmentOverhead, 9);
-    PacketFields fields{.type = type,
-                        .channel = {kLargest, kLargest, kLargest, 1s, {~0U, 1h, 1h}, true, true, true, true}};
+    PacketFields fields{
+        .type = type,
+        .channel = {kLargest, kLargest, kLargest, 1s, {~0U, 1h, 1h, kMaxPeakRate}, true, true, true, true}};
     fields.channel.segments.push_back({Priority::kDirectory, kLargest >> 11U, true, data});
     if (type == PacketType::kAccept) {
       fields.handshake = {1, 2, ~0U, {1, 2, 3, 4, 5, 6}, {256, 1, 2, 3, 4, 5}, 3, 4, 5, 6};
