@@ -59,3 +59,7 @@ daemons, took 0.6 cores, against 1.7 for the walk over their own subscriptions a
 
 Measuring the wait for the RTNL lock with `socket.if_nameindex` stopped every thread of the lab for as long, because that
 call keeps the interpreter lock. Logs were collected up to 4 s late. The lab now calls libc through ctypes.
+
+On 8 cores, cases that may cut any link put every link through two relays, which 2,000 probe rounds a second saturated.
+Links without attributes now use tc redirects. A send also carries the packet along its whole path, which saturated the
+one prober thread on 40-hop paths, so four threads send the probes.

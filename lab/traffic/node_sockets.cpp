@@ -1,6 +1,7 @@
 #include "traffic/node_sockets.hpp"
 
 #include <asio/ip/unicast.hpp>
+#include <asio/post.hpp>
 
 #include "support/system.hpp"
 
@@ -25,10 +26,19 @@ NodeSockets::NodeSockets(Worker& worker, std::uint16_t port, const PayloadHandle
 }
 
 void NodeSockets::send_payload(const Ipv6Address& destination, const Payload& payload) {
-  std::error_code ignored_error;
-  sockets_.at(payload.source)
-      .send_to(asio::buffer(&payload, sizeof payload), {asio::ip::address_v6(destination), port_}, 0,
-               ignored_error);
+  const udp::endpoint endpoint(asio::ip::address_v6(destination), port_);
+  sendto(sockets_.at(payload.source).native_handle(), &payload, sizeof payload, 0, endpoint.data(),
+         endpoint.size());
+}
+
+void NodeSockets::post_payload(const Ipv6Address& destination, const Payload& payload) {
+  // A long queue would send to stale locators.
+  if (queued_count_ >= kMaxQueuedCount) return send_payload(destination, payload);
+  ++queued_count_;
+  asio::post(senders_, [this, destination, payload] {
+    send_payload(destination, payload);
+    --queued_count_;
+  });
 }
 
 }  // namespace vento::lab

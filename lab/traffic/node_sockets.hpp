@@ -2,6 +2,8 @@
 #pragma once
 
 #include <asio/ip/udp.hpp>
+#include <asio/thread_pool.hpp>
+#include <atomic>
 #include <boost/endian/arithmetic.hpp>
 #include <map>
 
@@ -47,10 +49,17 @@ class NodeSockets {
 
   /// Sends from `payload.source`. A packet without a route is lost like any other.
   void send_payload(const Ipv6Address& destination, const Payload& payload);
+  /// Like send_payload, but on another thread if one is about to be free.
+  void post_payload(const Ipv6Address& destination, const Payload& payload);
 
  private:
+  static constexpr int kMaxQueuedCount = 32;
+
   std::uint16_t port_;
   std::map<ScenarioNodeId, asio::ip::udp::socket> sockets_;
+  std::atomic<int> queued_count_ = 0;
+  /// A send lasts until the kernel has forwarded the packet along its whole path.
+  asio::thread_pool senders_{4};
 };
 
 }  // namespace vento::lab

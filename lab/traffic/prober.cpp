@@ -46,6 +46,7 @@ void Prober::probe_next_pair() {
 
 void Prober::probe_movers() {
   const double now_s = worker_.get_time();
+  time_zero_s_ = std::min(time_zero_s_, now_s);
   const double elapsed_s = std::min(now_s - std::exchange(last_mover_call_s_, now_s), kMoverIntervalS);
   auto movers = locators_.get_movers(now_s);
   std::erase_if(movers, [this](ScenarioNodeId node) { return !running_nodes_.contains(node); });
@@ -66,7 +67,7 @@ void Prober::write_results() {
   std::erase_if(pending_rounds_, [&](const auto& entry) {
     const Round& round = entry.second;
     if (!round.is_answered && now_s < round.sent_s + timeout_s_) return false;
-    if (!round.is_answered) expired_rounds_.insert(entry.first);
+    if (!round.is_answered && round.sent_s >= time_zero_s_) expired_rounds_.insert(entry.first);
     const Json line{{"type", round.type},
                     {"t", round.sent_s},
                     {"source", round.source},
@@ -103,7 +104,7 @@ void Prober::send_round(const char* type, ScenarioNodeId source, ScenarioNodeId 
   const auto reply_address = locators_.get_preferred_locator(source);
   if (!reply_address) return;
   for (const Ipv6Address& destination : destinations) {
-    sockets_.send_payload(destination, {.sequence_number = round_count_,
+    sockets_.post_payload(destination, {.sequence_number = round_count_,
                                         .target = target,
                                         .source = source,
                                         .reply_address = *reply_address});
@@ -112,7 +113,7 @@ void Prober::send_round(const char* type, ScenarioNodeId source, ScenarioNodeId 
 
 void Prober::handle_payload(const Payload& payload) {
   if (payload.reply_address != Ipv6Address{}) {
-    sockets_.send_payload(
+    sockets_.post_payload(
         payload.reply_address,
         {.sequence_number = payload.sequence_number, .target = payload.source, .source = payload.target});
   } else if (const auto round = pending_rounds_.find(payload.sequence_number);

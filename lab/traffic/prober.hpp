@@ -42,6 +42,8 @@ class Prober {
   NodeSockets sockets_;
   double timeout_s_;
   double max_mover_rounds_per_s_;
+  /// The time of the first call of probe_movers.
+  double time_zero_s_ = std::numeric_limits<double>::infinity();
   double last_mover_call_s_ = 0;
   double due_round_count_ = 0;
   std::vector<std::pair<ScenarioNodeId, ScenarioNodeId>> pairs_;

@@ -6,7 +6,8 @@ A link that has no attributes and never changes is one veth pair. Every other li
     mesh7 ---veth--- port  (vento-lab-relay)  port ---veth--- mesh7
 
 Setting a port down takes the carrier from the node's interface. If node B is on another host, its port is a
-VXLAN device, and each host applies the attributes to the frames that its own node sends.
+VXLAN device, and each host applies the attributes to the frames that its own node sends. If a link within
+one host changes but has no attributes, tc filters join its ports in place of the relay.
 """
 
 import math
@@ -74,7 +75,9 @@ class Network:
         self._deletion_executor = ThreadPoolExecutor(1)
         self._device_deletions: dict[int, Future[None]] = {}
         # By link index.
-        self._link_relays: dict[int, tuple[Namespace, Worker]] = {}
+        self._link_relays: dict[int, tuple[Namespace, Worker | None]] = {}
+        # The indexes of the ports whose frames the kernel redirects.
+        self._redirected_ports: set[int] = set()
 
     def create_topology(self, relayed_links: Iterable[NodePair]) -> None:
         for node in self.nodes:
@@ -83,23 +86,24 @@ class Network:
         changing_links = {self._scenario.get_link(pair).index for pair in pairs}
         commands: list[str] = []
         relayed: list[Link] = []
+        redirected: list[Link] = []
         for link in self._scenario.links:
             local_ends = self.get_local_ends(link.ends)
             for node in local_ends:
                 self._node_links[node].append(link)
                 index = get_interface_index(link, node)
                 self._record.write_line("interface", t=0, node=node, index=index, link=link.index)
-            if (
-                len(local_ends) == 2
-                and link.is_up
-                and not link.attributes
-                and link.index not in changing_links
-            ):
+            is_plain = len(local_ends) == 2 and not link.attributes
+            if is_plain and link.is_up and link.index not in changing_links:
                 first, second = (self._describe_interface(link, node) for node in link.ends)
                 commands.append(f"link add {first} type veth peer {second}")
+            elif is_plain:
+                redirected.append(link)
             elif local_ends:
                 relayed.append(link)
         self._run_ip(commands)
+        if redirected:
+            self._create_redirects(redirected)
         relay_limit = math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_RELAY)
         relay_count = min(math.ceil(len(relayed) / _LINKS_PER_RELAY), relay_limit)
         for offset in range(relay_count):
@@ -117,6 +121,7 @@ class Network:
 
     def apply_link_operation(self, operation: Operation) -> None:
         carrier_commands: dict[Namespace, list[str]] = {}
+        filter_commands: dict[Namespace, list[str]] = {}
         state = {"link_up": "up", "link_down": "down", "link_cut": None}[operation.name]
         for pair in operation.links:
             link = self._scenario.get_link(pair)
@@ -124,12 +129,19 @@ class Network:
                 raise LabError(f"{operation.name}: link {pair} is in no event and not in relayed_links")
             namespace, relay = self._link_relays[link.index]
             for sender in pair[:1] if operation.one_way and state is None else pair:
-                relay.send_command({"index": _get_port_index(link, sender), "blocked": state != "up"})
+                if relay:
+                    relay.send_command({"index": _get_port_index(link, sender), "blocked": state != "up"})
+                else:
+                    filter_commands.setdefault(namespace, []).extend(
+                        self._update_redirect(link, sender, is_enabled=state == "up")
+                    )
             if state is not None:
                 carrier_commands.setdefault(namespace, []).extend(
                     f"link set port{_get_port_index(link, node)} {state}"
                     for node in self.get_local_ends(pair)
                 )
+        for namespace, commands in filter_commands.items():
+            self._run_tc(namespace, commands)
         for namespace, commands in carrier_commands.items():
             with namespace.enter():
                 self._run_ip(commands)
@@ -168,9 +180,17 @@ class Network:
         return namespace
 
     def _run_ip(self, commands: Iterable[str]) -> None:
-        result = self._sandbox.run_process([self.ip_program, "-batch", "-"], "\n".join(commands))
+        self._run_batch(self.ip_program, commands)
+
+    def _run_tc(self, namespace: Namespace, commands: list[str]) -> None:
+        if commands:
+            with namespace.enter():
+                self._run_batch(find_system_program("tc", "iproute2"), commands)
+
+    def _run_batch(self, program: Path, commands: Iterable[str]) -> None:
+        result = self._sandbox.run_process([program, "-batch", "-"], "\n".join(commands))
         if result.returncode != 0:
-            raise LabError(f"ip exited with status {result.returncode}: {result.stderr.strip()}")
+            raise LabError(f"{program.name} exited with status {result.returncode}: {result.stderr.strip()}")
 
     def _describe_interface(self, link: Link, node: int) -> str:
         name = f"{INTERFACE_PREFIX}{link.index}"
@@ -187,9 +207,35 @@ class Network:
         # Without segmentation offload, the relay sees the frames that a wire would carry.
         return f"link add {port} {state} type veth peer {self._describe_interface(link, node)} gso_max_segs 1"
 
-    def _create_relay(self, links: list[Link]) -> None:
+    def _create_ports(self, links: list[Link]) -> Namespace:
         namespace = self.create_namespace({"default/disable_ipv6": 1})
         self._run_ip(self._get_port_command(link, node, namespace) for link in links for node in link.ends)
+        return namespace
+
+    def _update_redirect(self, link: Link, sender: int, is_enabled: bool) -> list[str]:
+        """Returns the tc commands that pass or drop the frames of `sender`."""
+        index = _get_port_index(link, sender)
+        if (index in self._redirected_ports) == is_enabled:
+            return []
+        self._redirected_ports ^= {index}
+        if not is_enabled:
+            return [f"filter delete dev port{index} ingress"]
+        peer_index = _get_port_index(link, link.ends[1 - link.ends.index(sender)])
+        action = f"mirred egress redirect dev port{peer_index}"
+        return [f"filter add dev port{index} ingress u32 match u32 0 0 action {action}"]
+
+    def _create_redirects(self, links: list[Link]) -> None:
+        namespace = self._create_ports(links)
+        commands = []
+        for link in links:
+            self._link_relays[link.index] = (namespace, None)
+            for sender in link.ends:
+                commands.append(f"qdisc add dev port{_get_port_index(link, sender)} ingress")
+                commands += self._update_redirect(link, sender, is_enabled=True)
+        self._run_tc(namespace, commands)
+
+    def _create_relay(self, links: list[Link]) -> None:
+        namespace = self._create_ports(links)
         addresses = self._shard.host_addresses if self._shard else []
         host_indexes = {address: index for index, address in enumerate(addresses)}
         ports = [

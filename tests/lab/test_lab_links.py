@@ -8,6 +8,7 @@ from lab_fixtures import StaticChain, create_chain, get_address, read_lines, wai
 from vento_lab import LabError, Mesh, Operation, parse_scenario
 
 PORT = 9000
+for_both_link_kinds = pytest.mark.parametrize("delay_ms", [0, 1], ids=["redirected", "relayed"])
 
 
 def create_pair(relayed_links=((0, 1),), **attributes):
@@ -69,8 +70,9 @@ def test_probabilistic_attribute_is_applied(attribute, expected_count):
         assert count_multicast_deliveries(mesh, 0) == expected_count
 
 
-def test_link_cut_is_silent_and_can_be_one_way():
-    with create_pair() as mesh:
+@for_both_link_kinds
+def test_link_cut_is_silent_and_can_be_one_way(delay_ms):
+    with create_pair(delay_ms=delay_ms) as mesh:
         wait_until_ready(mesh)
         for operation, expected_counts in [
             (Operation("link_cut", links=[(1, 0)], one_way=True), [5, 0]),
@@ -82,8 +84,9 @@ def test_link_cut_is_silent_and_can_be_one_way():
             assert [count_multicast_deliveries(mesh, source) for source in (0, 1)] == expected_counts
 
 
-def test_link_down_takes_the_carrier_from_both_ends():
-    with create_pair(up=False) as mesh:
+@for_both_link_kinds
+def test_link_down_takes_the_carrier_from_both_ends(delay_ms):
+    with create_pair(up=False, delay_ms=delay_ms) as mesh:
         assert not has_carrier(mesh, 0) and not has_carrier(mesh, 1)
         for name in ("link_up", "link_down"):
             mesh.apply_operation(Operation(name, links=[(0, 1)]))
