@@ -1,8 +1,10 @@
 // vento-lab-relay applies the attributes of many links. It runs in a namespace that holds one port (a veth or
 // VXLAN device) for each link end, and copies frames between the two ports of a link with one packet socket.
 #include <linux/if_packet.h>
+#include <linux/sockios.h>
 #include <net/ethernet.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <map>
 
@@ -83,12 +85,28 @@ class Relay {
                                  reinterpret_cast<sockaddr*>(&source), &source_size);
       if (size < 0 && errno == EAGAIN) break;
       const auto bytes = std::span(buffer_).first(check_result(size, "receive a frame"));
+      if (count == kReceiveBatchSize - 1) measure_backlog();
       if (const auto port = ports_.find(source.sll_ifindex); port != ports_.end()) {
         forward_frame(port->second, bytes);
       }
     }
     socket_.async_wait(asio::posix::descriptor_base::wait_read,
                        [this](std::error_code) { receive_frames(); });
+  }
+
+  /// Records for how long the last frame waited in the socket.
+  void measure_backlog() {
+    timespec arrival{};
+    if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &arrival) < 0 || worker_.get_time() < 0) return;
+    const std::chrono::duration<double> backlog =
+        std::chrono::system_clock::now().time_since_epoch() - (arrival.tv_sec * 1s + arrival.tv_nsec * 1ns);
+    if (backlog < max_backlog_ + 10ms) return;
+    max_backlog_ = backlog;
+    const Json line{{"type", "metric"},
+                    {"t", worker_.get_time()},
+                    {"name", "relay_backlog_max_s"},
+                    {"value", backlog.count()}};
+    record_.write_line(line.dump());
   }
 
   void forward_frame(Port& port, std::span<const std::uint8_t> bytes) {
@@ -177,6 +195,7 @@ class Relay {
   /// The interface index of one tunnel to each remote host.
   std::map<int, int> heartbeat_ports_;
   TunnelMeter tunnels_;
+  std::chrono::duration<double> max_backlog_{};
   /// By delivery time.
   std::multimap<double, DelayedFrame> queue_;
   std::array<std::uint8_t, 1 << 17> buffer_{};

@@ -1,6 +1,5 @@
 """Plays a scenario on a mesh from the cold start to the verdict."""
 
-import json
 from collections.abc import Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass
@@ -16,7 +15,7 @@ from .mesh import Mesh
 from .nodes import DaemonExitError
 from .scenario import Operation, Scenario
 from .shard import Shard, get_remote_hosts
-from .verdict import check_records
+from .verdict import check_records, mark_report_failed
 
 _DISPLAY_INTERVAL_S = 0.25
 _MERGE_PROBE_POLL_INTERVAL_S = 0.01
@@ -89,12 +88,6 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     wait_for_offset(mesh.scenario.duration_s)
 
 
-def _mark_report_failed(report_path: Path, error: DaemonExitError) -> None:
-    report = json.loads(report_path.read_text())
-    report.update(passed=False, failure={"class": "daemon_exit", "message": str(error)})
-    report_path.write_text(json.dumps(report, indent=2) + "\n")
-
-
 def run_scenario(
     scenario: Scenario,
     daemon: Daemon,
@@ -128,6 +121,6 @@ def run_scenario(
         status = 0 if shard else check_records([mesh.record.directory], report_path, options.html_path)
         if daemon_exit:
             if not shard and report_path.is_file():
-                _mark_report_failed(report_path, daemon_exit)
+                mark_report_failed(report_path, "daemon_exit", str(daemon_exit))
             raise LabError(f"the run ended early: {daemon_exit}")
         return status

@@ -3,11 +3,12 @@
 import json
 import subprocess
 from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
+from .display import print_message
 from .errors import LabError
 from .programs import get_program_path
 from .record import DERIVED_RECORD_FILE, FLOW_COUNTS_FILE, RECORD_FILE, SCENARIO_FILE
@@ -15,6 +16,7 @@ from .scenario import Scenario, load_scenario
 
 # A host that dies has not yet logged the packets that it received in this last interval.
 _UNLOGGED_INTERVAL_S = 0.5
+_MAX_LAB_DELAY_S = 1
 
 
 @dataclass
@@ -95,10 +97,28 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
         yield from host_lines
 
 
+def describe_overload(report: Mapping[str, Any]) -> str | None:
+    """Returns the evidence, if any, that the host and not the daemons may have caused the violations."""
+    limits = {"uncertainty_s": _MAX_LAB_DELAY_S}
+    # No delay of packets justifies a duplicate address.
+    if report["promises"]["unique_addresses"]["held"]:
+        limits.update(relay_backlog_max_s=_MAX_LAB_DELAY_S, late_probe_answers=0)
+    values = {**report, **report.get("counters", {})}
+    return next(
+        (f"{name} is {values[name]:g}" for name in limits if values.get(name, 0) > limits[name]), None
+    )
+
+
+def mark_report_failed(report_path: Path, failure_class: str, message: str) -> None:
+    report = json.loads(report_path.read_text())
+    report.update(passed=False, failure={"class": failure_class, "message": message})
+    report_path.write_text(json.dumps(report, indent=2) + "\n")
+
+
 def check_records(
     directories: Sequence[Path], report_path: Path, html_path: Path | None = None, is_quiet: bool = False
 ) -> int:
-    """Writes the report, prints its summary unless `is_quiet`, and returns the exit status of vento-check."""
+    """Writes the report, prints its summary unless `is_quiet`, and returns the exit status."""
     scenario_path = directories[0].absolute() / SCENARIO_FILE
     scenario = load_scenario(scenario_path)
     if len({directory.resolve() for directory in directories}) < len(directories):
@@ -117,4 +137,9 @@ def check_records(
     )
     if status < 0:
         raise LabError(f"vento-check was terminated by signal {-status}")
+    if status == 1 and report_path.is_file():
+        if evidence := describe_overload(json.loads(report_path.read_text())):
+            mark_report_failed(report_path, "host_overload", evidence)
+            print_message(f"vento-lab: the host could not carry the run: {evidence}")
+            return 2
     return status
