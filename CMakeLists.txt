@@ -12,6 +12,7 @@ endif()
 
 option(BUILD_TESTING "Build the unit tests" ON)
 option(CMAKE_UNITY_BUILD "Compile each module as one translation unit" ON)
+option(CMAKE_INTERPROCEDURAL_OPTIMIZATION_RELEASE "Use link-time optimization in the release build" ON)
 option(VENTO_SANITIZE "Build with AddressSanitizer and UndefinedBehaviorSanitizer" OFF)
 option(VENTO_FUZZ "Build the libFuzzer targets (requires Clang)" OFF)
 

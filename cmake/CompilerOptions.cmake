@@ -1,6 +1,8 @@
 # Warnings, hardening and instrumentation for every target.
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers)
 add_compile_options(-fstack-protector-strong -ffunction-sections -fdata-sections)
+# The resident memory of ventod is mostly code. -O3 enlarges it, and math calls that set errno load libm.
+add_compile_options($<$<CONFIG:Release>:-O2> -fno-math-errno)
 add_link_options(LINKER:--gc-sections LINKER:--as-needed LINKER:-z,relro,-z,now)
 
 if(VENTO_SANITIZE)

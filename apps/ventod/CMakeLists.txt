@@ -10,7 +10,7 @@ option(VENTO_STATIC_DAEMON "Link ventod as a static position-independent executa
 if(VENTO_STATIC_DAEMON)
   target_link_options(ventod PRIVATE -static-pie)
 elseif(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
-  target_link_options(ventod PRIVATE -static-libstdc++ -static-libgcc)
+  target_link_options(ventod PRIVATE -static-libstdc++ -static-libgcc LINKER:-z,pack-relative-relocs)
 endif()
 
 # Resident memory is mostly mapped code. These modules wait for the kernel and gain nothing from -O3.

@@ -343,7 +343,7 @@ Instant Channel::get_deadline() const {
 }
 
 void Channel::fill_status(Instant now, NeighborStatus& status) const {
-  status.loss_percent = static_cast<std::uint32_t>(std::lround(100 * quality_.get_round_trip_loss()));
+  status.loss_percent = static_cast<std::uint32_t>(std::lrint(100 * quality_.get_round_trip_loss()));
   status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
   status.is_busy = now < policy_.probing.busy_until;
   for (const StreamSender& sender : senders_) {
