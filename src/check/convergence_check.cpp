@@ -16,7 +16,7 @@ Report format_interval(Duration start, std::optional<Duration> end) {
 
 }  // namespace
 
-void ConditionTimer::update_condition(bool holds, const RunClock& clock) {
+void ConditionTracker::update_condition(bool holds, const RunClock& clock) {
   if (holds == holds_) return;
   holds_ = holds;
   if (!holds) {

@@ -10,7 +10,7 @@
 namespace vento {
 
 /// Since when a condition has held. It ignores interruptions within the timestamp uncertainty.
-class ConditionTimer {
+class ConditionTracker {
  public:
   void update_condition(bool holds, const RunClock& clock);
   [[nodiscard]] std::optional<Duration> get_start() const {
@@ -86,8 +86,8 @@ class ConvergenceCheck {
   bool uses_probes_only_ = false;
   std::size_t consecutive_answer_count_ = 0;
 
-  ConditionTimer reachable_;
-  ConditionTimer settled_;
+  ConditionTracker reachable_;
+  ConditionTracker settled_;
   std::optional<Duration> cold_start_;
   Duration last_violation_time_ = kDistantPast;
 };
