@@ -138,10 +138,14 @@ void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
 void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->now = now;
   link_detail::PeerContext& context = state_->context;
+  // Bounds the memory that a hub's burst takes. The other peers stay due for the next poll.
+  constexpr std::size_t kMaxPacketsPerPoll = 64;
+  const std::size_t packet_limit = packets.size() + kMaxPacketsPerPoll;
   while (Peer* peer = context.timers.find_expired(now)) {
     if (!peer->poll(now, packets)) {
       state_->peers.erase(state_->peers.find(peer->get_key()));
     }
+    if (packets.size() >= packet_limit) break;
   }
   while (Interface* interface = state_->hello_timers.find_expired(now)) {
     PacketFields hello{.type = PacketType::kHello,

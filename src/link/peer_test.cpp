@@ -230,6 +230,33 @@ TEST(PeerScenarioTest, KeyRotationKeepsTheAdjacency) {
   EXPECT_TRUE(network.wait_for_failure(10s));
 }
 
+TEST(PeerScenarioTest, HubSpreadsABurstOverSeveralPolls) {
+  constexpr InterfaceIndex kLinkCount = 300;
+  const Network network(1);
+  for (InterfaceIndex index = 1; index <= kLinkCount; ++index) {
+    for (const Host& host : network.hosts) {
+      host.link->set_interface(network.now, {index, host.interface.link_local_address});
+    }
+  }
+  std::vector<Packet> hellos;
+  network.left.link->poll(network.now, hellos);
+  hellos.clear();
+  network.right.link->poll(network.now, hellos);
+  LinkLayer& hub = *network.left.link;
+  for (const Packet& hello : hellos) {
+    hub.receive_packet(network.now, hello.interface_index, network.right.interface.link_local_address,
+                       hello.payload);
+  }
+  std::size_t packet_count = 0;
+  while (hub.get_next_deadline() <= network.now) {
+    std::vector<Packet> packets;
+    hub.poll(network.now, packets);
+    EXPECT_LE(packets.size(), 64U);
+    packet_count += packets.size();
+  }
+  EXPECT_EQ(packet_count, kLinkCount);
+}
+
 TEST(PeerScenarioTest, DampsRepeatedCarrierLoss) {
   Network network(1);
   ASSERT_TRUE(network.wait_for_adjacency());
