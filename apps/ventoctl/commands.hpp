@@ -9,7 +9,7 @@ namespace vento {
 struct Invocation {
   std::string socket_path;
   bool prints_json = false;
-  /// The argument of "trace".
+  /// The argument of "resolve" and "trace".
   std::string address;
 };
 

@@ -11,9 +11,6 @@ namespace vento {
 namespace {
 
 constexpr Duration kWarningInterval = 60s;
-/// Peers cause events, so the text log has a rate limit. The JSON log is a complete record for programs.
-constexpr Duration kTextLineInterval = 100ms;
-constexpr int kTextBurstSize = 200;
 
 /// Standard error is unbuffered, so this is one write. A failed write must not stop routing.
 void write_line(const std::string& line) {
@@ -70,11 +67,10 @@ void Logger::write_record(std::string_view type, const Json& fields) {
 }
 
 void Logger::write_text(Instant now, const std::string& text) {
-  if (bucket_full_at_ - now > kTextBurstSize * kTextLineInterval) {
+  if (!text_limiter_.take_token(now)) {
     ++suppressed_line_count_;
     return;
   }
-  bucket_full_at_ = std::max(bucket_full_at_, now) + kTextLineInterval;
   const std::uint64_t suppressed_count = std::exchange(suppressed_line_count_, 0);
   write_line(suppressed_count == 0
                  ? text + "\n"

@@ -6,6 +6,7 @@
 #include <nlohmann/json_fwd.hpp>
 
 #include "base/event.hpp"
+#include "base/rate_limiter.hpp"
 #include "config/config.hpp"
 #include "node/status.hpp"
 
@@ -42,8 +43,8 @@ class Logger {
   std::map<std::string, Instant> warning_deadlines_;
   std::map<Ipv6Address, GroupIds> logged_locators_;
   std::vector<std::vector<GroupId>> logged_identities_;
-  /// The time at which the token bucket for text lines is full again.
-  Instant bucket_full_at_;
+  /// Peers cause events, so the text log has a rate limit. The JSON log is a complete record for programs.
+  RateLimiter text_limiter_{100ms, 200};
   std::uint64_t suppressed_line_count_ = 0;
 };
 

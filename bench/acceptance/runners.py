@@ -55,7 +55,7 @@ class Run(ABC):
 
     @abstractmethod
     def get_progress(self) -> Progress:
-        """Returns the checker's current judgement, or an unsettled one if there is none."""
+        """Returns the checker's current verdict, or an unsettled one if there is none."""
 
     @abstractmethod
     def apply_operation(self, operation: Operation) -> None:

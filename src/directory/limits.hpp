@@ -1,9 +1,7 @@
 // Every timer and limit of the stable address layer. None of them bears on the safety of locators.
 #pragma once
 
-#include <algorithm>
-
-#include "base/types.hpp"
+#include "base/rate_limiter.hpp"
 
 namespace vento {
 
@@ -51,23 +49,6 @@ inline constexpr Duration kCloneRepeatSpacing = 1s;
 /// Both grow by this multiplier after each search, up to the maximum factor.
 inline constexpr int kCloneBackoffMultiplier = 4;
 inline constexpr int kMaxCloneBackoffFactor = 64;
-
-/// A token bucket.
-class RateLimiter {
- public:
-  constexpr RateLimiter(Duration interval, int burst_size) : interval_(interval), burst_size_(burst_size) {}
-
-  bool take_token(Instant now) {
-    if (full_at_ > now + (burst_size_ - 1) * interval_) return false;
-    full_at_ = std::max(full_at_, now) + interval_;
-    return true;
-  }
-
- private:
-  Duration interval_;
-  int burst_size_;
-  Instant full_at_{};
-};
 
 inline constexpr RateLimiter kSearchRate{20ms, 256};
 inline constexpr RateLimiter kErrorRate{10ms, 128};

@@ -21,7 +21,7 @@ constexpr int kWriteBurstSize = 16;
 }  // namespace
 
 StateStore::StateStore(Instant now, const std::string& directory)
-    : path_(directory + "/state"), bucket_full_at_(now) {
+    : path_(directory + "/state"), write_limiter_(kWriteInterval, kWriteBurstSize) {
   load_state();
   if (saved_state_) {
     state_ = *saved_state_;
@@ -55,15 +55,14 @@ void StateStore::set_node_key(Instant now, const NodeKey& node_key) {
 }
 
 void StateStore::schedule_write(Instant earliest) {
-  write_at_ =
-      std::min(write_at_, std::max(earliest, bucket_full_at_ - (kWriteBurstSize - 1) * kWriteInterval));
+  write_at_ = std::min(write_at_, std::max(earliest, write_limiter_.get_next_token_time()));
 }
 
 void StateStore::poll(Instant now) {
   if (now < write_at_) return;
   write_at_ = kNever;
   if (state_ == saved_state_) return;
-  bucket_full_at_ = std::max(bucket_full_at_, now) + kWriteInterval;
+  write_limiter_.take_token(now);
   flush_state();
   if (state_ != saved_state_) schedule_write(now + kWriteInterval);
 }

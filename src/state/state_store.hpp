@@ -3,6 +3,7 @@
 
 #include <string>
 
+#include "base/rate_limiter.hpp"
 #include "state/state_file.hpp"
 
 namespace vento {
@@ -38,8 +39,7 @@ class StateStore {
   /// The file exists but is unusable. It may still hold the key, so it is renamed and not overwritten.
   bool is_file_damaged_ = false;
   Instant write_at_ = kNever;
-  /// The time at which the token bucket for writes is full again.
-  Instant bucket_full_at_;
+  RateLimiter write_limiter_;
   std::string error_;
 };
 

@@ -57,19 +57,19 @@ def test_path_mtu_is_discovered(chain, link_index):
 def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pair):
     for host in pair:
         wait_until(lambda: host.send_ping(get_stable_address(host)))
-    outsider = network.add_host()
-    network.add_link(pair[0], outsider, "wan")
+    external_host = network.add_host()
+    network.add_link(pair[0], external_host, "wan")
     pair[0].run_command("ip address add 2001:db8::1/64 dev wan-2 nodad")
-    outsider.run_command("ip address add 2001:db8::2/64 dev wan-0 nodad")
-    outsider.run_command("ip route add fd76::/16 via 2001:db8::1")
-    outsider.run_command("ip link add name tunnel up type vxlan external gpe dstport 26903")
-    wait_until(lambda: outsider.send_ping(pair[0].get_locator()))
+    external_host.run_command("ip address add 2001:db8::2/64 dev wan-0 nodad")
+    external_host.run_command("ip route add fd76::/16 via 2001:db8::1")
+    external_host.run_command("ip link add name tunnel up type vxlan external gpe dstport 26903")
+    wait_until(lambda: external_host.send_ping(pair[0].get_locator()))
 
     def count_accepted_packets(target):
         address = get_stable_address(target)
         encapsulation = f"encap ip6 id 1 dst {target.get_locator()} hoplimit 9"
-        outsider.run_command(f"ip route replace {address} {encapsulation} dev tunnel")
-        outsider.send_ping(address)
+        external_host.run_command(f"ip route replace {address} {encapsulation} dev tunnel")
+        external_host.send_ping(address)
         return target.query_ip("-s link show vento-stable")[0]["stats64"]["rx"]["packets"]
 
     assert [count_accepted_packets(host) for host in pair] == [0, 0]
