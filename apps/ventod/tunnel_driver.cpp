@@ -78,7 +78,8 @@ bool TunnelDriver::is_setup_deferred(Instant now) {
     const Duration delay = std::min(kSetupDelayFactor * uptime, kMaxSetupDelay / 3);
     first_setup_at_ = started_at_ + delay + Duration(randombytes_uniform(2 * delay.count()));
   } else if (!is_first_poll && uptime < kMaxSetupDelay && !directory_.is_settled()) {
-    first_setup_at_ = now + kSetupRetryInterval + Duration(randombytes_uniform(uptime.count() / 2));
+    first_setup_at_ = std::min(now + kSetupRetryInterval + Duration(randombytes_uniform(uptime.count() / 2)),
+                               started_at_ + kMaxSetupDelay);
   }
   return first_setup_at_.has_value();
 }

@@ -43,7 +43,7 @@ def wait_until_settled(hosts, timeout_s=30):
 
 
 def wait_for_tunnels(hosts):
-    """A daemon postpones its tunnel for up to 66 s while other namespaces contend for the RTNL lock."""
+    """A daemon postpones its tunnel while other namespaces contend for the RTNL lock."""
     wait_until(lambda: not any(host.get_report("status")["is_tunnel_postponed"] for host in hosts), 70)
 
 
