@@ -29,6 +29,53 @@ static libc gets no security updates from the distribution. It remains as `-DVEN
 
 Not tried: `madvise(MADV_DONTNEED)` on the text after start-up. It would lower the figure and free no memory.
 
-Reports are rendered in `ventoctl`, and the daemon serializes lists one row at a time. Ten runs of each of nine commands on
-the 600-neighbor hub raised its RSS by at most 56 KiB. Their median times were 7 to 27 ms in two runs on a busy host. The
-slowest single call took 28 ms in one run and 106 ms (`doctor`) in the other.
+## Code size, second attempt
+
+With stable addresses, a leaf had 4,150 KiB, of which 268 KiB were anonymous. Median peak RSS of 30 or 100 leaves, one run
+each. The mapped part of libc varies by about 100 KiB between runs.
+
+| Build | Text, kB | Leaf, KiB |
+|---|--:|--:|
+| `-O3` core, `-Os` host modules | | 4,150 |
+| `-O2` core, packed relocations | 1,896 | 3,992 |
+| The same at `-Os` throughout | 1,650 | 3,768 |
+| `-Os` and link-time optimization | 1,512 | 3,710 |
+| `-O2` core and link-time optimization (chosen) | 1,729 | 3,576 |
+| Static PIE without libmnl, `-O3` | 2,954 | 2,956 |
+| Static PIE without libmnl, `-O2` | 2,843 | 2,836 |
+
+The chosen build beats a smaller one because it does not load libm. Three calls needed that library: `sqrt` for `errno`,
+`lround`, and a `ceil` in fmt that GCC inlines at `-O2` but not at `-Os`. A simulated cold start of 1,000 nodes took 4.6,
+5.1 and 5.3 s of CPU at `-O3`, and 4.4, 4.6 and 6.8 s at `-O2`, on a busy host. Link-time optimization also found two
+classes of one name in `vento-sim`.
+
+Only the static builds meet 3 MiB, and barely: the median node of 1,000 had 3,012 KiB. They replaced libmnl by about 25
+lines around the kernel's `NLMSG_` and `RTA_` macros, and passed the daemon tests. That was rejected, because a library
+should parse netlink, and because libc's pages are shared with every other process anyway. Debian's static libnl is no
+substitute: it pulls in 420 kB, including name service code that needs the shared libc.
+
+## What a neighbor costs
+
+Heaptrack on the hub with 600 neighbors showed a peak of 5.9 MB, and 2.6 MB at the end of the run, or 4.3 kB per neighbor.
+
+| At the peak | Bytes per neighbor |
+|---|--:|
+| Encoded packets of one poll | 2,650 |
+| Unacknowledged messages | 2,590 |
+| Session, channel and peer | 1,440 |
+| Interface, in the link layer, the driver and the kernel table | 500 |
+| Slot replies and reservations | 520 |
+| Routes, scopes, summaries and the rest | 2,200 |
+
+Half of the peak was therefore one burst, encoded for all neighbors before any packet was sent or any acknowledgment read.
+A poll now ends after 64 packets. The hub's anonymous memory fell from 6,204 KiB to 3,772 and 3,852 KiB.
+
+## ventoctl on the hub
+
+Reports are rendered in `ventoctl`, and the daemon serializes lists one row at a time. Ten runs of each of nine commands
+raised the hub's RSS by at most 56 KiB. Their medians were 7 to 27 ms on a busy host, but one `doctor` took 106 ms.
+
+That did not recur in 550 calls at a load average of 48, timed by a shell: `doctor` took at most 15 ms, and no command over 25
+ms. Its three requests take no RTNL lock, so the likely cause is a wait for a processor. It is not proven.
+
+Repeating `trace` to one target takes 1 s from about the seventh call, because the target's kernel limits the rate of ICMPv6 errors.

@@ -35,3 +35,33 @@ grace period under the lock, 4.9 ms per daemon.
 The first locator was a wrong guess: device creation then competes with the other nodes' locators. With the chosen
 rule, about 55% of the daemons had their stable address when the mesh settled, and all had it after 21 and 24 s.
 A router of its own has no contention and creates the devices at once.
+
+The probe of 16 link changes was later replaced by the time that the kernel takes to activate the first interface.
+
+## A stall of 207 ms
+
+One run of `growth` had a stall of 207 ms, which looked like one lost packet and a TCP retransmission timeout.
+
+| Test | Result |
+|---|---|
+| 500 pings per second beside each connection, 4 runs | Download stalls of 79, 145, 305 and 1,073 ms, and no lost ping |
+| Simulated flows of 2,000 packets per second between the same locators, 100 seeds each before and after route aggregation | No lost packet |
+| The checker's route walks at every change, 400 simulated runs | 9 had an interruption. The four that were traced lasted under 3 ms, and hit a newcomer's first locator in a slot that had just been released |
+
+So the experiment itself produced such stalls. Its HTTP and echo servers were threads of the lab's interpreter, which
+also starts the newcomers. As processes of their own, their longest stall in the next 7 undisturbed runs was 80 ms. The original
+run left no record, so a lost packet in it cannot be excluded. Each run now counts lost datagrams.
+
+`ping` was a bad probe: below an interval of 10 ms it busy-waits, and 16 of them overloaded the host. Two runs that
+overlapped thousands of other daemons on one kernel stalled for 27 and 59 s. In the second, groups split and merged again without any injected fault.
+
+## Stall in a split repair
+
+With detours, a carrier loss inside a group drops datagrams for about 0.3 s. TCP between LAN hosts resumes within 0.7 s,
+but between the routers at the failed link only after 3.1 s. Their `TCPSpuriousRtxHostQueues` counters rise: TCP does not
+retransmit a segment that is still queued in its own host. The time matches the 3 s of neighbor discovery on the dead interface.
+
+## Route expiry under load
+
+A transfer at 500 Mbit/s ran across the removal of its route at 120 s. No interval of 100 ms carried less than 70% of that rate,
+and the daemon saw 3 packets in the whole run.

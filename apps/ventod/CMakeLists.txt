@@ -4,7 +4,7 @@ target_compile_definitions(vento_daemon PUBLIC VENTO_VERSION="${PROJECT_VERSION}
 add_executable(ventod main.cpp)
 target_link_libraries(ventod PRIVATE vento_daemon)
 
-# Saves 1 MiB of resident memory. It is off because Debian ships no libmnl.a; turn it on where one exists.
+# Saves about 0.7 MiB of resident memory. It is off because Debian ships no libmnl.a; turn it on where one exists.
 # See journal/daemon-footprint.md.
 option(VENTO_STATIC_DAEMON "Link ventod as a static position-independent executable" OFF)
 if(VENTO_STATIC_DAEMON)
