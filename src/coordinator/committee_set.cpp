@@ -31,11 +31,10 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
   });
   relay.set_handler<ReservationRequest>([this](const ReservationRequest& request, const Path& return_path) {
     Coordinator* coordinator = find_coordinator(request.group);
-    const auto result = coordinator != nullptr ? coordinator->get_allocator().handle_reservation(request)
-                                               : ReservationReply::Result::kOutdated;
-    if (request.lifetime != Duration{})
-      services_.relay.send_message(
-          return_path, ReservationReply{request.search, request.group, result, request.plan_index});
+    ReservationReply reply{request.search, request.group, ReservationReply::Result::kOutdated,
+                           request.plan_index};
+    if (coordinator != nullptr) reply = coordinator->get_allocator().answer_reservation(request);
+    if (request.lifetime != Duration{}) services_.relay.send_message(return_path, reply);
   });
   const auto pass_to_planner = [this](const SearchId& id, const auto&... arguments) {
     if (Coordinator* origin = find_coordinator(id.origin)) origin->get_planner().handle_reply(arguments...);

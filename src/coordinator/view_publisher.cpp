@@ -7,7 +7,7 @@ bool ViewPublisher::offer_view(GroupView view) {
   if (last.version.first > term_) return false;
   const auto get_flags = [&](const GroupView& other) {
     return std::tuple(other.is_sparse, other.is_minority, other.is_closed, other.full_levels,
-                      group_.level == 1 && other.free_slot_count == 0);
+                      other.free_slot_count == 0);
   };
   const bool is_urgent = last.version.first < term_ || view.holder != last.holder ||
                          get_flags(view) != get_flags(last) ||

@@ -179,8 +179,10 @@ struct ReservationReply {
   GroupId group = 0;
   Result result{};
   std::uint32_t plan_index = 0;
+  /// From the sender to a member of the outgoing child.
+  Path outgoing_path;
 
-  VENTO_FIELDS(search, group, result, plan_index)
+  VENTO_FIELDS(search, group, result, plan_index, outgoing_path)
 };
 
 /// Asks a member of the group `division.origin` to found a sibling of it, or for the progress of that

@@ -51,6 +51,9 @@ void MigrationPath::handle_reply(const ReservationReply& reply, const Path& retu
   if (reply.result == kReserved) {
     // The member that the survey found may leave the group while the holder still repeats its request.
     hops_[step->group_index].path = return_path;
+    // The same holds for the member of a child group, which would drop the order.
+    if (level_ > 1 && step + 1 != steps_.end())
+      hops_[step[1].holder_index].child_path = join_paths(context_.self, return_path, reply.outgoing_path);
     pending_groups_.erase(reply.group);
     return;
   }
@@ -95,7 +98,7 @@ void MigrationPath::request_reservation(std::size_t step_index) {
 
 void MigrationPath::send_request(const PathHop& hop, const ReservationRequest& request) {
   if (hop.group == id_.origin) {
-    handle_reply({id_, hop.group, allocator_.handle_reservation(request), request.plan_index}, {});
+    handle_reply(allocator_.answer_reservation(request), {});
   } else {
     relay_.send_message(hop.path, request, {.coordinator_of = hop.group});
   }

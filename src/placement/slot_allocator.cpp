@@ -184,6 +184,16 @@ ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequ
   return kReserved;
 }
 
+ReservationReply SlotAllocator::answer_reservation(const ReservationRequest& request) {
+  const Slot* slot = table_.find_slot(&Slot::holder, request.outgoing);
+  const Route* route = slot != nullptr ? find_holder_route(group_, *slot) : nullptr;
+  ReservationReply reply{request.search, request.group, ReservationReply::Result::kOutdated,
+                         request.plan_index};
+  if (slot == nullptr || route != nullptr) reply.result = handle_reservation(request);
+  if (route != nullptr) reply.outgoing_path = route->path;
+  return reply;
+}
+
 void SlotAllocator::refuse_newcomers(std::span<const Newcomer* const> newcomers) {
   refusal_time_ = context_.now;
   std::vector<GrantId> refused;

@@ -39,6 +39,8 @@ class SlotAllocator {
 
   void handle_request(const SlotRequest& request, const Path& return_path);
   ReservationReply::Result handle_reservation(const ReservationRequest& request);
+  /// Calls handle_reservation, and returns the reply.
+  ReservationReply answer_reservation(const ReservationRequest& request);
   /// Does nothing if the beneficiary has arrived first.
   void add_reservation(const Reservation& reservation) {
     if (table_.find_slot(&Slot::holder, reservation.beneficiary) == nullptr)
@@ -116,7 +118,7 @@ class SlotAllocator {
   Instant refusal_time_ = kNever;
   int timeout_factor_ = 1;
   Instant last_timeout_{};
-  /// Until this time, the view may still offer a slot that a migration path has taken.
+  /// Until this time, a request for a free slot counts as competing with the path that took the last.
   Instant contention_end_{};
   /// Times of the latest grants that had no reservation.
   std::deque<Instant> grant_times_;

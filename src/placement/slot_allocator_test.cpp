@@ -178,6 +178,13 @@ TEST_F(SlotAllocatorTest, HolderIsArrivingUntilItIsReachableOrOverdue) {
   EXPECT_FALSE(allocator->is_arriving(slot, 2s));
 }
 
+TEST_F(SlotAllocatorTest, DoesNotReserveAnUnreachableChild) {
+  fill_group();
+  EXPECT_EQ(allocator->answer_reservation({{8, 1}, group.id, 11, 1, 0, 1s}).result,
+            ReservationResult::kOutdated);
+  EXPECT_EQ(allocator->count_reservations(), 0U);
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);
