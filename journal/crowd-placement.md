@@ -20,6 +20,8 @@ Figures are simulated unless they say otherwise. *Small* is `--nodes 200`. Runs 
 | A level-1 division waits up to 1 s for those routes | See the last section | Four `rooftops` and four `hubs`: 2.8% to 1.7% identities; cold start 1.6 to 1.8 s |
 | A search uses contacts that have no child | A group of leaves, whose hub was only an identity, found no neighbor | It fits the one false refusal in a run of real daemons: 6.2 s, while all other joins took under 2 s. Not measured alone |
 | A node is refused only after a second attempt | About 80 nodes of `exhaustion` were refused while divisions were still freeing slots | Not measured alone |
+| A group publishes at once that it is full, at every level | Above level 1, searches chased slots that had been taken up to 1 s earlier | `nearly-full-surge`, mean of eight seeds: 1,437 conflicts to 70, and 914 packets per node to 506 |
+| A reservation returns the route to the outgoing group | The member that the survey had found could leave that group, and then drops the order | One or two of these eight runs were unsettled after 6 s, in the two that we read because a reserved group never started to move. The slowest now takes 2.7 s |
 | Timeouts double while they expire | Behind a link with 3.5 s of queueing, each sibling closed before its first child arrived, for 400 s | That scenario passed with 24 of 24 seeds, the slowest settling in 45 s |
 
 ## Bypassing children
@@ -43,6 +45,7 @@ although 8 to 16 paths aborted in each.
 |---|---|
 | Search the own level first if a sibling would need a path | Twelve small runs: as fast, but more identities in all twelve |
 | Refuse a join through a neighbor that is moving away | 1.3% identities against 1.5%, within the spread of the seeds |
+| Repeat a search only if one of its paths started | 514 packets per node against 506 |
 | The shape `leaves`, to see groups move at two levels | Its cold start also takes every slot above level 2, and only level-1 groups moved. `nearly-full-surge` doubles a mesh from 45% to 90% instead |
 
 ## Exhaustion
