@@ -30,7 +30,7 @@ TEST(ProcessPool, IsolatesACrashAndKeepsItsOutput) {
                    [&](std::size_t index, const TaskResult& result) { results[index] = result; });
   for (const std::size_t index : {0, 1, 2}) {
     EXPECT_EQ(results.at(index).output, fmt::format("task {}", index));
-    EXPECT_EQ(results.at(index).is_finished, index != 1);
+    EXPECT_EQ(results.at(index).standard_error.empty(), index != 1);
   }
   EXPECT_TRUE(results.at(1).standard_error.starts_with("planted crash"));
 }

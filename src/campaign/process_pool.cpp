@@ -74,7 +74,7 @@ void run_in_processes(std::size_t task_count, const PoolLimits& limits,
     if (const auto entry = children.extract(pid)) {
       const Child& child = entry.mapped();
       consume_result(child.task_index, {read_contents(child.output), read_contents(child.standard_error),
-                                        status == 0, WIFSIGNALED(status) && WTERMSIG(status) == SIGXCPU});
+                                        WIFSIGNALED(status) && WTERMSIG(status) == SIGXCPU});
     }
   }
 }

@@ -11,7 +11,6 @@ struct TaskResult {
   /// What the task wrote to its file, also if it did not finish.
   std::string output;
   std::string standard_error;
-  bool is_finished = false;
   bool is_timed_out = false;
 };
 

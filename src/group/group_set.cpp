@@ -57,6 +57,7 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
       group.peer_versions.erase(neighbor);
     }
   }
+  if (!summaries_.contains(neighbor)) new_neighbor_time_ = context_.now;
   attach_new_roots(summaries_[neighbor] = std::move(summary));
   ++summary_version_;
 }
@@ -332,14 +333,20 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
 }
 
 bool GroupSet::confirm_outside_routes(const Membership& group) {
-  if (group.is_failed || !group.is_ready) return true;
+  if (!group.is_ready) return true;
   bool is_confirmed = true;
+  const auto confirm_route = [&](RouteScope& scope, Destination destination) {
+    // A failed group may have no other origin.
+    const Route* route = scope.find_route(destination);
+    is_confirmed &=
+        (group.is_failed || (route != nullptr && route->next_hop != 0)) && scope.confirm_route(destination);
+  };
   for (const Binding& binding : group.view.holder.bindings) {
     if (!is_usable(binding, group.level)) continue;
     if (binding.is_root()) {
-      is_confirmed &= global_routes_.confirm_route({DestinationKind::kNetwork, binding.network_id});
+      confirm_route(global_routes_, {DestinationKind::kNetwork, binding.network_id});
     } else if (Membership* parent = find_group(binding.parent); parent != nullptr && parent->is_ready) {
-      is_confirmed &= parent->routes.confirm_route({DestinationKind::kChild, binding.position});
+      confirm_route(parent->routes, {DestinationKind::kChild, binding.position});
     }
   }
   return is_confirmed;

@@ -56,6 +56,8 @@ class GroupSet {
   HolderState& get_own_state() { return own_state_; }
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
+  /// Returns when the latest neighbor appeared, or else when the daemon started.
+  [[nodiscard]] Instant get_new_neighbor_time() const { return new_neighbor_time_; }
   /// Changes whenever a summary arrives.
   [[nodiscard]] std::uint64_t get_summary_version() const { return summary_version_; }
 
@@ -108,6 +110,7 @@ class GroupSet {
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;
   std::uint64_t summary_version_ = 0;
+  Instant new_neighbor_time_ = context_.now;
   std::uint32_t last_handle_ = 0;
   Duration longest_lease_ = context_.lease_duration;
 };

@@ -7,7 +7,8 @@
 //   - a large network at once;
 //   - a network that it is a member of, unless it is the only member and may be about to leave;
 //   - other small networks at a limited rate;
-//   - a network that a holder is moving to, when the wave of that move arrives (see NetworkNotifier).
+//   - a network that a holder is moving to, if it admits the one that the holder leaves (see
+//   NetworkNotifier).
 //
 // An admission lasts for as long as the route, so no limit takes a working route away.
 #pragma once
@@ -36,6 +37,12 @@ struct OwnNetwork {
 
 class NetworkRoutes {
  public:
+  enum class ChangeState : std::uint8_t {
+    kPending,    ///< The node has not admitted the old network.
+    kForwarded,  ///< It has admitted both and told its neighbors.
+    kConfirmed,  ///< Every node with a route to the old network has one to the new network.
+  };
+
   /// `routes` is the global scope.
   NetworkRoutes(Context& context, RouteScope& routes) : context_(context), routes_(routes) {}
 
@@ -43,13 +50,15 @@ class NetworkRoutes {
   void poll(std::span<const OwnNetwork> own_networks);
   /// Admits `id` regardless of the rate. Returns false if kMaxRequiredNetworks prevents it.
   bool require_network(NetworkId id);
-  /// Records that every node with a route to the old network of `change` has one to the new network.
-  void add_confirmation(NetworkChange change);
+  /// Remembers `change` for kMoveTimeout. Its state never decreases.
+  void record_change(NetworkChange change, ChangeState state);
+  /// Returns the pending changes whose old network has been admitted meanwhile, and admits the new ones.
+  std::vector<NetworkChange> take_due_changes();
   /// Discards the confirmations for `old_network`, which further nodes are about to admit.
   void remove_confirmations(NetworkId old_network);
 
   [[nodiscard]] bool is_admitted(NetworkId id) const { return admissions_.contains(id); }
-  [[nodiscard]] bool is_confirmed(NetworkChange change) const { return confirmations_.contains(change); }
+  [[nodiscard]] bool is_confirmed(NetworkChange change) const;
   [[nodiscard]] bool has_route(NetworkId id) const {
     return routes_.find_route({DestinationKind::kNetwork, id}) != nullptr;
   }
@@ -61,23 +70,35 @@ class NetworkRoutes {
     Instant start_time;
     /// Since when the network is known to be large. It stays so while it shrinks.
     Instant large_time = kNever;
-    /// Set while there is no route. The kernel keeps a withdrawn one for as long.
+    /// Set once the route is found missing. The kernel keeps a withdrawn one for as long.
     Instant expiry = kNever;
     bool was_originated = false;
   };
 
+  struct ChangeRecord {
+    ChangeState state{};
+    Instant expiry;
+  };
+
   Admission& admit_network(NetworkId id);
   void admit_advertised_networks(std::span<const OwnNetwork> own_networks);
+  [[nodiscard]] bool is_advertised(NetworkId id) const {
+    return !routes_.get_candidates({DestinationKind::kNetwork, id}).empty();
+  }
   /// Returns whether the limits allow one more small network, and if so counts it against the rate.
   bool take_admission_token();
   void originate_routes(std::span<const OwnNetwork> own_networks);
-  void expire_admissions();
+  void expire_records();
 
   Context& context_;
   RouteScope& routes_;
   std::map<NetworkId, Admission> admissions_;
-  /// The expiry of each confirmation.
-  std::map<NetworkChange, Instant> confirmations_;
+  /// The small networks that wait for a token, oldest first.
+  std::vector<NetworkId> waiting_networks_;
+  std::map<NetworkChange, ChangeRecord> changes_;
+  /// A network was admitted or a change recorded since the last take_due_changes.
+  bool has_new_records_ = false;
+  Instant next_expiry_time_{};
   /// When the token bucket of small networks next has a token.
   Instant next_token_time_ = context_.now - kNetworkAdmissionBurst * kNetworkAdmissionInterval;
 };

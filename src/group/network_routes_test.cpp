@@ -69,6 +69,17 @@ TEST_F(NetworkRoutesTest, AMoveFromAnUnknownNetworkAddsNoRoute) {
   EXPECT_FALSE(networks.has_route(kChange.new_network));
 }
 
+TEST_F(NetworkRoutesTest, LateAdmissionOfTheOldNetworkAdmitsTheNewOneAndTellsTheNeighbors) {
+  advertise_small_networks(100);
+  advertise_network(kChange.new_network);
+  receive_wave(WaveKind::kNetworkChange, kChange);
+  ASSERT_TRUE(poll_wave_answer());
+  networks.require_network(kChange.old_network);
+  services.waves.poll();
+  EXPECT_TRUE(networks.has_route(kChange.new_network));
+  EXPECT_EQ(services.waves.take_batch(neighbor).requests.at(0).kind, WaveKind::kNetworkNotice);
+}
+
 TEST_F(NetworkRoutesTest, AMoveIntoANetworkDiscardsItsConfirmations) {
   advertise_network(kChange.old_network);
   advertise_network(1);

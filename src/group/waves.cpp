@@ -93,6 +93,8 @@ void Waves::poll() {
     seen_ids_.erase(expiries_.front().second);
     results_.erase(expiries_.front().second);
   }
+  for (const NetworkChange change : groups_.get_network_routes().take_due_changes())
+    start_wave(WaveKind::kNetworkNotice, change);
   for (auto entry = waves_.begin(); entry != waves_.end();) {
     Wave& wave = entry->second;
     if (!wave.is_forwarded && wave.request.change.old_network != 0) {
@@ -139,10 +141,18 @@ void Waves::forward_wave(Wave& wave) {
 void Waves::poll_network_wave(Wave& wave) {
   NetworkRoutes& networks = groups_.get_network_routes();
   const NetworkChange change = wave.request.change;
-  const bool is_needed = networks.is_admitted(change.old_network) && !networks.is_confirmed(change);
-  if (is_needed && wave.request.kind == WaveKind::kNetworkConfirmed) {
-    networks.add_confirmation(change);
-  } else if (is_needed) {
+  using enum NetworkRoutes::ChangeState;
+  const WaveKind kind = wave.request.kind;
+  const bool is_needed = kind == WaveKind::kNetworkNotice
+                             ? wave.parent == 0
+                             : networks.is_admitted(change.old_network) && !networks.is_confirmed(change);
+  if (!is_needed) {
+    networks.record_change(change, kPending);
+  } else if (kind == WaveKind::kNetworkConfirmed) {
+    networks.require_network(change.new_network);
+    networks.record_change(change, kConfirmed);
+  } else if (kind == WaveKind::kNetworkChange) {
+    networks.record_change(change, kForwarded);
     networks.remove_confirmations(change.new_network);
     if (networks.require_network(change.new_network) && !networks.has_route(change.new_network)) return;
   }

@@ -22,6 +22,8 @@ enum class WaveKind : std::uint8_t {
   kNetworkChange,
   /// Tells the same nodes that a kNetworkChange wave has completed.
   kNetworkConfirmed,
+  /// Travels one hop, from a node that admitted the old network after the kNetworkChange wave had passed.
+  kNetworkNotice,
 };
 
 /// An adjacent group, and a child of the surveyed group that could move there.

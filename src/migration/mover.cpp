@@ -182,7 +182,7 @@ void Mover::accept_grant(const SlotReply& reply) {
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A delayed node is admitted long after the last topology change, when every locator has to be routed.
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
-  const bool is_late_join = was_refused() || context_.now - context_.start_time > kMoveTimeout ||
+  const bool is_late_join = was_refused() || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
                             (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
   holder_.state.add_binding({.parent = request_.group,
@@ -225,6 +225,7 @@ void Mover::poll_announcement() {
   const Membership* destination = binding != nullptr ? groups_.find_group(binding->parent) : nullptr;
   const bool has_failed = destination != nullptr && has_destination_failed(*destination);
   failure_timer_.update(context_, has_failed);
+  if (has_failed) notifier_.prepare_return(holder_.state, holder_.level);
   if (binding == nullptr || (state_ != State::kNotify && context_.has_reached(deadline_)) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,

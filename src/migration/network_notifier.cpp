@@ -39,6 +39,14 @@ bool NetworkNotifier::confirm_change(NetworkChange change, bool has_followers) {
   return false;
 }
 
+void NetworkNotifier::prepare_return(const HolderState& state, int holder_level) {
+  const std::set<NetworkId> old_networks = list_old_networks(state, holder_level);
+  for (const NetworkId new_network : list_networks(*state.find_binding(BindingState::kAnnounced))) {
+    if (old_networks.contains(new_network)) continue;
+    for (const NetworkId old_network : old_networks) confirm_change({new_network, old_network}, false);
+  }
+}
+
 void NetworkNotifier::announce_old_networks(const HolderState& state, int holder_level) {
   for (const NetworkId network : list_old_networks(state, holder_level))
     groups_.get_network_routes().require_network(network);

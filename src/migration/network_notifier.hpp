@@ -18,6 +18,8 @@ class NetworkNotifier {
   /// Starts or repeats the waves for the move from the active binding of `state` to the announced one, and
   /// returns whether all have completed. Either end may itself move to another network meanwhile.
   bool poll(const HolderState& state, int holder_level);
+  /// Starts the waves in the other direction, for a move that will probably be abandoned.
+  void prepare_return(const HolderState& state, int holder_level);
   /// Announces the networks in which the holder stays after it has abandoned a move.
   void announce_old_networks(const HolderState& state, int holder_level);
 

@@ -43,6 +43,14 @@ void Bootstrap::poll() {
     return;
   }
 
+  // Nodes that lost their leases together rejoin one after another, which takes long on a slow chain.
+  expiry_timer_.update(context_,
+                       has_had_binding_ && groups_.get_own_state().bindings.empty() && !mover_.was_refused());
+  if (expiry_timer_.has_lasted(context_, kMoveTimeout)) {
+    expiry_timer_.reset();
+    mover_.cancel_request();
+    found_network();
+  }
   if (has_binding) {
     election_.leave_election();
     hint_.reset();

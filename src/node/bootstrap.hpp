@@ -61,6 +61,8 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
+  /// For how long the node has been without a binding since its lease expired.
+  ConditionTimer expiry_timer_;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
 };

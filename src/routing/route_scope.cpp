@@ -102,6 +102,9 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     Entry& entry = add_entry(destination);
     std::erase_if(entry.candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
     if (is_usable) {
+      if (destination.kind == DestinationKind::kNetwork &&
+          advertised_networks_.size() < kMaxDestinationsPerScope)
+        advertised_networks_.insert(destination.id);
       route.next_hop = neighbor;
       route.path.insert(route.path.begin(), peer->second.incarnation);
       entry.candidates.push_back(std::move(route));
@@ -121,7 +124,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
 
 bool RouteScope::confirm_route(Destination destination) {
   const Entry* entry = find_entry(destination);
-  if (entry == nullptr || !entry->best || entry->best->next_hop == 0) return false;
+  if (entry == nullptr) return true;
   bool is_confirmed = true;
   for (auto& [neighbor, peer] : peers_) {
     if (!peer.is_synchronized || peer.answered_query >= entry->query) continue;
@@ -181,8 +184,14 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.hold_end = context_.now + kRouteHoldTime;
     entry.query = ++last_query_;
   }
-  if (infeasible_cost < selected_cost) query_peers(entry, selected_cost);
-  if (infeasible_cost < selected_cost || selected == nullptr) held_[destination] = entry.hold_end;
+  // Most alternatives are withdrawn early in the hold, and then need no query.
+  const Instant query_time = entry.hold_end - kRouteHoldTime / 2;
+  if (infeasible_cost < selected_cost && context_.now < query_time) {
+    held_[destination] = query_time;
+  } else if (infeasible_cost < selected_cost || selected == nullptr) {
+    if (infeasible_cost < selected_cost) query_peers(entry, selected_cost);
+    held_[destination] = entry.hold_end;
+  }
   if (selected != nullptr) {
     entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
     entry.feasible_value = selected->value;
@@ -292,6 +301,8 @@ void RouteScope::poll() {
   }
   for (const Destination destination : expired) {
     Entry& entry = add_entry(destination);
+    if (std::exchange(held_[destination], entry.hold_end) < entry.hold_end)
+      query_peers(entry, entry.best ? entry.best->cost : kMaxCost);
     select_route(destination, entry);
     if (!context_.has_reached(entry.hold_end)) continue;
     held_.erase(destination);
@@ -312,14 +323,6 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
     if (entry->second->best) routes.push_back(&*entry->second->best);
   }
   return routes;
-}
-
-std::vector<Destination> RouteScope::list_destinations(DestinationKind kind) const {
-  std::vector<Destination> destinations;
-  for (const auto& [destination, entry] : entries_) {
-    if (destination.kind == kind) destinations.push_back(destination);
-  }
-  return destinations;
 }
 
 std::span<const Route> RouteScope::get_candidates(Destination destination) const {

@@ -12,6 +12,7 @@
 
 #include <bitset>
 #include <boost/container/flat_map.hpp>
+#include <boost/container/flat_set.hpp>
 #include <memory>
 #include <optional>
 
@@ -116,19 +117,21 @@ class RouteScope {
   void apply_update(NeighborId neighbor, ScopeUpdate update);
   /// The peers' paths to a network are kept, but none is selected before this call.
   void admit_destination(Destination destination);
-  /// Returns whether the route leads through a peer, and every peer has answered a query since it last got
-  /// worse, so that none relies on its earlier cost. Sends the queries as needed.
+  /// Returns whether every peer has answered a query since the route last got worse, so that none relies on
+  /// its earlier cost. Sends the queries as needed.
   bool confirm_route(Destination destination);
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
   /// Returns the positions of the children whose next hop or holder has changed since the last call.
   PositionSet take_changed_children() { return std::exchange(changed_children_, {}); }
+  /// Returns the IDs of the networks to which a peer has advertised a path since the last call.
+  boost::container::flat_set<std::uint64_t> take_advertised_networks() {
+    return std::exchange(advertised_networks_, {});
+  }
 
   [[nodiscard]] const Route* find_route(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
-  /// Includes the destinations that have no selected route.
-  [[nodiscard]] std::vector<Destination> list_destinations(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
   /// Returns the route to the coordinator or, without one, to the voter that all members select. May be null.
@@ -183,7 +186,7 @@ class RouteScope {
   const Route* highest_voter_ = nullptr;
   const Route* coordinator_ = nullptr;
   bool has_quorum_ = false;
-  /// Destinations to select again when their hold time ends.
+  /// Destinations to select again when their queries are due or their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
   NeighborMap<Peer> peers_;
   std::uint32_t last_query_ = 0;
@@ -191,6 +194,7 @@ class RouteScope {
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
   PositionSet changed_children_;
+  boost::container::flat_set<std::uint64_t> advertised_networks_;
   bool is_exporting_ = false;
   bool is_synchronized_ = false;
 };

@@ -44,8 +44,10 @@ class RouteScopeTest : public testing::Test {
 
   /// Returns 0 if there is no route.
   NeighborId get_next_hop_after_hold_time() {
+    context.now += kRouteHoldTime / 2;
+    scope.poll();
     answer_queries();
-    context.now += kRouteHoldTime;
+    context.now += kRouteHoldTime / 2;
     scope.poll();
     const Route* route = scope.find_route(kDestination);
     return route != nullptr ? route->next_hop : 0;
@@ -87,7 +89,6 @@ TEST_F(RouteScopeTest, DrainingOriginWaitsForTheAnswerOfEveryPeer) {
   scope.enable_export();
   scope.set_origin({kDestination, 0, kOrigin}, true);
   advertise_path(0, {});
-  EXPECT_FALSE(scope.confirm_route(kDestination));
   scope.set_origin({kDestination, kDrainPenalty, kOrigin}, true);
   for (const NeighborStatus& peer : peers) {
     EXPECT_FALSE(scope.confirm_route(kDestination));
