@@ -62,12 +62,9 @@ void Kernel::set_interface_globs(Instant now, std::vector<std::string> globs) {
 }
 
 void Kernel::receive_notifications(Instant now) {
-  bool has_message = false;
   const bool is_complete = subscription_.receive_notifications([&](const nlmsghdr& message) {
-    has_message = true;
     if (apply_notification(message)) schedule_reconciliation(now);
   });
-  if (has_message) locator_table_.query_activations();
   interface_table_.commit_addresses();
   if (!is_complete) {
     ++counters_.netlink_overrun_count;
@@ -102,6 +99,9 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
     case RTM_DELROUTE: {
       const auto route = RouteEntry::parse_message(message);
       if (!route) return false;
+      // A lookup could still miss the route, because the kernel sends this just before it is visible.
+      if (message.nlmsg_type == RTM_NEWROUTE && route->type == RTN_LOCAL)
+        locator_table_.record_activation(route->prefix.address);
       if (message.nlmsg_type == RTM_DELROUTE && route->prefix == kStableSpace) return true;
       if (route->protocol == kRouteProtocol || route_table_.has_route(route->prefix)) return true;
       const MeshInterface* interface = interface_table_.find_interface(route->interface_index);

@@ -25,8 +25,8 @@ class KernelLocatorTable {
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
   /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
   [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
-  /// Asks the kernel which new locators it has activated. Call after notifications.
-  void query_activations();
+  /// Call when the kernel has added the local route of `address`.
+  void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
   [[nodiscard]] bool has_active_locator() const;
@@ -34,6 +34,7 @@ class KernelLocatorTable {
  private:
   void install_locator(const Locator& locator);
 
+  void query_activations();
   void remove_pending_locators();
 
   Rtnetlink& rtnetlink_;
