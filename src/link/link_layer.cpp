@@ -192,12 +192,6 @@ void LinkLayer::report_transmit_counter(Instant now, InterfaceIndex index, std::
   }
 }
 
-void LinkLayer::request_discovery(Instant now, InterfaceIndex index) {
-  if (Interface* interface = state_->find_interface(index)) {
-    interface->restart_discovery(now);
-  }
-}
-
 void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
 }

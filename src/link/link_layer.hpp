@@ -51,8 +51,6 @@ class LinkLayer {
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
-  /// Restarts the fast hello schedule, as carrier-up does.
-  void request_discovery(Instant now, InterfaceIndex index);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
   /// step on all nodes: {old, new}, then {new, old}, then {new}.
   void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);

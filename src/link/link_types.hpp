@@ -38,7 +38,7 @@ struct LinkConfig {
   GroupSizes group_sizes = kDefaultGroupSizes;
   /// For the simulator only; equal on all nodes. Multiplies the idle keepalive and steady hello intervals, so
   /// that years of idle time are cheap. Silent cuts and heals of idle links are then detected as much later,
-  /// unless the host calls report_user_traffic (cut) or request_discovery (heal).
+  /// unless the host calls report_user_traffic (cut) or toggles the carrier (heal).
   std::uint32_t idle_interval_scale = 1;
 };
 

@@ -129,7 +129,8 @@ TEST(LivenessScenarioTest, IdleIntervalScaleStretchesOnlyIdleTraffic) {
   EXPECT_EQ(network.get_down_count(), 2);
   network.run_for(1h);
   network.set_loss(0);
-  network.left.link->request_discovery(network.now, kInterface);
+  network.left.link->remove_interface(network.now, kInterface);
+  network.left.link->set_interface(network.now, network.left.interface);
   EXPECT_TRUE(network.wait_for_adjacency(1ms));
 }
 
