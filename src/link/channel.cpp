@@ -12,6 +12,7 @@ constexpr std::size_t kMaxFlightPacketCount = 48;
 constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
+constexpr Duration kStallThreshold = 100ms;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -113,6 +114,7 @@ void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, 
 }
 
 void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const ChannelFields& fields) {
+  detect_stall(now);
   const WindowChange change = acknowledged_.merge({fields.largest_received, ~fields.missing_mask});
   quality_.record_outbound(change);
   const PacketNumber unheard_count = next_number_ - 1 - acknowledged_.largest;
@@ -138,6 +140,9 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       const Duration min_ack_delay = fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
       const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
       quality_.record_round_trip(now, round_trip);
+      if (packet->sent_at >= stall_end_) {
+        quality_.record_congestion_sample(round_trip);
+      }
       capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
       const Duration excluded_delay = received_.contains(fields.number - 1)
@@ -179,10 +184,17 @@ void Channel::update_pacer(Instant now) {
   pacer_.set_capacity(now, std::max<std::int64_t>(capacity / policy_.share_count, 1));
 }
 
+void Channel::detect_stall(Instant now) {
+  if (now - liveness_.get_deadline() > kStallThreshold) {
+    stall_end_ = now;
+  }
+}
+
 void Channel::run_probe_timer(Instant now) {
   if (now < liveness_.get_deadline()) {
     return;
   }
+  detect_stall(now);
   liveness_.record_probe(now);
   is_probe_due_ = true;
   // A full queue may admit only a bare probe.

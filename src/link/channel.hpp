@@ -75,6 +75,7 @@ class Channel {
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
   void repeat_segments();
+  void detect_stall(Instant now);
   void update_pacer(Instant now);
   [[nodiscard]] std::int64_t get_capacity() const;
   [[nodiscard]] bool uses_shared_budget() const {
@@ -97,6 +98,8 @@ class Channel {
   CapacityEstimator capacity_estimator_;
   TrainMeter train_meter_;
   Pacer pacer_;
+  /// When this process last found the probe timer long overdue.
+  Instant stall_end_ = Instant::min();
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;

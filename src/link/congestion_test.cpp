@@ -69,6 +69,20 @@ TEST_P(CongestionTest, DetectsASilentCutOfAnOverloadedLink) {
   EXPECT_TRUE(network.wait_for_failure(40s));
 }
 
+TEST(CongestionScenarioTest, OwnPauseIsNotCongestion) {
+  Network network(1);
+  network.run_busy_for(10s);
+  network.left.send_messages(Priority::kControl, 6, 1000);
+  network.run_for(10us);
+  network.right.send_messages(Priority::kControl, 1, 10);
+  network.left.send_messages(Priority::kControl, 1, 10);
+  network.run_for(10us);
+  network.left.stalled_until = network.now + 300s;
+  network.run_for(1s);
+  network.set_loss(100);
+  EXPECT_TRUE(network.wait_for_failure(299s + 10s));
+}
+
 TEST(CongestionScenarioTest, HoldsBackRetriesUntilTheFirstCopyIsAcknowledged) {
   Network network(1, {.delay = 500ms});
   network.run_for(30s);

@@ -70,10 +70,13 @@ void LinkQuality::record_response_time(Duration sample) {
   }
 }
 
-void LinkQuality::record_round_trip(Instant now, Duration sample) {
+void LinkQuality::record_congestion_sample(Duration sample) {
   congestion_delay_ = std::clamp(std::min(latest_round_trip_, sample) - kUncongestedRoundTrip,
                                  Duration::zero(), kMaxRetransmissionTimeout);
   latest_round_trip_ = sample;
+}
+
+void LinkQuality::record_round_trip(Instant now, Duration sample) {
   current_minimum_ = std::min(current_minimum_, sample);
   ++period_sample_count_;
   const Duration period = now - minimum_period_start_;

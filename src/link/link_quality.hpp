@@ -35,6 +35,8 @@ class LinkQuality {
   void record_response_time(Duration sample);
   /// `sample` is the time on the link alone.
   void record_round_trip(Instant now, Duration sample);
+  /// The same, for a round trip during which this process was not stalled.
+  void record_congestion_sample(Duration sample);
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
   /// Recomputes the cost, at most once in 5 s.
