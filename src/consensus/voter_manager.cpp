@@ -67,15 +67,15 @@ void VoterManager::update_selection(const Membership& group) {
 void VoterManager::add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
                                 std::map<std::size_t, Endpoint>& endpoints) const {
   const auto routes = group.routes.list_routes(DestinationKind::kChild);
+  auto children = list_children_(group.id);
+  const bool has_counts = !children.empty();
   std::vector<Path> request_paths;
   for (const Route* route : routes) {
     if (route->cost >= kFailedGroupCost) continue;
-    std::uint64_t weight = std::max<std::uint64_t>(1, total_weight / routes.size());
-    if (total_weight == 0) {
-      const auto [node_count, request_path] = get_child_(static_cast<Position>(route->destination.id));
-      weight = std::max(weight, kWeightScale * node_count);
-      if (group.level > 1 && !request_path.empty()) request_paths.push_back(request_path);
-    }
+    const auto& [node_count, request_path] = children[static_cast<Position>(route->destination.id)];
+    const std::uint64_t weight =
+        std::max<std::uint64_t>(1, has_counts ? kWeightScale * node_count : total_weight / routes.size());
+    if (group.level > 1 && !request_path.empty()) request_paths.push_back(request_path);
     const Membership* child = route->path.empty() ? groups_.find_group(route->value) : nullptr;
     if (child != nullptr && child->level < group.level) {
       add_children(*child, weight, tree, endpoints);

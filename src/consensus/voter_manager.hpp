@@ -15,14 +15,15 @@ class VoterManager {
     /// The path by which its last request came, or empty. It reaches past the border that the map shows.
     Path request_path;
   };
-  using ChildFunction = std::function<Child(Position)>;
+  /// Returns the children of the group or of one below it, or none if this node has no copy of its table.
+  using ChildFunction = std::function<std::map<Position, Child>(GroupId)>;
 
-  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, ChildFunction get_child)
+  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, ChildFunction list_children)
       : context_(context),
         groups_(groups),
         seat_(seat),
         replica_(seat.get_replica()),
-        get_child_(std::move(get_child)) {}
+        list_children_(std::move(list_children)) {}
 
   /// Requires a committed replica, and may start a round or end this node's leadership.
   /// A hand-over waits for `hand_over_delay`, which grows with the work that it would lose.
@@ -53,7 +54,7 @@ class VoterManager {
   const GroupSet& groups_;
   CommitteeSeat& seat_;
   Replica& replica_;
-  ChildFunction get_child_;
+  ChildFunction list_children_;
   /// The paths to the intended voters; the first is the intended coordinator.
   std::vector<Path> selected_paths_;
   /// Nodes that declined or did not answer, until the time given.

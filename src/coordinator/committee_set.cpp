@@ -100,6 +100,13 @@ bool CommitteeSet::has_seat(GroupId group) const {
   return entry != entries_.end() && entry->second.seat.is_active();
 }
 
+std::vector<Slot> CommitteeSet::list_slots(GroupId group) const {
+  if (!has_seat(group)) return {};
+  return decode_message<SlotTable>(entries_.at(group).seat.get_replica().get_value())
+      .value_or(SlotTable{})
+      .slots;
+}
+
 bool CommitteeSet::has_handed_over() const {
   return std::ranges::all_of(entries_, [&](const auto& item) {
     const auto& [id, entry] = item;

@@ -32,6 +32,7 @@ class CommitteeSet final : public CoordinatorHost {
 
  private:
   void found_group(GroupId id, int level, const SlotTable& table) override;
+  [[nodiscard]] std::vector<Slot> list_slots(GroupId group) const override;
   GroupId found_sibling(int level) override;
   SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
   SlotAllocator* find_allocator(GroupId group) override;

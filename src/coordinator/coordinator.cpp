@@ -26,13 +26,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
                              allocator_.is_confirmed(committed_table_, grant);
                     }),
       repair_timer_(services, {group.id, group.level, table_.holder}, mover_),
-      voter_manager_(context_, services.groups, seat,
-                     [this](Position position) {
-                       const Slot* slot = table_.find_slot(&Slot::position, position);
-                       return slot != nullptr ? VoterManager::Child{slot->counts.reachable,
-                                                                    allocator_.get_request_path(slot->grant)}
-                                              : VoterManager::Child();
-                     }),
+      voter_manager_(context_, services.groups, seat, [this](GroupId id) { return list_children(id); }),
       publisher_(context_, services.groups, group, term_) {
   table_.holder.merge_deadlines(group.view.holder);
 }
@@ -189,6 +183,13 @@ void Coordinator::redirect_requests() {
     }
     return has_parent || context_.has_reached(newcomer.expiry);
   });
+}
+
+std::map<Position, VoterManager::Child> Coordinator::list_children(GroupId id) const {
+  std::map<Position, VoterManager::Child> children;
+  for (const Slot& slot : id == group_.id ? table_.slots : host_.list_slots(id))
+    children[slot.position] = {slot.counts.reachable, allocator_.get_request_path(slot.grant)};
+  return children;
 }
 
 GroupView Coordinator::build_view() const {

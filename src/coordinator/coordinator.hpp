@@ -20,6 +20,8 @@ class CoordinatorHost : public SiblingHost {
  public:
   /// Founds a group with this node as its only voter.
   virtual void found_group(GroupId id, int level, const SlotTable& table) = 0;
+  /// Returns no slots unless this node is a voter of `group`.
+  [[nodiscard]] virtual std::vector<Slot> list_slots(GroupId group) const = 0;
 };
 
 class Coordinator {
@@ -58,6 +60,7 @@ class Coordinator {
   [[nodiscard]] bool needs_round();
   void found_parent();
   void redirect_requests();
+  [[nodiscard]] std::map<Position, VoterManager::Child> list_children(GroupId id) const;
   [[nodiscard]] GroupView build_view() const;
   [[nodiscard]] bool is_sparse() const;
   void poll_holder();
