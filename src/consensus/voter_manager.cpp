@@ -28,9 +28,12 @@ void VoterManager::update_selection(const Membership& group) {
   // A connectivity identity declines every invitation, so an unchanged group asks it less and less often.
   if (exclusion_ended && !selected_paths_.empty())
     exclusion_time_ = std::min(4 * exclusion_time_, kMaxExclusionTime);
-  if (have_routes_changed) {
+  // A departing coordinator that has no successor keeps asking.
+  if (have_routes_changed || selected_paths_.empty()) {
     exclusion_time_ = kMinExclusionTime;
-    for (auto& [node, end] : excluded_nodes_) end = std::min(end, context_.schedule_pass(kMinExclusionTime));
+    for (auto& [node, end] : excluded_nodes_) {
+      if (end > context_.now + kMinExclusionTime) end = context_.schedule_pass(kMinExclusionTime);
+    }
   }
   if (have_routes_changed || exclusion_ended) {
     if (rebalance_time_ == kNever) rebalance_limit_ = context_.now + 2 * kRebalanceDelay;
