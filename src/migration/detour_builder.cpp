@@ -16,11 +16,10 @@ bool has_dependent_peer(const RouteScope& routes, const std::vector<NeighborId>&
 
 }  // namespace
 
-DetourBuilder::DetourBuilder(const Services& services)
-    : context_(services.context), groups_(services.groups), relay_(services.relay) {
-  relay_.set_handler<DetourRequest>([this](const DetourRequest& request, const Path& return_path) {
-    handle_request(request, return_path);
-  });
+DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
+    : context_(services.context), groups_(services.groups), relay_(services.relay), links_(links) {
+  relay_.set_handler<DetourRequest>(
+      [this](const DetourRequest& request, const Path&) { handle_request(request); });
 }
 
 void DetourBuilder::poll() {
@@ -28,14 +27,20 @@ void DetourBuilder::poll() {
   send_notices();
 }
 
-void DetourBuilder::handle_request(const DetourRequest& request, const Path& return_path) {
-  Membership* group = groups_.find_group(request.group);
-  if (group == nullptr || return_path.empty()) return;
-  if (request.path.empty()) {
-    if (return_path.size() > 1 && group->is_ready) send_request(*group, return_path);
+void DetourBuilder::handle_request(const DetourRequest& request) {
+  if (!request.is_returning && !request.remaining_path.empty()) {
+    forward_request(request, {});
     return;
   }
-  if (request.path.size() > 1) send_request(*group, request.path);
+  Membership* group = groups_.find_group(request.group);
+  if (group == nullptr) return;
+  const RelayOptions attachment{.attach_group = group->id,
+                                .attach_level = static_cast<std::uint8_t>(group->level)};
+  if (!request.is_returning) {
+    if (group->is_ready) forward_request({group->id, request.return_path, true}, attachment);
+    return;
+  }
+  forward_request(request, attachment);
   // The relay has attached this node. If it is ready already, it was a member before.
   if (group->is_ready) return;
   group->transit_penalty = kDetourPenalty;
@@ -59,7 +64,7 @@ void DetourBuilder::send_requests() {
             ? scheduled->second
             : context_.now + context_.random.add_jitter(std::ssize(route->path) * kDetourHopDelay);
     if (!context_.has_reached(request_time)) continue;
-    relay_.send_message(route->path, DetourRequest{id});
+    forward_request({id, route->path}, {});
     request_time = context_.schedule_pass(kRetryInterval);
   }
   request_times_ = std::move(request_times);
@@ -78,9 +83,19 @@ const Route* DetourBuilder::find_outside_route(const Membership& group) const {
   return is_usable && !group.routes.get_peers().contains(route->next_hop) ? route : nullptr;
 }
 
-void DetourBuilder::send_request(const Membership& group, const Path& path) {
-  relay_.send_message({path.front()}, DetourRequest{group.id, {path.begin() + 1, path.end()}},
-                      {.attach_group = group.id, .attach_level = static_cast<std::uint8_t>(group.level)});
+void DetourBuilder::forward_request(DetourRequest request, const RelayOptions& options) {
+  if (request.remaining_path.empty()) return;
+  const Incarnation next_hop = request.remaining_path.front();
+  request.remaining_path.erase(request.remaining_path.begin());
+  if (!request.is_returning) {
+    const auto& peers = groups_.get_global_routes().get_peers();
+    const auto peer =
+        std::ranges::find(peers, next_hop, [](const auto& entry) { return entry.second.incarnation; });
+    if (peer == peers.end()) return;
+    request.round_trip_time += links_.get_neighbor(peer->first).round_trip_time;
+    request.return_path.insert(request.return_path.begin(), context_.self);
+  }
+  if (request.round_trip_time <= kMaxDetourRoundTrip) relay_.send_message({next_hop}, request, options);
 }
 
 void DetourBuilder::send_notices() {

@@ -12,19 +12,26 @@
 
 namespace vento {
 
-/// Travels from a failed part to a member of another, and then back hop by hop, attaching each node to
-/// `group`. In that direction, a node has the routes of the working part before it attracts that part's
-/// traffic.
+/// Travels hop by hop from a failed part to a member of another, and attaches each node to `group` on the way
+/// back. In that direction, a node has the routes of the working part before it attracts that part's traffic.
 struct DetourRequest {
   static constexpr MessageType kType = MessageType::kDetourRequest;
 
   GroupId group = 0;
-  /// On the way back, from the receiver to the failed part; otherwise empty.
-  Path path;
+  /// From the receiver to the end at which the request turns back or stops.
+  Path remaining_path;
+  bool is_returning = false;
+  /// On the way out, the path from the receiver to the failed part, and the sum of its links' round-trip
+  /// times.
+  Path return_path;
+  Duration round_trip_time{};
 
-  [[nodiscard]] bool is_valid() const { return path.size() <= kMaxDetourLength; }
+  [[nodiscard]] bool is_valid() const {
+    return remaining_path.size() + return_path.size() <= kMaxDetourLength &&
+           round_trip_time <= kMaxDetourRoundTrip;
+  }
   [[nodiscard]] std::uint64_t get_subject() const { return group; }
-  VENTO_FIELDS(group, path)
+  VENTO_FIELDS(group, remaining_path, is_returning, return_path, round_trip_time)
 };
 
 /// Tells the coordinator of `group` that the sender is on a detour.
@@ -47,7 +54,7 @@ struct DetourNotice {
 
 class DetourBuilder {
  public:
-  explicit DetourBuilder(const Services& services);
+  DetourBuilder(const Services& services, const LinkLayer& links);
   void poll();
 
  private:
@@ -61,16 +68,17 @@ class DetourBuilder {
     Instant next_notice{};
   };
 
-  void handle_request(const DetourRequest& request, const Path& return_path);
+  void handle_request(const DetourRequest& request);
   void send_requests();
   void send_notices();
-  void send_request(const Membership& group, const Path& path);
+  void forward_request(DetourRequest request, const RelayOptions& options);
   /// Returns the route to another part of the failed `group` if it leaves the group at this node, or null.
   [[nodiscard]] const Route* find_outside_route(const Membership& group) const;
 
   Context& context_;
   GroupSet& groups_;
   Relay& relay_;
+  const LinkLayer& links_;
   /// When to send the next request, for each group that has an outside route.
   std::map<GroupId, Instant> request_times_;
   std::map<GroupId, Detour> detours_;

@@ -144,7 +144,7 @@ class Node::Components final : public LinkListener {
   // The host removes locators from the kernel before it sends the packets of the same poll.
   LeaseKeeper lease_keeper{services, holder, [](GrantId) { return true; }};
   RepairTimer repair_timer{services, holder, mover};
-  DetourBuilder detour_builder{services};
+  DetourBuilder detour_builder{services, links};
   BorderWatch border_watch{services, links, mover};
   Retirement retirement{services, [this](GroupId group) { return committees.has_seat(group); }};
   std::optional<RestartHint> stored_hint;

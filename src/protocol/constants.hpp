@@ -144,6 +144,8 @@ inline constexpr Duration kLostNodeLifetime = 20s;
 
 // Detours.
 inline constexpr std::size_t kMaxDetourLength = 32;
+/// Over a slower path, the routes and moves of a detour would delay the renewal of leases.
+inline constexpr Duration kMaxDetourRoundTrip = 200ms;
 /// A border node of a failed part waits this long for each node of its detour before it builds it.
 inline constexpr Duration kDetourHopDelay = 10ms;
 /// Keeps the routes inside a part off a detour, where the coordinator would take them for another part.
