@@ -69,8 +69,7 @@ void GroupSet::attach_new_roots(const NodeSummary& neighbor) {
     const NetworkId network_id = get_root_network(group);
     if (network_id == 0) continue;
     for (const MembershipSummary& other : neighbor.memberships) {
-      if (other.level > group.level && !other.is_failed &&
-          other.id == derive_group_id(network_id, other.level))
+      if (other.level > group.level && other.id == derive_group_id(network_id, other.level))
         attach_group(other.id, other.level);
     }
   }

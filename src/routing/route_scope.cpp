@@ -95,6 +95,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   if (peer == peers_.end()) return;
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
+  if (update.is_complete && !update.answers_queries) peer->second.answered_query = UINT32_MAX;
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
@@ -158,19 +159,20 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
   // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
-  if (selected == nullptr && entry.best && previous_hop == 0) entry.feasible_cost = kMaxCost;
+  if (selected == nullptr && entry.best && previous_hop == 0)
+    entry.feasible_cost = entry.lowest_cost = kMaxCost;
   std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
   std::uint32_t infeasible_cost = kMaxCost;
   for (const Route& candidate : entry.candidates) {
     if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     const Peer& peer = peers_.at(candidate.next_hop);
     const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
-    const bool is_queried =
-        peer.answered_query < entry.query && entry.query <= peer.due_query && context_.now >= entry.hold_end;
+    // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
+    const bool needs_answer = peer.answered_query < entry.query && candidate.cost >= entry.lowest_cost;
     const bool is_current = candidate.next_hop == previous_hop;
     const bool has_new_holder =
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
-    if (!is_current && !has_new_holder && (candidate.cost >= entry.feasible_cost || is_queried) &&
+    if (!is_current && !has_new_holder && (candidate.cost >= entry.feasible_cost || needs_answer) &&
         candidate.path.size() > 1) {
       infeasible_cost = std::min(infeasible_cost, cost);
     } else if (is_current ? cost <= selected_cost
@@ -194,6 +196,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   }
   if (selected != nullptr) {
     entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
+    entry.lowest_cost = std::min(entry.lowest_cost, selected_cost);
     entry.feasible_value = selected->value;
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
@@ -286,7 +289,7 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   }
   if (peer.dirty.empty()) {
     peer.dirty.shrink_to_fit();
-    update.is_complete = !std::exchange(peer.is_complete, true);
+    update.is_complete = update.answers_queries = !std::exchange(peer.is_complete, true);
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
   }
@@ -301,8 +304,7 @@ void RouteScope::poll() {
   }
   for (const Destination destination : expired) {
     Entry& entry = add_entry(destination);
-    if (std::exchange(held_[destination], entry.hold_end) < entry.hold_end)
-      query_peers(entry, entry.best ? entry.best->cost : kMaxCost);
+    held_[destination] = entry.hold_end;
     select_route(destination, entry);
     if (!context_.has_reached(entry.hold_end)) continue;
     held_.erase(destination);

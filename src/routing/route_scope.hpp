@@ -70,8 +70,10 @@ struct ScopeUpdate {
   /// Asks the receiver to send this number as `answer`, after all its pending routes. 0 is no query.
   std::uint32_t query = 0;
   std::uint32_t answer = 0;
+  /// Set together with `is_complete`, except by version 0.1.0.
+  bool answers_queries = false;
 
-  VENTO_FIELDS(handle, routes, is_complete, query, answer)
+  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries)
 };
 
 template <typename Value>
@@ -157,6 +159,8 @@ class RouteScope {
     /// The lowest own cost since the last hold time ended, and the `value` of that route.
     std::uint32_t feasible_cost = kMaxCost;
     std::uint64_t feasible_value = 0;
+    /// The lowest own cost so far. A path that is cheaper than this cannot lead back through this node.
+    std::uint32_t lowest_cost = kMaxCost;
     Instant hold_end{};
     /// The number of the queries that follow the latest worsening.
     std::uint32_t query = 0;

@@ -19,7 +19,7 @@ class RouteScopeTest : public testing::Test {
     peers = network.left.link->get_neighbors();
     for (const NeighborStatus& peer : peers) {
       scope.set_peer(peer.id, 1);
-      scope.apply_update(peer.id, {.is_complete = true});
+      scope.apply_update(peer.id, {.is_complete = true, .answers_queries = true});
     }
   }
 
@@ -75,6 +75,26 @@ TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
   scope.poll();
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   answer_queries();
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
+}
+
+TEST_F(RouteScopeTest, SecondWorseningDoesNotMakeAnUnconfirmedPathFeasible) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {1, 2, kOrigin});
+  advertise_path(0, {3, 4, kOrigin});
+  ASSERT_EQ(get_next_hop_after_hold_time(), peers[0].id);
+  withdraw_path(0);
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+TEST_F(RouteScopeTest, DoesNotWaitForAPeerThatCannotAnswer) {
+  scope.apply_update(peers[1].id, {.is_complete = true});
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {kOrigin + 1, kOrigin});
+  withdraw_path(0);
+  context.now += kRouteHoldTime;
+  scope.poll();
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
