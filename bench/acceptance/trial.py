@@ -80,6 +80,9 @@ class Trial:
             self.violations += [
                 f"{name} at {violation['t']} s: {violation['message']}" for violation in verdict["violations"]
             ]
+        if failure := report.get("failure"):
+            self.violations.insert(0, f"the run failed: {failure}")
+            self.add_measurement("run_failure_count", 1, "= 0")
         violation_count = sum(verdict["violation_count"] for verdict in verdicts.values())
         self.add_measurement("violation_count", violation_count, "= 0")
         if self.runner == "lab":
