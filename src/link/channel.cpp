@@ -13,6 +13,8 @@ constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
+/// Limits the directory while user traffic shares a queue with it.
+constexpr std::int64_t kDirectoryBytesPerCongestionDelay = 300;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -269,6 +271,11 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   }
   const std::size_t size = initial_free_size - batch.free_size;
   credits_.spend_credit(priority, size);
+  if (priority == Priority::kDirectory && now < policy_.probing.busy_until) {
+    directory_release_time_ = std::max(now, directory_release_time_) + quality_.get_congestion_delay() *
+                                                                           static_cast<std::int64_t>(size) /
+                                                                           kDirectoryBytesPerCongestionDelay;
+  }
   for (const Priority other : kPriorities) {
     if (other > priority && get_data_time(other) <= now) {
       credits_.add_credit(other, size);
@@ -329,7 +336,7 @@ void Channel::repeat_segments() {
 Instant Channel::get_data_time(Priority priority) const {
   const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
   if (sender.has_sendable_segment()) {
-    return Instant::min();
+    return priority == Priority::kDirectory ? directory_release_time_ : Instant::min();
   }
   return priority == Priority::kRouting && sender.is_drained() ? produce_at_ : kNever;
 }

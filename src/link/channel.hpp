@@ -100,6 +100,7 @@ class Channel {
   Pacer pacer_;
   /// When this process last found the probe timer long overdue.
   Instant stall_end_ = Instant::min();
+  Instant directory_release_time_ = Instant::min();
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;
