@@ -17,8 +17,8 @@ named, the alternatives were rejected by reasoning and not measured.
 | Rules send transit traffic to the learned default route | Only a high metric | A gateway with a dead upstream keeps its own default route and would drop the traffic that passes it on the way to the next gateway. `test_daemon_gateways.py` has this topology |
 
 **An address without duplicate address detection is still asynchronous.** The kernel adds its local route from a work queue.
-An interface therefore becomes usable on the kernel's notification and not on the netlink reply, and a move waits, for at most
-1 s, until a route lookup says that the new locator is local. That queue is shared by the whole host: when 1,000 daemons with
+An interface therefore becomes usable on the kernel's notification and not on the netlink reply, and a move waits for the
+notification of its locator's local route. That queue is shared by the whole host: when 1,000 daemons with
 2,640 interfaces started within 0.57 s on a busy host, half of the interfaces were usable after 0.85 s and the last after 1.20 s.
 
 **A failed locator removal silences the node.** Holding back only the packets of the same poll is not enough, because the link
