@@ -1,6 +1,7 @@
 #include "check/convergence_check.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace vento {
 namespace {
@@ -76,11 +77,38 @@ void ConvergenceCheck::add_probe(const ProbeEntry& probe) {
   if (probe.answered) {
     verdicts.route_convergence.add_checks();
   } else if (clock.get_stable_duration() > kConvergenceLimit) {
-    verdicts.route_convergence.add_violation(
-        clock.now, {probe.source, probe.target},
-        fmt::format("node {} did not answer a probe from node {}{}", mesh.get_id(probe.target),
-                    mesh.get_id(probe.source),
-                    uses_probes_only_ ? "" : "; " + mesh.describe_walks(probe.source, probe.target)));
+    const std::string message = fmt::format(
+        "node {} did not answer a probe from node {}{}", mesh.get_id(probe.target), mesh.get_id(probe.source),
+        uses_probes_only_ ? "" : "; " + mesh.describe_walks(probe.source, probe.target));
+    unanswered_probes_.push_back(
+        {clock.now, {{probe.source, probe.target}, message}, walk_round_trip(probe)});
+  }
+}
+
+std::vector<DirectedLink> ConvergenceCheck::walk_round_trip(const ProbeEntry& probe) const {
+  std::vector<DirectedLink> hops;
+  for (const auto& [source, target] :
+       {std::pair(probe.source, probe.target), std::pair(probe.target, probe.source)}) {
+    const auto locator = context_.mesh.get_kernel(target).get_preferred_locator();
+    if (!locator) return {};
+    const Walk walk = context_.mesh.walk_routes(source, *locator);
+    if (walk.outcome != WalkOutcome::kDelivered || walk.last_node != target) return {};
+    hops.insert(hops.end(), walk.hops.begin(), walk.hops.end());
+  }
+  return hops;
+}
+
+void ConvergenceCheck::report_probes_before(Duration time) {
+  const Duration change_time = context_.clock.last_change;
+  if (std::exchange(last_inspected_change_, change_time) != change_time) {
+    const auto is_broken = [&](DirectedLink hop) { return !context_.mesh.find_receiver(hop); };
+    std::erase_if(unanswered_probes_,
+                  [&](const UnansweredProbe& probe) { return std::ranges::any_of(probe.hops, is_broken); });
+  }
+  for (; !unanswered_probes_.empty() && unanswered_probes_.front().time < time;
+       unanswered_probes_.pop_front()) {
+    const UnansweredProbe& probe = unanswered_probes_.front();
+    context_.verdicts.route_convergence.add_violation(probe.time, probe.finding.nodes, probe.finding.message);
   }
 }
 
@@ -99,6 +127,7 @@ void ConvergenceCheck::finish_step() {
 }
 
 void ConvergenceCheck::check_deadlines() {
+  report_probes_before(context_.clock.now - kMaxFlightTime);
   if (uses_probes_only_ || reachable_.get_start()) return;
   const RunClock& clock = context_.clock;
   const Duration violation_time = std::max(clock.last_change + kConvergenceLimit, reachable_.get_end());
@@ -209,6 +238,7 @@ void ConvergenceCheck::check_end_conditions() {
 }
 
 void ConvergenceCheck::finish_run(Report& report) {
+  report_probes_before(Duration::max());
   const Progress progress = get_progress();
   report["node_count"] = progress.running_count;
   report["unaddressed_count"] = progress.unaddressed_count;

@@ -4,6 +4,8 @@
 // of a move, so they are checked once, at the end of the run.
 #pragma once
 
+#include <deque>
+
 #include "check/check_context.hpp"
 #include "check/reachability.hpp"
 
@@ -61,6 +63,16 @@ class ConvergenceCheck {
     std::string message;
   };
 
+  struct UnansweredProbe {
+    Duration time{};
+    Finding finding;
+    /// Of the round trip. Empty unless the routes deliver both directions.
+    std::vector<DirectedLink> hops;
+  };
+
+  [[nodiscard]] std::vector<DirectedLink> walk_round_trip(const ProbeEntry& probe) const;
+  /// Reports the probes sent before `time`, except those whose path a fault broke while they were in flight.
+  void report_probes_before(Duration time);
   void add_to_counts(const NodeState& state);
   void remove_from_counts(const NodeState& state);
   bool is_reachable();
@@ -83,6 +95,8 @@ class ConvergenceCheck {
   std::map<PartLabel, std::size_t> component_sizes_;
   Duration last_locator_change_{};
 
+  std::deque<UnansweredProbe> unanswered_probes_;
+  Duration last_inspected_change_{};
   bool uses_probes_only_ = false;
   std::size_t consecutive_answer_count_ = 0;
 

@@ -80,6 +80,18 @@ TEST_F(ConvergenceTest, UnansweredProbeFailsOnlyInAStableMesh) {
   expect_violation(get_promise("route_convergence"), "node 5 did not answer");
 }
 
+TEST_F(ConvergenceTest, FaultExplainsOnlyProbesInFlightOnItsLink) {
+  add_entry(37s, ProbeEntry{1, 5, false});
+  add_entry(39990ms, ProbeEntry{0, 5, false});
+  add_entry(39990ms, ProbeEntry{0, 2, false});
+  apply_to_link(40s, OperationKind::kLinkCut, 2);
+  finish_run(50s);
+  const Report& violations = get_promise("route_convergence")["violations"];
+  ASSERT_EQ(violations.size(), 2);
+  EXPECT_EQ(violations[0]["nodes"], Report({1, 5}));
+  EXPECT_EQ(violations[1]["nodes"], Report({0, 2}));
+}
+
 TEST_F(ConvergenceTest, DaemonWithoutRoutesIsJudgedByProbes) {
   add_entry(3s, RunEntry{.daemon = "yggdrasil"});
   apply_to_link(10s, OperationKind::kLinkUp, 5);

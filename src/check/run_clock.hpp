@@ -12,6 +12,8 @@ inline constexpr Duration kSplitRepairLimit = 60s;
 inline constexpr Duration kEndConditionLimit = 120s;
 /// Route updates that a fault caused may be in flight for this long, so a working path can still break.
 inline constexpr Duration kRecoveryInterval = 2s;
+/// A fault can hit a packet or its answer for this long after it was sent.
+inline constexpr Duration kMaxFlightTime = 2s;
 /// The time of something that has not happened, chosen so that differences do not overflow.
 inline constexpr Duration kDistantPast = Duration::min() / 2;
 

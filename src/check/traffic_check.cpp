@@ -6,7 +6,6 @@ namespace vento {
 namespace {
 
 constexpr double kLossLimitPercent = 1;
-constexpr Duration kMaxFlightTime = 2s;
 /// The migration window closes this long after the last change of a locator or identity.
 constexpr Duration kMigrationWindowTail = 1s;
 
