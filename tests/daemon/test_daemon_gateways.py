@@ -24,19 +24,22 @@ def add_upstream(network, gateway):
     return upstream
 
 
-def get_hop_count(client):
-    """Returns the number of routers that a reply of the server passes, or None."""
+def identify_upstream(client):
+    """Returns "near" or "far", by the hop limit of the server's reply, or None without a reply."""
     output = client.run_command(f"ping -n -c 1 -W 0.2 {SERVER}", check=False).stdout
-    return 64 - int(output.split("ttl=")[1].split()[0]) if "ttl=" in output else None
+    if "ttl=" not in output:
+        return None
+    return "far" if int(output.split("ttl=")[1].split()[0]) > 64 else "near"
 
 
 @pytest.fixture
 def near_upstream(network, chain):
     upstreams = [add_upstream(network, gateway) for gateway in chain[1:]]
+    upstreams[1].run_command(f"sysctl net.ipv6.conf.wan-{chain[2].name}.hop_limit=128")
     for gateway in chain[1:]:
         assert gateway.reload_daemon(GATEWAY_CONFIG) is None
         wait_until(lambda: gateway.get_report("status")["announcements"][0]["state"] == "announced")
-    wait_until(lambda: get_hop_count(chain[0]) == 1)
+    wait_until(lambda: identify_upstream(chain[0]) == "near")
     return upstreams[0]
 
 
@@ -47,12 +50,12 @@ def test_failover_through_a_gateway_that_keeps_its_own_default_route(chain, near
         near_upstream.add_firewall_rule("input", "drop")
     else:
         near_upstream.run_command(f"ip link set wan-{near.name} down")
-    wait_until(lambda: get_hop_count(client) == 2)
+    wait_until(lambda: identify_upstream(client) == "far")
     assert near.get_report("status")["announcements"] == [{"prefix": "::/0", "state": state}]
     assert near.query_ip(f"route get {SERVER}")[0]["dev"] == f"wan-{near_upstream.name}"
     if state == "no_reply":
         near_upstream.run_command("nft flush ruleset")
-        wait_until(lambda: get_hop_count(client) == 1)
+        wait_until(lambda: identify_upstream(client) == "near")
 
 
 def test_default_route_captures_no_mesh_address(chain, near_upstream):
@@ -66,6 +69,15 @@ def test_fixed_prefix_replaces_the_default_route(chain, near_upstream):
     client, near, far = chain
     far.reload_daemon()
     near.reload_daemon('announce = "2001:db8::/48"')
-    wait_until(lambda: not client.query_ip("route show default") and get_hop_count(client) == 1)
+    wait_until(lambda: not client.query_ip("route show default") and identify_upstream(client) == "near")
     assert "118" not in client.run_command("ip -6 rule").stdout
     assert client.query_ip("route show table 118") == []
+
+
+def test_replies_reach_a_lan_host_before_and_after_a_failover(network, chain, near_upstream):
+    lan_host = network.add_host()
+    network.add_link(chain[0], lan_host, "lan")
+    assert chain[0].reload_daemon(f'lan-interface = "lan-{lan_host.name}"') is None
+    wait_until(lambda: identify_upstream(lan_host) == "near")
+    near_upstream.add_firewall_rule("input", "drop")
+    wait_until(lambda: identify_upstream(lan_host) == "far")
