@@ -22,6 +22,7 @@ Figures are simulated unless they say otherwise. *Small* is `--nodes 200`. Runs 
 | A node is refused only after a second attempt | About 80 nodes of `exhaustion` were refused while divisions were still freeing slots | Not measured alone |
 | A group publishes at once that it is full, at every level | Above level 1, searches chased slots that had been taken up to 1 s earlier | `nearly-full-surge`, mean of eight seeds: 1,437 conflicts to 70, and 914 packets per node to 506 |
 | A reservation returns the route to the outgoing group | The member that the survey had found could leave that group, and then drops the order | One or two of these eight runs were unsettled after 6 s, in the two that we read because a reserved group never started to move. The slowest now takes 2.7 s |
+| A division repeats its orders to groups after 1 s | A group never acted on its order, and the oldest newcomer waited for that slot | `half-full-at-hubs`, the seed that showed it: 5.5 s to 1.3 s |
 | Timeouts double while they expire | Behind a link with 3.5 s of queueing, each sibling closed before its first child arrived, for 400 s | That scenario passed with 24 of 24 seeds, the slowest settling in 45 s |
 
 ## Bypassing children

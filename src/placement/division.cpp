@@ -38,9 +38,14 @@ void Division::order_moves(const std::vector<DivisionItem>& movers, SlotAllocato
   if (movers.empty()) return;
   const Instant expiry = context_.schedule_pass(request.reservation_time);
   for (const DivisionItem& mover : movers) {
-    allocator.add_reservation({.outgoing = mover.holder, .expiry = expiry});
-    send_order(relay_, mover.path, level_ - 1,
-               {MoveReason::kDivision, mover.holder, id_.origin, last_reply_.sibling, founder_path_});
+    const MoveOrder order{MoveReason::kDivision, mover.holder, id_.origin, last_reply_.sibling,
+                          founder_path_};
+    send_order(relay_, mover.path, level_ - 1, order);
+    // A group loses an order if its coordinator changes.
+    allocator.add_reservation({.outgoing = mover.holder,
+                               .expiry = expiry,
+                               .order = level_ > 1 ? std::optional(order) : std::nullopt,
+                               .repeat_time = context_.now + kMaxRetryInterval / 2});
   }
   context_.log_event("division", fmt::format("{} children of level {} group {:016x} move to {:016x}",
                                              movers.size(), level_, id_.origin, last_reply_.sibling));

@@ -230,6 +230,13 @@ void SlotAllocator::poll() {
     if (is_granted) grant_slot(newcomer);
     return is_granted;
   });
+  for (Reservation& reservation : reservations_) {
+    if (!reservation.order || !context_.has_reached(reservation.repeat_time)) continue;
+    reservation.repeat_time = context_.schedule_pass(kMaxRetryInterval);
+    const Slot* slot = table_.find_slot(&Slot::holder, reservation.outgoing);
+    if (const Route* route = slot != nullptr ? find_holder_route(group_, *slot) : nullptr)
+      send_order(relay_, route->path, group_.level - 1, *reservation.order);
+  }
 }
 
 void SlotAllocator::record_timeout() {

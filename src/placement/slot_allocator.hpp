@@ -25,6 +25,9 @@ struct Reservation {
   SearchId search;
   /// In the newcomer's step of a migration path, the number of its moves.
   std::size_t path_length = 0;
+  /// If set, is sent to `outgoing` again at `repeat_time`.
+  std::optional<MoveOrder> order;
+  Instant repeat_time = kNever;
 };
 
 struct DeferredReply {

@@ -185,6 +185,20 @@ TEST_F(SlotAllocatorTest, DoesNotReserveAnUnreachableChild) {
   EXPECT_EQ(allocator->count_reservations(), 0U);
 }
 
+TEST_F(SlotAllocatorTest, RepeatsAnOrderUntilTheChildHasLeft) {
+  int order_count = 0;
+  relay.set_handler<MoveOrder>([&](const MoveOrder&, const Path&) { ++order_count; });
+  send_request(kJoin, 1);
+  group.routes.set_origin({{DestinationKind::kChild, 0}, 0, 1}, true);
+  allocator->add_reservation(
+      {.outgoing = 1, .expiry = kNever, .order = MoveOrder{}, .repeat_time = context.now});
+  advance_time(1ms);
+  send_request(kRelease, 1);
+  advance_time(kMaxRetryInterval);
+  relay.poll();
+  EXPECT_EQ(order_count, 1);
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);
