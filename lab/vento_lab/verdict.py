@@ -16,7 +16,6 @@ from .scenario import Scenario, load_scenario
 
 # A host that dies has not yet logged the packets that it received in this last interval.
 _UNLOGGED_INTERVAL_S = 0.5
-_MAX_LAB_DELAY_S = 1
 
 
 @dataclass
@@ -98,15 +97,14 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
 
 
 def describe_overload(report: Mapping[str, Any]) -> str | None:
-    """Returns the evidence, if any, that the host and not the daemons may have caused the violations."""
-    limits = {"uncertainty_s": _MAX_LAB_DELAY_S}
-    # No delay of packets justifies a duplicate address.
-    if report["promises"]["unique_addresses"]["held"]:
-        limits.update(relay_backlog_max_s=_MAX_LAB_DELAY_S, late_probe_answers=0)
-    values = {**report, **report.get("counters", {})}
-    return next(
-        (f"{name} is {values[name]:g}" for name in limits if values.get(name, 0) > limits[name]), None
-    )
+    """Returns the evidence if late probe answers account for every violation."""
+    verdicts = [*report["promises"].values(), report["end_conditions"]]
+    violation_count = sum(verdict["violation_count"] for verdict in verdicts)
+    unanswered_count = report["mover_probe_failure_count"] + report["sampled_probe_failure_count"]
+    late_count = report.get("counters", {}).get("late_probe_answers", 0)
+    if violation_count > min(unanswered_count, late_count):
+        return None
+    return f"all {violation_count} violations are probe timeouts, and {late_count} answers came late"
 
 
 def mark_report_failed(report_path: Path, failure_class: str, message: str) -> None:

@@ -108,6 +108,7 @@ void ConvergenceCheck::report_probes_before(Duration time) {
   for (; !unanswered_probes_.empty() && unanswered_probes_.front().time < time;
        unanswered_probes_.pop_front()) {
     const UnansweredProbe& probe = unanswered_probes_.front();
+    ++probe_failure_count_;
     context_.verdicts.route_convergence.add_violation(probe.time, probe.finding.nodes, probe.finding.message);
   }
 }
@@ -248,6 +249,7 @@ void ConvergenceCheck::finish_run(Report& report) {
   report["reachable_s"] = format_interval(context_.clock.last_change, reachable_.get_start());
   report["settled_s"] = format_interval(context_.clock.last_change, settled_.get_start());
   report["unsettled_reason"] = settled_.get_start() ? Report() : Report(describe_unsettled_state());
+  report["sampled_probe_failure_count"] = probe_failure_count_;
   check_end_conditions();
   check_remaining_locators();
 }

@@ -96,6 +96,7 @@ class ConvergenceCheck {
   Duration last_locator_change_{};
 
   std::deque<UnansweredProbe> unanswered_probes_;
+  std::size_t probe_failure_count_ = 0;
   Duration last_inspected_change_{};
   bool uses_probes_only_ = false;
   std::size_t consecutive_answer_count_ = 0;

@@ -31,7 +31,9 @@ constexpr std::array kPrintedFields{"node_count",
                                     "rss_max_kib",
                                     "host_cpu_peak_percent",
                                     "clock_uncertainty_s",
-                                    "tunnel_delay_max_s"};
+                                    "tunnel_delay_max_s",
+                                    "relay_backlog_max_s",
+                                    "rtnl_wait_max_s"};
 
 std::string format_verdict(const std::string& name, const Report& verdict) {
   std::string text =

@@ -5,14 +5,15 @@ from vento_lab.verdict import describe_overload
 
 
 @pytest.mark.parametrize(
-    "is_unique, fields, expected",
-    [
-        (True, {"uncertainty_s": 0.5, "relay_backlog_max_s": 0.5, "counters": {"no_route_drops": 9}}, None),
-        (True, {"counters": {"late_probe_answers": 3}}, "late_probe_answers is 3"),
-        (True, {"relay_backlog_max_s": 1.5}, "relay_backlog_max_s is 1.5"),
-        (False, {"relay_backlog_max_s": 1.5, "counters": {"late_probe_answers": 3}}, None),
-        (False, {"uncertainty_s": 8}, "uncertainty_s is 8"),
-    ],
+    "late_count, other_count, is_overload", [(3, 0, True), (2, 0, False), (100, 1, False)]
 )
-def test_overload_evidence(is_unique, fields, expected):
-    assert describe_overload({"promises": {"unique_addresses": {"held": is_unique}}, **fields}) == expected
+def test_late_answers_must_explain_every_violation(late_count, other_count, is_overload):
+    counts = {"traffic_continuity": 2, "route_convergence": 1, "group_connectivity": other_count}
+    report = {
+        "promises": {name: {"violation_count": count} for name, count in counts.items()},
+        "end_conditions": {"violation_count": 0},
+        "mover_probe_failure_count": 2,
+        "sampled_probe_failure_count": 1,
+        "counters": {"late_probe_answers": late_count},
+    }
+    assert bool(describe_overload(report)) == is_overload
