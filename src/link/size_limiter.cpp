@@ -7,15 +7,16 @@ namespace {
 
 /// Consecutive losses of large packets on a congested link that start the limit.
 constexpr std::uint32_t kMinLargeLossCount = 3;
-/// Above this congestion delay one loss suffices, since each further one takes a round trip to show.
-constexpr Duration kSevereCongestionDelay = 3s;
+/// Above both values one loss suffices, since each further one takes a round trip to show.
+constexpr Duration kSevereCongestionDelay = 1s;
+constexpr float kSevereRoundTripLoss = 0.5F;
 /// The limit lasts for this multiple of the congestion delay.
 constexpr int kLimitDurationFactor = 8;
 /// If small packets are lost this often, the queue is still overloaded and the limit is extended.
 constexpr float kOverloadLossRatio = 0.25F;
 constexpr float kSmallLossGain = 1.0F / 8;
 /// Copies reduce the probability that a segment needs another round trip to this value.
-constexpr float kResidualLossRatio = 0.02F;
+constexpr float kResidualLossRatio = 0.1F;
 constexpr std::size_t kMaxCopyCount = 8;
 constexpr Duration kMinSmallPacketInterval = 36ms;
 constexpr PacketNumber kJitterRangeMilliseconds = 29;
@@ -28,8 +29,9 @@ void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
   } else {
     small_loss_ratio_ += ((has_arrived ? 0.0F : 1.0F) - small_loss_ratio_) * kSmallLossGain;
   }
-  const std::uint32_t min_loss_count =
-      quality_.get_congestion_delay() > kSevereCongestionDelay ? 1 : kMinLargeLossCount;
+  const bool is_severe = quality_.get_congestion_delay() > kSevereCongestionDelay &&
+                         quality_.get_round_trip_loss() > kSevereRoundTripLoss;
+  const std::uint32_t min_loss_count = is_severe ? 1 : kMinLargeLossCount;
   if (is_large ? large_loss_count_ >= min_loss_count
                : is_limited(now) && small_loss_ratio_ >= kOverloadLossRatio) {
     limited_until_ = now + kLimitDurationFactor * quality_.get_congestion_delay();
