@@ -82,6 +82,14 @@ NetworkId GroupSet::get_root_network(const Membership& group) const {
   return parent == nullptr || !parent->has_view() ? active->network_id : 0;
 }
 
+const Membership* GroupSet::find_new_root(const Binding& binding, int holder_level) const {
+  if (!binding.is_root() || binding.is_sealed) return nullptr;
+  for (int level = holder_level + 1; level <= kTopLevel; ++level) {
+    if (const Membership* root = find_group(derive_group_id(binding.network_id, level))) return root;
+  }
+  return nullptr;
+}
+
 void GroupSet::imply_new_roots(const Membership& group) {
   const NetworkId network_id = get_root_network(group);
   for (int level = group.level + 1; network_id != 0 && level <= kTopLevel; ++level) {
@@ -212,7 +220,8 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
 void GroupSet::update_readiness(Membership& group) {
   if (group.is_ready || !group.routes.is_synchronized()) return;
   // With only the routes of a failed part, the node would attract and drop the traffic of a working one.
-  if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context_, kFailureDelay)) {
+  if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context_, kFailureDelay) &&
+      !has_only_failed_parts(group)) {
     for (const auto& [neighbor, peer] : group.routes.get_peers()) {
       if (!peer.is_synchronized && !summaries_.at(neighbor).find_membership(group.id)->is_failed) return;
     }
@@ -225,6 +234,15 @@ void GroupSet::update_readiness(Membership& group) {
   }
   group.is_ready = true;
   group.routes.enable_export();
+}
+
+bool GroupSet::has_only_failed_parts(const Membership& group) const {
+  const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+  const Membership* parent = active != nullptr ? find_parent(*active, group.level) : nullptr;
+  const Route* route = parent != nullptr && parent->routes.has_quorum()
+                           ? parent->routes.find_route({DestinationKind::kChild, active->position})
+                           : nullptr;
+  return route != nullptr && route->cost >= kFailedGroupCost;
 }
 
 void GroupSet::update_failure(Membership& group) {
@@ -253,7 +271,10 @@ void GroupSet::originate_routes() {
   for (const auto& [id, group] : memberships_) {
     const bool has_moved = group.is_failed && get_ancestry(context_.self).is_complete();
     for (const Binding& binding : group.view.holder.bindings) {
-      if (is_usable(binding, group.level)) origins.add_group_binding(group, binding, has_moved);
+      if (!is_usable(binding, group.level)) continue;
+      origins.add_group_binding(group, binding, has_moved);
+      if (const Membership* root = find_new_root(binding, group.level))
+        origins.add_former_root(group, binding.network_id, *root);
     }
     for (const Prefix& locator : inherited_locators_) {
       if (group.contains_locator(locator)) origins.add_inherited_locator(group, locator);

@@ -91,11 +91,15 @@ class GroupSet {
   [[nodiscard]] NetworkId get_root_network(const Membership& group) const;
   /// Attaches to the groups of `neighbor` that were founded above a root of this node.
   void attach_new_roots(const NodeSummary& neighbor);
+  /// Returns the lowest group above the root `binding` that the binding's view does not name yet, or null.
+  [[nodiscard]] const Membership* find_new_root(const Binding& binding, int holder_level) const;
   /// Keeps the memberships that attach_new_roots added above `group`.
   void imply_new_roots(const Membership& group);
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
   void update_readiness(Membership& group);
+  /// Returns whether the parent works and has no route to a working part of `group`.
+  [[nodiscard]] bool has_only_failed_parts(const Membership& group) const;
   void update_failure(Membership& group);
   void originate_routes();
 

@@ -36,7 +36,11 @@ TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
 }
 
 TEST_F(GroupSetTest, SecondLocatorWaitsUntilTheFirstIsActive) {
-  groups.get_own_state().add_binding({.parent = kGroup, .position = 1, .grant = 3, .state = BindingState::kAnnounced, .deadline = context.now + kLease});
+  groups.get_own_state().add_binding({.parent = kGroup,
+                                      .position = 1,
+                                      .grant = 3,
+                                      .state = BindingState::kAnnounced,
+                                      .deadline = context.now + kLease});
   context.awaits_first_activation = true;
   EXPECT_EQ(poll_addresses().size(), 1U);
   context.awaits_first_activation = false;
@@ -75,6 +79,7 @@ TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
   groups.poll();
   ASSERT_NE(groups.find_group(root), nullptr);
   EXPECT_TRUE(groups.find_group(root)->is_implied);
+  EXPECT_NE(groups.find_group(root)->routes.find_route({DestinationKind::kChild, 0}), nullptr);
   EXPECT_EQ(groups.find_group(8), nullptr);
 }
 

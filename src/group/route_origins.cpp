@@ -17,6 +17,11 @@ std::uint32_t get_origin_cost(const Membership& group) {
   return group.is_draining ? kDrainPenalty : 0;
 }
 
+// A failed part without holders would only attract the traffic of the other parts.
+bool can_originate(const Membership& group) {
+  return group.is_ready && !(group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
+}
+
 }  // namespace
 
 void RouteOrigins::add_own_binding(const Binding& binding) {
@@ -24,9 +29,7 @@ void RouteOrigins::add_own_binding(const Binding& binding) {
 }
 
 void RouteOrigins::add_group_binding(const Membership& group, const Binding& binding, bool has_moved) {
-  // A failed part without holders would only attract the traffic of the other parts.
-  if (!group.is_ready || (group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty()))
-    return;
+  if (!can_originate(group)) return;
   const std::uint32_t cost = get_origin_cost(group);
   if (binding.is_root()) {
     // Of several failed parts, one whose nodes have no other address needs the traffic most.
@@ -36,6 +39,13 @@ void RouteOrigins::add_group_binding(const Membership& group, const Binding& bin
     children_.emplace_back(binding.parent,
                            Route{{DestinationKind::kChild, binding.position}, cost, group.id});
   }
+}
+
+void RouteOrigins::add_former_root(const Membership& group, NetworkId network_id, const Membership& root) {
+  if (!can_originate(group)) return;
+  const HolderId holder =
+      root.level == group.level + 1 ? group.id : derive_group_id(network_id, root.level - 1);
+  children_.emplace_back(root.id, Route{{DestinationKind::kChild, 0}, get_origin_cost(group), holder});
 }
 
 void RouteOrigins::add_inherited_locator(const Membership& group, const Prefix& locator) {

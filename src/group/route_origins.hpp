@@ -13,6 +13,8 @@ class RouteOrigins {
   void add_own_binding(const Binding& binding);
   /// `has_moved` is whether `group` has failed and the node has a working address elsewhere.
   void add_group_binding(const Membership& group, const Binding& binding, bool has_moved);
+  /// `root` was founded above `group`, which therefore is at its position 0.
+  void add_former_root(const Membership& group, NetworkId network_id, const Membership& root);
   /// `locator` is inside `group`, and was left in the kernel by a previous daemon.
   void add_inherited_locator(const Membership& group, const Prefix& locator);
   /// Replaces the origins of every scope.
