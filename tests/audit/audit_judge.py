@@ -16,6 +16,17 @@ SHUTDOWN_LIMIT_S = 2.5  # 2 s of handover, then the state write and the exit.
 STEP_S = 0.1
 
 
+def is_same_split(first_parts, parts):
+    """Returns whether two nodes are in different first_parts and also in different parts."""
+    origins = {
+        (old, new)
+        for old, first_part in enumerate(first_parts)
+        for new, part in enumerate(parts)
+        if first_part & part
+    }
+    return any(a[0] != b[0] and a[1] != b[1] for a in origins for b in origins)
+
+
 class Judge:
     def __init__(self, plan, entries):
         self.mesh, self.verdicts = MeshModel(plan), Verdicts(entries)
@@ -27,6 +38,7 @@ class Judge:
         self.refresh_times = {}  # (node, locator) -> time, for the locators that are installed
         self.log_times = {}  # (node, locator) -> time, for the locators that are logged but not installed
         self.splits = {}  # group ID -> start, part count and time limit
+        self.renumberings = {}  # group ID -> start, first parts and the members that are not on a detour
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
         self.cloned_nodes, self.preferred_locators = set(), {}
 
@@ -68,8 +80,7 @@ class Judge:
 
     def handle_route(self, entry):
         node, mesh, routed_addresses = entry["node"], self.mesh, []
-        may_drop = entry["peer"] is None or not entry["present"]
-        if may_drop and self.now - self.last_fault > CONVERGENCE_LIMIT_S and self.now > CONVERGENCE_LIMIT_S:
+        if self.now - self.last_fault > CONVERGENCE_LIMIT_S and self.now > CONVERGENCE_LIMIT_S:
             routed_addresses = [
                 address
                 for target, address in self.preferred_locators.items()
@@ -79,9 +90,11 @@ class Judge:
         mesh.apply_route(entry)
         self.has_route_changes = True
         for address in routed_addresses:
-            message = f"node {node} changed its route to {entry['prefix']}, and then had none to {address}"
-            is_routed = mesh.get_next_hop(node, address) is not None
-            self.check_rule("group_connectivity.route_change", is_routed, message, self.now // 5)
+            # An enclosing route usually supplies some next hop, so only the whole walk shows a loss.
+            result, path = mesh.walk_routes(node, address)
+            message = f"node {node} changed its route to {entry['prefix']}; to {address}: {result} on {path}"
+            rule = "route_loop" if result == "loop" else "route_change"
+            self.check_rule(f"group_connectivity.{rule}", result == "delivered", message, self.now // 5)
 
     def handle_identities(self, entry):
         self.mesh.identities[entry["node"]] = entry["identities"]
@@ -163,24 +176,36 @@ class Judge:
             previous, self.splits = self.splits, {}
             follows_fault = self.now - self.last_fault < CONVERGENCE_LIMIT_S
             for group_id, parts in self.mesh.find_split_groups().items():
-                start, _, has_fault = previous.get(group_id, (self.now, parts, follows_fault))
-                # A further split restarts the clock only if no two nodes are still apart since the first.
-                first_parts = previous[group_id][1] if group_id in previous else parts
-                origins = {
-                    (old, new)
-                    for old, first_part in enumerate(first_parts)
-                    for new, part in enumerate(parts)
-                    if first_part & part
-                }
-                if not any(a[0] != b[0] and a[1] != b[1] for a in origins for b in origins):
+                start, first_parts, has_fault = previous.get(group_id, (self.now, parts, follows_fault))
+                if not is_same_split(first_parts, parts):
                     start, first_parts = self.now, parts
                 self.splits[group_id] = start, first_parts, has_fault
+            self.update_renumberings()
             self.verdicts.check_counts["group_connectivity.voluntary_split"] += 1
         for group_id, (start, parts, has_fault) in self.splits.items():
             rule, limit = ("split_repair", SPLIT_LIMIT_S) if has_fault else ("voluntary_split", STEP_S / 2)
             message = f"group {group_id} has had the parts {list(map(sorted, parts))} since {start:.2f} s"
             self.check_rule(f"group_connectivity.{rule}", self.now - start <= limit, message, group_id, start)
             self.verdicts.update_maximum("split_duration_s", self.now - start)
+        for group_id, (start, parts, _) in self.renumberings.items():
+            message = f"the parts {list(map(sorted, parts))} have shared group {group_id} since {start:.2f} s"
+            has_held = self.now - start <= SPLIT_LIMIT_S
+            self.check_rule("group_connectivity.renumbering", has_held, message, group_id, start)
+            self.verdicts.update_maximum("renumbering_s", self.now - start)
+
+    def update_renumberings(self):
+        """An identity that enters a split group is a detour: it restores routes, but renumbers no node."""
+        holders, members = self.mesh.get_groups()
+        for group_id, (start, parts, _) in self.splits.items():
+            self.renumberings.setdefault(group_id, (start, parts, members[group_id]))
+        previous, self.renumberings = self.renumberings, {}
+        for group_id, (start, first_parts, former_members) in previous.items():
+            nodes = former_members & members[group_id] | holders[group_id]
+            parts = self.mesh.find_holder_parts(nodes, holders[group_id])
+            if is_same_split(first_parts, parts):
+                self.renumberings[group_id] = start, first_parts, nodes
+            elif len(parts) > 1:
+                self.renumberings[group_id] = self.now, parts, nodes
 
     def check_smaller_parts(self):
         holders, _ = self.mesh.get_groups()

@@ -77,12 +77,15 @@ class MeshModel:
                     members[group_id].add(node)
         return holders, members
 
+    def find_holder_parts(self, members, holders):
+        return [part & holders for part in self.find_parts(members) if part & holders]
+
     def find_split_groups(self):
         """Returns the holders in each part, largest first, of each group that has several parts."""
         holders, members = self.get_groups()
         splits = {}
         for group_id, nodes in holders.items():
-            parts = [part & nodes for part in self.find_parts(members[group_id]) if part & nodes]
+            parts = self.find_holder_parts(members[group_id], nodes)
             if len(parts) > 1:
                 splits[group_id] = sorted(parts, key=len, reverse=True)
         return splits

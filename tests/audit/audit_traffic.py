@@ -21,7 +21,7 @@ class TrafficJudge:
                 self.receivers[entry["type"]][entry["number"]].append(entry["node"])
         self.operation_times = [entry["t"] for entry in entries if entry["type"] in ("operation", "end")]
         self.misdeliveries = {}
-        self.last_migration_step = -math.inf
+        self.last_migration_step = self.last_idle_time = -math.inf
         self.locator_change_times = defaultdict(lambda: -math.inf)
         self.fault_times = defaultdict(lambda: -math.inf)  # Keyed by a node or by a (source, target) pair.
         self.unrouted_pairs, self.established_stable_pairs = set(), set()
@@ -87,7 +87,7 @@ class TrafficJudge:
             if stable_s >= SPLIT_LIMIT_S:
                 check_rule("stable_address.reachable", is_answered, time, message, pair)
             elif last_fault == -math.inf and pair in self.established_stable_pairs:
-                self.count_round(("stable_address.loss", pair), time, is_answered, message)
+                self.count_round(("stable_address.loss", pair, None), time, is_answered, message)
             return
         if is_answered:
             if self.mesh.locators[source]:
@@ -101,8 +101,11 @@ class TrafficJudge:
         elif kind == "flow":
             is_moving = time - self.last_migration_step < MIGRATION_TAIL_S
             is_moving = is_moving or max(map(len, self.mesh.locators.values())) > 1
-            rule = "traffic_continuity.migration_loss" if is_moving else "traffic_continuity.idle_loss"
-            self.count_round((rule, pair), time, is_answered, message)
+            if is_moving:
+                key = "traffic_continuity.migration_loss", pair, self.last_idle_time
+            else:
+                key, self.last_idle_time = ("traffic_continuity.idle_loss", pair, None), time
+            self.count_round(key, time, is_answered, message)
         elif stable_s >= CONVERGENCE_LIMIT_S:
             check_rule("route_convergence.packets", is_answered, time, message, next_operation)
 
@@ -121,8 +124,8 @@ class TrafficJudge:
             self.losses[key].append((time, message))
 
     def check_flow_loss(self):
-        for (rule, pair), sent_count in self.sent_counts.items():
-            losses = self.losses[rule, pair]
+        for (rule, pair, window), sent_count in self.sent_counts.items():
+            losses = self.losses[rule, pair, window]
             self.verdicts.check_counts[rule] += sent_count
             self.verdicts.update_maximum(f"{rule}_percent", 100 * len(losses) / sent_count)
             if len(losses) >= LOSS_LIMIT * sent_count:

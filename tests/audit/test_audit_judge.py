@@ -22,8 +22,8 @@ def make_operation(time, name, **operands):
     )
 
 
-def set_route(time, node, address, peer):
-    return make_entry(time, "route", node=node, prefix=address, metric=1, peer=peer, present=True)
+def set_route(time, node, address, peer, present=True):
+    return make_entry(time, "route", node=node, prefix=address, metric=1, peer=peer, present=present)
 
 
 def add_locator(time, node, group, position=None, group_id=None, network=1, lifetime_s=300):
@@ -54,9 +54,9 @@ def send_round(time, kind, servers=(1,)):
     return entries
 
 
-def send_flow(lost_count):
+def send_flow(lost_count, time=10):
     return sum(
-        (send_round(10 + index / 1000, "flow", [1] * (index >= lost_count)) for index in range(1000)), []
+        (send_round(time + index / 1000, "flow", [1] * (index >= lost_count)) for index in range(1000)), []
     )
 
 
@@ -69,21 +69,24 @@ def set_stable_address(time, node, address):
     return make_entry(time, "stable_address", node=node, address=address)
 
 
-def judge_entries(planted_entries):
+def judge_entries(planted_entries, plan=PLAN):
     entries = make_operation(0, "start", nodes=range(len(GROUPS)))
     entries += make_entry(1, "identities", node=3, identities=[[1]])
     for node, group in enumerate(GROUPS):
         entries += add_locator(1, node, group)
     entries = sorted(entries + send_round(2, "sample") + planted_entries, key=lambda entry: entry["t"])
-    report = judge_record(PLAN, entries + make_entry(entries[-1]["t"] + 121, "end"))
+    report = judge_record(plan, entries + make_entry(entries[-1]["t"] + 121, "end"))
     return {finding["rule"]: finding["status"] for finding in report["findings"]}
 
 
 ISOLATE_NODE_0 = make_operation(10, "link_down", links=[(0, 1)])
 ROUTING_LOOP = set_route(40, 1, format_address(1, 2), 0) + set_route(40.3, 1, format_address(1, 2), 2)
+GROUP_PREFIX = format_address(1, 0)[:-2]
+REMOVE_ROUTE_FROM_1_TO_2 = set_route(40, 1, format_address(1, 2), 2, present=False)
 DUPLICATE = add_locator(10, 0, 1, position=1)
 CORRECT_RECORDS = {
     "idle": [],
+    "aggregated_route": set_route(39, 1, GROUP_PREFIX, 2) + REMOVE_ROUTE_FROM_1_TO_2,
     "smaller_part_renumbers_in_59_s": ISOLATE_NODE_0 + move_nodes(69, [0], 3),
     "loss_below_limit": move_nodes(10, [3], 3) + send_flow(9),
     "outage": make_operation(9, "link_cut", links=[(0, 1)]) + send_flow(1000) + move_nodes(30, [0], 3),
@@ -108,8 +111,23 @@ PLANTED_ERRORS = [
         "group_connectivity.route_change",
         set_route(40, 1, format_address(1, 2), None) + set_route(40.00001, 1, format_address(1, 2), 2),
     ),
+    (
+        "group_connectivity.route_change",
+        set_route(20, 0, format_address(1, 2), None)
+        + set_route(39, 1, GROUP_PREFIX, 0)
+        + REMOVE_ROUTE_FROM_1_TO_2,
+    ),
+    ("group_connectivity.route_loop", set_route(39, 1, GROUP_PREFIX, 0) + REMOVE_ROUTE_FROM_1_TO_2),
     ("group_connectivity.smaller_part", ISOLATE_NODE_0 + move_nodes(20, [1, 2, 4], 2)),
     ("traffic_continuity.migration_loss", move_nodes(10, [3], 3) + send_flow(10)),
+    (
+        "traffic_continuity.migration_loss",
+        move_nodes(10, [3], 3)
+        + send_flow(10)
+        + send_round(15, "flow")
+        + add_locator(20, 3, 4)
+        + send_flow(0, time=20),
+    ),
     ("traffic_continuity.idle_loss", send_flow(10)),
     ("traffic_continuity.mover", add_locator(9, 1, 1, position=9) + send_round(10, "mover", [])),
     (
@@ -148,6 +166,18 @@ def test_correct_record_has_no_finding(name):
 @pytest.mark.parametrize("rule, entries", PLANTED_ERRORS)
 def test_planted_error_is_a_violation(rule, entries):
     assert judge_entries(entries).get(rule) == "violated"
+
+
+@pytest.mark.parametrize(
+    "move_time, expected", [(69, {}), (71, {"group_connectivity.renumbering": "violated"})]
+)
+def test_detour_does_not_replace_renumbering(move_time, expected):
+    """Node 3 leaves group 1 with node 4, and later connects node 0 to the rest of that group."""
+    entries = move_nodes(5, [4], 2) + make_entry(5, "identities", node=3, identities=[])
+    entries += ISOLATE_NODE_0 + make_entry(12, "identities", node=3, identities=[[1]])
+    plan = PLAN | {"links": [*PLAN["links"], (0, 3)]}
+    statuses = judge_entries(entries + move_nodes(move_time, [0], 2), plan)
+    assert {rule: statuses[rule] for rule in statuses if rule.startswith("group_connectivity")} == expected
 
 
 def test_starvation_labels_a_timing_failure_but_not_a_duplicate():
