@@ -75,6 +75,7 @@ TEST_F(GroupSetTest, LeavesAllGroupsAfterAPausePastTheLease) {
 
 TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
   const GroupId root = derive_group_id(kNetwork, 3);
+  groups.poll();
   groups.set_summary(neighbor, {{{root, 3, 1}, {8, 3, 2}}});
   groups.poll();
   ASSERT_NE(groups.find_group(root), nullptr);
