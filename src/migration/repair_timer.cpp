@@ -18,7 +18,9 @@ bool RepairTimer::poll() {
     founding_time_ = kNever;
     return false;
   }
-  if (ancestry.failed_group != nullptr) report_presence(*ancestry.failed_group);
+  if (ancestry.failed_group != nullptr && failure_timer_.has_lasted(context_, kMinorityDelay) &&
+      context_.has_reached(next_report_))
+    report_presence(*ancestry.failed_group, false);
   // There is no point in waiting for a link to return if the address will not last until then.
   const Membership* parent = ancestry.failed_group;
   const bool is_urgent = parent == nullptr || parent->view.is_closed ||
@@ -50,20 +52,24 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
   return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);
 }
 
-void RepairTimer::report_presence(const Membership& failed_parent) {
-  if (!failure_timer_.has_lasted(context_, kMinorityDelay) || !context_.has_reached(next_report_)) return;
+void RepairTimer::report_presence(const Membership& failed_parent, bool is_final) {
   next_report_ = context_.schedule_pass(kPresenceInterval);
   const Membership* group = groups_.find_group(holder_.id);
-  for (const Membership* ancestor : groups_.list_ancestors(failed_parent)) {
-    const Route* coordinator = ancestor->routes.find_coordinator();
-    if (ancestor == &failed_parent || coordinator == nullptr) continue;
-    relay_.send_message(coordinator->path, PresenceReport{ancestor->id, holder_.id,
-                                                          group != nullptr ? group->view.node_count : 1});
-    if (!ancestor->is_failed) break;
+  const std::uint32_t node_count = group != nullptr ? group->view.node_count : 1;
+  for (const Membership* child = &failed_parent; child->is_failed;) {
+    const Binding* active = child->view.holder.find_binding(BindingState::kActive);
+    const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
+    if (parent == nullptr || parent->level <= child->level) return;
+    if (const Route* coordinator = parent->routes.find_coordinator())
+      relay_.send_message(coordinator->path,
+                          PresenceReport{parent->id, holder_.id, node_count, child->id, is_final});
+    child = parent;
   }
 }
 
 bool RepairTimer::start_founding() {
+  if (const Membership* parent = groups_.get_ancestry(holder_.id).failed_group)
+    report_presence(*parent, true);
   next_founding_ = context_.now + kRetryInterval;
   failure_timer_.reset();
   founding_time_ = kNever;

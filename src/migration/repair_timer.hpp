@@ -25,7 +25,7 @@ class RepairTimer {
   /// Returns whether the address is so close to its expiry that the holder cannot wait for anything.
   [[nodiscard]] bool is_repair_overdue(const Ancestry& ancestry) const;
   /// Keeps the groups above `failed_parent` from counting the holder for the other part of a split.
-  void report_presence(const Membership& failed_parent);
+  void report_presence(const Membership& failed_parent, bool is_final);
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;

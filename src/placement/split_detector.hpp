@@ -13,9 +13,13 @@ struct PresenceReport {
   GroupId group = 0;
   HolderId holder = 0;
   std::uint32_t node_count = 0;
+  /// The child of `group` that the holder is below.
+  GroupId child = 0;
+  /// The holder founds a network, so no other child will count its nodes.
+  bool is_final = false;
 
   [[nodiscard]] std::uint64_t get_subject() const { return holder; }
-  VENTO_FIELDS(group, holder, node_count)
+  VENTO_FIELDS(group, holder, node_count, child, is_final)
 };
 
 class SplitDetector {
@@ -35,11 +39,12 @@ class SplitDetector {
   struct Presence {
     Instant first_report_time{};
     Instant last_report_time{};
-    std::uint32_t node_count = 0;
+    PresenceReport report;
   };
 
   /// Corrects counts_ for the nodes that a failed group below has lost, but that are in this part.
-  void apply_reports();
+  /// Returns how many of them have founded a network. `lost_counts` has the lost nodes of each child.
+  std::uint64_t apply_reports(std::map<HolderId, std::uint32_t> lost_counts);
 
   Context& context_;
   const Membership& group_;

@@ -41,11 +41,26 @@ TEST_F(SplitDetectorTest, ConnectedNodesOfAFailedChildCountForThisPart) {
   for (const std::uint32_t node_count : {10, 9}) {
     bool is_minority = false;
     for (Duration time{}; time < kIndirectMinorityDelay; time += kPresenceInterval) {
-      detector.handle_report({group.id, 3, node_count});
+      detector.handle_report({group.id, 3, node_count, 2});
       is_minority = is_minority_after(kPresenceInterval);
     }
     EXPECT_EQ(is_minority, node_count < 10);
   }
+}
+
+TEST_F(SplitDetectorTest, NodesThatFoundedANetworkStillCountForThisPart) {
+  add_parts(20, 40);
+  detector.handle_report({group.id, 3, 10, 2, true});
+  detector.poll(0);
+  context.now += kIndirectMinorityDelay;
+  group.routes.set_origin({{DestinationKind::kChild, 0}, 0, 1}, true);
+  EXPECT_FALSE(is_minority_after(kIndirectMinorityDelay));
+}
+
+TEST_F(SplitDetectorTest, AReportDoesNotOffsetTheLossOfAnotherChild) {
+  add_parts(20, 40);
+  detector.handle_report({group.id, 3, 10, 1, true});
+  EXPECT_TRUE(is_minority_after(kIndirectMinorityDelay));
 }
 
 TEST_F(SplitDetectorTest, ANodeThatWasCutOffRightAfterItsGrantCountsAsLost) {
