@@ -21,6 +21,11 @@ duration counts as at least 1/16 of the round trip, and a standing queue divides
 **Trials.** Sequential requests never form a train, so padding makes one. A full trial is 6.5 kB, too much for a slow bridge.
 One padded packet goes first, and a link that really serializes at 256 kbit/s fails at that point.
 
+**Repeated preemption.** With real daemons on a busy host, each send of a trial woke the receiver, the train looked slow, and a
+link between hubs stayed at 25 kbit/s for 6 s. Retrying after 200 ms was rejected on paper: repeated trials would take most of a
+shaped link's budget. The receiver now also reports its shortest gap beyond the shaper's burst. A stall of the sender can produce
+one on a shaped link too, so it counts only for 2 Mbit/s, which one standing queue undoes.
+
 **Per neighbor or per interface.** The default capacity was per neighbor at first. With 40 real daemons on one segment with
 256 kbit/s ports, that collapsed: 130 MB and 507,000 retransmissions in 30 s. Dividing it by the neighbor count and sharing
 one trial schedule gave 12 MB and 10,400 in 28 s, with no adjacency lost (one run each).

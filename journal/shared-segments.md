@@ -40,3 +40,16 @@ abandoned, and each leftover identity sent 39 retirement probes every 200 ms, so
 
 Four later runs, with a move timeout that scales with the commit time, all merged: after about 23, 25, 38 and 56 s.
 That misses 30 s in half of the runs. The 15 nodes move one by one, and each sends a wave over all 780 links.
+
+Later measurements did not reproduce that miss. Their procedure is `test_two_networks_merge_on_a_slow_segment`, which moves ports
+between two bridges; the earlier one was not kept, so the cause of the difference is unknown. Times are until all nodes prefer one
+network, sampled every 1.3 s with real daemons. The old locators are gone 1 to 3 s later.
+
+| Variant | 25 + 15 | 20 + 20 | Trees of 25 + 15 whose ports all come up at once |
+|---|--:|--:|--:|
+| No change to the link layer | 13.9, 16.0, 16.2, 16.3 | 17.1, 17.7, 21.7 | 16.4, 16.6 |
+| The changes for congested links (kept) | | 16.5, 18.4 | 16.7, 17.6 |
+| Also route batches of 640 ms while the shared budget is low | | 15.2, 17.2 | |
+| Also acknowledgments after 160 ms | | 16.6, 17.1 | 17.6, 18.0 |
+
+The last two were within the noise, and were dropped. A merge sends 7 to 15 MB, which is 6 to 12 s of every port's time.

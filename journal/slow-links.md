@@ -25,10 +25,31 @@ caught it. It now applies only to relayed requests, on an interface without user
 With 6,000 real daemons, one valley began to merge during a 1.1 s pause in its own growth. Two moves across the
 bridge then took 10 s and 8 s, behind the route churn of both sides. The wait is now 2.5 s.
 
+## User traffic that fills the link
+
+Flows at 99% of a 64 kbit/s bridge with 10% loss lost about 5% with real daemons. The guess was the burst of the merge. The
+cause was the steady state: four busy probes a second are 4.5% of that rate, and once the queue was long, each provoked retries
+every 200 ms for a whole round trip. At 149%, the 16 KiB queue had room only for packets as small as the user's, so keepalives
+passed and messages never did.
+
+These are simulated merges of 68 + 32 nodes. They are harder than 680 + 320, because committees and directory records then
+span the bridge. Other protocol changes arrived between the rows.
+
+| Change, cumulative | 99%: runs under 1% loss | 149%: runs merged in 120 s |
+|---|--:|--:|
+| None | 0 of 100 | 28 of 100 |
+| Probes, retries and acknowledgments scale with the queueing delay; fragments with 8 copies | 0 of 16 (680 + 320: 8 of 8) | 11 of 16 |
+| A retry waits for its predecessor's acknowledgment; copies follow the loss | 17 of 24 | 24 of 24, 14 of them after 57 s or more |
+| The steps of a merge get 45 s instead of 15 s; only the first retry repeats data | 21 of 24; later 36 of 64 | 24 of 24, 2 of them so late; later 23 of 24 |
+| The directory gets 300 bytes per congestion delay (100 gained nothing) | 195 of 200 | 199 of 200 |
+| Fragments after one loss at a delay of 3 s, with more copies (reverted) | 82 of 100 | 100 of 100, worst 76 s |
+| Fragments after one loss only if half of the round trips fail (kept) | 195 of 200 | 200 of 200, worst 116 s |
+| The same, on fresh seeds | 97 of 100 | 100 of 100, worst 119 s |
+
+Two versions took a stalled process for a queue. One stopped the capacity trials of an overloaded host, which a unit test caught.
+The other kept a dead neighbor for 17 s after a pause, which the fault campaign caught.
+
 ## Not solved
 
-User traffic at 150% of a 64 kbit/s link, into a 16 KiB first-in first-out queue, stops a merge: 3 of 3 simulated
-runs never settled, and 1 of 3 at 110%. The queue has room only for packets as small as the user's, so larger
-control packets never pass, while keepalives do. Both networks stay reachable through their foreign prefixes.
-Scaling the move timeout with the grant's round trip did not help there. Control packets carry DSCP CS6, so a
-queue with priorities avoids it; splitting lost segments into smaller ones would too, and is not built.
+A small merge over a link that is just full still exceeds 1% loss in about 3% of the runs, and at 149% the slowest runs have no
+margin to the 120 s limit.
