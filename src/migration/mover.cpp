@@ -243,11 +243,21 @@ void Mover::poll_announcement() {
   const bool is_notified = state_ >= State::kConfirm && notifier_.poll(holder_.state, holder_.level);
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
   // The waves of kNotify may cross the whole mesh, where one unresponsive node must not prevent every move.
-  if (state_ == State::kNotify && !has_failed && (is_notified || context_.has_reached(deadline_))) {
+  if (state_ == State::kNotify && !has_failed &&
+      ((is_notified && can_prefer(destination)) || context_.has_reached(deadline_))) {
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
+}
+
+// A wave that waited for a dead node completes when that node is dropped, before its groups count as failed.
+bool Mover::can_prefer(const Membership* destination) const {
+  if (destination == nullptr || !groups_.get_ancestry(holder_.id).is_complete()) return true;
+  const Ancestry ancestry = groups_.get_ancestry(destination->id);
+  const auto has_quorum = [](const Membership* group) { return group->routes.has_quorum(); };
+  return ancestry.is_complete() && has_quorum(destination) &&
+         std::ranges::all_of(ancestry.groups, has_quorum);
 }
 
 bool Mover::has_destination_failed(const Membership& destination) const {

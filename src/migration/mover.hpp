@@ -83,6 +83,8 @@ class Mover {
   void withdraw_request();
   void poll_announcement();
   [[nodiscard]] bool has_destination_failed(const Membership& destination) const;
+  /// `destination` is null for a new network.
+  [[nodiscard]] bool can_prefer(const Membership* destination) const;
   void poll_switch();
   void poll_drain();
   void poll_removal();
