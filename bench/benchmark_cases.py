@@ -30,6 +30,8 @@ class Case:
     # One host cannot carry the other daemons beyond about 2,600 nodes, and they have no coordinators.
     is_vento_only: bool = False
     fills_bridge: bool = False
+    # A longer run for the other daemons, which may not converge within the scenario's duration.
+    peer_duration_s: int | None = None
     lab_options: list[str] = field(default_factory=lambda: ["--idle-seconds=0"])
 
 
@@ -49,8 +51,8 @@ _SMALL_ISLANDS = {"--island-sizes": (680, 320)}
 _REFERENCE_ISLANDS = {"--island-sizes": (2500, 1200)}
 
 CASES = [
-    Case("merge", "merge --duration-s 45", _SMALL_ISLANDS, _MERGE_FIELDS),
-    Case("slow-merge", _SLOW_MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, fills_bridge=True),
+    Case("merge", "merge --duration-s 45", _SMALL_ISLANDS, _MERGE_FIELDS, peer_duration_s=125),
+    Case("slow-merge", _SLOW_MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, fills_bridge=True, peer_duration_s=125),
     Case(
         "cold-start",
         "cold-start --duration-s 35",
