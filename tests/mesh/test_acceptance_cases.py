@@ -12,8 +12,6 @@ from acceptance.trial import Measurement, Trial
 from vento_lab import get_program_path
 
 MESH_SIZE = 32
-# A daemon that the host blocks for this long has failed, although the checker knows of no fault.
-MAX_RTNL_WAIT_S = 1
 
 AIMED_CASES = {f"aimed-at-{role}": partial(run_aimed_faults, roles=[role]) for role in ROLES}
 SIMULATED_CASES = {name: case for name, case in CASES.items() if name != "aimed-faults"} | AIMED_CASES
@@ -45,9 +43,7 @@ def test_case_with_real_daemons(name, tmp_path):
     trial = run_trial(LAB_CASES[name], "lab", tmp_path)
     report = json.loads((trial.directory / "report.json").read_text())
     assert report["promises"]["unique_addresses"]["held"], trial.violations
-    if list_missed_targets(trial) and report["rtnl_wait_max_s"] > MAX_RTNL_WAIT_S:
-        pytest.skip(f"inconclusive: the host blocked netlink for {report['rtnl_wait_max_s']} s")
-    assert not list_missed_targets(trial), trial.violations
+    assert not list_missed_targets(trial), (trial.violations, f"rtnl_wait_max_s {report['rtnl_wait_max_s']}")
 
 
 @pytest.mark.parametrize("name", SIMULATED_CASES)
