@@ -3,6 +3,12 @@
 #include "placement/split_detector.hpp"
 
 namespace vento {
+namespace {
+
+/// How much longer a holder waits if a working network is reachable but not adjacent.
+constexpr Duration kAbsorptionTimeout = 8s;
+
+}  // namespace
 
 bool RepairTimer::poll() {
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
@@ -39,7 +45,16 @@ bool RepairTimer::poll() {
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {
     return false;
   }
+  // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
+  if (has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
+      !context_.has_reached(founding_time_ + kAbsorptionTimeout))
+    return false;
   return start_founding();
+}
+
+bool RepairTimer::has_route_to_working_network() const {
+  return std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
+                             [](const Route* route) { return route->cost < kFailedGroupCost; });
 }
 
 // Upper levels act earlier, so that whole groups move. A node acts last, but even if no failure has been
