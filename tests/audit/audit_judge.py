@@ -11,6 +11,7 @@ from audit_verdicts import CONVERGENCE_LIMIT_S, END_CONDITION_LIMIT_S, SPLIT_LIM
 DEFAULT_LEASE_S = 300
 REUSE_MARGIN_S = 30
 INSTALL_TIMEOUT_S = 15  # A daemon that stalls this long while it installs a locator kills itself.
+JOIN_ROUTING_S = 1  # A first locator is preferred at once, while its route is still spreading.
 SHUTDOWN_LIMIT_S = 2.5  # 2 s of handover, then the state write and the exit.
 # Uniqueness is checked at every entry; walks and group connectivity at this interval, if anything changed.
 STEP_S = 0.1
@@ -39,6 +40,8 @@ class Judge:
         self.log_times = {}  # (node, locator) -> time, for the locators that are logged but not installed
         self.splits = {}  # group ID -> start, part count and time limit
         self.renumberings = {}  # group ID -> start, first parts and the members that are not on a detour
+        self.failed_members = defaultdict(set)  # group ID -> nodes that were members when they failed
+        self.join_times = {}  # locator -> time, for those that a node without a locator installed
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
         self.cloned_nodes, self.preferred_locators = set(), {}
 
@@ -48,6 +51,8 @@ class Judge:
     def handle_operation(self, entry):
         is_fault = entry["op"] not in ("start", "link_up") and entry["at_s"] > 0
         self.traffic.mark_affected_pairs(self.now, is_fault=False)
+        for group_id, members in self.mesh.get_groups()[1].items():
+            self.failed_members[group_id] |= members.intersection(entry.get("nodes", []))
         self.mesh.apply_operation(entry)
         self.last_operation = self.now + entry["duration_s"]
         self.traffic.mark_affected_pairs(self.last_operation, is_fault)
@@ -94,7 +99,9 @@ class Judge:
             result, path = mesh.walk_routes(node, address)
             message = f"node {node} changed its route to {entry['prefix']}; to {address}: {result} on {path}"
             rule = "route_loop" if result == "loop" else "route_change"
-            self.check_rule(f"group_connectivity.{rule}", result == "delivered", message, self.now // 5)
+            is_joining = self.now - self.join_times.get(address, -math.inf) < JOIN_ROUTING_S
+            is_routed = result == "delivered" or (is_joining and len(path) > 1)
+            self.check_rule(f"group_connectivity.{rule}", is_routed, message, self.now // 5)
 
     def handle_identities(self, entry):
         self.mesh.identities[entry["node"]] = entry["identities"]
@@ -120,6 +127,8 @@ class Judge:
             self.mesh.locators[node].discard(address)
             self.refresh_times.pop(key, None)
             return
+        if not self.mesh.locators[node]:
+            self.join_times[address] = self.now
         self.mesh.locators[node].add(address)
         self.refresh_times[key] = self.now
         if entry["preferred"]:
@@ -194,13 +203,13 @@ class Judge:
             self.verdicts.update_maximum("renumbering_s", self.now - start)
 
     def update_renumberings(self):
-        """An identity that enters a split group is a detour: it restores routes, but renumbers no node."""
+        """An identity that enters a split group is a detour, unless its node returns from a failure."""
         holders, members = self.mesh.get_groups()
         for group_id, (start, parts, _) in self.splits.items():
             self.renumberings.setdefault(group_id, (start, parts, members[group_id]))
         previous, self.renumberings = self.renumberings, {}
         for group_id, (start, first_parts, former_members) in previous.items():
-            nodes = former_members & members[group_id] | holders[group_id]
+            nodes = (former_members | self.failed_members[group_id]) & members[group_id] | holders[group_id]
             parts = self.mesh.find_holder_parts(nodes, holders[group_id])
             if is_same_split(first_parts, parts):
                 self.renumberings[group_id] = start, first_parts, nodes

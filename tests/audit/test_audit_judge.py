@@ -90,6 +90,8 @@ CORRECT_RECORDS = {
     "smaller_part_renumbers_in_59_s": ISOLATE_NODE_0 + move_nodes(69, [0], 3),
     "loss_below_limit": move_nodes(10, [3], 3) + send_flow(9),
     "outage": make_operation(9, "link_cut", links=[(0, 1)]) + send_flow(1000) + move_nodes(30, [0], 3),
+    "identity_returns_after_pause": make_operation(10, "pause", nodes=[3])
+    + make_operation(15, "resume", nodes=[3]),
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
 }
 PLANTED_ERRORS = [
