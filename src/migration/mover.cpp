@@ -226,7 +226,12 @@ void Mover::poll_announcement() {
   const bool has_failed = destination != nullptr && has_destination_failed(*destination);
   failure_timer_.update(context_, has_failed);
   if (has_failed) notifier_.prepare_return(holder_.state, holder_.level);
-  if (binding == nullptr || (state_ != State::kNotify && context_.has_reached(deadline_)) ||
+  // A node that is still waiting for the routes of its destination could not found a network in time.
+  const bool is_overdue = state_ == State::kAttach && holder_.level == 0 &&
+                          groups_.get_own_addresses().size() == 1 &&
+                          groups_.is_address_expiring(holder_.id, kLastRepairMargin / 2) &&
+                          context_.has_reached(state_time_ + kFailureDelay);
+  if (binding == nullptr || is_overdue || (state_ != State::kNotify && context_.has_reached(deadline_)) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
                                                      holder_.id, get_step_name()));

@@ -119,7 +119,9 @@ bool Bootstrap::try_reclaim() {
       return true;
     }
   }
-  return contact_time_ != kNever && !context_.has_reached(contact_time_ + kReclaimTimeout);
+  return contact_time_ != kNever &&
+         !context_.has_reached(std::min(contact_time_ + kReclaimTimeout,
+                                        inherited_locators_.front().deadline - kLastRepairMargin));
 }
 
 }  // namespace vento
