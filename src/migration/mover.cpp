@@ -32,7 +32,11 @@ void Mover::poll(NodeCounts counts) {
              holder_.state.find_binding(BindingState::kDraining) != nullptr) {
     enter_state(State::kSwitch);
   }
-  poll_order();
+  if (pending_order_) {
+    poll_order();
+    // Other state machines wait until the mover is idle, even if it has only discarded the order.
+    if (!pending_order_) context_.request_pass();
+  }
   switch (state_) {
     case State::kIdle:
       break;
@@ -53,7 +57,6 @@ void Mover::poll(NodeCounts counts) {
 }
 
 void Mover::poll_order() {
-  if (!pending_order_) return;
   const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
   if (!redirects_request && !(can_start() && context_.has_reached(next_request_))) {
     if (!was_ordered_within(kRequestTimeout)) pending_order_.reset();
