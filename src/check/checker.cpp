@@ -1,6 +1,7 @@
 // Applies each entry to the mesh state, and notifies the checks that depend on it.
 #include "check/checker.hpp"
 
+#include "check/detour_check.hpp"
 #include "check/interruption_check.hpp"
 #include "check/migration_metrics.hpp"
 #include "check/overhead_metrics.hpp"
@@ -108,6 +109,7 @@ class Checker::Components {
     clock_.now = time;
     uniqueness_.check_deadlines();
     splits_.check_deadlines();
+    detours_.check_deadlines();
     interruptions_.check_deadlines();
     convergence_.check_deadlines();
     restarts_.check_deadlines();
@@ -259,6 +261,7 @@ class Checker::Components {
   void apply_entry(const EventEntry& entry) {
     if (entry.kind == "move_step") traffic_.record_migration_activity();
     migrations_.add_event(entry);
+    detours_.add_event(entry);
   }
 
   void apply_entry(const ProbeEntry& entry) {
@@ -300,6 +303,7 @@ class Checker::Components {
   UniquenessCheck uniqueness_{context_, std::bind_front(&RestartCheck::attribute_conflict, &restarts_)};
   ConvergenceCheck convergence_{context_, reachability_};
   SplitCheck splits_{context_, membership_};
+  DetourCheck detours_{context_, membership_};
   InterruptionCheck interruptions_{context_, reachability_, splits_};
   TrafficCheck traffic_{context_, convergence_, splits_};
   MigrationMetrics migrations_{context_};

@@ -158,6 +158,30 @@ TEST_F(GroupTest, ANodeThatSwitchedBeforeTheSplitCausesNoTie) {
                       get_promise("group_connectivity").dump());
 }
 
+class DetourTest : public RingFixture {
+ protected:
+  DetourTest() {
+    apply_to_link(4s, OperationKind::kLinkUp, 5);
+    apply_to_link(5s, OperationKind::kLinkCut, 0);
+    for (const NodeIndex node : {3, 4, 5}) {
+      add_entry(7s, EventEntry{node, "detour", "level 1 group 000000000000000a"});
+      add_entry(7s, IdentitiesEntry{node, {{kGroupA}}});
+    }
+  }
+
+  bool has_detour_violation() {
+    finish_run(66s);
+    return get_promise("group_connectivity").dump().find("only a detour") != std::string::npos;
+  }
+};
+
+TEST_F(DetourTest, FailsIfNoPartIsRenumbered) { EXPECT_TRUE(has_detour_violation()); }
+
+TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumbered) {
+  move_node(60s, 0, make_locator(1, 3), kGroupB);
+  EXPECT_FALSE(has_detour_violation());
+}
+
 class RestartedTargetTest : public RingFixture {
  protected:
   RestartedTargetTest() {

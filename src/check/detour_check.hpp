@@ -1,0 +1,38 @@
+// The part of `group_connectivity` that follows a detour: it makes a split group routable, but the smaller
+// parts must still be renumbered in time.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "check/check_context.hpp"
+#include "check/group_membership.hpp"
+
+namespace vento {
+
+class DetourCheck {
+ public:
+  DetourCheck(const CheckContext& context, const GroupMembership& membership)
+      : context_(context), membership_(membership) {}
+
+  void add_event(const EventEntry& entry);
+  void check_deadlines();
+
+ private:
+  struct Detours {
+    /// The group's last operation before its first detour.
+    Duration split_time{};
+    std::set<NodeIndex> nodes;
+    /// The holders when the first detour was built.
+    std::set<NodeIndex> holders;
+  };
+
+  void check_group(GroupId group_id, const Detours& detours);
+
+  CheckContext context_;
+  const GroupMembership& membership_;
+  /// In order of Detours::split_time.
+  std::map<std::pair<Duration, GroupId>, Detours> detours_;
+};
+
+}  // namespace vento
