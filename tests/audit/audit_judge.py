@@ -39,7 +39,7 @@ class Judge:
         self.refresh_times = {}  # (node, locator) -> time, for the locators that are installed
         self.log_times = {}  # (node, locator) -> time, for the locators that are logged but not installed
         self.splits = {}  # group ID -> start, part count and time limit
-        self.renumberings = {}  # group ID -> start, first parts and the members that are not on a detour
+        self.renumberings = {}  # (group ID, parts) -> start, and the members that are not on a detour
         self.failed_members = defaultdict(set)  # group ID -> nodes that were members when they failed
         self.join_times = {}  # locator -> time, for those that a node without a locator installed
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
@@ -184,37 +184,36 @@ class Judge:
             self.has_group_changes = False
             previous, self.splits = self.splits, {}
             follows_fault = self.now - self.last_fault < CONVERGENCE_LIMIT_S
-            for group_id, parts in self.mesh.find_split_groups().items():
+            split_groups = self.mesh.find_split_groups()
+            for group_id, parts in split_groups.items():
                 start, first_parts, has_fault = previous.get(group_id, (self.now, parts, follows_fault))
                 if not is_same_split(first_parts, parts):
                     start, first_parts = self.now, parts
                 self.splits[group_id] = start, first_parts, has_fault
-            self.update_renumberings()
+            self.update_renumberings(split_groups)
             self.verdicts.check_counts["group_connectivity.voluntary_split"] += 1
         for group_id, (start, parts, has_fault) in self.splits.items():
             rule, limit = ("split_repair", SPLIT_LIMIT_S) if has_fault else ("voluntary_split", STEP_S / 2)
             message = f"group {group_id} has had the parts {list(map(sorted, parts))} since {start:.2f} s"
             self.check_rule(f"group_connectivity.{rule}", self.now - start <= limit, message, group_id, start)
             self.verdicts.update_maximum("split_duration_s", self.now - start)
-        for group_id, (start, parts, _) in self.renumberings.items():
+        for (group_id, parts), (start, _) in self.renumberings.items():
             message = f"the parts {list(map(sorted, parts))} have shared group {group_id} since {start:.2f} s"
             has_held = self.now - start <= SPLIT_LIMIT_S
             self.check_rule("group_connectivity.renumbering", has_held, message, group_id, start)
             self.verdicts.update_maximum("renumbering_s", self.now - start)
 
-    def update_renumberings(self):
+    def update_renumberings(self, split_groups):
         """An identity that enters a split group is a detour, unless its node returns from a failure."""
         holders, members = self.mesh.get_groups()
-        for group_id, (start, parts, _) in self.splits.items():
-            self.renumberings.setdefault(group_id, (start, parts, members[group_id]))
+        for group_id, parts in split_groups.items():
+            self.renumberings.setdefault((group_id, frozenset(parts)), (self.now, members[group_id]))
         previous, self.renumberings = self.renumberings, {}
-        for group_id, (start, first_parts, former_members) in previous.items():
+        for (group_id, first_parts), (start, former_members) in previous.items():
             nodes = (former_members | self.failed_members[group_id]) & members[group_id] | holders[group_id]
             parts = self.mesh.find_holder_parts(nodes, holders[group_id])
             if is_same_split(first_parts, parts):
-                self.renumberings[group_id] = start, first_parts, nodes
-            elif len(parts) > 1:
-                self.renumberings[group_id] = self.now, parts, nodes
+                self.renumberings[group_id, first_parts] = start, nodes
 
     def check_smaller_parts(self):
         holders, _ = self.mesh.get_groups()
