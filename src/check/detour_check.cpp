@@ -27,36 +27,44 @@ void DetourCheck::add_event(const EventEntry& entry) {
 }
 
 void DetourCheck::check_deadlines() {
-  while (!detours_.empty()) {
-    const auto& [key, detours] = *detours_.begin();
-    if (context_.clock.now <= detours.split_time + kSplitRepairLimit + context_.clock.tolerance) return;
-    check_group(key.second, detours);
-    detours_.erase(detours_.begin());
-  }
+  constexpr Duration kCheckInterval = 200ms;
+  const Duration now = context_.clock.now;
+  if (now < next_check_) return;
+  next_check_ = now + kCheckInterval;
+  std::erase_if(detours_, [&](const auto& entry) {
+    const auto& [split_time, group_id] = entry.first;
+    const GroupMembership::Group* const group = membership_.find_group(group_id);
+    if (group == nullptr || entry.second.nodes.empty()) return true;
+    const auto pair = find_dependent_pair(*group, entry.second);
+    // The split has ended once the group is connected without its detours. Later moves may need them again.
+    if (now <= split_time + kSplitRepairLimit + context_.clock.tolerance)
+      return !pair && group->holder_counts.size() <= 1;
+    if (!pair) return true;
+    context_.verdicts.group_connectivity.add_violation(
+        split_time + kSplitRepairLimit, {pair->first, pair->second},
+        fmt::format("{} s after a split at {} s, only a detour connects nodes {} and {} in group {:016x}",
+                    to_seconds(kSplitRepairLimit), to_seconds(split_time), context_.mesh.get_id(pair->first),
+                    context_.mesh.get_id(pair->second), group_id));
+    return true;
+  });
 }
 
-void DetourCheck::check_group(GroupId group_id, const Detours& detours) {
-  const GroupMembership::Group* const group = membership_.find_group(group_id);
-  if (group == nullptr || detours.nodes.empty()) return;
+std::optional<std::pair<NodeIndex, NodeIndex>> DetourCheck::find_dependent_pair(
+    const GroupMembership::Group& group, const Detours& detours) const {
   ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
   for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
-    if (group->members.get_label(node) != kNoPart &&
-        (!detours.nodes.contains(node) || group->holders.contains(node)))
+    if (group.members.get_label(node) != kNoPart &&
+        (!detours.nodes.contains(node) || group.holders.contains(node)))
       parts.set_membership(node, true);
   }
   // Parts that not even a detour connects have their deadline in SplitCheck.
   std::map<PartLabel, NodeIndex> first_holders;
   for (const NodeIndex node : detours.holders) {
-    if (!group->holders.contains(node)) continue;
-    const NodeIndex first = first_holders.try_emplace(group->members.get_label(node), node).first->second;
-    if (parts.get_label(first) == parts.get_label(node)) continue;
-    context_.verdicts.group_connectivity.add_violation(
-        detours.split_time + kSplitRepairLimit, {first, node},
-        fmt::format("{} s after a split at {} s, only a detour connects nodes {} and {} in group {:016x}",
-                    to_seconds(kSplitRepairLimit), to_seconds(detours.split_time),
-                    context_.mesh.get_id(first), context_.mesh.get_id(node), group_id));
-    return;
+    if (!group.holders.contains(node)) continue;
+    const NodeIndex first = first_holders.try_emplace(group.members.get_label(node), node).first->second;
+    if (parts.get_label(first) != parts.get_label(node)) return std::pair(first, node);
   }
+  return std::nullopt;
 }
 
 }  // namespace vento

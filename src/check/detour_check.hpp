@@ -3,6 +3,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <set>
 
 #include "check/check_context.hpp"
@@ -27,11 +28,14 @@ class DetourCheck {
     std::set<NodeIndex> holders;
   };
 
-  void check_group(GroupId group_id, const Detours& detours);
+  /// Returns two holders that only `detours` connect.
+  [[nodiscard]] std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
+      const GroupMembership::Group& group, const Detours& detours) const;
 
   CheckContext context_;
   const GroupMembership& membership_;
-  /// In order of Detours::split_time.
+  Duration next_check_{};
+  /// By split time and group.
   std::map<std::pair<Duration, GroupId>, Detours> detours_;
 };
 
