@@ -24,6 +24,7 @@ Figures are simulated unless they say otherwise. *Small* is `--nodes 200`. Runs 
 | A reservation returns the route to the outgoing group | The member that the survey had found could leave that group, and then drops the order | One or two of these eight runs were unsettled after 6 s, in the two that we read because a reserved group never started to move. The slowest now takes 2.7 s |
 | A division repeats its orders to groups after 1 s | A group never acted on its order, and the oldest newcomer waited for that slot | `half-full-at-hubs`, the seed that showed it: 5.5 s to 1.3 s |
 | Timeouts double while they expire | Behind a link with 3.5 s of queueing, each sibling closed before its first child arrived, for 400 s | That scenario passed with 24 of 24 seeds, the slowest settling in 45 s |
+| A newcomer waits at most 3 s for the slot of a departing child | Our own regression: with doubled timeouts, a child that was cut off kept its reservation for 36 s, and a merge of real daemons waited 16 s for it | Not measured alone |
 
 ## Bypassing children
 
@@ -46,6 +47,7 @@ although 8 to 16 paths aborted in each.
 |---|---|
 | Search the own level first if a sibling would need a path | Twelve small runs: as fast, but more identities in all twelve |
 | Refuse a join through a neighbor that is moving away | 1.3% identities against 1.5%, within the spread of the seeds |
+| Give nodes migration paths too once their sibling has waited for 2 s | Slowest join of `exhaustion` with 50 ms links, mean of eight: 19 s to 26 s. One run each of `nearly-full-rooftops` with real daemons: 10.4 s to 39 s and 15 violations, on a busier host. Both also had the 3 s wait and undoubled path timeouts |
 | Repeat a search only if one of its paths started | 514 packets per node against 506 |
 | The shape `leaves`, to see groups move at two levels | Its cold start also takes every slot above level 2, and only level-1 groups moved. `nearly-full-surge` doubles a mesh from 45% to 90% instead |
 
@@ -63,6 +65,9 @@ delays of 1 to 50 ms on average.
 | Real daemons: 5 disconnected groups | While the kernel activated a locator, the log showed the node in its groups neither by address nor by identity | The daemon logs the groups of a pending locator | The same |
 
 ## Open
+
+`nearly-full-rooftops` with real daemons: 10.4 s and 22 s. In the second, the slowest node waited 22 s for its sibling, while dozens of
+groups competed for the last level-2 slots across the whole mesh.
 
 Stretch at 6,000 nodes, where there are three levels. Cold `hubs` went from 1.57-1.77 to 1.38-1.59, `dense` has 1.40-1.56
 and `rooftops` 1.39. Divisions follow a tree of paths and ignore the other links, and we tried no other partitioning.

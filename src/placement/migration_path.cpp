@@ -3,6 +3,12 @@
 #include <fmt/core.h>
 
 namespace vento {
+namespace {
+
+/// The newcomer of a failed path waits until its reservation expires, which has to take under 30 s.
+constexpr int kMaxPathTimeoutFactor = 2;
+
+}  // namespace
 
 MigrationPath::MigrationPath(const Services& services, int level, SlotAllocator& allocator,
                              std::vector<PathHop> hops, std::set<HolderId>& busy_children)
@@ -11,7 +17,7 @@ MigrationPath::MigrationPath(const Services& services, int level, SlotAllocator&
       allocator_(allocator),
       busy_children_(busy_children),
       level_(level),
-      timeout_factor_(allocator.get_timeout_factor()),
+      timeout_factor_(std::min(allocator.get_timeout_factor(), kMaxPathTimeoutFactor)),
       hops_(std::move(hops)),
       id_{hops_.front().group, context_.random.draw_id()} {
   update_plan();

@@ -181,7 +181,14 @@ ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequ
   }
   reservations_.push_back({request.beneficiary, request.outgoing, context_.schedule_pass(request.lifetime),
                            request.search, request.move_count});
+  reservations_.back().start_time = context_.now;
   return kReserved;
+}
+
+void SlotAllocator::add_reservation(Reservation reservation) {
+  reservation.start_time = context_.now;
+  if (table_.find_slot(&Slot::holder, reservation.beneficiary) == nullptr)
+    reservations_.push_back(std::move(reservation));
 }
 
 ReservationReply SlotAllocator::answer_reservation(const ReservationRequest& request) {
@@ -284,8 +291,10 @@ std::uint8_t SlotAllocator::get_full_levels() const {
 std::vector<const Newcomer*> SlotAllocator::list_unserved_newcomers() const {
   std::vector<const Newcomer*> unserved;
   if (newcomers_.empty()) return unserved;
+  // A child that is slow to leave may be cut off, so newcomers wait for its slot only briefly.
   auto freed_count = std::ranges::count_if(reservations_, [&](const Reservation& reservation) {
-    return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) != nullptr;
+    return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) != nullptr &&
+           !context_.has_reached(reservation.start_time + kReservationTime);
   });
   for (const Newcomer& newcomer : newcomers_) {
     if (!is_reserved(newcomer.request.holder) && freed_count-- <= 0) unserved.push_back(&newcomer);

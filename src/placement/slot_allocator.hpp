@@ -28,6 +28,8 @@ struct Reservation {
   /// If set, is sent to `outgoing` again at `repeat_time`.
   std::optional<MoveOrder> order;
   Instant repeat_time = kNever;
+  /// Set by the allocator.
+  Instant start_time{};
 };
 
 struct DeferredReply {
@@ -45,10 +47,7 @@ class SlotAllocator {
   /// Calls handle_reservation, and returns the reply.
   ReservationReply answer_reservation(const ReservationRequest& request);
   /// Does nothing if the beneficiary has arrived first.
-  void add_reservation(const Reservation& reservation) {
-    if (table_.find_slot(&Slot::holder, reservation.beneficiary) == nullptr)
-      reservations_.push_back(reservation);
-  }
+  void add_reservation(Reservation reservation);
   /// Tells `newcomers` that the address space is exhausted, and removes them from the queue.
   void refuse_newcomers(std::span<const Newcomer* const> newcomers);
   /// Answers at once, without a quorum round.

@@ -199,6 +199,16 @@ TEST_F(SlotAllocatorTest, RepeatsAnOrderUntilTheChildHasLeft) {
   EXPECT_EQ(order_count, 1);
 }
 
+TEST_F(SlotAllocatorTest, NewcomerWaitsOnlyBrieflyForAChildThatDoesNotLeave) {
+  fill_group();
+  allocator->add_reservation({.outgoing = 1, .expiry = kNever});
+  advance_time(kReservationTime - 1s);
+  send_request(kJoin, 5);
+  EXPECT_TRUE(allocator->list_unserved_newcomers().empty());
+  advance_time(1s);
+  EXPECT_EQ(allocator->list_unserved_newcomers().size(), 1U);
+}
+
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {
   fill_group();
   send_request(kRelease, 4);
