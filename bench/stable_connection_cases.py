@@ -60,11 +60,11 @@ def run_growth(seed: int, endpoint_count: int = 16, newcomer_count: int = 70) ->
     return _run_joins(document, newcomers, _SMALL_GROUPS)
 
 
-def run_group_migration(seed: int, endpoint_count: int = 24, newcomer_count: int = 16) -> Document:
-    """The top level is full, so a full level 2 group cannot divide and moves a level 1 group to a sibling."""
-    document = make_chain(endpoint_count, (1, 2), is_ring=True)
+def run_group_migration(seed: int, endpoint_count: int = 20, newcomer_count: int = 24) -> Document:
+    """Once the top level is full, a level 2 group cannot divide, and moves a level 1 group to a sibling."""
+    document = make_chain(endpoint_count, is_ring=True)
     newcomers = add_newcomers(document, newcomer_count, [0], seed)
-    return _run_joins(document, newcomers, "--group-sizes=4,8,2")
+    return _run_joins(document, newcomers, "--group-sizes=4,3,5")
 
 
 def run_merge(seed: int, sizes: Pair = (680, 320)) -> Document:

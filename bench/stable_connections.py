@@ -78,6 +78,7 @@ class _IperfTransfer:
 
 class _Connections:
     def __init__(self, mesh: Mesh, client: int, server: int) -> None:
+        self._mesh, self._client_node = mesh, client
         self._stream = _IperfTransfer(mesh, server, client, _TCP_IPERF_PORT, "-b 1M -l 1400")
         # 500 packets per second reveal an interruption that the TCP connections would meet only rarely.
         self._datagrams = _IperfTransfer(mesh, server, client, _UDP_IPERF_PORT, "--udp -b 400K -l 100")
@@ -90,6 +91,10 @@ class _Connections:
     def _wait_for_server(self, expected_line: bytes) -> None:
         output = self._server.stdout
         require(output and output.readline() == expected_line, f"the server did not print {expected_line!r}")
+
+    def _count_receiver_overflows(self) -> int:
+        line = run_shell(self._mesh, self._client_node, "grep Udp6RcvbufErrors /proc/net/snmp6")
+        return int(line.split()[1])
 
     def finish_transfers(self) -> dict[str, float]:
         """Returns the longest stall of each connection. Raises an error if one was reset or lost data."""
@@ -105,6 +110,8 @@ class _Connections:
             "lost_datagram_count": sum(
                 interval["lost_packets"] for interval in self._datagrams.finish_transfer()
             ),
+            # These lost datagrams did arrive, but iperf3 had not emptied its socket.
+            "receiver_overflow_count": self._count_receiver_overflows(),
         }
 
 
