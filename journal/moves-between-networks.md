@@ -38,8 +38,8 @@ All are simulated, from this change alone.
 
 ## What failed
 
-- The first version missed nodes that admitted the old network after the wave had passed. Only real daemons showed it:
-  a node joined a network within a second of the wave by which another left it. Nodes at the edge of a wave now remember
+- The first version missed nodes that admitted the old network after the wave had passed. We inferred it from one run
+  of real daemons, in which a node lost a mover after joining its old network during the wave. Nodes at the edge of a wave now remember
   it for 15 s, and pass it on one hop when they admit the old network. That part is not acknowledged.
 - Visiting every network in every pass took 35 to 40% of the CPU time of a split among 6,000 simulated nodes. Admission
   now follows the updates.
