@@ -25,6 +25,7 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
 void DetourBuilder::poll() {
   send_requests();
   send_notices();
+  if (!detours_.empty()) add_child_detours();
 }
 
 void DetourBuilder::handle_request(const DetourRequest& request) {
@@ -96,6 +97,19 @@ void DetourBuilder::forward_request(DetourRequest request, const RelayOptions& o
     request.return_path.insert(request.return_path.begin(), context_.self);
   }
   if (request.round_trip_time <= kMaxDetourRoundTrip) relay_.send_message({next_hop}, request, options);
+}
+
+void DetourBuilder::add_child_detours() {
+  for (auto& [id, group] : groups_.get_memberships()) {
+    const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+    if (group.is_real || active == nullptr || !detours_.contains(active->parent) || detours_.contains(id))
+      continue;
+    group.transit_penalty = kDetourPenalty;
+    Detour& detour = detours_[id] = {group.handle, context_.now};
+    for (const auto& [neighbor, summary] : groups_.get_summaries())
+      detour.member_neighbors.push_back(neighbor);
+    context_.request_pass();
+  }
 }
 
 void DetourBuilder::send_notices() {

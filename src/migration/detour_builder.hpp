@@ -70,6 +70,8 @@ class DetourBuilder {
 
   void handle_request(const DetourRequest& request);
   void send_requests();
+  /// A division can stretch a new child of the group over the detour, and then that child is split too.
+  void add_child_detours();
   void send_notices();
   void forward_request(DetourRequest request, const RelayOptions& options);
   /// Returns the route to another part of the failed `group` if it leaves the group at this node, or null.
