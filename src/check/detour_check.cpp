@@ -7,18 +7,24 @@
 namespace vento {
 
 void DetourCheck::add_event(const EventEntry& entry) {
-  if (entry.kind != "detour" && (entry.kind != "identity_retired" || detours_.empty())) return;
+  if (entry.kind != "detour" && entry.kind != "identity_retired") return;
   const std::string id_text = entry.detail.substr(entry.detail.rfind(' ') + 1);
   GroupId group_id = 0;
   std::from_chars(id_text.data(), id_text.data() + id_text.size(), group_id, 16);
+  bool was_on_detour = false;
   for (auto& [key, detours] : detours_) {
     if (key.second != group_id) continue;
     // Either event shows that the node has left the group since.
-    detours.nodes.erase(entry.node);
+    was_on_detour |= detours.nodes.erase(entry.node) > 0;
     detours.holders.erase(entry.node);
   }
   const GroupMembership::Group* const group = membership_.find_group(group_id);
-  if (entry.kind != "detour" || group == nullptr) return;
+  if (group == nullptr) return;
+  if (entry.kind != "detour") {
+    if (!was_on_detour && group->holder_counts.size() > 1) former_members_[group_id].insert(entry.node);
+    return;
+  }
+  if (former_members_[group_id].contains(entry.node)) return;
   const Duration now = context_.clock.now;
   // Congestion can make a group fail without any operation.
   const Duration split_time = group->last_operation + kSplitRepairLimit > now ? group->last_operation : now;
@@ -31,6 +37,10 @@ void DetourCheck::check_deadlines() {
   const Duration now = context_.clock.now;
   if (now < next_check_) return;
   next_check_ = now + kCheckInterval;
+  std::erase_if(former_members_, [&](const auto& entry) {
+    const GroupMembership::Group* const group = membership_.find_group(entry.first);
+    return group == nullptr || group->holder_counts.size() <= 1;
+  });
   std::erase_if(detours_, [&](const auto& entry) {
     const auto& [split_time, group_id] = entry.first;
     const GroupMembership::Group* const group = membership_.find_group(group_id);

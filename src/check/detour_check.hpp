@@ -34,6 +34,8 @@ class DetourCheck {
 
   CheckContext context_;
   const GroupMembership& membership_;
+  /// The nodes that left a group while it was disconnected. Their return heals the split.
+  std::map<GroupId, std::set<NodeIndex>> former_members_;
   Duration next_check_{};
   /// By split time and group.
   std::map<std::pair<Duration, GroupId>, Detours> detours_;
