@@ -8,10 +8,10 @@ from .record import FLOW_COUNTS_FILE, Record
 from .sandbox import Sandbox
 from .scenario import Scenario, Topology
 from .shard import Shard
-from .traffic import get_path_delay_bound, plan_traffic
+from .traffic import get_path_delay_bound, get_queue_delay_bound, plan_traffic
 from .workers import Worker
 
-# For the packets that are in a queue when the run ends.
+# For the packets that are in a kernel queue when the run ends.
 _DRAIN_DURATION_S = 0.5
 
 
@@ -74,7 +74,8 @@ class Observer:
     def end_run(self) -> None:
         self._record.write_line("end")
         self._traffic.send_command({"type": "end"})
-        time.sleep(_DRAIN_DURATION_S + get_path_delay_bound(self._scenario))
+        transit_time_s = get_path_delay_bound(self._scenario) + get_queue_delay_bound(self._scenario)
+        time.sleep(_DRAIN_DURATION_S + transit_time_s)
         self.check_health()
         self._recorder.wait_for_exit()
         self._traffic.wait_for_exit()

@@ -11,12 +11,21 @@ from .shard import Shard
 _MIN_PROBE_TIMEOUT_S = 2.0
 # The assumed upper bound on the links of a path.
 _MAX_PATH_LENGTH = 64
+# The relay's queue for one direction of a rate-limited link.
+_QUEUE_KBIT = 16384 * 8 / 1000
+_MAX_QUEUE_DELAY_S = 10.0
 
 
 def get_path_delay_bound(scenario: Scenario) -> float:
     """Returns the configured delay of the slowest possible path, in seconds."""
     delays_ms = sorted(link.attributes.get("delay_ms", 0) for link in scenario.links)
     return sum(delays_ms[-_MAX_PATH_LENGTH:]) / 1000
+
+
+def get_queue_delay_bound(scenario: Scenario) -> float:
+    """Returns how long a flow packet can wait in full queues, in seconds, up to _MAX_QUEUE_DELAY_S."""
+    rates_kbit = (link.attributes.get("rate_kbit", 0) for link in scenario.links)
+    return min(sum(_QUEUE_KBIT / rate_kbit for rate_kbit in rates_kbit if rate_kbit), _MAX_QUEUE_DELAY_S)
 
 
 def sample_probe_pairs(scenario: Scenario, pair_count: int) -> list[NodePair]:

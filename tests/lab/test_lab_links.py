@@ -1,10 +1,19 @@
 """Link attributes and link operations, as programs inside the namespaces see them."""
 
+import json
 import socket
 import time
 
 import pytest
-from lab_fixtures import StaticChain, create_chain, get_address, read_lines, wait_until_ready
+from lab_fixtures import (
+    StaticChain,
+    create_chain,
+    get_address,
+    read_lines,
+    run_lab,
+    wait_until_ready,
+    write_scenario,
+)
 from vento_lab import LabError, Mesh, Operation, parse_scenario
 
 PORT = 9000
@@ -107,3 +116,13 @@ def test_control_bytes_include_headers_and_exclude_probes():
     byte_count = sum(line["byte_count"] for line in lines if line["node"] == 0)
     # The kernel adds a few multicast listener reports and neighbor discovery packets.
     assert 10 * 1062 <= byte_count < 10 * 1062 + 2000
+
+
+def test_packets_that_are_queued_at_the_end_are_not_lost(tmp_path):
+    flows = [{"source": 0, "target": 1, "rate_pps": 50}]
+    scenario = write_scenario(tmp_path, create_chain(2, {"rate_kbit": 24}, flows=flows, duration_s=1))
+    report_path = tmp_path / "report.json"
+    run_lab("run", scenario, "--idle-seconds=0", "--report", report_path)
+    (flow,) = json.loads(report_path.read_text())["flows"]
+    assert flow["sent_count"] > 0
+    assert flow["lost_count"] == flow["outage_packet_count"] == 0
