@@ -122,11 +122,18 @@ def _measure_split(
     if split is None:
         return None
     group, links = split
-    is_repaired = partial(_is_repaired, run, build_graph(scenario, links), [group])
+    graph = build_graph(scenario, links)
+    is_repaired = partial(_is_repaired, run, graph, [group])
+    parts = _list_parts(run.view, graph, group, run.view.list_groups(kind.level)[group])
+
+    def is_renumbered() -> bool:
+        keeps_group = [any(run.view.has_locator_in(node, group) for node in part) for part in parts]
+        return (keeps_group[0] or not any(keeps_group)) and is_repaired()
+
     run.view.events.clear()
     run.apply_operation(Operation(cut, links=links))
     routed_s = run.wait_until(partial(is_repaired, allows_detours=True), _REPAIR_TIMEOUT_S)
-    repair_s = routed_s + run.wait_until(is_repaired, _REPAIR_TIMEOUT_S - routed_s)
+    repair_s = routed_s + run.wait_until(is_renumbered, _REPAIR_TIMEOUT_S - routed_s)
     run.apply_operation(Operation("link_up", links=links))
     run.wait_until_settled()
     return routed_s, repair_s
