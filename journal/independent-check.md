@@ -54,7 +54,7 @@ Each case is a record of 4 to 6 nodes that violates the specification and that `
 | A mover answers no probe; a walk inside a group fails for 27 s. An unconnected node was killed before | Any fault suspends these checks everywhere, for 30 s and 60 s. Without the kill, both records fail |
 | A part of one node keeps the prefix, and the part of four renumbers | It is only the metric `larger_part_renumbered_count` |
 | A split lasts 110 s | A second split of the group restarts the clock of the first |
-| 9% loss in one of ten migrations | Loss is pooled over all migration windows. The independent judge pools it too |
+| 9% loss in one of ten migrations | Loss is pooled over all migration windows. The independent judge pooled it too |
 | 100% loss during a move, 23 s after the flow had recovered from a fault | Outage lasts 30 s regardless of recovery. The independent judge does the same |
 
 The checker also accepts a broken walk for 1 s, which hides finding 1. The lab sends mover probes only from nodes that
@@ -77,4 +77,46 @@ still occurred when the kernel took over 1 s to activate the locator (finding 3)
 Four audits of six runs each ran on idle 8-core machines, two at `30ac4eb` and two at `9fc93de`, after the last protocol change.
 No finding was attributed to starvation. One audit passed. The other three had 5 findings in all, each of the rule
 `group_connectivity.route_change`: after a route change, a node briefly had no route to one other node. All came at
-39-40 s of the run. The likely cause is that a first locator is preferred before a wave confirms its route. It is not fixed.
+39-40 s of the run. The likely cause is that a first locator is preferred before a wave confirms its route.
+
+Twelve runs at 557f33a that ended at 45 s (seeds 4300-4302, 4310-4312, 4320-4322 and 4330-4332) had one similar finding.
+A joining node, still without a locator, changed its next hop 9 ms after another node had installed its first locator.
+That locator's route reached the end of the new path 8 ms later. No promise covers this, because a join has 30 s to converge.
+The rule can still report it if the node has no next hop at all. The five older records were not examined.
+
+## Stricter rules after aggregation and detours
+
+The judge's longest-prefix match needed no change for [aggregated routes](route-aggregation.md). In the audit of seed 4101,
+its walk at the time of sending predicted the arrival or loss of 719,168 of 719,400 requests. All but two of the others
+were sent during the phases with faults. Three rules were too weak, and changed in 557f33a:
+
+| Rule | Weakness | Now |
+|---|---|---|
+| `route_change` | It required only a next hop, which an aggregate almost always supplies | The whole walk must arrive after every write |
+| `split_repair` | A detour stopped the clock, although no node was renumbered | `renumbering` has a second clock that ignores detours |
+| `migration_loss` | It pooled all migrations | It judges each migration period |
+
+The new rules raised two false alarms. One is the join above, so a locator's first second after a join keeps the former
+check (f9c1a94). In the other, an identity from one split counted as a detour of the next. The first diagnosis, a returning
+identity, was wrong; 259d246 tracks each split separately. No rule is weaker than before 557f33a.
+
+## Review of changes to tests
+
+The reviewer, a model, wrote none of these changes. "Record" means a constructed record of 3 to 5 nodes.
+
+| Change | Judgement |
+|---|---|
+| 917214e, status 2 on an overloaded host | Too wide: it relabeled records with a duplicate of 190 s, and with an unrepaired split and one late probe. Both stay violations since 63e6a28 |
+| Detours (b5ef262), with an unchanged checker | A record with a detour and no renumbering passed. It fails since 00f1d8b, which relies on the daemon's `detour` event. `split_repair_max_s` still ends at the detour |
+| Skip after a netlink stall in `tests/mesh` | Too wide: one stall of 1 s hid every failure but a duplicate. Removed in 7f13879 |
+| 674967a, parts sized by preferred locators | Correct. Records in which the smaller part keeps the prefix fail, also if the larger part has announced new locators |
+| `was_connected` (21aa635) | Correct, and limited to `may_exhaust`. Records with 40 s of loss, or with loss after a first delivery, fail |
+| a798649, clock correction and probe pacing | Correct. A record with a 100 ms duplicate behind a clock offset of 300 ms fails. The default probe rate is unchanged |
+| 696004f, a fault hits a probe in flight | Correct: it needs working walks in both directions and a fault on them |
+| The split cases' repaired condition (b4790b9, 3f2a4a7, c31c8d8) | Correct: nodes may rejoin a group that migrations reconnected, and detours do not count. Alone it would accept a renumbered larger part; the checker rejects that only if a smaller part still has the prefix after 60 s, and the case heals its cut sooner |
+| c31c8d8, other cuts for each seed | The same kinds of split and limits. Its times are not comparable with earlier ones |
+| da48551, a looping packet is dropped at once | The old burst of 128 copies was unrealistic, and the packet still counts as lost. The model now omits the load that real loops put on slow links |
+| 6f147dc, ageing workload | Stricter in checking convergence daily, easier in having 2 parts per split instead of hundreds. Its results do not cover `--fragmenting-splits` |
+| 53b553f, a pending locator is logged as an identity | Correct: the node forwards meanwhile, and the entry ends at activation |
+| 8851632 and a63dee0 in the independent judge | Correct. Both only relabel a finding as `starved`, which is no pass; the second needs SIGKILL and a stall of 15 s |
+| cf1410f, 69d6a47, 6d49aa1, 5eb000a, and unit tests adapted to new interfaces | As strict or stricter |
