@@ -41,12 +41,6 @@ void DetourCheck::check_deadlines() {
     const GroupMembership::Group* const group = membership_.find_group(entry.first);
     return group == nullptr || group->holder_counts.size() <= 1;
   });
-  // A daemon that stops leaves its groups without an event, and its successor is on no detour.
-  for (auto& [key, detours] : detours_) {
-    std::erase_if(detours.nodes, [&](NodeIndex node) {
-      return context_.mesh.get_daemon_state(node) < DaemonState::kPaused;
-    });
-  }
   std::erase_if(detours_, [&](const auto& entry) {
     const auto& [split_time, group_id] = entry.first;
     const GroupMembership::Group* const group = membership_.find_group(group_id);
