@@ -130,7 +130,9 @@ void DetourBuilder::send_notices() {
     const Membership& group = *groups_.find_group(id);
     const Route* coordinator = group.routes.find_coordinator();
     if (coordinator == nullptr) continue;
-    const bool is_confirmed = has_dependent_peer(group.routes, detour.member_neighbors);
+    // The next node of the detour may have joined the group or restarted, and then it reports nothing.
+    const bool is_confirmed = context_.now - detour.start_time > kDetourConfirmationTimeout ||
+                              has_dependent_peer(group.routes, detour.member_neighbors);
     const bool has_changed = std::exchange(detour.is_confirmed, is_confirmed) != is_confirmed;
     if (!has_changed && !context_.has_reached(detour.next_notice)) continue;
     detour.next_notice = context_.schedule_pass(kDetourNoticeInterval);

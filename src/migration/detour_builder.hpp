@@ -44,7 +44,7 @@ struct DetourNotice {
   /// For how long the sender has been on the detour.
   Duration age{};
   /// A neighbor that was a member before the detour routes to the coordinator through the sender, so its part
-  /// has detected the split.
+  /// has detected the split. Always set after kDetourConfirmationTimeout.
   bool is_confirmed = false;
 
   [[nodiscard]] bool is_valid() const { return age >= Duration{} && age <= kDetourLifetime; }

@@ -151,6 +151,8 @@ inline constexpr Duration kDetourHopDelay = 10ms;
 /// Keeps the routes inside a part off a detour, where the coordinator would take them for another part.
 inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
 inline constexpr Duration kDetourNoticeInterval = 800ms;
+/// By this age of a detour, every part has detected the split.
+inline constexpr Duration kDetourConfirmationTimeout = 8s;
 /// Age of a detour at which the smaller parts move out. Until then a restarted daemon may end the split.
 inline constexpr Duration kEvictionDelay = 1s;
 /// A detour whose parts found no other slots in this time stays, as ordinary connectivity identities.
