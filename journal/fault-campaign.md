@@ -1,7 +1,7 @@
 # What the fault campaign found
 
 `vento-sim campaign` runs random meshes of up to 40 nodes under random and aimed faults. The goal was no failure in
-seeds 1 to 10,000. It was not reached: `tests/campaign/open-failures.txt` lists what remains. The campaign's limits,
+seeds 1 to 10,000. [What remains](#what-remains) has the latest result. The campaign's limits,
 timing, workload and seeds were never changed.
 
 ## Failure rate
@@ -18,7 +18,12 @@ timing, workload and seeds were never changed.
 | Retirement probes at low priority | 4 of about 5,000 |
 | The checker becomes stricter ([checker.md](checker.md)) | 29 of about 7,000 |
 | Repairs before expiry, announcements, stale routes | 14 of 10,000 |
-| Final, after one more change to repair waves | 15 of 10,000 |
+| One more change to repair waves | 15 of 10,000 |
+| [Acknowledged moves between networks](moves-between-networks.md) | 8 of 10,000 |
+| Acknowledged retirement, detours | 5 of 10,000 |
+| Queries before every doubtful route change | 2 of 10,000 |
+| Former roots, a lost wake-up | 0 of 10,000 |
+| The checker also limits how long a detour may connect a group | 5, then 3 of 10,000 |
 
 Runs marked "about" were stopped early. The rows include other changes made at the same time. Any change to the core
 draws every seed's timing again, so a seed that passes after a fix proves little: each cause below was read from a
@@ -55,6 +60,36 @@ violated `unique_addresses`.
 | 85, 154 | A repair waited for longer than the lease lasted | Found a network at least 2 s before the expiry |
 | 5316 | A daemon that was exiting relayed a grant | It is not joinable |
 | 6670 | A failed part without holders attracted traffic | It originates nothing |
+
+## Timers replaced by acknowledgements, and other late findings
+
+A failing scenario under other `--seed` values fails up to a thousand times as often as a fresh seed, which makes a single
+fix measurable. The counts below are such runs, before and after; other changes were merged between some of them.
+`tests/campaign/scenarios` keeps nine of the scenarios.
+
+| Seeds | Cause | Fix |
+|---|---|---|
+| 67 | A new member declared its group failed after 0.7 s, while a working peer was still sending routes. An identity then left before that member originated the prefix | The timer starts once the routes have arrived, and an identity waits for its peers |
+| 3077, 15394 | Adjacent identities retired together, and each took the other for the group's nearest origin | Drain in the parent too, until every neighbor has answered a query. Waiting 150 ms instead left 3 of 48 |
+| 43934 | The end of a hold reset the feasible cost, so a congested neighbor's stale path became usable | Compare with the lowest cost ever, or query |
+| 21488, 22431 | A former origin has no stale next hop, and dropped packets for a whole hold | It takes a path at once |
+| 5945, 7857, 5164 | A member of the old root did not know the new one, answered its waves and was not routed in it | Join it from a neighbor's summary, and originate position 0 |
+| 2012 | Confirm completed when a dead node was dropped, and the mover switched into the part that was cut off | Switch needs a quorum at every level: 2 of 24 to 0 of 64 |
+| 18558 | Nodes that resumed together confirmed each other's routes to reused positions | Leave all groups after a pause past the lease: 9 of 48 to 0 of 32 |
+| 10613 | Restarted hubs attached to every group of every adjacent network, which saturated a slow link | Restore only groups of the old network: 2 of 64 to 0 of 48. Replacing queued probe replies, our first guess, left 3 of 16 |
+| 1791 | A node that founded a network before its lease ended was refused by it, as a holder of a greater network | Such a request has no rank |
+| 56270 | A mover discarded an order without requesting a pass, and a joining node slept for 314 s | Request one |
+
+## What remains
+
+- Seeds 3168, 7162 and 9474: a detour still connects a group 60 s after its split. In 3168 we saw no eviction. In 9474 two
+  nodes are each ordered out of the group and back every 0.8 s.
+- `small-networks-behind-slow-link.json` fails under seeds 14 and 22 of 24. About 25 leaves of one hub join node by node across a
+  256 kbit/s link, and their requests and those of a dozen new sibling groups saturate it. Over 48 seeds the median
+  time to settle was 9 s, and the slowest that settled took 102 s. Placing one sibling at a time after a timeout
+  gave 82 s with the same median, and was not kept.
+- With a temporary scheduling delay in the simulator (up to 40 ms per poll, and 400 ms in a tenth of them), 6 of 3,000 seeds
+  missed a deadline for convergence. The four that we read were chains of 30 to 40 nodes, which join one at a time.
 
 ## What failed
 
