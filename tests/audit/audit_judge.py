@@ -207,11 +207,12 @@ class Judge:
         """An identity that enters a split group is a detour, unless its node returns from a failure."""
         holders, members = self.mesh.get_groups()
         for group_id, parts in split_groups.items():
-            self.renumberings.setdefault((group_id, frozenset(parts)), (self.now, members[group_id]))
+            nodes = members[group_id] | self.failed_members[group_id]
+            self.renumberings.setdefault((group_id, frozenset(parts)), (self.now, nodes))
         previous, self.renumberings = self.renumberings, {}
         for (group_id, first_parts), (start, former_members) in previous.items():
-            nodes = (former_members | self.failed_members[group_id]) & members[group_id] | holders[group_id]
-            parts = self.mesh.find_holder_parts(nodes, holders[group_id])
+            nodes = former_members & (members[group_id] | self.failed_members[group_id]) | holders[group_id]
+            parts = self.mesh.find_holder_parts(nodes & members[group_id], holders[group_id])
             if is_same_split(first_parts, parts):
                 self.renumberings[group_id, first_parts] = start, nodes
 

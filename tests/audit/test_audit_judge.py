@@ -173,10 +173,13 @@ def test_planted_error_is_a_violation(rule, entries):
 @pytest.mark.parametrize(
     "move_time, expected", [(69, {}), (71, {"group_connectivity.renumbering": "violated"})]
 )
-def test_detour_does_not_replace_renumbering(move_time, expected):
+@pytest.mark.parametrize("pauses_detour", [False, True])
+def test_detour_does_not_replace_renumbering(move_time, expected, pauses_detour):
     """Node 3 leaves group 1 with node 4, and later connects node 0 to the rest of that group."""
     entries = move_nodes(5, [4], 2) + make_entry(5, "identities", node=3, identities=[])
     entries += ISOLATE_NODE_0 + make_entry(12, "identities", node=3, identities=[[1]])
+    if pauses_detour:
+        entries += make_operation(13, "pause", nodes=[3]) + make_operation(14, "resume", nodes=[3])
     plan = PLAN | {"links": [*PLAN["links"], (0, 3)]}
     statuses = judge_entries(entries + move_nodes(move_time, [0], 2), plan)
     assert {rule: statuses[rule] for rule in statuses if rule.startswith("group_connectivity")} == expected
