@@ -88,7 +88,7 @@ The rule can still report it if the node has no next hop at all. The five older 
 
 The judge's longest-prefix match needed no change for [aggregated routes](route-aggregation.md). In the audit of seed 4101,
 its walk at the time of sending predicted the arrival or loss of 719,168 of 719,400 requests. All but two of the others
-were sent during the phases with faults. Three rules were too weak, and changed in 557f33a:
+were sent in or just after a phase with faults. Three rules were too weak, and changed in 557f33a:
 
 | Rule | Weakness | Now |
 |---|---|---|
@@ -98,7 +98,26 @@ were sent during the phases with faults. Three rules were too weak, and changed 
 
 The new rules raised two false alarms. One is the join above, so a locator's first second after a join keeps the former
 check (f9c1a94). In the other, an identity from one split counted as a detour of the next. The first diagnosis, a returning
-identity, was wrong; 259d246 tracks each split separately. No rule is weaker than before 557f33a.
+identity, was wrong; 259d246 tracks each split separately. f5f1790 keeps a failed detour node on its detour.
+No rule is weaker than before 557f33a.
+
+## Audits with the stricter rules
+
+Each audit has six runs and 396 daemons, on one host with 32 cores. This is every audit that ran; none was repeated.
+None had a duplicate, a misdelivery or a crash.
+
+| Commit | `--seed` | Longest kernel stall | Exit status | Findings |
+|---|--:|--:|--:|---|
+| 29d713a | 4101 | 6.2 s | 2 | 16 `starved` (17 under the stricter rules): packet loss around two stalls |
+| 557f33a | 4201 | 3.8 s | 2 | 2 `starved`: a shutdown of 3.7 s, and the false alarm of `renumbering` |
+| 00f1d8b | 4401 | 5.5 s | 2 | 1 `starved`: a route was absent for 0.2 ms at the end of a stall |
+| 4ac62b5 | 7301 | 0.15 s | 1 | 2 violations of `renumbering` |
+| 4ac62b5 | 8801 | 0.21 s | 0 | None |
+
+Both violations have one cause, which is not fixed. A restarted node enters its neighbors' groups as an ordinary identity.
+If that connects the parts of a split group, the group no longer looks failed, and no part is evicted. It stays routable.
+In `small-bursts-7303` the node had been on a detour. In `default-bursts-7301` it had not, so it logged no `detour` event,
+and the rule in `vento-check` would not apply to it.
 
 ## Review of changes to tests
 
@@ -113,10 +132,15 @@ The reviewer, a model, wrote none of these changes. "Record" means a constructed
 | `was_connected` (21aa635) | Correct, and limited to `may_exhaust`. Records with 40 s of loss, or with loss after a first delivery, fail |
 | a798649, clock correction and probe pacing | Correct. A record with a 100 ms duplicate behind a clock offset of 300 ms fails. The default probe rate is unchanged |
 | 696004f, a fault hits a probe in flight | Correct: it needs working walks in both directions and a fault on them |
-| The split cases' repaired condition (b4790b9, 3f2a4a7, c31c8d8) | Correct: nodes may rejoin a group that migrations reconnected, and detours do not count. Alone it would accept a renumbered larger part; the checker rejects that only if a smaller part still has the prefix after 60 s, and the case heals its cut sooner |
+| The split cases' repaired condition (b4790b9, 3f2a4a7, c31c8d8) | Nodes may rightly rejoin a group that migrations reconnected, and detours do not count. But it accepted a renumbered larger part, and healed the cut before the checker's deadline. 2e18e7f closed that gap and revealed wrong evictions, addressed in 6c00b52 |
 | c31c8d8, other cuts for each seed | The same kinds of split and limits. Its times are not comparable with earlier ones |
 | da48551, a looping packet is dropped at once | The old burst of 128 copies was unrealistic, and the packet still counts as lost. The model now omits the load that real loops put on slow links |
 | 6f147dc, ageing workload | Stricter in checking convergence daily, easier in having 2 parts per split instead of hundreds. Its results do not cover `--fragmenting-splits` |
 | 53b553f, a pending locator is logged as an identity | Correct: the node forwards meanwhile, and the entry ends at activation |
 | 8851632 and a63dee0 in the independent judge | Correct. Both only relabel a finding as `starved`, which is no pass; the second needs SIGKILL and a stall of 15 s |
+| 5d291f3, a stopped node leaves its detour | Rejected: it hid the defect above, and a record without renumbering passed. Reverted in 96529a4 |
+| cccc334 and bdf0e86, a healed split ends a detour's deadline | Correct, but without unit tests |
+| 9142a1f, the lab waits for link queues at the end | Correct: queued packets were counted as lost, and dropped ones still are |
+| 1b60a36, another group migration experiment | Correct: the old one often moved no group. The assertions are unchanged |
+| 1b5dd25, the reservation conflict test | Correct: priority by age no longer exists, and exclusion and expiry are still asserted |
 | cf1410f, 69d6a47, 6d49aa1, 5eb000a, and unit tests adapted to new interfaces | As strict or stricter |
