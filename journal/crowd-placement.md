@@ -64,6 +64,21 @@ delays of 1 to 50 ms on average.
 | Real daemons: 7 unanswered probe rounds | All were to new nodes. The four that we traced had joined a moving or dividing group less than 0.3 s earlier, and their first locator was not yet active or not yet routed | A grant from a moving group needs Confirm, a division waits for routes, and no second locator is installed before the first is active | See docs/acceptance.md |
 | Real daemons: 5 disconnected groups | While the kernel activated a locator, the log showed the node in its groups neither by address nor by identity | The daemon logs the groups of a pending locator | The same |
 
+## A crowd behind a slow link
+
+In `small-networks-behind-slow-link.json`, 28 lone nodes join groups of 4 across a 256 kbit/s link. Retransmitted appends were
+the largest share of the bytes offered to that link. Each row adds to those above, except the last, and has 96 simulated seeds.
+
+| Change | Failed | 16th slowest of the runs that settled, s |
+|---|--:|--:|
+| None | 2 | 39 |
+| Appends back off to 8 s instead of 2 s | 2 | 29 |
+| A new sibling waits 9 s instead of 3 s before it withdraws its request | 1 | 27 |
+| A node founds no sibling while another has waited for 2 s | 0 | 23 |
+| Instead, one sibling per group at a time | 2 | 34 |
+
+The median stays at 10 s and the slowest run takes 89 s, so the congestion is reduced but not gone.
+
 ## Open
 
 `nearly-full-rooftops` with real daemons: 10.4 s and 22 s. In the second, the slowest node waited 22 s for its sibling, while dozens of

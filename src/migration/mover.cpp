@@ -108,7 +108,8 @@ bool Mover::is_applicable(const MoveOrder& order) const {
 
 void Mover::poll_commit(NodeCounts counts) {
   // A withdrawal voids a grant that is only delayed.
-  const bool may_be_delayed = context_.now >= deadline_ && is_destination_adjacent() &&
+  const bool is_new_group = holder_.level > 0 && order_.reason == MoveReason::kJoin;
+  const bool may_be_delayed = context_.now >= deadline_ && (is_destination_adjacent() || is_new_group) &&
                               !context_.has_reached(state_time_ + 3 * kRequestTimeout);
   if (context_.has_reached(deadline_) && !may_be_delayed) {
     withdraw_request();

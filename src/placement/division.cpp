@@ -3,6 +3,13 @@
 #include <fmt/core.h>
 
 namespace vento {
+namespace {
+
+constexpr Duration kSiblingLifetime = 2 * kMoveTimeout;
+/// A node founds no sibling while another of that level has waited this long for a slot.
+constexpr Duration kSlowPlacementTime = 2s;
+
+}  // namespace
 
 Division::Division(const Services& services, const Membership& group, Path founder_path, int timeout_factor)
     : context_(services.context),
@@ -78,17 +85,29 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
     services_.relay.send_message(return_path, sibling->reply);
   } else if (group == nullptr || context.is_shutting_down || siblings_.size() >= kMaxMemberships) {
     services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kFailed});
+  } else if (has_slow_sibling(group->level)) {
+    // A further sibling would only delay those, so it waits for the next request.
+    services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kPending});
   } else {
     siblings_.push_back({{request.division, host_.found_sibling(group->level)},
                          return_path,
                          request.reservation_time,
-                         context.now + 2 * kMoveTimeout});
+                         context.now + kSiblingLifetime,
+                         group->level});
   }
+}
+
+bool SiblingFounder::has_slow_sibling(int level) const {
+  return std::ranges::any_of(siblings_, [&](const Sibling& sibling) {
+    const Duration age = services_.context.now - (sibling.expiry - kSiblingLifetime);
+    return sibling.level == level && sibling.reply.progress == SiblingProgress::kPending &&
+           age > kSlowPlacementTime;
+  });
 }
 
 void SiblingFounder::poll() {
   std::erase_if(siblings_, [&](const Sibling& sibling) { return services_.context.now >= sibling.expiry; });
-  for (auto& [reply, return_path, reservation_time, expiry] : siblings_) {
+  for (auto& [reply, return_path, reservation_time, expiry, level] : siblings_) {
     if (reply.progress != SiblingProgress::kPending) continue;
     reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
     // A reservation keeps the empty sibling open until its beneficiaries are known.

@@ -61,9 +61,11 @@ class SiblingFounder {
     Path return_path;
     Duration reservation_time{};
     Instant expiry{};
+    int level = 0;
   };
 
   void handle_request(const SiblingRequest& request, const Path& return_path);
+  [[nodiscard]] bool has_slow_sibling(int level) const;
 
   Services services_;
   SiblingHost& host_;
