@@ -52,6 +52,10 @@ So the experiment itself produced such stalls. Its HTTP and echo servers were th
 also starts the newcomers. As processes of their own, their longest stall in the next 7 undisturbed runs was 80 ms. The original
 run left no record, so a lost packet in it cannot be excluded. Each run now counts lost datagrams.
 
+Later, six runs at once had stalls of up to 175 ms, and one pair of LAN hosts lost 125 datagrams. Runs have since reported
+overflows of the receiver's socket. The next two runs with loss ended at the same moment in separate meshes, with stalls of 1.3 and
+1.4 s. Their worst losses, 326 and 446 datagrams, equaled those overflows, and no router counted a drop: the host had paused the programs.
+
 `ping` was a bad probe: below an interval of 10 ms it busy-waits, and 16 of them overloaded the host. Two runs that
 overlapped thousands of other daemons on one kernel stalled for 27 and 59 s. In the second, groups split and merged again without any injected fault.
 
