@@ -48,7 +48,7 @@ network, sampled every 1.3 s with real daemons. The old locators are gone 1 to 3
 | Variant | 25 + 15 | 20 + 20 | Trees of 25 + 15 whose ports all come up at once |
 |---|--:|--:|--:|
 | No change to the link layer | 13.9, 16.0, 16.2, 16.3 | 17.1, 17.7, 21.7 | 16.4, 16.6 |
-| The changes for congested links (kept) | | 16.5, 18.4 | 16.7, 17.6 |
+| The changes for congested links (kept) | 16.0 | 16.5, 18.4, 23.9 | 16.7, 17.6 |
 | Also route batches of 640 ms while the shared budget is low | | 15.2, 17.2 | |
 | Also acknowledgments after 160 ms | | 16.6, 17.1 | 17.6, 18.0 |
 

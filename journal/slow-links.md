@@ -49,7 +49,22 @@ span the bridge. Other protocol changes arrived between the rows.
 Two versions took a stalled process for a queue. One stopped the capacity trials of an overloaded host, which a unit test caught.
 The other kept a dead neighbor for 17 s after a pause, which the fault campaign caught.
 
+## Real daemons
+
+At 149%, four merges of 68 + 32 daemons settled after 20, 23, 27 and 37 s. At 99% they still lost 4 to 6%, where the simulator lost
+nothing. Three points of that were an error of the lab, which stopped receiving while 75 packets were still queued. After that fix,
+with 680 + 320 daemons on a shared host:
+
+| Variant | Worst flow's loss | `settled_s` | Peak control share |
+|---|--:|--:|--:|
+| As in the benchmark | 1.5%, 2.2% | 10.2, 12.6 | 30%, 28% |
+| For diagnosis, without the lab's four pairs of stable addresses | 0, 0.6% | 3.2, 14.7 | 18%, 17% |
+| As in the benchmark; directory retries wait for the duration of the latest lookup (dropped) | 1.9% | 16.7 | 25% |
+
+Two further runs failed badly. One of the last variant lost routes inside the islands; the host blocked daemons for up to 8 s.
+One of the diagnostic variant lost 53% and ended unsettled. Its record was not kept, so its cause is unknown.
+
 ## Not solved
 
-A small merge over a link that is just full still exceeds 1% loss in about 3% of the runs, and at 149% the slowest runs have no
-margin to the 120 s limit.
+The benchmark still misses the 1% limit, because the directory's datagrams bypass the channel. Even without them, a small merge
+exceeds it in about 3% of simulated runs. At 149% the slowest runs have no margin to the 120 s limit.
