@@ -125,10 +125,12 @@ def _measure_split(
     graph = build_graph(scenario, links)
     is_repaired = partial(_is_repaired, run, graph, [group])
     parts = _list_parts(run.view, graph, group, run.view.list_groups(kind.level)[group])
+    old_locators = {node: run.view.get_locator(node) for part in parts[1:] for node in part}
 
     def is_renumbered() -> bool:
-        keeps_group = [any(run.view.has_locator_in(node, group) for node in part) for part in parts]
-        return (keeps_group[0] or not any(keeps_group)) and is_repaired()
+        has_larger_part = any(run.view.has_locator_in(node, group) for node in parts[0])
+        has_old_locator = any(run.view.get_locator(node) == old for node, old in old_locators.items())
+        return (has_larger_part or not has_old_locator) and is_repaired()
 
     run.view.events.clear()
     run.apply_operation(Operation(cut, links=links))
