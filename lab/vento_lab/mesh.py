@@ -91,6 +91,8 @@ class Mesh:
 
     def apply_operation(self, operation: Operation) -> None:
         """Records and applies the part of `operation` that concerns this host."""
+        if operation.name == "resume":
+            self._restart_killed_daemons(operation.nodes)
         self.topology.apply_operation(operation)
         nodes = [node for node in operation.nodes if node not in self.network.remote_hosts]
         links = [pair for pair in operation.links if self.network.get_local_ends(pair)]
@@ -104,6 +106,13 @@ class Mesh:
             self.record.write_line("operation", op=operation.name, nodes=nodes)
             self.nodes.apply_operation(replace(operation, nodes=nodes))
         self._report_node_states(nodes)
+
+    def _restart_killed_daemons(self, nodes: Iterable[int]) -> None:
+        """Restarts those of `nodes` that ended themselves during a pause, as a service manager would."""
+        local_nodes = [node for node in nodes if node not in self.network.remote_hosts]
+        if killed_nodes := [node for node in local_nodes if self.nodes[node].was_killed_while_paused()]:
+            self.apply_operation(Operation("kill", killed_nodes))
+            self.apply_operation(Operation("start", killed_nodes))
 
     def start_process(self, node: int, command: Command, **options: Any) -> subprocess.Popen[Any]:
         """Starts `command` in the namespace of `node`; it ends with the mesh. `options` go to Popen."""

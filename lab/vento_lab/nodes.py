@@ -57,6 +57,12 @@ class Node:
     def get_live_process(self) -> subprocess.Popen[bytes] | None:
         return self.process if self.state in (NodeState.RUNNING, NodeState.PAUSED) else None
 
+    def was_killed_while_paused(self) -> bool:
+        """A daemon that is paused while it installs a locator ends itself with SIGKILL."""
+        return self.state is NodeState.PAUSED and bool(
+            self.process and self.process.poll() == -signal.SIGKILL
+        )
+
     def signal_daemon(self, operation_name: str) -> None:
         if process := self.get_live_process():
             signal_numbers, self.state = _TRANSITIONS[operation_name]
@@ -119,6 +125,8 @@ class NodeSet:
             return
         for node in self._nodes.values():
             if node.process and node.process.poll() is not None and node.get_live_process():
+                if node.was_killed_while_paused():
+                    continue
                 node.state = NodeState.STOPPED
                 summary = f"the daemon of node {node.id} exited with status {node.process.returncode}"
                 raise DaemonExitError(f"{summary}\n{self._logs.read_tail(node.id)}")

@@ -31,6 +31,16 @@ def test_pause_resume_and_redundant_start_keep_the_process(mesh):
         assert mesh.wait_until(lambda: expected_state in status_path.read_text(), 10)
 
 
+def test_resume_restarts_a_daemon_that_ended_itself_while_paused(mesh):
+    mesh.apply_operation(Operation("pause", [1]))
+    process = mesh.nodes[1].process
+    process.kill()
+    assert not mesh.wait_until(lambda: False, 1)
+    mesh.apply_operation(Operation("resume", [1]))
+    assert mesh.nodes[1].process is not process
+    assert mesh.nodes[1].process.poll() is None
+
+
 def test_power_off_clears_the_kernel_until_start(mesh):
     assert mesh.run_process(1, ["ip", "link", "add", "extra0", "type", "bridge"]).returncode == 0
     assert mesh.run_process(1, ["ip", "route", "add", "unreachable", "fd76::/16"]).returncode == 0
