@@ -113,11 +113,18 @@ None had a duplicate, a misdelivery or a crash.
 | 00f1d8b | 4401 | 5.5 s | 2 | 1 `starved`: a route was absent for 0.2 ms at the end of a stall |
 | 4ac62b5 | 7301 | 0.15 s | 1 | 2 violations of `renumbering` |
 | 4ac62b5 | 8801 | 0.21 s | 0 | None |
+| a516abd | 9501 | 18.7 s | 2 | 151 `starved`: lost locators, routes and packets. It shared the host with other runs, at a load of 629 |
+| 21254ed | 6101 | 0.29 s | 1 | 1 violation of `smaller_part` |
 
-Both violations have one cause, which is not fixed. A restarted node enters its neighbors' groups as an ordinary identity.
+Both violations of `renumbering` have one cause, which is not fixed. A restarted node enters its neighbors' groups as an ordinary identity.
 If that connects the parts of a split group, the group no longer looks failed, and no part is evicted. It stays routable.
 In `small-bursts-7303` the node had been on a detour. In `default-bursts-7301` it had not, so it logged no `detour` event,
 and the rule in `vento-check` would not apply to it.
+
+The violation of `smaller_part`, in `default-bursts-6101`, is not fixed either. In a burst of faults, a part of 20 nodes left
+its group, and a part of 5 kept it. Four of the five began to move out at 122.1 s, but only two got new locators, at 125.6 s.
+By then the larger part was leaving, and one of the five had become the coordinator. Three never renumbered.
+Why their moves did not complete was not traced. Routes converged and no locator was duplicated.
 
 ## Review of changes to tests
 
@@ -143,4 +150,6 @@ The reviewer, a model, wrote none of these changes. "Record" means a constructed
 | 9142a1f, the lab waits for link queues at the end | Correct: queued packets were counted as lost, and dropped ones still are |
 | 1b60a36, another group migration experiment | Correct: the old one often moved no group. The assertions are unchanged |
 | 1b5dd25, the reservation conflict test | Correct: priority by age no longer exists, and exclusion and expiry are still asserted |
+| 658cac5, the split cases compare locators | Correct: a part that takes the group ID to a new network has renumbered |
+| e47b15e, the lab restarts a daemon that died while paused | Correct: only after SIGKILL, which is how a daemon ends itself, and recorded as `kill` and `start`. It cannot tell who sent the signal |
 | cf1410f, 69d6a47, 6d49aa1, 5eb000a, and unit tests adapted to new interfaces | As strict or stricter |
