@@ -30,3 +30,12 @@ The unanswered mover probes of these runs have [their own entry](shards.md).
 - 3,700 daemons on one 32-core machine still end in hundreds of networks (598 after 115 s).
 - Two adjacent hubs sometimes route to each other for over 1 s on a saturated host. A backlog of route updates between them
   is the likely cause; it was not traced.
+
+## Later runs
+
+The unanswered probes came from the lab's division into shards ([shards.md](shards.md)). With that,
+[aggregated routes](route-aggregation.md) and [acknowledged moves between networks](moves-between-networks.md), two runs
+on 24 machines had no violation. One backlog between hubs was traced: a preempted sender made a capacity trial look slow,
+and the link stayed at 25 kbit/s for 6 s. That was inferred from the timing of the routes, and not observed on the link.
+
+1,000 one-core machines could not be had; the failed attempt cost 189 core-hours.
