@@ -1,6 +1,6 @@
 # Scaling and ageing
 
-Everything here is **simulated**, at commit `61a11a1`, with default group sizes and leases and with the checker on. Later protocol
+Everything here is **simulated**. The first two sections are from commit `61a11a1`, with default group sizes and leases and with the checker on. Later protocol
 changes are not included. Each run used one core of a shared, overloaded AMD EPYC host, with
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1`. The model has no CPU time, and only the bridge has a rate, delay or loss, so real
 daemons are slower.
@@ -32,8 +32,6 @@ bench/plot scaling merge-*-*.json --output docs/images/scaling.png
 | CPU time of the run (s) | 2-3 | 75-88 | 418 | 1,969 |
 | Peak memory (MB) | 63 | 813 | 2,352 | 7,895 |
 
-![Merge figures against size](../docs/images/scaling.png)
-
 In every run the smaller island moved as a block, no flow lost a packet, and no promise was violated. The runs end 5 s after
 link-up, too early for the end conditions and for any coalescing afterwards.
 
@@ -62,9 +60,6 @@ The 600 nodes had all 730 days, and ten times the churn per node, in 21 minutes.
 | Heap per node (KiB) | 165 / 178 | 153 / 166 | 102 / 107 | 132 / 136 |
 | Violations | 0 | 0 | 0 | 0 |
 
-![Two years of 600 nodes](../docs/images/ageing-600.png)
-![89 days of 6,000 nodes](../docs/images/ageing-6000.png)
-
 - At 600 nodes every series levels off. The mesh keeps a third level, although its level-1 groups would fit in two.
 - At 6,000 nodes the heap rose at each of the first three splits and not at the next two. Five splits are too few to show a bound.
 - The heap includes the simulator's pending events, whose number falls, so this series cannot show a small leak.
@@ -72,3 +67,27 @@ The 600 nodes had all 730 days, and ten times the churn per node, in 21 minutes.
 - `group_connectivity` is *inconclusive* at 600 nodes: once, a node left a level-2 group 0.12 s after a fault and disconnected it.
 - In 992 of that run's 3,259 group splits the larger part renumbered too. The report does not separate single departures from
   cuts of a whole region. The longest split repair took 17.4 s.
+
+## Running all two years
+
+The profile was flat: about 25 µs per packet, with no function above 4%. An ordinary day took 4 s and one split over 160 s, so
+removing more idle time could not help. The figures are single runs on a busy host.
+
+| Change | Effect |
+|---|---|
+| Shards in windows of one link latency, with 2 ms links (kept) | An ordinary day takes 2.1 s on 4 threads |
+| Events 25 ms apart instead of 250 ms (kept) | No fewer packets, against the guess. It leaves room for 31 s of rest, so convergence is checked daily |
+| Splits into two parts (kept) | The former cut left 729 components. A split now takes 2 to 9 million packets |
+| jemalloc (kept) with a profile-guided build | 1.3 to 1.6 s a day |
+| Profile-guided and link-time optimization alone | 8% less CPU time; profiles were dropped |
+| A private heap for each host, against TLB misses | 13% less CPU time and twice the memory; dropped |
+| Each signature is verified once for all nodes (kept) | Verification was 24% of the instructions. The gain in time was not measured |
+
+| Run | Threads | Wall / CPU time, min | Packets, millions | Violations |
+|---|--:|--:|--:|---|
+| First | 4 | 47 / 161 | 314 | 333 of `group_connectivity`, 50 of `traffic_continuity` |
+| At `f6f7098` | 8 | 36 / 238 | 400 | 5 of `group_connectivity` |
+
+The first run found a forwarding loop between aggregated routes, and movers without a route back to their old network. Both runs
+level off; [performance.md](../docs/performance.md) has the second. Stretch was measured only at their ends, as 1.60 and 1.70,
+so it is unknown whether it levels off too.
