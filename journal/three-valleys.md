@@ -38,4 +38,4 @@ The unanswered probes came from the lab's division into shards ([shards.md](shar
 on 24 machines had no violation. One backlog between hubs was traced: a preempted sender made a capacity trial look slow,
 and the link stayed at 25 kbit/s for 6 s. That was inferred from the timing of the routes, and not observed on the link.
 
-1,000 one-core machines could not be had; the failed attempt cost 189 core-hours.
+On 200 one-core machines, the cold start took over 30 s. The mesh has not run on more machines than those.

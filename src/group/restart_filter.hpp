@@ -23,7 +23,6 @@ class RestartFilter {
   enum class State : std::uint8_t {
     kRejoining,  ///< The node may not be back in all its groups.
     kLearning,   ///< Neighbors that restarted too may know only part of each group.
-
     kFinished,
   };
 
