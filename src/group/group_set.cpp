@@ -382,6 +382,11 @@ bool GroupSet::has_unready_peer(const Membership& group) const {
   });
 }
 
+bool GroupSet::has_route_to_working_network() const {
+  return std::ranges::any_of(global_routes_.list_routes(DestinationKind::kNetwork),
+                             [](const Route* route) { return route->cost < kFailedGroupCost; });
+}
+
 bool GroupSet::has_dependent_leaf(const Membership& group) const {
   return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
     const NodeSummary& summary = summaries_.at(peer.first);

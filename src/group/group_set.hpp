@@ -78,6 +78,8 @@ class GroupSet {
   /// Returns whether a peer in `group` is still learning its routes or those of a group above it, and so
   /// does not originate its prefix yet.
   [[nodiscard]] bool has_unready_peer(const Membership& group) const;
+  /// Returns whether this node has a route to a network whose root has not failed.
+  [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -46,15 +46,10 @@ bool RepairTimer::poll() {
     return false;
   }
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
-  if (has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
+  if (groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
       !context_.has_reached(founding_time_ + kAbsorptionTimeout))
     return false;
   return start_founding();
-}
-
-bool RepairTimer::has_route_to_working_network() const {
-  return std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
-                             [](const Route* route) { return route->cost < kFailedGroupCost; });
 }
 
 // Upper levels act earlier, so that whole groups move. A node acts last, but even if no failure has been

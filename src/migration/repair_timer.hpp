@@ -27,7 +27,6 @@ class RepairTimer {
   /// Keeps the groups above `failed_parent` from counting the holder for the other part of a split.
   void report_presence(const Membership& failed_parent, bool is_final);
   /// Restarts the timers and returns true.
-  [[nodiscard]] bool has_route_to_working_network() const;
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;
 

@@ -21,8 +21,6 @@ bool FounderElection::poll_election() {
   const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  const bool hears_network =
-      std::ranges::any_of(networks, [](const Route* route) { return route->cost < kFailedGroupCost; });
   int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
   for (const auto& [neighbor, summary] : summaries) {
     if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
@@ -36,7 +34,7 @@ bool FounderElection::poll_election() {
     if (context_.now < context_.start_time + 2 * kStartupPeriod)
       startup_time_ = context_.now - context_.start_time;
   }
-  quiet_timer_.update(context_, !hears_network);
+  quiet_timer_.update(context_, !groups_.has_route_to_working_network());
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
