@@ -61,3 +61,16 @@ The lab runs shared 32 cores with other work, at load averages of 90 to 400.
 - `single-failures`: all 8 instances that we listed followed the power loss of a node that left 6 or more fragments.
 - 4 of 320 small simulated trials violated `group_connectivity`: a bystander's walk stayed broken for over 1 s during a
   split repair (3), and a node lost both its locators 17 s after a coordinator was killed (1). The causes are not traced.
+
+## Failed runs with 1,000 real daemons after route aggregation
+
+| Case | Host | Result | Other runs |
+|---|---|---|---|
+| `nearly-full-rooftops`, `nearly-full-surge` | 8 cores, one prober thread | 785 and 1,796 violations, mostly unanswered probes | Not repeated on 8 cores |
+| `nearly-full-rooftops` | 32 cores, a 10 s RTNL stall | 4,409 violations; unsettled | The same seed on a quieter host: none, 2.3 s |
+| `aimed-faults` | 8 cores | The initial mesh collapsed | Passed on 32 cores |
+| `aimed-faults` | 32 cores | A daemon ended with SIGKILL, probably paused while it installed a locator | Passed with a new seed, after the lab learned to restart such a daemon |
+| `bypass` | 8 cores | A chain booted as two groups, so the case did not start | Passed with a new seed |
+| `splits` | 8 cores | 124 nodes founded networks within 3 s; 1 violation | Founding now waits for a reachable network: 1-3 founders instead of 2-8 in six simulated replays |
+| `splits` | 8 cores, after that change | 592 nodes renumbered and 408 kept the prefix | Not traced |
+| `partition` | 8 cores | 149 violations, 65 s | Two earlier runs passed, in 10 and 22 s |
