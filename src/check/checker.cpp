@@ -149,6 +149,7 @@ class Checker::Components {
     if (state == mesh_.get_daemon_state(node)) return;
     clock_.last_change = clock_.now;
     if (restarts_.has_run(node)) record_node_fault(node);
+    detours_.record_node_operation(node);
     mesh_.set_daemon_state(node, state, clock_.now);
     if (kind == OperationKind::kStart) restarts_.record_start(node);
     if (kind != OperationKind::kPause && kind != OperationKind::kResume) membership_.set_identities(node, {});
@@ -235,6 +236,7 @@ class Checker::Components {
     // A daemon may still log while it shuts down.
     if (mesh_.get_daemon_state(entry.node) < DaemonState::kPaused) return;
     if (!membership_.set_identities(entry.node, entry.identities)) return;
+    detours_.add_identities(entry);
     traffic_.record_migration_activity();
     has_step_changes_ = true;
   }

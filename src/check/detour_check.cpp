@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <charconv>
+#include <ranges>
 
 namespace vento {
 
@@ -24,12 +25,29 @@ void DetourCheck::add_event(const EventEntry& entry) {
     if (!was_on_detour && group->holder_counts.size() > 1) former_members_[group_id].insert(entry.node);
     return;
   }
-  if (former_members_[group_id].contains(entry.node)) return;
+  add_detour_node(group_id, *group, entry.node);
+}
+
+void DetourCheck::add_identities(const IdentitiesEntry& entry) {
+  for (const GroupId group_id : std::views::join(entry.identities)) {
+    const GroupMembership::Group* const group = membership_.find_group(group_id);
+    if (group != nullptr && group->holder_counts.size() > 1 &&
+        group->members.get_label(entry.node) == kNoPart && !failed_members_[group_id].contains(entry.node))
+      add_detour_node(group_id, *group, entry.node);
+  }
+}
+
+void DetourCheck::record_node_operation(NodeIndex node) {
+  for (const GroupId group_id : membership_.list_groups(node)) failed_members_[group_id].insert(node);
+}
+
+void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node) {
+  if (former_members_[group_id].contains(node)) return;
   const Duration now = context_.clock.now;
   // Congestion can make a group fail without any operation.
-  const Duration split_time = group->last_operation + kSplitRepairLimit > now ? group->last_operation : now;
-  detours_.try_emplace({split_time, group_id}, Detours{split_time, {}, group->holders})
-      .first->second.nodes.insert(entry.node);
+  const Duration split_time = group.last_operation + kSplitRepairLimit > now ? group.last_operation : now;
+  detours_.try_emplace({split_time, group_id}, Detours{split_time, {}, group.holders})
+      .first->second.nodes.insert(node);
 }
 
 void DetourCheck::check_deadlines() {
@@ -41,6 +59,8 @@ void DetourCheck::check_deadlines() {
     const GroupMembership::Group* const group = membership_.find_group(entry.first);
     return group == nullptr || group->holder_counts.size() <= 1;
   });
+  std::erase_if(failed_members_,
+                [&](const auto& entry) { return membership_.find_group(entry.first) == nullptr; });
   std::erase_if(detours_, [&](const auto& entry) {
     const auto& [split_time, group_id] = entry.first;
     const GroupMembership::Group* const group = membership_.find_group(group_id);

@@ -1,5 +1,6 @@
 // The part of `group_connectivity` that follows a detour: it makes a split group routable, but the smaller
-// parts must still be renumbered in time.
+// parts must still be renumbered in time. Any identity that enters a split group is on a detour, unless its
+// node returns from a failure.
 #pragma once
 
 #include <map>
@@ -17,6 +18,9 @@ class DetourCheck {
       : context_(context), membership_(membership) {}
 
   void add_event(const EventEntry& entry);
+  /// These two must precede GroupMembership::apply_changes.
+  void add_identities(const IdentitiesEntry& entry);
+  void record_node_operation(NodeIndex node);
   void check_deadlines();
 
  private:
@@ -28,6 +32,7 @@ class DetourCheck {
     std::set<NodeIndex> holders;
   };
 
+  void add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node);
   /// Returns two holders that only `detours` connect.
   [[nodiscard]] std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
       const GroupMembership::Group& group, const Detours& detours) const;
@@ -36,6 +41,8 @@ class DetourCheck {
   const GroupMembership& membership_;
   /// The nodes that left a group while it was disconnected. Their return heals the split.
   std::map<GroupId, std::set<NodeIndex>> former_members_;
+  /// The nodes that were members of a group when they failed.
+  std::map<GroupId, std::set<NodeIndex>> failed_members_;
   Duration next_check_{};
   /// By split time and group.
   std::map<std::pair<Duration, GroupId>, Detours> detours_;

@@ -1,6 +1,7 @@
 #include "check/group_membership.hpp"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
 
 namespace vento {
@@ -77,6 +78,11 @@ std::set<GroupId> GroupMembership::apply_changes() {
 const GroupMembership::Group* GroupMembership::find_group(GroupId group_id) const {
   const auto entry = groups_.find(group_id);
   return entry == groups_.end() ? nullptr : &entry->second;
+}
+
+std::vector<GroupId> GroupMembership::list_groups(NodeIndex node) const {
+  const auto group_ids = std::views::keys(nodes_[node].roles);
+  return {group_ids.begin(), group_ids.end()};
 }
 
 bool GroupMembership::is_identity_needed(NodeIndex node, const std::vector<GroupId>& group_ids) {

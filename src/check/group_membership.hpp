@@ -41,6 +41,7 @@ class GroupMembership {
 
   [[nodiscard]] const Group* find_group(GroupId group_id) const;
   [[nodiscard]] const Identities& get_identities(NodeIndex node) const { return nodes_[node].identities; }
+  [[nodiscard]] std::vector<GroupId> list_groups(NodeIndex node) const;
   [[nodiscard]] std::size_t get_identity_count() const { return identity_count_; }
   /// True if removing the identity of `node` in `group_ids` would disconnect the members of one of them.
   bool is_identity_needed(NodeIndex node, const std::vector<GroupId>& group_ids);

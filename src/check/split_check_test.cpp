@@ -182,6 +182,36 @@ TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumbered) {
   EXPECT_FALSE(has_detour_violation());
 }
 
+/// Link 0 splits group A, and identities on nodes 3 to 5 can reconnect it. No daemon logs a detour.
+class UnannouncedDetourTest : public RingFixture {
+ protected:
+  UnannouncedDetourTest() { apply_to_link(4s, OperationKind::kLinkUp, 5); }
+
+  void add_identities(Duration time) {
+    for (const NodeIndex node : {3, 4, 5}) add_entry(time, IdentitiesEntry{node, {{kGroupA}}});
+  }
+
+  bool has_detour_violation() {
+    finish_run(70s);
+    return get_promise("group_connectivity").dump().find("only a detour") != std::string::npos;
+  }
+};
+
+TEST_F(UnannouncedDetourTest, FailsIfNewIdentitiesReplaceTheRenumbering) {
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  add_identities(7s);
+  EXPECT_TRUE(has_detour_violation());
+}
+
+TEST_F(UnannouncedDetourTest, PassesIfAFormerMemberReturnsFromAFailure) {
+  add_identities(4s);
+  apply_to_node(5s, OperationKind::kKill, 5);
+  apply_to_link(6s, OperationKind::kLinkCut, 0);
+  apply_to_node(7s, OperationKind::kStart, 5);
+  add_identities(8s);
+  EXPECT_FALSE(has_detour_violation());
+}
+
 class RestartedTargetTest : public RingFixture {
  protected:
   RestartedTargetTest() {
