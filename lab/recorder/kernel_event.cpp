@@ -36,10 +36,10 @@ std::optional<std::string> format_address_event(const nlmsghdr& message, const E
   const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&message));
   const auto address = get_attribute<ifaddrmsg, Ipv6Address>(message, IFA_ADDRESS);
   if (!context.address_space.contains({address, 128})) return std::nullopt;
-  return fmt::format(
-      R"({{"type":"address","t":{:.6f},"node":{},"address":"{}","present":{},"preferred":{},"delay_s":{:.6f}}})",
-      context.time_s, context.node, format_address(address), is_present,
-      (header.ifa_flags & IFA_F_DEPRECATED) == 0, context.delay_s);
+  return fmt::format(R"({{"type":"address","t":{:.6f},"node":{},"address":"{}","present":{},"preferred":{},)"
+                     R"("delay_s":{:.6f},"ordered":{}}})",
+                     context.time_s, context.node, format_address(address), is_present,
+                     (header.ifa_flags & IFA_F_DEPRECATED) == 0, context.delay_s, context.is_ordered);
 }
 
 std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context) {

@@ -12,8 +12,10 @@ struct EventContext {
   double time_s = 0;
   /// Addresses and routes outside it are not recorded.
   Ipv6Prefix address_space;
-  /// Bounds the age of the notification. 0 if the order of all notifications of the run is exact.
+  /// Bounds the age of the notification.
   double delay_s = 0;
+  /// All notifications of the run are read in their true order.
+  bool is_ordered = false;
 };
 
 /// Each returns no value if `message` is of another type or is not recorded.

@@ -91,8 +91,9 @@ class Recorder {
 
   void drain_subscription(std::uint32_t index, double previous_pass_s) {
     while (const auto notification = subscriptions_[index].receive_notification()) {
-      const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), worker_.get_time(),
-                                 address_space_, is_order_exact() ? 0 : worker_.get_time() - previous_pass_s};
+      const double now_s = worker_.get_time();
+      const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), now_s,
+                                 address_space_, now_s - previous_pass_s, is_order_exact()};
       if (const auto route_line = format_route_event(*notification->message, context)) {
         record_.write_line(*route_line);
       } else if (const auto address_line = format_address_event(*notification->message, context)) {

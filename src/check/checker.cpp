@@ -48,6 +48,8 @@ class Checker::Components {
   }
 
   void add_entry(const RecordEntry& entry) {
+    if (const auto* address = std::get_if<AddressEntry>(&entry.body); has_ended_ && address != nullptr)
+      uniqueness_.add_late_change(entry.time - address->delay);
     if (has_ended_ && !is_valid_after_end(entry.body)) return;
     if (!has_ended_ && entry.time > clock_.now) advance_clock(entry.time);
     std::visit([this](const auto& body) { this->apply_entry(body); }, entry.body);
@@ -125,8 +127,7 @@ class Checker::Components {
     }
   }
 
-  void propagate_node_change(NodeIndex node, Duration delay = {}) {
-    uniqueness_.update_node(node, delay);
+  void propagate_node_change(NodeIndex node) {
     membership_.invalidate_node(node);
     convergence_.update_node(node);
     migrations_.update_node(node);
@@ -155,6 +156,7 @@ class Checker::Components {
     if (kind != OperationKind::kPause && kind != OperationKind::kResume) membership_.set_identities(node, {});
     reachability_.invalidate_node(node);
     invalidate_neighbors(node);
+    uniqueness_.update_node(node);
     propagate_node_change(node);
   }
 
@@ -219,7 +221,8 @@ class Checker::Components {
     if (entry.present) kernel.set_locator(*address, entry.preferred);
     mesh_.update_membership(entry.node);
     restarts_.update_locator(entry.node, *address);
-    propagate_node_change(entry.node, entry.delay);
+    uniqueness_.update_address(entry, *address);
+    propagate_node_change(entry.node);
   }
 
   void apply_entry(const GroupsEntry& entry) {
@@ -227,6 +230,7 @@ class Checker::Components {
     if (!address || entry.group_ids == GroupIds{}) return;
     mesh_.get_kernel(entry.node).set_group_ids(*address, entry.group_ids);
     mesh_.finish_restart(entry.node);
+    uniqueness_.update_groups(entry, *address);
     if (!mesh_.get_kernel(entry.node).is_inside(*address)) return;
     restarts_.update_locator(entry.node, *address);
     propagate_node_change(entry.node);

@@ -38,8 +38,10 @@ struct AddressEntry {
   Ipv6Address address{};
   bool present = true;
   bool preferred = true;
-  /// Bounds how late the entry was stamped. 0 if the address entries of the run are in their exact order.
+  /// Bounds how late the entry was stamped.
   Duration delay{};
+  /// The address entries of the run are in their true order, whatever their delays.
+  bool is_ordered = false;
 };
 
 struct GroupsEntry {

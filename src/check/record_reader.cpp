@@ -112,8 +112,12 @@ std::optional<EntryBody> read_node_body(const ScenarioIndex& index, std::string_
     return InterfaceEntry{read_node(), line["index"].get_index(UINT32_MAX), read_link(read_node())};
   }
   if (type == "address") {
-    return AddressEntry{read_node(), read_address(line["address"]), line["present"].get_bool(),
-                        line["preferred"].get_bool(true), line["delay_s"].get_duration(0s)};
+    return AddressEntry{read_node(),
+                        read_address(line["address"]),
+                        line["present"].get_bool(),
+                        line["preferred"].get_bool(true),
+                        line["delay_s"].get_duration(0s),
+                        line["ordered"].get_bool(false)};
   }
   if (type == "event") {
     return EventEntry{read_node(), line["kind"].get_string(), line["detail"].get_string(""),

@@ -43,7 +43,8 @@ class BodyFormatter {
             {"address", format_address(entry.address)},
             {"present", entry.present},
             {"preferred", entry.preferred},
-            {"delay_s", to_seconds(entry.delay)}};
+            {"delay_s", to_seconds(entry.delay)},
+            {"ordered", entry.is_ordered}};
   }
   Json operator()(const GroupsEntry& entry) const {
     return {{"type", "groups"},

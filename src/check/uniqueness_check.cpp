@@ -1,15 +1,62 @@
 #include "check/uniqueness_check.hpp"
 
 #include <algorithm>
+#include <ranges>
+#include <utility>
 
 namespace vento {
+namespace {
+
+/// Returns the entries for `prefix` of a map whose keys are claims.
+template <typename Map>
+auto select_prefix(const Map& map, PrefixKey prefix) {
+  return std::ranges::subrange(map.lower_bound({prefix, 0}), map.upper_bound({prefix, UINT64_MAX}));
+}
+
+}  // namespace
+
+void UniquenessCheck::Overlap::set_open(bool has_two_owners, Duration now) {
+  if (std::exchange(is_open, has_two_owners) != has_two_owners) change_time = now;
+}
 
 UniquenessCheck::UniquenessCheck(const CheckContext& context, ConflictCallback on_conflict)
     : context_(context), on_conflict_(std::move(on_conflict)), node_claims_(context.mesh.get_node_count()) {}
 
-void UniquenessCheck::update_node(NodeIndex node, Duration delay) {
+void UniquenessCheck::update_node(NodeIndex node) {
+  update_claims(node, context_.mesh.get_kernel(node).get_locators(), get_current_time());
+}
+
+void UniquenessCheck::update_groups(const GroupsEntry& entry, PrefixKey address) {
+  if (context_.clock.tolerance > 0s)
+    pending_groups_[{entry.node, address}].push_back({context_.clock.now, entry.group_ids});
+  if (node_claims_[entry.node].contains({address, entry.node})) update_node(entry.node);
+}
+
+void UniquenessCheck::update_address(const AddressEntry& entry, PrefixKey address) {
+  const Locators& locators = context_.mesh.get_kernel(entry.node).get_locators();
+  ChangeTime time{context_.clock.now - entry.delay, context_.clock.now, entry.is_ordered};
+  auto& pending = pending_groups_[{entry.node, address}];
+  if (!entry.present) {
+    std::erase_if(pending, [&](const LoggedGroups& groups) { return groups.time <= time.earliest; });
+  } else if (!pending.empty() && !node_claims_[entry.node].contains({address, entry.node})) {
+    while (pending.size() > 1 && pending[1].time <= time.earliest) pending.erase(pending.begin());
+    // If the daemon logged several group IDs during the delay, the locator may have had each of them in turn.
+    Locators earlier_locators = locators;
+    const auto locator = std::ranges::find(earlier_locators, address, &KernelModel::HeldLocator::address);
+    for (const LoggedGroups& groups : pending) {
+      if (&groups != pending.data()) time = {groups.time, context_.clock.now};
+      locator->group_ids = groups.group_ids;
+      update_claims(entry.node, earlier_locators, time);
+    }
+    pending.erase(pending.begin());
+  }
+  if (pending.empty()) pending_groups_.erase({entry.node, address});
+  update_claims(entry.node, locators, time);
+}
+
+void UniquenessCheck::update_claims(NodeIndex node, const Locators& locators, const ChangeTime& time) {
   std::vector<Claim> claims;
-  for (const auto& locator : context_.mesh.get_kernel(node).get_locators()) {
+  for (const auto& locator : locators) {
     claims.emplace_back(locator.address, node);
     for (int level = 1; level <= kTopLevel; ++level) {
       const GroupId group_id = locator.group_ids[level - 1];
@@ -17,85 +64,119 @@ void UniquenessCheck::update_node(NodeIndex node, Duration delay) {
     }
   }
   std::ranges::sort(claims);
-  claims.erase(std::unique(claims.begin(), claims.end()), claims.end());
-  for (const Claim& claim : node_claims_[node]) {
-    if (!std::ranges::binary_search(claims, claim)) remove_claim(claim, delay);
+  for (auto entry = node_claims_[node].begin(); entry != node_claims_[node].end();) {
+    const Claim claim = (entry++)->first;
+    if (!std::ranges::binary_search(claims, claim)) remove_claim(node, claim, time);
   }
   for (const Claim& claim : claims) {
-    if (!std::ranges::binary_search(node_claims_[node], claim)) add_claim(node, claim);
+    if (!node_claims_[node].contains(claim)) add_claim(node, claim, time);
   }
-  node_claims_[node] = std::move(claims);
 }
 
-std::vector<UniquenessCheck::Claim> UniquenessCheck::get_claims(PrefixKey prefix) const {
-  std::vector<Claim> claims;
-  for (auto entry = claimant_counts_.lower_bound({prefix, 0});
-       entry != claimant_counts_.end() && entry->first.first == prefix; ++entry) {
-    claims.push_back(entry->first);
+bool UniquenessCheck::is_provably_before(const ChangeTime& first, const ChangeTime& second) const {
+  const Duration second_time = first.is_ordered && second.is_ordered ? second.latest : second.earliest;
+  return second_time - first.latest > context_.clock.max_clock_offset;
+}
+
+bool UniquenessCheck::is_proven(PrefixKey prefix, const Overlap& overlap) const {
+  std::vector<ClaimInterval> intervals = overlap.ended_claims;
+  const ChangeTime end{std::min(context_.clock.now, observed_until_), context_.clock.now, true};
+  for (const auto& claims : node_claims_) {
+    for (const auto& [claim, start] : select_prefix(claims, prefix)) intervals.push_back({claim, start, end});
   }
-  return claims;
+  std::erase_if(intervals,
+                [this](const auto& interval) { return !is_provably_before(interval.start, interval.end); });
+  return std::ranges::any_of(intervals, [&](const ClaimInterval& first) {
+    return std::ranges::any_of(intervals, [&](const ClaimInterval& second) {
+      return first.claim != second.claim && is_provably_before(first.start, second.end) &&
+             is_provably_before(second.start, first.end);
+    });
+  });
 }
 
 NodeIndex UniquenessCheck::find_claimant(const Claim& claim) const {
-  const auto claimant = std::ranges::find_if(
-      node_claims_, [&](const auto& claims) { return std::ranges::binary_search(claims, claim); });
+  const auto claimant =
+      std::ranges::find_if(node_claims_, [&](const auto& claims) { return claims.contains(claim); });
   return static_cast<NodeIndex>(claimant - node_claims_.begin());
 }
 
-void UniquenessCheck::add_claim(NodeIndex node, const Claim& claim) {
-  if (++claimant_counts_[claim] > 1) return;
-  context_.verdicts.unique_addresses.add_checks();
+UniquenessCheck::Overlap UniquenessCheck::describe_overlap(NodeIndex node, const Claim& claim,
+                                                           NodeIndex other_node,
+                                                           const Claim& other_claim) const {
   const PrefixKey prefix = claim.first;
-  const auto claims = get_claims(prefix);
-  if (claims.size() == 1) return;
-  const Claim& other_claim = claims[claims[0] == claim ? 1 : 0];
-  const NodeIndex other_node = find_claimant(other_claim);
   const auto describe_owner = [&](const Claim& owner_claim, NodeIndex claimant) {
     const std::int64_t id = context_.mesh.get_id(claimant);
     return prefix.get_level() == 0 ? fmt::format("node {}", id)
                                    : fmt::format("group {:016x} (on node {})", owner_claim.second, id);
   };
-  unreported_overlaps_.try_emplace(
-      prefix, Overlap{context_.clock.now,
-                      {other_node, node},
-                      fmt::format("{} took {} while {} held it", describe_owner(claim, node),
-                                  prefix.to_string(), describe_owner(other_claim, other_node))});
+  return {context_.clock.now,
+          {other_node, node},
+          fmt::format("{} took {} while {} held it", describe_owner(claim, node), prefix.to_string(),
+                      describe_owner(other_claim, other_node))};
 }
 
-void UniquenessCheck::remove_claim(const Claim& claim, Duration delay) {
+void UniquenessCheck::add_claim(NodeIndex node, const Claim& claim, const ChangeTime& start) {
+  node_claims_[node].emplace(claim, start);
+  check_recent_releases(node, claim, start);
+  if (++claimant_counts_[claim] > 1) return;
+  context_.verdicts.unique_addresses.add_checks();
+  for (const auto& [other_claim, claimant_count] : select_prefix(claimant_counts_, claim.first)) {
+    if (other_claim == claim) continue;
+    const Overlap overlap = describe_overlap(node, claim, find_claimant(other_claim), other_claim);
+    unreported_overlaps_.try_emplace(claim.first, overlap).first->second.set_open(true, context_.clock.now);
+    return;
+  }
+}
+
+void UniquenessCheck::check_recent_releases(NodeIndex node, const Claim& claim, const ChangeTime& start) {
+  for (const auto& [other_claim, release] : select_prefix(recent_releases_, claim.first)) {
+    if (other_claim != claim && release.node != node && release.time > start.earliest)
+      report_inconclusive(describe_overlap(node, claim, release.node, other_claim));
+  }
+}
+
+void UniquenessCheck::remove_claim(NodeIndex node, const Claim& claim, const ChangeTime& end) {
+  const ChangeTime start = node_claims_[node].extract(claim).mapped();
   decrement_count(claimant_counts_, claim);
+  if (!end.is_ordered && context_.clock.tolerance > 0s) recent_releases_[claim] = {end.latest, node};
   const auto overlap = unreported_overlaps_.find(claim.first);
-  if (overlap == unreported_overlaps_.end() || get_claims(claim.first).size() > 1) return;
-  report_ended_overlap(overlap->second, delay);
-  unreported_overlaps_.erase(overlap);
+  if (overlap == unreported_overlaps_.end()) return;
+  overlap->second.ended_claims.push_back({claim, start, end});
+  const auto owner_count = std::ranges::distance(select_prefix(claimant_counts_, claim.first));
+  overlap->second.set_open(owner_count > 1, context_.clock.now);
 }
 
 void UniquenessCheck::check_deadlines() {
+  const Duration certain_until = context_.clock.now - context_.clock.tolerance;
   std::erase_if(unreported_overlaps_, [&](const auto& entry) {
-    if (context_.clock.now - entry.second.start <= context_.clock.tolerance) return false;
-    report_violation(entry.second);
+    const auto& [prefix, overlap] = entry;
+    if (overlap.change_time >= certain_until) return false;
+    report_overlap(overlap, overlap.is_open || is_proven(prefix, overlap));
     return true;
   });
+  if (last_pruning_time_ >= certain_until) return;
+  last_pruning_time_ = context_.clock.now;
+  std::erase_if(recent_releases_, [&](const auto& entry) { return entry.second.time < certain_until; });
 }
 
-void UniquenessCheck::report_violation(const Overlap& overlap) {
+void UniquenessCheck::report_overlap(const Overlap& overlap, bool is_violation) {
+  if (!is_violation) {
+    report_inconclusive(overlap);
+    return;
+  }
   context_.verdicts.unique_addresses.add_violation(overlap.start, overlap.nodes, overlap.message);
   on_conflict_(overlap.start, overlap.nodes, overlap.message);
 }
 
-void UniquenessCheck::report_ended_overlap(const Overlap& overlap, Duration delay) {
-  if (context_.clock.now - delay - overlap.start > context_.clock.max_clock_offset) {
-    report_violation(overlap);
-    return;
-  }
+void UniquenessCheck::report_inconclusive(const Overlap& overlap) {
   context_.verdicts.unique_addresses.add_inconclusive(
       overlap.start, overlap.nodes,
-      fmt::format("{}, for {} s, which is within the timestamp uncertainty", overlap.message,
-                  to_seconds(context_.clock.now - overlap.start)));
+      "within the timestamp uncertainty, it is possible that " + overlap.message);
 }
 
 void UniquenessCheck::finish_run() {
-  for (const auto& [prefix, overlap] : unreported_overlaps_) report_ended_overlap(overlap, 0s);
+  for (const auto& [prefix, overlap] : unreported_overlaps_)
+    report_overlap(overlap, is_proven(prefix, overlap));
 }
 
 }  // namespace vento
