@@ -70,10 +70,26 @@ void ConvergenceCheck::update_node(NodeIndex node) {
   consecutive_answer_count_ = 0;
 }
 
+void ConvergenceCheck::update_first_reachable_time(Duration time) {
+  if (first_reachable_time_ < context_.clock.last_change) first_reachable_time_ = time;
+}
+
+void ConvergenceCheck::update_answer_sequence(const ProbeEntry& probe) {
+  if (!probe.answered || first_answer_time_ < context_.clock.last_change) consecutive_answer_count_ = 0;
+  if (!probe.answered || !uses_probes_only_) return;
+  if (++consecutive_answer_count_ == 1) {
+    first_answer_ = probe;
+    first_answer_time_ = context_.clock.now;
+  } else if (probe.source == first_answer_.source && probe.target == first_answer_.target) {
+    // The runner cycles through its sample, so every pair has answered.
+    update_first_reachable_time(first_answer_time_);
+  }
+}
+
 void ConvergenceCheck::add_probe(const ProbeEntry& probe) {
   const auto& [mesh, clock, verdicts] = context_;
   if (!mesh.are_connected(probe.source, probe.target)) return;
-  consecutive_answer_count_ = probe.answered ? consecutive_answer_count_ + 1 : 0;
+  update_answer_sequence(probe);
   if (probe.answered) {
     verdicts.route_convergence.add_checks();
   } else if (clock.get_stable_duration() > kConvergenceLimit) {
@@ -123,6 +139,7 @@ bool ConvergenceCheck::is_reachable() {
 void ConvergenceCheck::finish_step() {
   const bool reachable = is_reachable();
   if (reachable) context_.verdicts.route_convergence.add_checks();
+  if (reachable && !uses_probes_only_) update_first_reachable_time(context_.clock.now);
   reachable_.update_condition(reachable, context_.clock);
   settled_.update_condition(reachable && has_one_network_per_component(), context_.clock);
 }
@@ -246,6 +263,8 @@ void ConvergenceCheck::finish_run(Report& report) {
   report["network_count"] = progress.network_count;
   report["component_count"] = progress.component_count;
   report["cold_start_s"] = format_interval(0s, cold_start_);
+  const Duration first_delay = first_reachable_time_ - context_.clock.last_change;
+  report["first_reachable_s"] = first_delay < 0s ? Report() : Report(to_seconds(first_delay));
   report["reachable_s"] = format_interval(context_.clock.last_change, reachable_.get_start());
   report["settled_s"] = format_interval(context_.clock.last_change, settled_.get_start());
   report["unsettled_reason"] = settled_.get_start() ? Report() : Report(describe_unsettled_state());

@@ -33,6 +33,7 @@ class ConvergenceCheck {
 
   /// For a daemon without kernel routes.
   void use_probes_only() { uses_probes_only_ = true; }
+  [[nodiscard]] bool uses_probes_only() const { return uses_probes_only_; }
   /// Must follow a change to the state, component or locators of `node`.
   void update_node(NodeIndex node);
   void add_probe(const ProbeEntry& probe);
@@ -70,6 +71,9 @@ class ConvergenceCheck {
     std::vector<DirectedLink> hops;
   };
 
+  void update_answer_sequence(const ProbeEntry& probe);
+  /// Records that all pairs were reachable at `time`.
+  void update_first_reachable_time(Duration time);
   [[nodiscard]] std::vector<DirectedLink> walk_round_trip(const ProbeEntry& probe) const;
   /// Reports the probes sent before `time`, except those whose path a fault broke while they were in flight.
   void report_probes_before(Duration time);
@@ -100,6 +104,11 @@ class ConvergenceCheck {
   Duration last_inspected_change_{};
   bool uses_probes_only_ = false;
   std::size_t consecutive_answer_count_ = 0;
+  /// The first of those answered probes.
+  ProbeEntry first_answer_;
+  Duration first_answer_time_{};
+  /// Before the last change if all pairs have not been reachable since.
+  Duration first_reachable_time_ = kDistantPast;
 
   ConditionTracker reachable_;
   ConditionTracker settled_;

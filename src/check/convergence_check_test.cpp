@@ -100,6 +100,36 @@ TEST_F(ConvergenceTest, DaemonWithoutRoutesIsJudgedByProbes) {
   EXPECT_EQ(report["reachable_s"], 6);
 }
 
+TEST_F(ConvergenceTest, FirstReachableTimeIgnoresALaterInterruption) {
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  for (const Duration time : {10s, 20s}) {
+    set_route(time, 0, get_initial_locator(5), 0);
+    set_route(time + 2s, 0, get_initial_locator(5), kToNext);
+  }
+  finish_run(30s);
+  EXPECT_EQ(report["first_reachable_s"], 2);
+  EXPECT_EQ(report["reachable_s"], 12);
+}
+
+TEST_F(ConvergenceTest, FirstReachableTimeIsNullIfOnlyTheColdStartConverged) {
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  set_route(10s, 0, get_initial_locator(5), 0);
+  finish_run(30s);
+  EXPECT_TRUE(report["first_reachable_s"].is_null());
+}
+
+TEST_F(ConvergenceTest, FirstReachableTimeWithoutRoutesNeedsAnAnswerFromEveryPair) {
+  add_entry(3s, RunEntry{.daemon = "yggdrasil"});
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  for (Duration time = 11s; time < 30s; time += 2s) {
+    add_entry(time, ProbeEntry{0, 1, true});
+    add_entry(time + 1s, ProbeEntry{0, 5, time > 15s && time != 23s});
+  }
+  finish_run(31s);
+  EXPECT_EQ(report["first_reachable_s"], 7);
+  EXPECT_EQ(report["reachable_s"], 15);
+}
+
 TEST_F(ConvergenceTest, SecondNetworkIsReachableButNotSettled) {
   move_node(5s, 5, make_locator(0, 0, 2), 0xc);
   finish_run(121s);

@@ -130,5 +130,16 @@ TEST_F(TrafficTest, LossOfAnInheritedLocatorIsOutage) {
   expect_pass();
 }
 
+TEST_F(TrafficTest, DaemonWithoutRoutesHasAnOutageFromAnyFaultUntilTheFlowRecovers) {
+  add_entry(3s, RunEntry{.daemon = "yggdrasil"});
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  apply_to_link(10s, OperationKind::kLinkCut, 5);
+  for (Duration time = 10s; time < 60s; time += 1s)
+    add_entry(time, FlowEntry{0, 1, time < 45s || time == 55s ? 1U : 0U});
+  finish_run(60s);
+  EXPECT_EQ(report["max_outage_s"], 35);
+  EXPECT_EQ(report["lost_packet_count"], 1);
+}
+
 }  // namespace
 }  // namespace vento
