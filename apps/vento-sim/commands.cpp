@@ -133,7 +133,8 @@ bool execute_age(const AgeOptions& options) {
   Random random(settings.seed);
   ChurnSchedule schedule = generate_churn(options.churn, random);
   Simulation simulation({std::move(schedule.scenario), settings});
-  observe_ageing(simulation, std::move(schedule.day_end_times), series_file.get_stream(), std::cout);
+  observe_ageing(simulation, std::move(schedule.day_end_times), series_file.get_stream(), std::cout,
+                 options.trace_directory);
   const Report report = run_with_debug_output(options.debug, simulation);
   series_file.close_file();
   return publish_report(report, report_file);

@@ -44,6 +44,7 @@ struct AgeOptions {
   DebugOptions debug;
   std::string series_path;
   std::string report_path;
+  std::string trace_directory;
 };
 
 Duration convert_seconds(double seconds);

@@ -183,6 +183,10 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
 void add_age_options(CLI::App& command, AgeOptions& options) {
   add_file_option(command, "--output", options.series_path, "Write one CSV row per day")->required();
   add_file_option(command, "--report", options.report_path, "Write the report as JSON");
+  command
+      .add_option("--trace-directory", options.trace_directory,
+                  "Keep traces of the days that lead up to a violation")
+      ->type_name("DIRECTORY");
   add_graph_options(command, options.churn.graph);
   add_debug_options(command, options.debug);
   add_setting_options(command, options.overrides);

@@ -339,6 +339,12 @@ Report Checker::get_verdicts() const {
   return report;
 }
 
+Report Checker::get_route_metrics() const {
+  Report report;
+  write_route_metrics(components_->get_mesh(), report);
+  return report;
+}
+
 Walk Checker::walk_routes(NodeIndex source, const Ipv6Address& destination) const {
   const auto address = PrefixKey::from_address(destination);
   return address ? components_->get_mesh().walk_routes(source, *address)

@@ -40,6 +40,8 @@ class Checker {
   Progress get_progress();
   /// Returns the fields `passed`, `promises` and `end_conditions` of the report so far.
   [[nodiscard]] Report get_verdicts() const;
+  /// Returns the fields of write_route_metrics for the current routes.
+  [[nodiscard]] Report get_route_metrics() const;
 
   /// Follows the current kernel routes from `source`.
   [[nodiscard]] Walk walk_routes(NodeIndex source, const Ipv6Address& destination) const;

@@ -4,10 +4,12 @@
 #include <jemalloc/jemalloc.h>
 
 #include <bitset>
+#include <cmath>
 #include <map>
 #include <set>
 
 #include "scenario/json_field.hpp"
+#include "sim/daily_trace.hpp"
 
 namespace vento::sim {
 namespace {
@@ -79,7 +81,7 @@ constexpr std::string_view kHeader =
     "day,simulated_s,node_count,unaddressed_count,network_count,level_count,level_1_group_count,"
     "route_count_mean,route_count_max,kernel_route_count_mean,"
     "connectivity_identity_count,orphaned_slot_count,heap_kib_per_node,"
-    "packet_count,violation_count\n";
+    "packet_count,violation_count,stretch_mean\n";
 
 std::string format_row(Simulation& simulation, std::size_t day) {
   Mesh& mesh = simulation.get_mesh();
@@ -97,34 +99,57 @@ std::string format_row(Simulation& simulation, std::size_t day) {
   }
   const AddressSpaceUsage usage = measure_address_space(mesh);
   const Progress& progress = simulation.get_progress();
+  const Report stretch = simulation.get_checker().get_route_metrics().at("stretch_mean");
   const auto node_count = static_cast<double>(progress.running_count);
   return fmt::format(
-      "{},{:.1f},{},{},{},{},{},{:.2f},{},{:.2f},{},{},{:.2f},{},{}\n", day, to_seconds(mesh.get_time()),
-      progress.running_count, progress.unaddressed_count, progress.network_count, usage.level_count,
-      usage.level_1_group_count, route_count / node_count, max_route_count, kernel_route_count / node_count,
-      progress.identity_count, usage.orphaned_slot_count, get_allocated_byte_count() / node_count / 1024,
-      mesh.get_network().get_totals().packet_count, progress.violation_count);
+      "{},{:.1f},{},{},{},{},{},{:.2f},{},{:.2f},{},{},{:.2f},{},{},{:.3f}\n", day,
+      to_seconds(mesh.get_time()), progress.running_count, progress.unaddressed_count, progress.network_count,
+      usage.level_count, usage.level_1_group_count, route_count / node_count, max_route_count,
+      kernel_route_count / node_count, progress.identity_count, usage.orphaned_slot_count,
+      get_allocated_byte_count() / node_count / 1024, mesh.get_network().get_totals().packet_count,
+      progress.violation_count, stretch.is_null() ? NAN : stretch.get<double>());
 }
+
+class DayObserver {
+ public:
+  DayObserver(Simulation& simulation, std::ostream& series, std::ostream& log,
+              const std::filesystem::path& trace_directory)
+      : simulation_(simulation), series_(series), log_(log) {
+    if (!trace_directory.empty()) trace_.emplace(simulation.get_mesh(), trace_directory);
+    series << kHeader;
+  }
+
+  void finish_day() {
+    series_ << format_row(simulation_, ++day_) << std::flush;
+    bool has_violation = false;
+    for (const std::string& line : list_violations(simulation_.get_checker())) {
+      if (!printed_lines_.insert(line).second) continue;
+      log_ << fmt::format("day {}: {}\n", day_, line) << std::flush;
+      has_violation = true;
+    }
+    if (trace_) trace_->finish_day(has_violation);
+  }
+
+ private:
+  Simulation& simulation_;
+  std::ostream& series_;
+  std::ostream& log_;
+  std::optional<DailyTrace> trace_;
+  std::size_t day_ = 0;
+  std::set<std::string> printed_lines_;
+};
 
 }  // namespace
 
 void observe_ageing(Simulation& simulation, std::vector<Duration> day_end_times, std::ostream& series,
-                    std::ostream& log) {
-  series << kHeader;
-  const auto printed_lines = std::make_shared<std::set<std::string>>();
-  simulation.get_mesh().get_recorder().add_observer(
-      [&, printed_lines, times = std::move(day_end_times)](const RecordEntry& entry) {
+                    std::ostream& log, const std::filesystem::path& trace_directory) {
+  const auto observer = std::make_shared<DayObserver>(simulation, series, log, trace_directory);
+  Mesh& mesh = simulation.get_mesh();
+  mesh.get_recorder().add_observer(
+      [&mesh, observer, times = std::move(day_end_times)](const RecordEntry& entry) {
         if (!std::holds_alternative<TimeZeroEntry>(entry.body)) return;
-        for (std::size_t day = 1; day <= times.size(); ++day) {
-          simulation.get_mesh().get_scheduler().schedule_action(
-              entry.time + times[day - 1], [&, printed_lines, day] {
-                series << format_row(simulation, day) << std::flush;
-                for (const std::string& line : list_violations(simulation.get_checker())) {
-                  if (printed_lines->insert(line).second)
-                    log << fmt::format("day {}: {}\n", day, line) << std::flush;
-                }
-              });
-        }
+        for (const Duration time : times)
+          mesh.get_scheduler().schedule_action(entry.time + time, [observer] { observer->finish_day(); });
       });
 }
 

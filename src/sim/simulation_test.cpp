@@ -5,6 +5,7 @@
 
 #include "generate/churn.hpp"
 #include "sim/ageing.hpp"
+#include "sim/daily_trace.hpp"
 #include "sim/state_dump.hpp"
 
 namespace vento::sim {
@@ -172,7 +173,24 @@ TEST(Ageing, WritesOneRowPerDay) {
   EXPECT_EQ(log.view(), "");
   EXPECT_TRUE(series.view().starts_with("day,"));
   EXPECT_EQ(std::ranges::count(series.view(), '\n'), 4);
-  EXPECT_EQ(std::ranges::count(series.view(), ','), 4 * 14);
+  EXPECT_EQ(std::ranges::count(series.view(), ','), 4 * 15);
+}
+
+TEST_F(ChainOfThree, DailyTraceKeepsTheDaysBeforeAViolation) {
+  const std::filesystem::path directory =
+      testing::TempDir() + "vento-daily-trace-" + std::to_string(getpid());
+  DailyTrace trace(mesh, directory);
+  for (int day = 1; day <= 8; ++day) {
+    apply_to_middle({kKill, kStart});
+    trace.finish_day(day == 4);
+  }
+  std::set<std::string> names;
+  for (const auto& file : std::filesystem::directory_iterator(directory)) {
+    if (file.file_size() > 0) names.insert(file.path().filename());
+  }
+  std::filesystem::remove_all(directory);
+  EXPECT_EQ(names, (std::set<std::string>{"day-2.trace", "day-3.trace", "day-4.trace", "day-4.state",
+                                          "day-7.trace", "day-8.trace"}));
 }
 
 }  // namespace
