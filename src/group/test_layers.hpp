@@ -16,6 +16,29 @@ struct TestLayers {
     gossip.add_neighbor(neighbor);
   }
 
+  /// Appends each `Message` that the relay delivers to `messages`.
+  template <typename Message>
+  void collect_messages(std::vector<Message>& messages) {
+    relay.set_handler<Message>([&](const Message& message, const Path&) { messages.push_back(message); });
+  }
+
+  /// Founds a group that this node coordinates with a quorum, and publishes a view with `binding`.
+  Membership& add_working_group(GroupId id, int level, Binding binding) {
+    Membership& group = *groups.found_group(id, level);
+    group.routes.set_origin(
+        {{DestinationKind::kVoter, context.self}, 0, VoterState{1, false, true}.to_value()}, true);
+    binding.deadline = context.now + kLease;
+    groups.accept_view({.id = id, .version = {1, 1}, .holder = {{binding}}, .node_count = 1}, 0);
+    return group;
+  }
+
+  /// Makes the neighbor advertise a route to the network `id`.
+  void advertise_network(NetworkId id, std::uint32_t cost = 0) {
+    groups.get_global_routes().apply_update(
+        neighbor, {.routes = {{{DestinationKind::kNetwork, id}, cost, kLargeNetwork}}, .is_complete = true});
+    groups.poll();
+  }
+
   link_test::Network network{1};
   LinkLayer& links = *network.left.link;
   NeighborId neighbor = 0;

@@ -7,14 +7,145 @@
 namespace vento {
 namespace {
 
-TEST(Mover, DiscardingAnOrderSchedulesAPass) {
-  TestLayers node;
-  Mover mover(node.services, {node.context.self, 0, node.groups.get_own_state()});
-  mover.handle_order({MoveReason::kDivision, node.context.self, 7, 8}, {});
-  ASSERT_TRUE(node.context.begin_pass());
+using enum BindingState;
+using Operation = SlotRequest::Operation;
+using Result = SlotReply::Result;
+
+constexpr GroupId kSource = 7;
+constexpr GroupId kDestination = 8;
+constexpr GroupId kRoot = 9;
+
+/// A node in kSource that also coordinates kDestination, where the neighbor is. The test answers its
+/// requests.
+class MoverTest : public testing::Test, public TestLayers {
+ public:
+  MoverTest() {
+    add_working_group(kRoot, 2, {.network_id = 5, .grant = 1});
+    add_working_group(kSource, 1, {.parent = kRoot, .grant = 2});
+    state.add_binding({.parent = kSource, .grant = 4, .deadline = context.now + kLease});
+    groups.set_summary(neighbor, {{{kDestination, 1, 1}}});
+    collect_messages(requests);
+  }
+
+  /// Runs passes until none is due.
+  void advance_time(Duration duration) {
+    context.now += duration;
+    for (int pass_count = 0; context.begin_pass(); ++pass_count) {
+      ASSERT_LT(pass_count, 100);
+      groups.poll();
+      services.waves.poll();
+      mover.poll({1});
+      relay.poll();
+    }
+  }
+
+  void order_move() {
+    mover.handle_order({MoveReason::kDivision, context.self, kSource, kDestination}, {});
+    advance_time({});
+  }
+
+  void answer_request(Result result) {
+    mover.handle_reply({result, context.self, requests.at(0).grant, requests.at(0).send_time, kLease, 3}, {});
+    advance_time({});
+  }
+
+  void answer_wave(bool has_failed) {
+    const WaveId wave = services.waves.take_batch(neighbor).requests.at(0).id;
+    services.waves.handle_batch(neighbor, {.results = {{wave, has_failed}}});
+    context.request_pass();
+    advance_time({});
+  }
+
+  /// Returns the parent of the binding in `binding_state`, or 0.
+  [[nodiscard]] GroupId get_parent(BindingState binding_state) const {
+    const Binding* binding = state.find_binding(binding_state);
+    return binding != nullptr ? binding->parent : 0;
+  }
+
+  Membership& destination = add_working_group(kDestination, 1, {.parent = kRoot, .position = 1, .grant = 3});
+  HolderState& state = groups.get_own_state();
+  Mover mover{services, {context.self, 0, state}};
+  std::vector<SlotRequest> requests;
+};
+
+TEST_F(MoverTest, DiscardingAnOrderSchedulesAPass) {
+  mover.handle_order({MoveReason::kDivision, context.self, kRoot, kDestination}, {});
+  ASSERT_TRUE(context.begin_pass());
   mover.poll({1});
   EXPECT_TRUE(mover.is_idle());
-  EXPECT_TRUE(node.context.begin_pass());
+  EXPECT_TRUE(context.begin_pass());
+}
+
+TEST_F(MoverTest, AnnouncesOnlyOnceTheDestinationIsReady) {
+  order_move();
+  destination.is_ready = false;
+  answer_request(Result::kGranted);
+  EXPECT_EQ(mover.get_state(), Mover::State::kAttach);
+  destination.is_ready = true;
+  context.request_pass();
+  advance_time({});
+  EXPECT_EQ(mover.get_state(), Mover::State::kConfirm);
+}
+
+TEST_F(MoverTest, PrefersTheNewBindingOnlyAfterTheDestinationConfirms) {
+  order_move();
+  answer_request(Result::kGranted);
+  answer_wave(true);
+  EXPECT_EQ(get_parent(kActive), kSource);
+  EXPECT_EQ(get_parent(kAnnounced), kDestination);
+  answer_wave(false);
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
+TEST_F(MoverTest, DropsTheOldBindingAfterTheDrainTime) {
+  advance_time(kStartupPeriod);
+  order_move();
+  answer_request(Result::kGranted);
+  answer_wave(false);
+  advance_time(kDrainTime - 1ms);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+  advance_time(1ms);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
+TEST_F(MoverTest, ResumesAMoveFromTheBindings) {
+  state.add_binding(
+      {.parent = kDestination, .grant = 6, .state = kAnnounced, .deadline = context.now + kLease});
+  advance_time({});
+  answer_wave(false);
+  EXPECT_EQ(get_parent(kActive), kDestination);
+  EXPECT_TRUE(requests.empty());
+}
+
+TEST_F(MoverTest, AbandonsTheMoveIfTheDestinationFails) {
+  order_move();
+  answer_request(Result::kGranted);
+  destination.view.is_minority = true;
+  answer_wave(false);
+  advance_time(kRejoinDelay);
+  EXPECT_EQ(get_parent(kActive), kSource);
+  EXPECT_EQ(get_parent(kDropped), kDestination);
+}
+
+TEST_F(MoverTest, ReleasesAGrantThatArrivesAfterTheTimeout) {
+  order_move();
+  advance_time(4 * kMoveTimeout);
+  EXPECT_EQ(requests.back().operation, Operation::kRelease);
+  requests.resize(1);
+  answer_request(Result::kGranted);
+  EXPECT_EQ(requests.back().operation, Operation::kRelease);
+  EXPECT_EQ(state.bindings.size(), 1U);
+}
+
+TEST_F(MoverTest, BacksOffAfterARefusal) {
+  order_move();
+  answer_request(Result::kExhausted);
+  EXPECT_TRUE(mover.was_refused());
+  advance_time(kRefusalLifetime / 2);
+  order_move();
+  EXPECT_EQ(mover.get_state(), Mover::State::kIdle);
+  advance_time(kRefusalLifetime);
+  EXPECT_EQ(mover.get_state(), Mover::State::kCommit);
 }
 
 }  // namespace

@@ -30,11 +30,6 @@ class PlannerTest : public testing::Test, public TestLayers {
     collect_messages(slot_replies);
   }
 
-  template <typename Message>
-  void collect_messages(std::vector<Message>& messages) {
-    relay.set_handler<Message>([&](const Message& message, const Path&) { messages.push_back(message); });
-  }
-
   /// The newcomers have the IDs from 11.
   void add_newcomers(HolderId count) {
     for (HolderId holder = 11; holder < 11 + count; ++holder)

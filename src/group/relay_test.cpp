@@ -1,0 +1,103 @@
+#include "group/relay.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+constexpr GroupId kGroup = 7;
+
+struct TestMessage {
+  static constexpr MessageType kType = MessageType::kSlotRequest;
+  std::uint64_t subject = 0;
+  Bytes content;
+
+  [[nodiscard]] std::uint64_t get_subject() const { return subject; }
+  VENTO_FIELDS(subject, content)
+};
+
+class RelayTest : public testing::Test, public TestLayers {
+ public:
+  RelayTest() {
+    relay.add_neighbor(neighbor);
+    relay.set_handler<TestMessage>(
+        [this](const TestMessage&, const Path& path) { return_paths.push_back(path); });
+  }
+
+  void receive_envelope(const Path& return_path, const RelayOptions& options = {}) {
+    const Envelope envelope{TestMessage::kType, encode_message(TestMessage{1}), {}, return_path, options};
+    ASSERT_TRUE(relay.handle_message(neighbor, encode_message(envelope)));
+    relay.poll();
+  }
+
+  /// Runs the link until its queue is empty, and returns what the neighbor received.
+  std::vector<Envelope> transmit_envelopes() {
+    relay.poll();
+    network.run_for(60s);
+    std::vector<Envelope> envelopes;
+    for (const Bytes& bytes : network.right.messages[Priority::kControl])
+      envelopes.push_back(decode_message<Envelope>(bytes).value());
+    return envelopes;
+  }
+
+  const Incarnation peer = links.get_neighbor(neighbor).incarnation;
+  /// One for each delivered message.
+  std::vector<Path> return_paths;
+};
+
+TEST_F(RelayTest, ReturnPathStartsAtTheNeighborAndHasNoCycle) {
+  receive_envelope({41, peer, 42});
+  EXPECT_EQ(return_paths.at(0), (Path{peer, 42}));
+}
+
+TEST_F(RelayTest, ForwardsTheRestOfThePathAndDropsAnUnknownNextHop) {
+  relay.send_message({peer, 42}, TestMessage{1});
+  relay.send_message({42, peer}, TestMessage{2});
+  const auto envelopes = transmit_envelopes();
+  ASSERT_EQ(envelopes.size(), 1U);
+  EXPECT_EQ(envelopes[0].forward_path, Path{42});
+  EXPECT_TRUE(return_paths.empty());
+}
+
+TEST_F(RelayTest, RetryReplacesTheQueuedMessageOfTheSameSubject) {
+  const TestMessage retry{1, {2}};
+  for (const TestMessage& message : {TestMessage{1}, TestMessage{2}, retry})
+    relay.send_message({peer}, message);
+  const auto envelopes = transmit_envelopes();
+  ASSERT_EQ(envelopes.size(), 2U);
+  EXPECT_EQ(envelopes[0].payload, encode_message(retry));
+}
+
+TEST_F(RelayTest, AttachesToTheGroupOfAGrant) {
+  receive_envelope({}, {.attach_group = kGroup, .attach_level = 2});
+  ASSERT_NE(groups.find_group(kGroup), nullptr);
+  EXPECT_EQ(groups.find_group(kGroup)->pinned_until, context.now + kGrantPinTime);
+}
+
+TEST_F(RelayTest, KeepsAMessageForAMissingCoordinatorUntilTheTimeout) {
+  groups.found_group(kGroup, 1);
+  receive_envelope({41}, {.coordinator_of = kGroup});
+  context.now += kRelayQueueTimeout;
+  receive_envelope({42}, {.coordinator_of = kGroup});
+  EXPECT_TRUE(return_paths.empty());
+  add_working_group(kGroup, 1, {.network_id = 5, .grant = 1});
+  relay.poll();
+  EXPECT_EQ(return_paths, (std::vector<Path>{{peer, 42}}));
+}
+
+TEST_F(RelayTest, RedirectsToARemoteCoordinator) {
+  RouteScope& routes = groups.found_group(kGroup, 1)->routes;
+  routes.set_peer(neighbor, 1);
+  routes.apply_update(neighbor,
+                      {.routes = {{{DestinationKind::kVoter, 42}, 0, VoterState{1}.to_value(), {42}}}});
+  relay.send_message({}, TestMessage{1}, {.coordinator_of = kGroup});
+  EXPECT_EQ(transmit_envelopes().at(0).forward_path, Path{42});
+  EXPECT_TRUE(return_paths.empty());
+}
+
+TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }
+
+}  // namespace
+}  // namespace vento

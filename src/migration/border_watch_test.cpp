@@ -1,0 +1,98 @@
+#include "migration/border_watch.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+constexpr NetworkId kNetwork = 5;
+constexpr GroupId kGroup = 7;
+constexpr GroupId kAdjacentGroup = 8;
+constexpr GroupId kAdjacentRoot = 9;
+constexpr NetworkRank kLesserNetwork{1, kNetwork - 1};
+constexpr NetworkRank kGreaterNetwork{6, kNetwork - 1};
+
+/// The only node of kGroup, the root of kNetwork. As its coordinator, it receives its own orders.
+class BorderWatchTest : public testing::Test, public TestLayers {
+ public:
+  BorderWatchTest() {
+    groups.get_own_state().add_binding({.parent = kGroup, .grant = 2, .deadline = context.now + kLease});
+    collect_messages(orders);
+  }
+
+  void set_adjacent_network(NetworkRank rank) {
+    groups.set_summary(neighbor,
+                       {{{.id = kAdjacentGroup, .level = 1, .is_preferred = true, .is_joinable = true},
+                         {.id = kAdjacentRoot, .level = 2, .is_preferred = true}},
+                        rank});
+    advance_time({});
+  }
+
+  void advance_time(Duration duration) {
+    context.now += duration;
+    groups.poll();
+    watch.poll();
+    relay.poll();
+  }
+
+  Membership& group = add_working_group(kGroup, 1, {.network_id = kNetwork, .grant = 1});
+  Mover mover{services, {context.self, 0, groups.get_own_state()}};
+  BorderWatch watch{services, links, mover};
+  std::vector<MoveOrder> orders;
+};
+
+TEST_F(BorderWatchTest, OrdersItsGroupIntoAGreaterNetwork) {
+  set_adjacent_network(kGreaterNetwork);
+  ASSERT_EQ(orders.size(), 1U);
+  EXPECT_EQ(orders[0].holder, kGroup);
+  EXPECT_EQ(orders[0].destination, kAdjacentRoot);
+  EXPECT_EQ(orders[0].path, Path{links.get_neighbor(neighbor).incarnation});
+  EXPECT_EQ(orders[0].network, kGreaterNetwork);
+}
+
+TEST_F(BorderWatchTest, RepeatsAnOrderAfterTheRetryInterval) {
+  set_adjacent_network(kGreaterNetwork);
+  advance_time(kRetryInterval - 1ms);
+  EXPECT_EQ(orders.size(), 1U);
+  advance_time(1ms);
+  EXPECT_EQ(orders.size(), 2U);
+}
+
+TEST_F(BorderWatchTest, NodeOfASparseGroupMovesAlone) {
+  group.view.is_sparse = true;
+  set_adjacent_network(kGreaterNetwork);
+  EXPECT_EQ(orders.at(0).holder, context.self);
+  EXPECT_EQ(orders.at(0).destination, kAdjacentGroup);
+}
+
+TEST_F(BorderWatchTest, StaysBesideALesserNetworkAndAnnouncesItsOwnIfTheMergeStalls) {
+  set_adjacent_network(kLesserNetwork);
+  EXPECT_FALSE(groups.get_network_routes().is_admitted(kNetwork));
+  advance_time(kStalledMergeDelay);
+  EXPECT_TRUE(groups.get_network_routes().is_admitted(kNetwork));
+  EXPECT_TRUE(orders.empty());
+}
+
+TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
+  group.view.is_minority = true;
+  set_adjacent_network(kLesserNetwork);
+  advance_time(kRejoinDelay - 1ms);
+  EXPECT_TRUE(orders.empty());
+  advance_time(1ms);
+  EXPECT_EQ(orders.at(0).holder, context.self);
+}
+
+TEST_F(BorderWatchTest, FailureIsUrgentOnlyWithANeighborOutsideTheGroup) {
+  group.view.is_minority = true;
+  advance_time({});
+  advance_time(kRejoinDelay);
+  EXPECT_EQ(group.routes.find_route(kUrgentDestination), nullptr);
+  set_adjacent_network(kLesserNetwork);
+  advance_time(kRejoinDelay);
+  EXPECT_NE(group.routes.find_route(kUrgentDestination), nullptr);
+}
+
+}  // namespace
+}  // namespace vento
