@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <jemalloc/jemalloc.h>
 
+#include <atomic>
 #include <bitset>
 #include <cmath>
 #include <map>
+#include <numeric>
 #include <set>
 
 #include "scenario/json_field.hpp"
@@ -85,18 +87,18 @@ constexpr std::string_view kHeader =
 
 std::string format_row(Simulation& simulation, std::size_t day) {
   Mesh& mesh = simulation.get_mesh();
-  std::size_t route_count = 0;
-  std::size_t kernel_route_count = 0;
-  std::size_t max_route_count = 0;
-  for (const Host& host : mesh.get_hosts()) {
-    if (!host.is_running()) continue;
+  std::vector<std::size_t> route_counts(mesh.get_hosts().size());
+  std::atomic<std::size_t> kernel_route_count = 0;
+  mesh.visit_in_parallel(route_counts.size(), [&](std::size_t node) {
+    const Host& host = mesh.get_hosts()[node];
+    if (!host.is_running()) return;
     const auto has_next_hop = [](const KernelRoute& route) { return route.interface_index != 0; };
     kernel_route_count += std::ranges::count_if(host.get_kernel().get_routes(), has_next_hop);
-    const std::size_t count =
+    route_counts[node] =
         std::ranges::count_if(host.get_node()->get_routes(), has_next_hop, &RouteStatus::route);
-    route_count += count;
-    max_route_count = std::max(max_route_count, count);
-  }
+  });
+  const std::size_t route_count = std::reduce(route_counts.begin(), route_counts.end());
+  const std::size_t max_route_count = std::ranges::max(route_counts);
   const AddressSpaceUsage usage = measure_address_space(mesh);
   const Progress& progress = simulation.get_progress();
   const Report stretch = simulation.get_checker().get_route_metrics().at("stretch_mean");

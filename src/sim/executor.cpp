@@ -1,6 +1,7 @@
 #include "sim/executor.hpp"
 
 #include <algorithm>
+#include <numeric>
 #include <utility>
 
 namespace vento::sim {
@@ -9,7 +10,7 @@ Executor::Executor(std::size_t thread_count, Duration lookahead)
     : lookahead_(lookahead),
       shards_(thread_count > 1 ? kShardCount : 0),
       next_times_(shards_.size()),
-      workers_(thread_count, shards_.size() + 1, [this](std::size_t task) { run_task(task); }) {
+      workers_(thread_count, shards_.size() + 1) {
   for (Shard& shard : shards_) {
     shard.recorder.add_observer([this, &shard](const RecordEntry& entry) {
       if (window_end_) {
@@ -44,6 +45,16 @@ void Executor::run_until(Duration time) {
   run_shards_until(time);
 }
 
+void Executor::visit_in_parallel(std::size_t count, const std::function<void(std::size_t)>& visit) {
+  constexpr std::size_t kMinTaskSize = 8;
+  std::vector<std::size_t> tasks(std::min(count / kMinTaskSize, shards_.size()) + 1);
+  std::iota(tasks.begin(), tasks.end(), 0);
+  workers_.run_batch(tasks, [&](std::size_t task) {
+    for (std::size_t index = task * count / tasks.size(); index < (task + 1) * count / tasks.size(); ++index)
+      visit(index);
+  });
+}
+
 void Executor::run_shards_until(Duration time) {
   for (std::size_t index = 0; index < kShardCount; ++index)
     next_times_[index] = shards_[index].scheduler.get_next_time();
@@ -62,7 +73,7 @@ void Executor::run_window() {
     if (next_times_[index] <= window_end_) tasks_.push_back(index + 1);
   }
   if (!unpublished_entries_.empty()) tasks_.push_back(kObserverTask);
-  workers_.run_batch(tasks_);
+  workers_.run_batch(tasks_, [this](std::size_t task) { run_task(task); });
   if (observer_exception_) std::rethrow_exception(observer_exception_);
   std::exception_ptr exception;
   for (const std::size_t task : tasks_) {

@@ -34,6 +34,9 @@ class Executor {
   void schedule_arrival(NodeIndex sender, NodeIndex receiver, Duration time, Scheduler::Action action);
   /// Runs all actions up to and including `time`, and passes on their exceptions.
   void run_until(Duration time);
+  /// Calls `visit` for each index below `count`, on all threads. Only an action of the main queue may use it.
+  /// `visit` must not throw, and must change no host.
+  void visit_in_parallel(std::size_t count, const std::function<void(std::size_t)>& visit);
 
  private:
   static constexpr std::size_t kShardCount = 256;

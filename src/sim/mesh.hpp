@@ -20,6 +20,10 @@ class Mesh {
   /// Records `operation` and applies it.
   void apply_operation(const Operation& operation);
   void run_until(Duration time) { executor_.run_until(time); }
+  /// See Executor::visit_in_parallel.
+  void visit_in_parallel(std::size_t count, const std::function<void(std::size_t)>& visit) {
+    executor_.visit_in_parallel(count, visit);
+  }
 
   [[nodiscard]] const Scenario& get_scenario() const { return input_.scenario; }
   [[nodiscard]] Duration get_time() const { return executor_.get_time(); }

@@ -109,6 +109,17 @@ TEST(Simulation, SeveralThreadsRecordInTimeOrder) {
   EXPECT_EQ(report.at("network_count"), 1);
 }
 
+TEST(Executor, VisitsEachIndexOnce) {
+  for (const std::size_t thread_count : {1, 3}) {
+    Executor executor(thread_count, 1ms);
+    for (const std::size_t count : {0, 1, 9, 5003}) {
+      std::vector<int> visit_counts(count);
+      executor.visit_in_parallel(count, [&](std::size_t index) { ++visit_counts.at(index); });
+      EXPECT_EQ(visit_counts, std::vector<int>(count, 1));
+    }
+  }
+}
+
 TEST(Executor, PassesOnTheExceptionOfAShard) {
   Executor executor(2, 1ms);
   executor.get_scheduler(0).schedule_action(1s, [] {});

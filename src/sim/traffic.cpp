@@ -79,15 +79,32 @@ bool Traffic::probe_round_trip(NodeIndex first, NodeIndex second) {
 }
 
 void Traffic::probe_movers() {
+  struct Round {
+    NodeIndex mover;
+    std::optional<NodeIndex> source;
+    /// A node of another island may not have a route yet, so it must reach the mover once to become the
+    /// source.
+    NodeIndex candidate;
+    bool has_answered_source = false;
+    bool has_answered_candidate = false;
+  };
+  std::vector<Round> rounds;
+  rounds.reserve(probe_sources_by_mover_.size());
   for (auto& [mover, source] : probe_sources_by_mover_) {
-    if (source && can_probe(*source) && mesh_.get_host(mover).is_running()) {
-      mesh_.get_recorder().record_entry(MoverProbeEntry{*source, mover, probe_round_trip(*source, mover)});
-    } else {
-      source.reset();
-    }
-    // A node of another island may not have a route yet, so a source must reach the mover once to count.
-    const NodeIndex candidate = random_.draw_below(mesh_.get_hosts().size());
-    if (candidate != mover && can_probe(candidate) && probe_round_trip(candidate, mover)) source = candidate;
+    if (source && !(can_probe(*source) && mesh_.get_host(mover).is_running())) source.reset();
+    rounds.push_back({mover, source, static_cast<NodeIndex>(random_.draw_below(mesh_.get_hosts().size()))});
+  }
+  mesh_.visit_in_parallel(rounds.size(), [&](std::size_t index) {
+    Round& round = rounds[index];
+    round.has_answered_source = round.source && probe_round_trip(*round.source, round.mover);
+    round.has_answered_candidate = round.candidate != round.mover && can_probe(round.candidate) &&
+                                   probe_round_trip(round.candidate, round.mover);
+  });
+  for (const Round& round : rounds) {
+    if (round.source)
+      mesh_.get_recorder().record_entry(
+          MoverProbeEntry{*round.source, round.mover, round.has_answered_source});
+    if (round.has_answered_candidate) probe_sources_by_mover_[round.mover] = round.candidate;
   }
   std::erase_if(probe_sources_by_mover_, [&](const auto& entry) {
     return mesh_.get_host(entry.first).get_kernel().get_locators().size() < 2;

@@ -15,8 +15,7 @@ void wait_for_change(const std::atomic<int>& counter, int old_value) {
 
 }  // namespace
 
-WorkerPool::WorkerPool(std::size_t thread_count, std::size_t index_count, Task task)
-    : task_(std::move(task)), ready_flags_(index_count) {
+WorkerPool::WorkerPool(std::size_t thread_count, std::size_t index_count) : ready_flags_(index_count) {
   for (std::size_t thread = 1; thread < thread_count; ++thread)
     threads_.emplace_back(
         [this, first_index = thread * index_count / thread_count] { run_worker(first_index); });
@@ -27,11 +26,12 @@ WorkerPool::~WorkerPool() {
   unclaimed_count_.notify_all();
 }
 
-void WorkerPool::run_batch(std::span<const std::size_t> indexes) {
+void WorkerPool::run_batch(std::span<const std::size_t> indexes, const Task& task) {
   if (indexes.size() == 1) {
-    task_(indexes.front());
+    task(indexes.front());
     return;
   }
+  task_ = &task;
   for (const std::size_t index : indexes) ready_flags_[index].store(true, std::memory_order_relaxed);
   unfinished_count_ = static_cast<int>(indexes.size());
   unclaimed_count_ = static_cast<int>(indexes.size());
@@ -56,7 +56,7 @@ bool WorkerPool::run_next_task(std::size_t first_index) {
   std::size_t index = first_index;
   while (!ready_flags_[index] || !ready_flags_[index].exchange(false))
     index = index + 1 < ready_flags_.size() ? index + 1 : 0;
-  task_(index);
+  (*task_)(index);
   if (--unfinished_count_ == 0) unfinished_count_.notify_one();
   return true;
 }

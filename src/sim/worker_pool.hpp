@@ -16,15 +16,15 @@ class WorkerPool {
  public:
   using Task = std::function<void(std::size_t)>;
 
-  /// `thread_count` includes the caller of run_batch. `task` takes an index below `index_count` and must not
-  /// throw.
-  WorkerPool(std::size_t thread_count, std::size_t index_count, Task task);
+  /// `thread_count` includes the caller of run_batch.
+  WorkerPool(std::size_t thread_count, std::size_t index_count);
   WorkerPool(const WorkerPool&) = delete;
   WorkerPool& operator=(const WorkerPool&) = delete;
   ~WorkerPool();
 
-  /// Returns when the task has run for each of the distinct `indexes`.
-  void run_batch(std::span<const std::size_t> indexes);
+  /// Returns when `task` has run for each of the distinct `indexes`, which are below `index_count`. `task`
+  /// must not throw.
+  void run_batch(std::span<const std::size_t> indexes, const Task& task);
 
  private:
   static constexpr int kStopRequested = -1;
@@ -34,7 +34,8 @@ class WorkerPool {
   /// Returns false if every task of the batch is taken.
   bool run_next_task(std::size_t first_index);
 
-  Task task_;
+  /// Valid during run_batch.
+  const Task* task_ = nullptr;
   std::vector<std::atomic<bool>> ready_flags_;
   alignas(64) std::atomic<int> unclaimed_count_ = 0;
   alignas(64) std::atomic<int> unfinished_count_ = 0;
