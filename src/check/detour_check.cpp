@@ -29,12 +29,21 @@ void DetourCheck::add_event(const EventEntry& entry) {
 }
 
 void DetourCheck::add_identities(const IdentitiesEntry& entry) {
+  for (auto& [key, detours] : detours_) {
+    if (detours.nodes.contains(entry.node) && is_holder(entry.node, key.second))
+      detours.nodes.erase(entry.node);
+  }
   for (const GroupId group_id : std::views::join(entry.identities)) {
     const GroupMembership::Group* const group = membership_.find_group(group_id);
     if (group != nullptr && group->holder_counts.size() > 1 &&
         group->members.get_label(entry.node) == kNoPart && !failed_members_[group_id].contains(entry.node))
       add_detour_node(group_id, *group, entry.node);
   }
+}
+
+bool DetourCheck::is_holder(NodeIndex node, GroupId group_id) const {
+  const GroupMembership::Group* const group = membership_.find_group(group_id);
+  return group != nullptr && group->holders.contains(node);
 }
 
 void DetourCheck::record_node_operation(NodeIndex node) {
@@ -61,6 +70,9 @@ void DetourCheck::check_deadlines() {
   });
   std::erase_if(failed_members_,
                 [&](const auto& entry) { return membership_.find_group(entry.first) == nullptr; });
+  for (auto& [key, detours] : detours_)
+    std::erase_if(detours.nodes,
+                  [&, group_id = key.second](NodeIndex node) { return is_holder(node, group_id); });
   std::erase_if(detours_, [&](const auto& entry) {
     const auto& [split_time, group_id] = entry.first;
     const GroupMembership::Group* const group = membership_.find_group(group_id);

@@ -32,6 +32,8 @@ class DetourCheck {
     std::set<NodeIndex> holders;
   };
 
+  /// A node that gets a locator in the group is no longer on a detour, even if it moves away later.
+  [[nodiscard]] bool is_holder(NodeIndex node, GroupId group_id) const;
   void add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node);
   /// Returns two holders that only `detours` connect.
   [[nodiscard]] std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
