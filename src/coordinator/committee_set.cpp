@@ -17,10 +17,7 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
     if (Coordinator* coordinator = find_coordinator(notice.group))
       coordinator->get_evictor().handle_notice(notice, return_path);
   });
-  relay.set_handler<PresenceReport>([this](const PresenceReport& report, const Path&) {
-    if (Coordinator* coordinator = find_coordinator(report.group))
-      coordinator->get_split_detector().handle_report(report);
-  });
+
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
     if (Coordinator* coordinator = find_coordinator(request.group)) {
       coordinator->handle_request(request, return_path);

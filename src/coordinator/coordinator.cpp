@@ -15,10 +15,10 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       table_(table),
       committed_table_(std::move(table)),
       allocator_(services, group, table_),
-      split_detector_(context_, group, table_, allocator_),
+      split_detector_(services, group, table_, allocator_),
       planner_(services, group, table_, allocator_),
       coalescer_(services, group, table_, allocator_),
-      evictor_(services, group, table_, allocator_),
+      evictor_(services, group, table_),
       mover_(services, {group.id, group.level, table_.holder}),
       lease_keeper_(services, {group.id, group.level, table_.holder},
                     [this](GrantId grant) {
@@ -58,7 +58,7 @@ void Coordinator::handle_reply(const SlotReply& reply, const Path& return_path) 
 void Coordinator::poll(bool is_shutting_down) {
   if (round_ && replica_.is_committed()) finish_round(*std::exchange(round_, std::nullopt));
   allocator_.poll();
-  split_detector_.poll(evictor_.count_evicted_nodes());
+  split_detector_.poll();
   // After a publication, the derived state of the group is out of date until the next pass.
   if (!publisher_.offer_view(build_view()) && !table_.is_closed) {
     if (table_.holder == committed_table_.holder && (!round_ || round_->table.holder == table_.holder))
@@ -75,7 +75,7 @@ void Coordinator::poll(bool is_shutting_down) {
   const bool is_round_needed = needs_round();
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;
-  // A successor would not know of the evicted nodes, and would take this part for the smaller one.
+  // The census of a successor would miss the nodes that have left this part since the split.
   if (const NodeCounts counts = split_detector_.get_counts();
       counts.lost > counts.reachable && !is_shutting_down)
     hand_over_delay = kLostNodeLifetime;

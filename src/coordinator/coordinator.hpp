@@ -40,7 +40,7 @@ class Coordinator {
   Mover& get_mover() { return mover_; }
   [[nodiscard]] const Mover& get_mover() const { return mover_; }
   SlotAllocator& get_allocator() { return allocator_; }
-  SplitDetector& get_split_detector() { return split_detector_; }
+
   Evictor& get_evictor() { return evictor_; }
   Planner& get_planner() { return planner_; }
   [[nodiscard]] std::size_t count_reservations() const { return allocator_.count_reservations(); }

@@ -5,32 +5,32 @@
 namespace vento {
 namespace {
 
-using Evictions = std::vector<Eviction>;
+constexpr Incarnation kCoordinator = 1;
 
-/// The coordinator 1 and node 2, a detour through 8 and 9, and nodes 3 and 4 behind it.
-Evictions select_in_chain(std::uint64_t last_node_count, bool is_confirmed) {
-  return select_evictions(1,
-                          {{1, 2, {}}, {2, 2, {2}}, {3, 1, {2, 8, 9, 3}}, {4, last_node_count, {2, 8, 9, 4}}},
-                          {{8, {}}, {9, {is_confirmed}}});
+/// Children 0 and 1 have 4 nodes in the coordinator's part, and children 2 and 3 are behind a detour.
+PositionSet select_with_remote_part(std::uint32_t node_count) {
+  return select_evictions(kCoordinator,
+                          {{{9}, node_count, node_count, {2, 3}}, {{kCoordinator}, 4, 4, {0, 1}}});
 }
 
-TEST(Evictor, TheSmallerPartJoinsTheNearestEndOfTheDetour) {
-  EXPECT_EQ(select_in_chain(1, true), (Evictions{{2, 9}, {3, 9}}));
-  EXPECT_EQ(select_in_chain(4, true), (Evictions{{0, 8}, {1, 8}}));
+TEST(Evictor, EvictsTheSmallerPartEvenIfItHasTheCoordinator) {
+  EXPECT_EQ(select_with_remote_part(2), 0b1100);
+  EXPECT_EQ(select_with_remote_part(5), 0b0011);
 }
 
-TEST(Evictor, TheCoordinatorsPartWinsATie) {
-  EXPECT_EQ(select_in_chain(3, true), (Evictions{{2, 9}, {3, 9}}));
-}
-
-TEST(Evictor, IgnoresAPartThatHasNotDetectedTheSplit) {
-  EXPECT_TRUE(select_in_chain(1, false).empty());
-  EXPECT_TRUE(select_in_chain(4, false).empty());
-}
+TEST(Evictor, TheCoordinatorsPartWinsATie) { EXPECT_EQ(select_with_remote_part(4), 0b1100); }
 
 TEST(Evictor, KeepsTheLargestOfThreePartsWithoutAMajority) {
-  EXPECT_EQ(select_evictions(1, {{1, 3, {}}, {2, 4, {8, 2}}, {3, 3, {9, 3}}}, {{8, {true}}, {9, {true}}}),
-            (Evictions{{0, 8}, {2, 9}}));
+  EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 3, 3, {0}}, {{8}, 4, 4, {1}}, {{9}, 3, 3, {2}}}),
+            0b101);
+}
+
+TEST(Evictor, ComparesTheSizesAtTheTimeOfTheSplit) {
+  EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 3, 3, {0}}, {{8}, 4, 1, {1}}}), 0b01);
+}
+
+TEST(Evictor, KeepsAChildThatHasANodeInTheLargestPart) {
+  EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 9, 9, {0, 1}}, {{8}, 4, 4, {1, 2}}}), 0b100);
 }
 
 }  // namespace

@@ -15,12 +15,15 @@ Instant Gossip::NeighborState::estimate_clock(Instant now) const {
 }
 
 void Gossip::add_neighbor(NeighborId neighbor) {
-  neighbors_[neighbor] = {};
+  neighbors_[neighbor] = {history_.add_neighbor(links_.get_neighbor(neighbor), context_.now)};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
   links_.request_transmission(neighbor);
 }
 
 void Gossip::remove_neighbor(NeighborId neighbor) {
+  if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
+    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second, context_.now,
+                             groups_.get_longest_lease());
   neighbors_.erase(neighbor);
   groups_.remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);
@@ -42,6 +45,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     state.needs_clock = true;
     links_.request_transmission(neighbor);
   }
+  if (message->former_memberships) groups_.add_former_groups(message->former_memberships->groups);
   if (message->summary) groups_.set_summary(neighbor, std::move(*message->summary));
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
   for (ScopeUpdate& update : message->updates) {
@@ -58,7 +62,8 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
 
 Bytes Gossip::produce_message(NeighborId neighbor) {
   NeighborState& state = neighbors_.at(neighbor);
-  GossipMessage message{.clock = context_.now};
+  GossipMessage message{.clock = context_.now,
+                        .former_memberships = std::exchange(state.former_memberships, std::nullopt)};
   if (std::exchange(state.needs_summary, false)) message.summary = summary_;
   collect_views(neighbor, state.estimate_clock(context_.now), message.views);
 
@@ -111,7 +116,8 @@ void Gossip::update_summary(const BootState& boot) {
                           groups_.get_ancestry(id).network.id == ancestry.network.id));
     summary.memberships.push_back({id, static_cast<std::uint8_t>(group.level), group.handle, group.is_ready,
                                    group.is_failed, is_preferred, is_joinable,
-                                   is_joinable ? group.view.free_slot_count : std::uint16_t{0}});
+                                   is_joinable ? group.view.free_slot_count : std::uint16_t{0},
+                                   group.is_detour});
   }
   if (summary == summary_) return;
   summary_ = std::move(summary);

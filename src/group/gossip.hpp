@@ -4,6 +4,7 @@
 // clock that it received earlier, so delay in either direction only shortens the lease.
 #pragma once
 
+#include "group/neighbor_history.hpp"
 #include "group/waves.hpp"
 
 namespace vento {
@@ -14,8 +15,10 @@ struct GossipMessage {
   std::vector<GroupView> views;
   std::vector<ScopeUpdate> updates;
   WaveBatch waves;
+  /// Those of the previous daemon of the receiver. Only in the first message.
+  std::optional<FormerMemberships> former_memberships;
 
-  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results)
+  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships)
 };
 
 class Gossip {
@@ -37,6 +40,8 @@ class Gossip {
 
  private:
   struct NeighborState {
+    /// Still to be sent.
+    std::optional<FormerMemberships> former_memberships;
     bool needs_summary = true;
     bool needs_clock = false;
     Instant last_send_time{};
@@ -56,6 +61,7 @@ class Gossip {
   NodeSummary summary_;
   Waves waves_;
   NeighborMap<NeighborState> neighbors_;
+  NeighborHistory history_;
 };
 
 }  // namespace vento

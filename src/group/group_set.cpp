@@ -26,7 +26,14 @@ Membership* GroupSet::found_group(GroupId id, int level) {
   return group;
 }
 
+void GroupSet::add_former_groups(const std::vector<GroupId>& groups) {
+  if (!former_groups_) former_groups_.emplace();
+  if (former_groups_->size() < kMaxMemberships) former_groups_->insert(groups.begin(), groups.end());
+}
+
 void GroupSet::detach_group(GroupId id) {
+  if (const Membership* group = find_group(id); group != nullptr && !group->is_detour)
+    history_.record_departure(id, context_.now);
   memberships_.erase(id);
   context_.request_pass();
 }
@@ -117,6 +124,7 @@ void GroupSet::leave_outdated_groups() {
   if (active == nullptr || context_.now <= active->deadline + kStaleRouteLifetime) return;
   own_state_.bindings.clear();
   memberships_.clear();
+  history_ = {};
   context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
 }
 
@@ -144,6 +152,7 @@ void GroupSet::poll() {
       derive_addresses(group.view.holder, id, level, group.addresses);
       update_readiness(group);
       update_failure(group);
+      update_history(group);
     }
   }
   if (!own_addresses_.empty() || can_install_first_locator())
@@ -261,6 +270,31 @@ void GroupSet::update_failure(Membership& group) {
       group.was_isolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context_, kFailureDelay) ||
       group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
+}
+
+void GroupSet::update_history(Membership& group) {
+  const bool is_inherited = std::ranges::any_of(
+      inherited_locators_, [&](const Prefix& locator) { return group.contains_locator(locator); });
+  const bool is_holder = group.is_real || is_inherited;
+  group.was_holder |= is_holder;
+  group.is_detour &= !is_holder;
+  if (std::exchange(group.is_holder, is_holder) != is_holder)
+    history_.set_holder(group.id, is_holder, is_inherited ? Instant::min() : context_.now);
+}
+
+std::optional<CensusPart> GroupSet::count_self(GroupId group, Instant time) const {
+  const Membership* membership = find_group(group);
+  if ((membership == nullptr || membership->is_detour) && !history_.has_left_since(group, time))
+    return std::nullopt;
+  CensusPart part{.former_count = history_.was_holder_at(group, time) ? 1U : 0U,
+                  .node_count = membership != nullptr && membership->is_holder ? 1U : 0U};
+  const auto add_position = [&](const HolderState& child) {
+    const Binding* active = child.find_binding(BindingState::kActive);
+    if (active != nullptr && active->parent == group) part.positions.push_back(active->position);
+  };
+  add_position(own_state_);
+  for (const Membership* child : get_ancestry(context_.self).groups) add_position(child->view.holder);
+  return part;
 }
 
 void GroupSet::originate_routes() {

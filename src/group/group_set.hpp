@@ -5,7 +5,9 @@
 // that no binding implies is a connectivity identity; it lasts until detach is called.
 #pragma once
 
-#include "group/membership.hpp"
+#include <set>
+
+#include "group/census.hpp"
 #include "group/network_routes.hpp"
 
 namespace vento {
@@ -42,6 +44,10 @@ class GroupSet {
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
   [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
   [[nodiscard]] const std::vector<Prefix>& get_inherited_locators() const { return inherited_locators_; }
+  /// Adds groups that, according to a neighbor, the previous daemon was a member of.
+  void add_former_groups(const std::vector<GroupId>& groups);
+  /// Returns no value unless a neighbor remembers the previous daemon.
+  [[nodiscard]] const std::optional<std::set<GroupId>>& get_former_groups() const { return former_groups_; }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -83,7 +89,11 @@ class GroupSet {
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
+  /// Returns what this node adds to a census of `group` at `time`, or no value if it connects no part.
+  [[nodiscard]] std::optional<CensusPart> count_self(GroupId group, Instant time) const;
+
  private:
+  void update_history(Membership& group);
   [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool can_install_first_locator() const;
@@ -113,6 +123,8 @@ class GroupSet {
   NeighborMap<NodeSummary> summaries_;
   HolderState own_state_;
   std::vector<Prefix> inherited_locators_;
+  std::optional<std::set<GroupId>> former_groups_;
+  MembershipHistory history_;
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;
   std::uint64_t summary_version_ = 0;

@@ -101,10 +101,11 @@ struct MembershipSummary {
   /// The group works, is in the sender's network, and may be joined through the sender.
   bool is_joinable = false;
   std::uint16_t free_slot_count = 0;
+  bool is_detour = false;
 
   bool operator==(const MembershipSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return id != 0 && is_group_level(level); }
-  VENTO_FIELDS(id, level, handle, is_ready, is_failed, is_preferred, is_joinable, free_slot_count)
+  VENTO_FIELDS(id, level, handle, is_ready, is_failed, is_preferred, is_joinable, free_slot_count, is_detour)
 };
 
 /// Of two networks that meet, the lesser moves into the greater.

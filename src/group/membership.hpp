@@ -37,8 +37,14 @@ struct Membership {
   bool is_failed = false;
   /// The node has had no quorum since it last had no peers.
   bool was_isolated = false;
-  /// What the node adds to the costs that it advertises while it is a connectivity identity.
-  std::uint32_t transit_penalty = 0;
+  /// The group is real, or contains an inherited locator.
+  bool is_holder = false;
+  /// `is_holder` has been set since the node attached.
+  bool was_holder = false;
+  /// The node attached because the previous daemon may have been a member.
+  bool is_restored = false;
+  /// The node is a member only in order to connect the parts of a split.
+  bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
   bool is_draining = false;
   Instant pinned_until{};

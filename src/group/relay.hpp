@@ -24,7 +24,7 @@ enum class MessageType : std::uint8_t {
   kSiblingReply,
   kDetourRequest = 16,
   kDetourNotice,
-  kPresenceReport,
+  // Type 18 is reserved.
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,

@@ -19,6 +19,11 @@ WaveId Waves::start_wave(WaveKind kind, NetworkChange change) {
   return start_wave({.kind = kind, .change = change});
 }
 
+WaveId Waves::start_census(GroupId group, Instant time) {
+  return start_wave(
+      {.group = group, .kind = WaveKind::kCensus, .age = std::min(context_.now - time, kMaxCensusAge)});
+}
+
 WaveId Waves::start_wave(WaveRequest request) {
   request.id = context_.random.draw_id();
   handle_batch(0, {.requests = {request}});
@@ -37,10 +42,15 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     const bool is_overloaded = neighbor != 0 && waves_.size() >= kMaxQueueLength;
     if (!is_overloaded && seen_ids_.insert(request.id).second) {
       expiries_.emplace_back(context_.now + 2 * kWaveTimeout, request.id);
-      waves_[request.id] = {request, neighbor, context_.now + kWaveTimeout, false, {neighbor}, {request.id}};
+      Wave& wave = waves_[request.id] = {request, neighbor,   context_.now + kWaveTimeout,
+                                         false,   {neighbor}, {request.id}};
+      if (request.kind == WaveKind::kCensus) forward_census(wave);
       continue;
     }
     const auto wave = waves_.find(request.id);
+    if (wave != waves_.end() && request.entry_node != 0 && wave->second.request.entry_node != 0 &&
+        request.entry_node != wave->second.request.entry_node)
+      merge_part(wave->second.result.parts, {{request.entry_node, wave->second.request.entry_node}});
     // Two requests that cross on a link answer each other.
     if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
       continue;
@@ -54,6 +64,7 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
     total.has_established_member |= result.has_established_member;
+    for (CensusPart& part : result.parts) merge_part(total.parts, std::move(part));
     for (Contact& contact : result.contacts) {
       if (contact.path.size() >= kMaxPathLength / 2) continue;
       contact.path.insert(contact.path.begin(), links_.get_neighbor(neighbor).incarnation);
@@ -73,7 +84,7 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   for (; !requests.empty() && record_count++ < kMaxRecordCount; requests.pop_back())
     batch.requests.push_back(requests.back());
   for (record_count = 0; !results.empty() && record_count < kMaxContacts; results.pop_back()) {
-    record_count += 1 + results.back().contacts.size();
+    record_count += 1 + results.back().contacts.size() + results.back().parts.size();
     batch.results.push_back(std::move(results.back()));
   }
   if (requests.empty() && results.empty()) outboxes_.erase(outbox);
@@ -136,6 +147,23 @@ void Waves::forward_wave(Wave& wave) {
   // The members of a former root belong to its new parent before they have heard of it.
   for (; group != nullptr; group = groups_.find_former_root(*group))
     forward_to_peers(wave, group->routes, senders);
+}
+
+void Waves::forward_census(Wave& wave) {
+  WaveRequest& request = wave.request;
+  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  wave.is_forwarded = true;
+  auto part = groups_.count_self(request.group, context_.now - request.age);
+  if (!part && groups_.find_group(request.group) == nullptr) return;
+  if (part) {
+    if (request.entry_node == 0) request.entry_node = context_.self;
+    part->entry_nodes = {request.entry_node};
+    wave.result.parts = {std::move(*part)};
+  } else {
+    request.entry_node = 0;
+  }
+  // Any neighbor may be a former member.
+  forward_to_peers(wave, groups_.get_global_routes(), senders);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

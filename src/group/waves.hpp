@@ -24,6 +24,7 @@ enum class WaveKind : std::uint8_t {
   kNetworkConfirmed,
   /// Travels one hop, from a node that admitted the old network after the kNetworkChange wave had passed.
   kNetworkNotice,
+  kCensus,  ///< See census.hpp.
 };
 
 /// An adjacent group, and a child of the surveyed group that could move there.
@@ -54,8 +55,12 @@ struct WaveRequest {
   HolderId holder = 0;
   Position position = 0;
   NetworkChange change;
+  /// For kCensus: how long ago its time is, and the entry node of the sender's part, which is 0 on a detour.
+  Duration age{};
+  Incarnation entry_node = 0;
 
-  VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network)
+  VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
+               entry_node)
 };
 
 struct WaveResult {
@@ -65,8 +70,9 @@ struct WaveResult {
   std::vector<Contact> contacts;
   /// For kSwitch: a member has had a locator for longer than kStartupPeriod, so it may have correspondents.
   bool has_established_member = false;
+  std::vector<CensusPart> parts;
 
-  VENTO_FIELDS(id, has_failed, contacts, has_established_member)
+  VENTO_FIELDS(id, has_failed, contacts, has_established_member, parts)
 };
 
 struct WaveBatch {
@@ -83,6 +89,8 @@ class Waves {
   WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
                     Position position = 0);
   WaveId start_wave(WaveKind kind, NetworkChange change);
+  /// A `time` that is more than kMaxCensusAge ago is taken to be that long ago.
+  WaveId start_census(GroupId group, Instant time);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
 
@@ -110,6 +118,7 @@ class Waves {
   void poll_network_wave(Wave& wave);
   void forward_to_peers(Wave& wave, const RouteScope& scope, const std::set<NeighborId>& senders);
   void forward_wave(Wave& wave);
+  void forward_census(Wave& wave);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
   void merge_contact(std::vector<Contact>& contacts, Contact contact);

@@ -3,18 +3,6 @@
 #include <fmt/format.h>
 
 namespace vento {
-namespace {
-
-/// Returns whether a peer among `neighbors` has no path of its own to the coordinator.
-bool has_dependent_peer(const RouteScope& routes, const std::vector<NeighborId>& neighbors) {
-  const auto candidates = routes.get_candidates(kAnchorDestination);
-  return std::ranges::any_of(routes.get_peers(), [&](const auto& peer) {
-    return peer.second.is_synchronized && contains(neighbors, peer.first) &&
-           std::ranges::find(candidates, peer.first, &Route::next_hop) == candidates.end();
-  });
-}
-
-}  // namespace
 
 DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
     : context_(services.context), groups_(services.groups), relay_(services.relay), links_(links) {
@@ -25,7 +13,7 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
 void DetourBuilder::poll() {
   send_requests();
   send_notices();
-  if (!detours_.empty()) add_child_detours();
+  find_unplanned_detours();
 }
 
 void DetourBuilder::handle_request(const DetourRequest& request) {
@@ -43,14 +31,14 @@ void DetourBuilder::handle_request(const DetourRequest& request) {
   }
   forward_request(request, attachment);
   // The relay has attached this node. If it is ready already, it was a member before.
-  if (group->is_ready) return;
-  group->transit_penalty = kDetourPenalty;
-  Detour& detour = detours_[group->id] = {group->handle, context_.now};
-  for (const auto& [neighbor, peer] : group->routes.get_peers()) {
-    if (groups_.get_summaries().at(neighbor).find_membership(group->id)->is_ready)
-      detour.member_neighbors.push_back(neighbor);
-  }
-  context_.log_event("detour", fmt::format("level {} group {:016x}", group->level, group->id));
+  if (!group->is_ready) add_detour(*group);
+}
+
+void DetourBuilder::add_detour(Membership& group) {
+  if (group.is_holder || std::exchange(group.is_detour, true)) return;
+
+  context_.request_pass();
+  context_.log_event("detour", fmt::format("level {} group {:016x}", group.level, group.id));
 }
 
 void DetourBuilder::send_requests() {
@@ -107,40 +95,38 @@ void DetourBuilder::forward_request(DetourRequest request, const RelayOptions& o
   if (request.round_trip_time <= kMaxDetourRoundTrip) relay_.send_message({next_hop}, request, options);
 }
 
-void DetourBuilder::add_child_detours() {
+void DetourBuilder::find_unplanned_detours() {
   for (auto& [id, group] : groups_.get_memberships()) {
+    if (group.is_holder) continue;
+    // A division can stretch a new child of the group over the detour, and then that child is split too.
     const Binding* active = group.view.holder.find_binding(BindingState::kActive);
-    if (group.is_real || active == nullptr || !detours_.contains(active->parent) || detours_.contains(id))
-      continue;
-    group.transit_penalty = kDetourPenalty;
-    Detour& detour = detours_[id] = {group.handle, context_.now};
-    for (const auto& [neighbor, summary] : groups_.get_summaries())
-      detour.member_neighbors.push_back(neighbor);
-    context_.request_pass();
+    if (active != nullptr && detours_.contains(active->parent)) add_detour(group);
+    // The path of a grant can pass a failed part.
+    if (!group.is_ready && !group.is_restored &&
+        std::ranges::any_of(group.routes.get_peers(), [&, id = id](const auto& peer) {
+          const MembershipSummary& other = *groups_.get_summaries().at(peer.first).find_membership(id);
+          return other.is_ready && other.is_failed;
+        }))
+      add_detour(group);
   }
 }
 
 void DetourBuilder::send_notices() {
   std::erase_if(detours_, [&](const auto& entry) {
     const Membership* group = groups_.find_group(entry.first);
-    return group == nullptr || group->handle != entry.second.handle || group->is_real ||
-           context_.now - entry.second.start_time > kDetourLifetime;
+    return group == nullptr || !group->is_detour;
   });
-  for (auto& [id, detour] : detours_) {
-    const Membership& group = *groups_.find_group(id);
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (!group.is_detour) continue;
+    Detour& detour = detours_.try_emplace(id, Detour{context_.now}).first->second;
     const Route* coordinator = group.routes.find_coordinator();
-    if (coordinator == nullptr) continue;
-    // The next node of the detour may have joined the group or restarted, and then it reports nothing.
-    const bool is_confirmed = context_.now - detour.start_time > kDetourConfirmationTimeout ||
-                              has_dependent_peer(group.routes, detour.member_neighbors);
-    const bool has_changed = std::exchange(detour.is_confirmed, is_confirmed) != is_confirmed;
-    if (!has_changed && !context_.has_reached(detour.next_notice)) continue;
+    if (coordinator == nullptr || !context_.has_reached(detour.next_notice)) continue;
     detour.next_notice = context_.schedule_pass(kDetourNoticeInterval);
     const Ancestry ancestry = groups_.get_ancestry(context_.self);
     const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
     relay_.send_message(coordinator->path,
                         DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
-                                     context_.now - detour.start_time, is_confirmed},
+                                     std::min(context_.now - detour.start_time, kMaxCensusAge)},
                         {.coordinator_of = id});
   }
 }

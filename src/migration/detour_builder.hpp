@@ -43,13 +43,9 @@ struct DetourNotice {
   GroupId destination = 0;
   /// For how long the sender has been on the detour.
   Duration age{};
-  /// A neighbor that was a member before the detour routes to the coordinator through the sender, so its part
-  /// has detected the split. Always set after kDetourConfirmationTimeout.
-  bool is_confirmed = false;
 
-  [[nodiscard]] bool is_valid() const { return age >= Duration{} && age <= kDetourLifetime; }
   [[nodiscard]] std::uint64_t get_subject() const { return group; }
-  VENTO_FIELDS(group, destination, age, is_confirmed)
+  VENTO_FIELDS(group, destination, age)
 };
 
 class DetourBuilder {
@@ -60,18 +56,15 @@ class DetourBuilder {
  private:
   /// A membership that this node has because it is on a detour.
   struct Detour {
-    std::uint32_t handle = 0;
     Instant start_time{};
-    /// The neighbors that were members before the detour.
-    std::vector<NeighborId> member_neighbors;
-    bool is_confirmed = false;
     Instant next_notice{};
   };
 
   void handle_request(const DetourRequest& request);
+  void add_detour(Membership& group);
   void send_requests();
-  /// A division can stretch a new child of the group over the detour, and then that child is split too.
-  void add_child_detours();
+  /// Marks the memberships that connect two parts, although the node has them for another reason.
+  void find_unplanned_detours();
   void send_notices();
   void forward_request(DetourRequest request, const RelayOptions& options);
   /// Returns the route to another part of the failed `group` if it leaves the group at this node, or null.

@@ -13,10 +13,24 @@ void Mover::handle_order(MoveOrder order, const Path& return_path) {
     cancel_request();
     next_request_ = {};
   }
+  const Binding* active = holder_.state.find_binding(BindingState::kActive);
+  if (order.reason == MoveReason::kEviction && active != nullptr && active->parent == order.source) {
+    if (std::exchange(evicted_grant_, active->grant) != active->grant ||
+        context_.now > last_eviction_time_ + kEvictionTimeout)
+      first_eviction_time_ = context_.now;
+    last_eviction_time_ = context_.now;
+    if (order.destination == 0 || is_eviction_overdue()) return;
+  }
   order.path = join_paths(context_.self, return_path, order.path);
   pending_order_ = std::move(order);
   order_time_ = context_.now;
   context_.request_pass();
+}
+
+bool Mover::is_eviction_overdue() const {
+  const Binding* active = holder_.state.find_binding(BindingState::kActive);
+  return active != nullptr && active->grant == evicted_grant_ &&
+         last_eviction_time_ - first_eviction_time_ >= kEvictionTimeout;
 }
 
 bool Mover::can_start() const {
@@ -75,12 +89,21 @@ void Mover::poll_order() {
                          order_.reason == MoveReason::kEviction;
   request_ = {must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
               static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
+  request_.source = get_source();
   if (const auto previous = std::exchange(next_previous_locator_, std::nullopt)) {
     request_.previous_locator = previous->address;
     reclaim_deadline_ = previous->kernel_deadline;
     if (context_.now < reclaim_deadline_) request_.operation = Operation::kReclaim;
   }
   enter_state(State::kCommit);
+}
+
+GroupId Mover::get_source() const {
+  if (const Binding* active = holder_.state.find_binding(BindingState::kActive)) return active->parent;
+  const auto inherited = std::ranges::find_if(groups_.get_memberships(), [](const auto& entry) {
+    return entry.second.level == 1 && entry.second.is_holder;
+  });
+  return holder_.level == 0 && inherited != groups_.get_memberships().end() ? inherited->first : 0;
 }
 
 bool Mover::is_applicable(const MoveOrder& order) const {
@@ -91,7 +114,7 @@ bool Mover::is_applicable(const MoveOrder& order) const {
       return !groups_.get_ancestry(holder_.id).is_complete();
     case MoveReason::kSplit:
       return !groups_.get_ancestry(holder_.id).is_complete() ||
-             groups_.is_address_expiring(holder_.id, kLastRepairMargin);
+             groups_.is_address_expiring(holder_.id, kLastRepairMargin) || is_eviction_overdue();
     case MoveReason::kMerge: {
       const NetworkRank network = groups_.get_ancestry(holder_.id).network;
       return network.id != order.network.id && network < order.network;

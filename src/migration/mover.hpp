@@ -71,10 +71,14 @@ class Mover {
   [[nodiscard]] bool was_ordered_within(Duration interval) const {
     return order_time_ && !context_.has_reached(*order_time_ + interval);
   }
+  /// Returns whether the holder is still being evicted from its parent after kEvictionTimeout.
+  [[nodiscard]] bool is_eviction_overdue() const;
   [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
 
  private:
   void poll_order();
+  /// Returns the parent of the active binding, or else the group of an inherited locator, or 0.
+  [[nodiscard]] GroupId get_source() const;
   [[nodiscard]] bool is_applicable(const MoveOrder& order) const;
   void poll_commit(NodeCounts counts);
   /// Returns whether the request goes to a neighbor for which the destination still works.
@@ -105,6 +109,10 @@ class Mover {
   MoveOrder order_;
   std::optional<MoveOrder> pending_order_;
   std::optional<Instant> order_time_;
+  /// The grant of the slot from which the holder is being evicted, and the times of the first and last order.
+  GrantId evicted_grant_ = 0;
+  Instant first_eviction_time_{};
+  Instant last_eviction_time_{};
   SlotRequest request_;
   /// The releases of the latest requests that ended without a grant.
   std::vector<SlotRequest> withdrawals_;

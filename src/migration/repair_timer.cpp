@@ -1,7 +1,5 @@
 #include "migration/repair_timer.hpp"
 
-#include "placement/split_detector.hpp"
-
 namespace vento {
 namespace {
 
@@ -16,7 +14,8 @@ bool RepairTimer::poll() {
   const bool is_booting = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty();
   failure_timer_.update(context_, has_failed);
-  if (!is_booting && is_repair_overdue(ancestry) && context_.has_reached(next_founding_)) {
+  if (!is_booting && (is_repair_overdue(ancestry) || mover_.is_eviction_overdue()) &&
+      context_.has_reached(next_founding_)) {
     mover_.cancel_request();
     return mover_.can_start() && start_founding();
   }
@@ -24,9 +23,7 @@ bool RepairTimer::poll() {
     founding_time_ = kNever;
     return false;
   }
-  if (ancestry.failed_group != nullptr && failure_timer_.has_lasted(context_, kMinorityDelay) &&
-      context_.has_reached(next_report_))
-    report_presence(*ancestry.failed_group, false);
+
   // There is no point in waiting for a link to return if the address will not last until then.
   const Membership* parent = ancestry.failed_group;
   const bool is_urgent = parent == nullptr || parent->view.is_closed ||
@@ -62,24 +59,7 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
   return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);
 }
 
-void RepairTimer::report_presence(const Membership& failed_parent, bool is_final) {
-  next_report_ = context_.schedule_pass(kPresenceInterval);
-  const Membership* group = groups_.find_group(holder_.id);
-  const std::uint32_t node_count = group != nullptr ? group->view.node_count : 1;
-  for (const Membership* child = &failed_parent; child->is_failed;) {
-    const Binding* active = child->view.holder.find_binding(BindingState::kActive);
-    const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
-    if (parent == nullptr || parent->level <= child->level) return;
-    if (const Route* coordinator = parent->routes.find_coordinator())
-      relay_.send_message(coordinator->path,
-                          PresenceReport{parent->id, holder_.id, node_count, child->id, is_final});
-    child = parent;
-  }
-}
-
 bool RepairTimer::start_founding() {
-  if (const Membership* parent = groups_.get_ancestry(holder_.id).failed_group)
-    report_presence(*parent, true);
   next_founding_ = context_.now + kRetryInterval;
   failure_timer_.reset();
   founding_time_ = kNever;

@@ -14,7 +14,7 @@ class RepairTimer {
   RepairTimer(const Services& services, const Holder& holder, Mover& mover)
       : context_(services.context),
         groups_(services.groups),
-        relay_(services.relay),
+
         holder_(holder),
         mover_(mover) {}
 
@@ -24,15 +24,14 @@ class RepairTimer {
  private:
   /// Returns whether the address is so close to its expiry that the holder cannot wait for anything.
   [[nodiscard]] bool is_repair_overdue(const Ancestry& ancestry) const;
-  /// Keeps the groups above `failed_parent` from counting the holder for the other part of a split.
-  void report_presence(const Membership& failed_parent, bool is_final);
+
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;
 
   Context& context_;
   const GroupSet& groups_;
-  Relay& relay_;
+
   Holder holder_;
   Mover& mover_;
   ConditionTimer failure_timer_;

@@ -71,8 +71,9 @@ void Retirement::poll() {
       retired.push_back(id);
     } else {
       set_draining(group, identity.state == State::kDraining);
+      const std::uint32_t transit_penalty = group.is_detour ? kDetourPenalty : 0;
       group.routes.set_penalties(get_anchor_penalty(group, identity),
-                                 group.is_draining ? kDrainPenalty : group.transit_penalty);
+                                 group.is_draining ? kDrainPenalty : transit_penalty);
     }
   }
   for (const GroupId id : retired) {

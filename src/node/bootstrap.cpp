@@ -77,8 +77,9 @@ void Bootstrap::poll() {
   mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
 }
 
-// A group that lost its coordinator at one neighbor and also has another may have been connected by this
-// node. Memberships that turn out to be unnecessary retire like any other.
+// The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be
+// unnecessary retire like any other. One that it is known not to have had is a detour, or it could hide a
+// split.
 void Bootstrap::restore_memberships() {
   if (contact_time_ == kNever || context_.now > contact_time_ + kStartupPeriod) {
     restored_groups_.clear();
@@ -86,21 +87,21 @@ void Bootstrap::restore_memberships() {
   }
   const std::uint64_t version = groups_.get_summary_version();
   if (std::exchange(summary_version_, version) == version) return;
-  const auto& summaries = groups_.get_summaries();
-  for (const auto& [neighbor, summary] : summaries) {
+  const auto& former_groups = groups_.get_former_groups();
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
     const bool was_peer = std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
       return summary.network.id == 0 || summary.network.id == to_prefix(locator).network_id;
     });
-    for (const MembershipSummary& group : summary.memberships) {
-      if ((!group.is_failed && !was_peer) || restored_groups_.contains(group.id)) continue;
-      const bool is_needed =
-          was_peer || (group.is_ready && std::ranges::count_if(summaries, [&](const auto& other) {
-                                           return other.second.find_membership(group.id) != nullptr;
-                                         }) > 1);
-      if (!is_needed) continue;
-      restored_groups_.insert(group.id);
-      groups_.attach_group(group.id, group.level, kReclaimTimeout);
+    for (const MembershipSummary& other : summary.memberships) {
+      const bool was_member = former_groups && former_groups->contains(other.id);
+      if ((was_peer || (was_member && other.is_failed)) && restored_groups_.try_emplace(other.id).second)
+        groups_.attach_group(other.id, other.level, kReclaimTimeout);
+      Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
+      if (group == nullptr || group->was_holder) continue;
+      group->is_restored = true;
+      const bool is_detour = former_groups && !was_member;
+      if (std::exchange(restored_groups_[other.id], is_detour) != is_detour) group->is_detour = is_detour;
     }
   }
 }

@@ -49,6 +49,8 @@ struct SlotRequest {
   std::optional<Ipv6Address> previous_locator;
   /// For kReclaim, the grant to replace, from a kOccupied reply.
   GrantId replaced_grant = 0;
+  /// The group that the holder has to leave. No migration path may lead it, or its neighbors, back there.
+  GroupId source = 0;
 
   [[nodiscard]] bool is_valid() const {
     return holder != 0 && grant != 0 && lease_duration <= kMaxLeaseDuration &&
@@ -56,7 +58,7 @@ struct SlotRequest {
   }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
-               confirmed_revocations, network, previous_locator, replaced_grant)
+               confirmed_revocations, network, previous_locator, replaced_grant, source)
 };
 
 struct SlotReply {

@@ -16,6 +16,11 @@ std::size_t PathSearch::find_index(GroupId group) const {
       entries_.begin());
 }
 
+bool PathSearch::is_reached_through(std::size_t index, GroupId group) const {
+  while (index != 0 && entries_[index].hop.group != group) index = entries_[index].previous_index;
+  return index != 0;
+}
+
 void PathSearch::handle_reply(const SurveyReply& reply) {
   const std::size_t index = find_index(reply.group);
   if (reply.search != id_ || index >= surveyed_count_) return;
@@ -36,14 +41,15 @@ void PathSearch::handle_reply(const SurveyReply& reply) {
   }
 }
 
-std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& newcomer_path) {
+std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& newcomer_path,
+                                                GroupId avoided_group) {
   // One of the nearest free slots is drawn at random, so that concurrent searches spread out.
   std::size_t index = 0;
   std::size_t min_distance = SIZE_MAX;
   std::size_t nearest_count = 0;
   for (std::size_t candidate = 1; candidate < entries_.size(); ++candidate) {
     const Entry& entry = entries_[candidate];
-    if (entry.free_slot_count == 0) continue;
+    if (entry.free_slot_count == 0 || is_reached_through(candidate, avoided_group)) continue;
     const std::size_t distance =
         range_ == Range::kShort ? entry.depth : get_distance(newcomer_path, entry.hop.path);
     if (distance > min_distance) continue;

@@ -20,8 +20,9 @@ class PathSearch {
 
   void handle_reply(const SurveyReply& reply);
   /// Returns the groups from this one to a free slot near `newcomer`, and counts that slot as taken. Returns
-  /// no hops if no free slot is known.
-  std::vector<PathHop> take_free_slot(HolderId newcomer, const Path& newcomer_path);
+  /// no hops if no free slot is known, except in or behind `avoided_group`.
+  std::vector<PathHop> take_free_slot(HolderId newcomer, const Path& newcomer_path,
+                                      GroupId avoided_group = 0);
   /// Corrects the free slot count of `group` to zero.
   void mark_full(GroupId group);
   /// Surveys more groups for `newcomer_count` newcomers. Returns false once all in range have been surveyed.
@@ -41,6 +42,7 @@ class PathSearch {
   };
 
   [[nodiscard]] std::size_t find_index(GroupId group) const;
+  [[nodiscard]] bool is_reached_through(std::size_t index, GroupId group) const;
 
   Context& context_;
   Relay& relay_;

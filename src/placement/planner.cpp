@@ -85,7 +85,8 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
 bool Planner::find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range) {
   if (!search_ || search_->get_range() != range) search_.emplace(services_, group_.id, range);
   for (; !newcomers.empty() && paths_.size() < kMaxPaths; newcomers = newcomers.subspan(1)) {
-    auto hops = search_->take_free_slot(newcomers.front()->request.holder, newcomers.front()->path);
+    const Newcomer& newcomer = *newcomers.front();
+    auto hops = search_->take_free_slot(newcomer.request.holder, newcomer.path, newcomer.request.source);
     if (hops.empty()) break;
     // A short path may not bypass a child, which would take connectivity identities.
     if (range == PathSearch::Range::kShort &&

@@ -1,38 +1,11 @@
 #include "placement/split_detector.hpp"
 
+#include <fmt/core.h>
+
 namespace vento {
 
-void SplitDetector::handle_report(const PresenceReport& report) {
-  if (presences_.size() >= kMaxQueueLength) return;
-  Presence& presence = presences_.try_emplace(report.holder, Presence{context_.now}).first->second;
-  presence = {presence.first_report_time, context_.now, report};
-}
-
-std::uint64_t SplitDetector::apply_reports(std::map<HolderId, std::uint32_t> lost_counts) {
-  std::erase_if(presences_, [&](const auto& entry) {
-    return context_.now >= entry.second.first_report_time + kLostNodeLifetime ||
-           !lost_counts.contains(entry.second.report.child);
-  });
-  std::uint64_t founder_count = 0;
-  for (const auto& [holder, presence] : presences_) {
-    std::uint32_t& lost_count = lost_counts[presence.report.child];
-    const std::uint32_t node_count = std::min(presence.report.node_count, lost_count);
-    lost_count -= node_count;
-    counts_.lost -= node_count;
-    // Any other holder that no longer reports has moved, and its new parent counts it.
-    if (presence.report.is_final) {
-      founder_count += node_count;
-    } else if (!context_.has_reached(presence.last_report_time + 3 * kPresenceInterval / 2)) {
-      counts_.reachable += node_count;
-    }
-  }
-  return founder_count;
-}
-
-void SplitDetector::poll(std::uint64_t evicted_count) {
+void SplitDetector::update_counts() {
   std::map<GrantId, Instant> loss_times;
-  std::uint64_t unrouted_count = 0;
-  std::map<HolderId, std::uint32_t> lost_counts;
   std::uint32_t newcomer_count = 0;
   counts_ = {};
   reachable_child_count_ = 0;
@@ -43,38 +16,103 @@ void SplitDetector::poll(std::uint64_t evicted_count) {
       if (slot.counts == NodeCounts{} && !allocator_.has_left(slot.grant))
         slot.counts = allocator_.get_reported_counts(slot.grant);
       counts_.reachable += slot.counts.reachable;
-      counts_.lost += slot.counts.lost;
-      if (slot.counts.lost > 0) lost_counts[slot.holder] += slot.counts.lost;
     } else if (slot.counts != NodeCounts{}) {
       const Instant loss_time = loss_times[slot.grant] =
           loss_times_.try_emplace(slot.grant, context_.now).first->second;
-      if (!is_minority_ && context_.has_reached(loss_time + kLostNodeLifetime)) slot.counts = {};
-      counts_.lost += slot.counts.reachable + slot.counts.lost;
-      lost_counts[slot.holder] += slot.counts.reachable + slot.counts.lost;
-      if (route == nullptr) unrouted_count += slot.counts.reachable + slot.counts.lost;
+      if (!is_minority() && context_.has_reached(loss_time + kLostNodeLifetime)) slot.counts = {};
+      counts_.lost += slot.counts.reachable;
     } else if (group_.level == 1 && allocator_.is_arriving(slot, kLostNodeLifetime)) {
       ++newcomer_count;
     }
+    if (slot.counts.lost > 0) {
+      child_losses_[slot.grant] = {slot.counts.lost, context_.now};
+    } else if (!child_losses_.empty() && !allocator_.has_left(slot.grant)) {
+      child_losses_.erase(slot.grant);
+    }
   }
+  loss_times_ = std::move(loss_times);
+  std::erase_if(child_losses_, [&](const auto& entry) {
+    return context_.has_reached(entry.second.report_time + kLostNodeLifetime);
+  });
+  for (const auto& [grant, loss] : child_losses_) counts_.lost += loss.node_count;
   // A node uses its first locator at once, so a split may come between that and the arrival of its route.
   if (counts_.lost > 0) counts_.lost += newcomer_count;
-  const std::uint64_t founder_count = apply_reports(std::move(lost_counts));
-  loss_times_ = std::move(loss_times);
-  const std::uint64_t seen_count = counts_.reachable + evicted_count + founder_count;
-  // A lost node that rejoins through another child is in both counts, so the earlier total decides.
-  // A minority keeps that total, because its children forget their lost nodes before it has renumbered.
-  if (counts_.lost <= seen_count && !is_minority_) {
-    total_at_split_.reset();
-  } else if (!total_at_split_) {
-    total_at_split_ = seen_count + counts_.lost;
+}
+
+void SplitDetector::poll() {
+  update_counts();
+  const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
+  loss_timer_.update(context_, has_large_loss);
+  examined_count_ = std::min(examined_count_, counts_.lost);
+  if (is_minority()) {
+    poll_minority();
+  } else if (!has_large_loss) {
+    state_ = State::kIntact;
+  } else if (state_ == State::kIntact && group_.view.is_minority) {
+    // The previous coordinator has decided, and this part is renumbering.
+    decide_by_counts();
+  } else if (state_ == State::kIntact && loss_timer_.has_lasted(context_, kMinorityDelay)) {
+    reference_time_ = context_.now;
+    reference_count_ = margin_ = std::int64_t{counts_.reachable} + counts_.lost;
+    start_census();
+  } else if (state_ == State::kMajority && counts_.lost > examined_count_ &&
+             context_.has_reached(reference_time_ + kCensusInterval)) {
+    start_census();
   }
-  const bool has_lost_majority = 2 * seen_count < total_at_split_.value_or(0);
-  direct_timer_.update(context_,
-                       2 * std::min<std::uint64_t>(unrouted_count, counts_.lost) > seen_count + counts_.lost);
-  indirect_timer_.update(context_, has_lost_majority);
-  is_minority_ = (has_lost_majority && group_.view.is_minority) ||
-                 direct_timer_.has_lasted(context_, kMinorityDelay) ||
-                 indirect_timer_.has_lasted(context_, kIndirectMinorityDelay);
+  if (state_ == State::kCounting) poll_census();
+}
+
+void SplitDetector::start_census() {
+  if (std::exchange(state_, State::kCounting) != State::kCounting)
+    census_deadline_ = context_.now + kCensusTimeout;
+  examined_count_ = counts_.lost;
+  wave_ = waves_.start_census(group_.id, reference_time_);
+}
+
+void SplitDetector::poll_census() {
+  const auto result = waves_.take_result(wave_);
+  if (!result || result->has_failed) {
+    if (counts_.lost > counts_.reachable && context_.has_reached(census_deadline_)) {
+      decide_by_counts();
+    } else if (result) {
+      start_census();
+    }
+    return;
+  }
+  std::int64_t missing_count = reference_count_;
+  std::int64_t largest_count = 0;
+  std::int64_t node_count = 0;
+  for (const CensusPart& part : result->parts) {
+    missing_count -= std::min<std::int64_t>(missing_count, part.former_count);
+    largest_count = std::max<std::int64_t>(largest_count, part.former_count);
+    node_count += part.node_count;
+  }
+  context_.log_event(
+      "census", fmt::format("level {} group {:016x}: the largest part has {} of {} nodes, and {} are missing",
+                            group_.level, group_.id, largest_count, reference_count_, missing_count));
+  set_margin(std::min(margin_, largest_count) - missing_count, node_count);
+}
+
+void SplitDetector::poll_minority() {
+  // The children's counts may not have fallen to the result of the census yet.
+  lowest_count_ = std::min<std::int64_t>(lowest_count_, counts_.reachable);
+  const std::int64_t returned_count = counts_.reachable - std::max(lowest_count_, reference_count_);
+  if (margin_ + 2 * returned_count < 0) return;
+  examined_count_ = counts_.lost;
+  set_margin(margin_ + 2 * returned_count, counts_.reachable);
+}
+
+void SplitDetector::decide_by_counts() {
+  set_margin(std::int64_t{counts_.reachable} - counts_.lost, counts_.reachable);
+}
+
+void SplitDetector::set_margin(std::int64_t margin, std::int64_t node_count) {
+  state_ = margin < 0 ? State::kMinority : State::kMajority;
+  margin_ = margin;
+  reference_time_ = context_.now;
+  reference_count_ = node_count;
+  lowest_count_ = counts_.reachable;
+  context_.request_pass();
 }
 
 }  // namespace vento

@@ -7,67 +7,98 @@
 namespace vento {
 namespace {
 
-/// A coordinator that has a route only to holder 1.
+/// A coordinator that has a route only to holder 1. Its neighbor answers each census.
 class SplitDetectorTest : public testing::Test, public TestLayers {
  public:
-  void add_parts(std::uint32_t reachable_count, std::uint32_t lost_count) {
+  void add_children(std::uint32_t reachable_count, std::uint32_t lost_count) {
     table.slots = {{0, 1, 1, 300, {reachable_count}}, {1, 2, 2, 300, {lost_count}}};
+    set_second_cost(kFailedGroupCost);
+  }
+
+  void set_second_cost(std::uint32_t cost) {
     const std::vector<Route> origins{{{DestinationKind::kChild, 0}, 0, 1},
-                                     {{DestinationKind::kChild, 1}, kFailedGroupCost, 2}};
+                                     {{DestinationKind::kChild, 1}, cost, 2}};
     group.routes.set_origins(DestinationKind::kChild, origins);
   }
 
-  bool is_minority_after(Duration duration, std::uint64_t evicted_count = 0) {
-    detector.poll(evicted_count);
+  bool is_minority_after(Duration duration) {
+    detector.poll();
     context.now += duration;
-    detector.poll(evicted_count);
+    detector.poll();
     return detector.is_minority();
+  }
+
+  bool is_minority_after_census(const std::vector<CensusPart>& parts) {
+    EXPECT_FALSE(is_minority_after(kMinorityDelay));
+    const WaveId wave = services.waves.take_batch(neighbor).requests.at(0).id;
+    services.waves.handle_batch(neighbor, {.results = {{.id = wave, .parts = parts}}});
+    services.waves.poll();
+    return is_minority_after({});
   }
 
   Membership& group = *groups.found_group(7, 1);
   SlotTable table;
   SlotAllocator allocator{services, group, table};
-  SplitDetector detector{context, group, table, allocator};
+  SplitDetector detector{services, group, table, allocator};
 };
 
-TEST_F(SplitDetectorTest, EvictedNodesStillCountForThisPart) {
-  add_parts(20, 25);
-  EXPECT_FALSE(is_minority_after(kIndirectMinorityDelay, 5));
-  EXPECT_TRUE(is_minority_after(kIndirectMinorityDelay, 4));
+TEST_F(SplitDetectorTest, ASmallLossNeedsNoCensus) {
+  add_children(30, 10);
+  EXPECT_FALSE(is_minority_after(kCensusTimeout));
+  EXPECT_TRUE(services.waves.take_batch(neighbor).requests.empty());
 }
 
 TEST_F(SplitDetectorTest, ConnectedNodesOfAFailedChildCountForThisPart) {
-  add_parts(20, 40);
-  for (const std::uint32_t node_count : {10, 9}) {
-    bool is_minority = false;
-    for (Duration time{}; time < kIndirectMinorityDelay; time += kPresenceInterval) {
-      detector.handle_report({group.id, 3, node_count, 2});
-      is_minority = is_minority_after(kPresenceInterval);
-    }
-    EXPECT_EQ(is_minority, node_count < 10);
-  }
+  add_children(20, 40);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 30}}));
 }
 
-TEST_F(SplitDetectorTest, NodesThatFoundedANetworkStillCountForThisPart) {
-  add_parts(20, 40);
-  detector.handle_report({group.id, 3, 10, 2, true});
-  detector.poll(0);
-  context.now += kIndirectMinorityDelay;
-  group.routes.set_origin({{DestinationKind::kChild, 0}, 0, 1}, true);
-  EXPECT_FALSE(is_minority_after(kIndirectMinorityDelay));
+TEST_F(SplitDetectorTest, AMinorityEndsWhenTheNodesReturnButNotWhenTheyAreForgotten) {
+  add_children(20, 40);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 29, 29}}));
+  EXPECT_TRUE(is_minority_after(2 * kLostNodeLifetime));
+  set_second_cost(0);
+  EXPECT_FALSE(is_minority_after({}));
 }
 
-TEST_F(SplitDetectorTest, AReportDoesNotOffsetTheLossOfAnotherChild) {
-  add_parts(20, 40);
-  detector.handle_report({group.id, 3, 10, 1, true});
-  EXPECT_TRUE(is_minority_after(kIndirectMinorityDelay));
+TEST_F(SplitDetectorTest, PartsThatADetourConnectsCountSeparately) {
+  add_children(18, 15);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 10, 10}, {{6}, 8, 8}}));
+}
+
+TEST_F(SplitDetectorTest, NodesThatHaveMovedOutSinceTheSplitAreNotMissing) {
+  add_children(30, 70);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 30}}));
+  table.slots[0].counts = {25, 5};
+  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 25}}));
+}
+
+TEST_F(SplitDetectorTest, SuccessiveLossesAddUp) {
+  add_children(60, 40);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60}}));
+  table.slots[0].counts = {35, 25};
+  EXPECT_TRUE(is_minority_after_census({{{5}, 35, 35}}));
+}
+
+TEST_F(SplitDetectorTest, TheCountsDecideIfNoCensusCompletes) {
+  add_children(20, 21);
+  EXPECT_FALSE(is_minority_after(kMinorityDelay));
+  EXPECT_TRUE(is_minority_after(kCensusTimeout));
+}
+
+TEST_F(SplitDetectorTest, TheLossOfAChildCountsAfterItHasReleasedItsSlot) {
+  add_children(20, 0);
+  table.slots[0].counts.lost = 5;
+  detector.poll();
+  table.slots.clear();
+  detector.poll();
+  EXPECT_EQ(detector.get_counts().lost, 5);
 }
 
 TEST_F(SplitDetectorTest, ANodeThatWasCutOffRightAfterItsGrantCountsAsLost) {
-  add_parts(1, 1);
-  EXPECT_FALSE(is_minority_after(kIndirectMinorityDelay));
+  add_children(1, 1);
   allocator.handle_request({SlotRequest::Operation::kJoin, group.id, 3, 0, 3, context.now, kLease, {1}}, {3});
-  EXPECT_TRUE(is_minority_after(kIndirectMinorityDelay));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 1, 1}}));
 }
 
 }  // namespace

@@ -122,6 +122,7 @@ inline constexpr Duration kSlowRoundTrip = 20ms;
 /// A booting network merges over a slow link once it has not grown for this long.
 inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = 3s;
+
 /// Time from the failure of a group until its children move to an adjacent group.
 inline constexpr Duration kRejoinDelay = 1500ms;
 /// Time from the failure of a group until a child founds a network, if the failure blocks traffic or a join.
@@ -133,12 +134,14 @@ inline constexpr Duration kRepairRankDelay = 3s;
 /// so earlier, by the second margin for each level of that group.
 inline constexpr Duration kLastRepairMargin = 2s;
 inline constexpr Duration kLastRepairLevelMargin = 1s;
-/// How long a coordinator must miss most of its nodes before it gives up the prefix: if whole children are
-/// unreachable, and if the loss is inside children, whose nodes may yet rejoin through a sibling.
+/// A coordinator takes a census once it has missed more than 1 node per kLargeLossRatio reachable ones for
+/// kMinorityDelay. If none completes within kCensusTimeout, the counts of its children decide.
+inline constexpr int kLargeLossRatio = 3;
 inline constexpr Duration kMinorityDelay = 1s;
-inline constexpr Duration kIndirectMinorityDelay = 6s;
-/// How often the children of a failed group tell the groups above it that they are still connected.
-inline constexpr Duration kPresenceInterval = 2s;
+inline constexpr Duration kCensusTimeout = 10s;
+inline constexpr Duration kCensusInterval = 1s;
+inline constexpr Duration kMaxCensusAge = 20s;
+inline constexpr std::size_t kMaxCensusParts = 128;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
 
@@ -148,15 +151,13 @@ inline constexpr std::size_t kMaxDetourLength = 32;
 inline constexpr Duration kMaxDetourRoundTrip = 200ms;
 /// A border node of a failed part waits this long for each node of its detour before it builds it.
 inline constexpr Duration kDetourHopDelay = 10ms;
-/// Keeps the routes inside a part off a detour, where the coordinator would take them for another part.
+/// Keeps the routes inside a part off a detour.
 inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
 inline constexpr Duration kDetourNoticeInterval = 800ms;
-/// By this age of a detour, every part has detected the split.
-inline constexpr Duration kDetourConfirmationTimeout = 8s;
 /// Age of a detour at which the smaller parts move out. Until then a restarted daemon may end the split.
 inline constexpr Duration kEvictionDelay = 1s;
-/// A detour whose parts found no other slots in this time stays, as ordinary connectivity identities.
-inline constexpr Duration kDetourLifetime = 45s;
+/// An evicted holder that has found no other slot in this time founds a network.
+inline constexpr Duration kEvictionTimeout = 12s;
 
 // Connectivity identities.
 /// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.

@@ -1,0 +1,39 @@
+// The groups that each lost neighbor was a member of. When its daemon restarts, it learns from this list
+// which groups it may have connected.
+#pragma once
+
+#include <map>
+
+#include "group/group_view.hpp"
+#include "link/link_types.hpp"
+
+namespace vento {
+
+struct FormerMemberships {
+  std::vector<GroupId> groups;
+
+  [[nodiscard]] bool is_valid() const { return groups.size() <= kMaxMemberships; }
+  VENTO_FIELDS(groups)
+};
+
+class NeighborHistory {
+ public:
+  /// Returns the groups of the previous daemon at the address of `neighbor`, if one is known.
+  std::optional<FormerMemberships> add_neighbor(const NeighborInfo& neighbor, Instant now);
+  /// Keeps the groups in `summary` for `lifetime`.
+  void remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary, Instant now,
+                       Duration lifetime);
+
+ private:
+  struct Entry {
+    Incarnation incarnation = 0;
+    FormerMemberships memberships;
+    Instant loss_time{};
+    Instant expiry{};
+  };
+
+  /// By link address, because a node that has lost its state has another node ID.
+  std::map<std::pair<InterfaceIndex, Ipv6Address>, Entry> entries_;
+};
+
+}  // namespace vento
