@@ -55,8 +55,11 @@ void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group
   const Duration now = context_.clock.now;
   // Congestion can make a group fail without any operation.
   const Duration split_time = group.last_operation + kSplitRepairLimit > now ? group.last_operation : now;
-  detours_.try_emplace({split_time, group_id}, Detours{split_time, {}, group.holders})
-      .first->second.nodes.insert(node);
+  const auto [entry, is_new] = detours_.try_emplace({split_time, group_id});
+  entry->second.nodes.insert(node);
+  if (!is_new) return;
+  for (const NodeIndex holder : group.holders)
+    entry->second.holders[holder] = group.members.get_label(holder);
 }
 
 void DetourCheck::check_deadlines() {
@@ -100,11 +103,16 @@ std::optional<std::pair<NodeIndex, NodeIndex>> DetourCheck::find_dependent_pair(
       parts.set_membership(node, true);
   }
   // Parts that not even a detour connects have their deadline in SplitCheck.
-  std::map<PartLabel, NodeIndex> first_holders;
-  for (const NodeIndex node : detours.holders) {
-    if (!group.holders.contains(node)) continue;
-    const NodeIndex first = first_holders.try_emplace(group.members.get_label(node), node).first->second;
-    if (parts.get_label(first) != parts.get_label(node)) return std::pair(first, node);
+  std::map<std::pair<PartLabel, PartLabel>, NodeIndex> first_holders;
+  for (const auto& [node, split_part] : detours.holders) {
+    if (!group.holders.contains(node) ||
+        !first_holders.try_emplace({split_part, parts.get_label(node)}, node).second)
+      continue;
+    for (const auto& [labels, other] : first_holders) {
+      if (labels.first != split_part && labels.second != parts.get_label(node) &&
+          group.members.get_label(other) == group.members.get_label(node))
+        return std::pair(other, node);
+    }
   }
   return std::nullopt;
 }

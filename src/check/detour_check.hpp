@@ -25,17 +25,15 @@ class DetourCheck {
 
  private:
   struct Detours {
-    /// The group's last operation before its first detour.
-    Duration split_time{};
     std::set<NodeIndex> nodes;
-    /// The holders when the first detour was built.
-    std::set<NodeIndex> holders;
+    /// The part of each holder when the first detour was built.
+    std::map<NodeIndex, PartLabel> holders;
   };
 
   /// A node that gets a locator in the group is no longer on a detour, even if it moves away later.
   [[nodiscard]] bool is_holder(NodeIndex node, GroupId group_id) const;
   void add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node);
-  /// Returns two holders that only `detours` connect.
+  /// Returns holders of two parts of the split that only `detours` connect.
   [[nodiscard]] std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
       const GroupMembership::Group& group, const Detours& detours) const;
 
@@ -46,7 +44,7 @@ class DetourCheck {
   /// The nodes that were members of a group when they failed.
   std::map<GroupId, std::set<NodeIndex>> failed_members_;
   Duration next_check_{};
-  /// By split time and group.
+  /// By the time of the group's last operation before its first detour, and by group.
   std::map<std::pair<Duration, GroupId>, Detours> detours_;
 };
 
