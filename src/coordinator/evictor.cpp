@@ -21,19 +21,19 @@ void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path)
   if (detour_nodes_.size() >= kMaxQueueLength) return;
   detour_nodes_[return_path.empty() ? context_.self : return_path.back()] = {
       notice.destination, return_path, context_.now + 2 * kDetourNoticeInterval};
-  start_time_ = std::min(start_time_, context_.now - notice.age);
+  split_time_ = std::min(split_time_, context_.now - notice.age);
 }
 
 void Evictor::poll() {
   std::erase_if(detour_nodes_, [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
-  if (detour_nodes_.empty()) start_time_ = kNever;
+  if (detour_nodes_.empty()) split_time_ = kNever;
   if (detour_nodes_.empty() || group_.is_failed) {
     wave_ = 0;
     return;
   }
   if (wave_ == 0) {
-    if (!context_.has_reached(std::max(start_time_ + kEvictionDelay, next_census_))) return;
-    wave_ = waves_.start_census(group_.id, start_time_);
+    if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
+    wave_ = waves_.start_census(group_.id, split_time_);
   }
   const auto result = waves_.take_result(wave_);
   if (!result) return;

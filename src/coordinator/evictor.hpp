@@ -42,8 +42,8 @@ class Evictor {
   const Membership& group_;
   const SlotTable& table_;
   std::map<Incarnation, DetourNode> detour_nodes_;
-  /// When the oldest detour was built.
-  Instant start_time_ = kNever;
+  /// The earliest that a detour node has reported.
+  Instant split_time_ = kNever;
   WaveId wave_ = 0;
   Instant next_census_{};
 };

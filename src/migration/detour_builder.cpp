@@ -26,12 +26,19 @@ void DetourBuilder::handle_request(const DetourRequest& request) {
   const RelayOptions attachment{.attach_group = group->id,
                                 .attach_level = static_cast<std::uint8_t>(group->level)};
   if (!request.is_returning) {
-    if (group->is_ready) forward_request({group->id, request.return_path, true}, attachment);
+    if (group->is_ready)
+      forward_request({.group = group->id,
+                       .remaining_path = request.return_path,
+                       .is_returning = true,
+                       .split_age = request.split_age},
+                      attachment);
     return;
   }
   forward_request(request, attachment);
   // The relay has attached this node. If it is ready already, it was a member before.
-  if (!group->is_ready) add_detour(*group);
+  if (group->is_ready) return;
+  add_detour(*group);
+  detours_[group->id] = {context_.now - request.split_age};
 }
 
 void DetourBuilder::add_detour(Membership& group) {
@@ -53,7 +60,9 @@ void DetourBuilder::send_requests() {
             ? scheduled->second
             : context_.now + context_.random.add_jitter(std::ssize(route->path) * kDetourHopDelay);
     if (!context_.has_reached(request_time)) continue;
-    forward_request({id, route->path}, {});
+    forward_request(
+        {.group = id, .remaining_path = route->path, .split_age = group.failure_timer.get_duration(context_)},
+        {});
     request_time = context_.schedule_pass(kRetryInterval);
   }
   request_times_ = std::move(request_times);
@@ -126,7 +135,7 @@ void DetourBuilder::send_notices() {
     const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
     relay_.send_message(coordinator->path,
                         DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
-                                     std::min(context_.now - detour.start_time, kMaxCensusAge)},
+                                     std::min(context_.now - detour.split_time, kMaxCensusAge)},
                         {.coordinator_of = id});
   }
 }

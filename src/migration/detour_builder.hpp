@@ -25,13 +25,15 @@ struct DetourRequest {
   /// times.
   Path return_path;
   Duration round_trip_time{};
+  /// For how long the failed part has had no quorum.
+  Duration split_age{};
 
   [[nodiscard]] bool is_valid() const {
     return remaining_path.size() + return_path.size() <= kMaxDetourLength &&
            round_trip_time <= kMaxDetourRoundTrip;
   }
   [[nodiscard]] std::uint64_t get_subject() const { return group; }
-  VENTO_FIELDS(group, remaining_path, is_returning, return_path, round_trip_time)
+  VENTO_FIELDS(group, remaining_path, is_returning, return_path, round_trip_time, split_age)
 };
 
 /// Tells the coordinator of `group` that the sender is on a detour.
@@ -41,7 +43,7 @@ struct DetourNotice {
   GroupId group = 0;
   /// The sender's own group of the same level, or 0 if that does not work.
   GroupId destination = 0;
-  /// For how long the sender has been on the detour.
+  /// How long ago the split was detected.
   Duration age{};
 
   [[nodiscard]] std::uint64_t get_subject() const { return group; }
@@ -56,7 +58,7 @@ class DetourBuilder {
  private:
   /// A membership that this node has because it is on a detour.
   struct Detour {
-    Instant start_time{};
+    Instant split_time{};
     Instant next_notice{};
   };
 

@@ -43,46 +43,49 @@ void SplitDetector::poll() {
   update_counts();
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);
-  examined_count_ = std::min(examined_count_, counts_.lost);
-  if (is_minority()) {
-    poll_minority();
-  } else if (!has_large_loss) {
+  if (!has_large_loss && !is_minority_) {
     state_ = State::kIntact;
-  } else if (state_ == State::kIntact && group_.view.is_minority) {
-    // The previous coordinator has decided, and this part is renumbering.
-    decide_by_counts();
-  } else if (state_ == State::kIntact && loss_timer_.has_lasted(context_, kMinorityDelay)) {
+    return;
+  }
+  examined_counts_ = {std::min(examined_counts_.reachable, counts_.reachable),
+                      std::min(examined_counts_.lost, counts_.lost)};
+  const bool may_have_changed =
+      is_minority_ ? counts_.reachable > examined_counts_.reachable : counts_.lost > examined_counts_.lost;
+  if (state_ == State::kIntact &&
+      (group_.view.is_minority || loss_timer_.has_lasted(context_, kMinorityDelay))) {
+    // The decision of a previous coordinator stands until the census ends.
+    is_minority_ = group_.view.is_minority;
     reference_time_ = context_.now;
     reference_count_ = margin_ = std::int64_t{counts_.reachable} + counts_.lost;
     start_census();
-  } else if (state_ == State::kMajority && counts_.lost > examined_count_ &&
-             context_.has_reached(reference_time_ + kCensusInterval)) {
+  } else if (state_ == State::kDecided && may_have_changed &&
+             context_.has_reached(census_time_ + kCensusInterval)) {
     start_census();
   }
   if (state_ == State::kCounting) poll_census();
 }
 
 void SplitDetector::start_census() {
-  if (std::exchange(state_, State::kCounting) != State::kCounting)
-    census_deadline_ = context_.now + kCensusTimeout;
-  examined_count_ = counts_.lost;
+  if (std::exchange(state_, State::kCounting) != State::kCounting) census_time_ = context_.now;
+  examined_counts_ = counts_;
   wave_ = waves_.start_census(group_.id, reference_time_);
 }
 
 void SplitDetector::poll_census() {
   const auto result = waves_.take_result(wave_);
-  if (!result || result->has_failed) {
-    if (counts_.lost > counts_.reachable && context_.has_reached(census_deadline_)) {
-      decide_by_counts();
-    } else if (result) {
-      start_census();
-    }
+  if (result && !result->has_failed) {
+    apply_census(result->parts);
     return;
   }
+  is_minority_ |= counts_.lost > counts_.reachable && context_.has_reached(census_time_ + kCensusTimeout);
+  if (result) start_census();
+}
+
+void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
   std::int64_t missing_count = reference_count_;
   std::int64_t largest_count = 0;
   std::int64_t node_count = 0;
-  for (const CensusPart& part : result->parts) {
+  for (const CensusPart& part : parts) {
     missing_count -= std::min<std::int64_t>(missing_count, part.former_count);
     largest_count = std::max<std::int64_t>(largest_count, part.former_count);
     node_count += part.node_count;
@@ -90,29 +93,15 @@ void SplitDetector::poll_census() {
   context_.log_event(
       "census", fmt::format("level {} group {:016x}: the largest part has {} of {} nodes, and {} are missing",
                             group_.level, group_.id, largest_count, reference_count_, missing_count));
-  set_margin(std::min(margin_, largest_count) - missing_count, node_count);
-}
-
-void SplitDetector::poll_minority() {
-  // The children's counts may not have fallen to the result of the census yet.
-  lowest_count_ = std::min<std::int64_t>(lowest_count_, counts_.reachable);
-  const std::int64_t returned_count = counts_.reachable - std::max(lowest_count_, reference_count_);
-  if (margin_ + 2 * returned_count < 0) return;
-  examined_count_ = counts_.lost;
-  set_margin(margin_ + 2 * returned_count, counts_.reachable);
-}
-
-void SplitDetector::decide_by_counts() {
-  set_margin(std::int64_t{counts_.reachable} - counts_.lost, counts_.reachable);
-}
-
-void SplitDetector::set_margin(std::int64_t margin, std::int64_t node_count) {
-  state_ = margin < 0 ? State::kMinority : State::kMajority;
+  const std::int64_t margin = std::min(margin_, largest_count) - missing_count;
+  // A part that is connected again only after it has renumbered does not end a minority.
+  is_minority_ = margin < 0 || (is_minority_ && 2 * node_count < reference_count_);
+  state_ = State::kDecided;
+  context_.request_pass();
+  if (is_minority_) return;
   margin_ = margin;
   reference_time_ = context_.now;
   reference_count_ = node_count;
-  lowest_count_ = counts_.reachable;
-  context_.request_pass();
 }
 
 }  // namespace vento

@@ -23,14 +23,13 @@ class SplitDetector {
 
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
-  [[nodiscard]] bool is_minority() const { return state_ == State::kMinority; }
+  [[nodiscard]] bool is_minority() const { return is_minority_; }
 
  private:
   enum class State : std::uint8_t {
     kIntact,    ///< Few nodes are lost, if any.
     kCounting,  ///< A census is in progress.
-    kMajority,  ///< Until more nodes are lost.
-    kMinority,  ///< Until most of the nodes are reachable again.
+    kDecided,   ///< Until more nodes are lost or, in a minority, reachable.
   };
 
   /// The nodes that one child has lost. They still have locators in this group after the child has left it.
@@ -43,10 +42,7 @@ class SplitDetector {
   void update_counts();
   void start_census();
   void poll_census();
-  void poll_minority();
-  void decide_by_counts();
-  /// Enters kMajority or kMinority. `node_count` nodes are connected now.
-  void set_margin(std::int64_t margin, std::int64_t node_count);
+  void apply_census(const std::vector<CensusPart>& parts);
 
   Context& context_;
   Waves& waves_;
@@ -63,16 +59,15 @@ class SplitDetector {
 
   ConditionTimer loss_timer_;
   WaveId wave_ = 0;
-  Instant census_deadline_{};
+  Instant census_time_{};
   /// The next census compares its result with the number of nodes that the group had at this time.
   Instant reference_time_{};
   std::int64_t reference_count_ = 0;
   /// By how many nodes this part outnumbers those that the censuses have missed.
   std::int64_t margin_ = 0;
-  /// The fewest reachable nodes since the margin was set.
-  std::int64_t lowest_count_ = 0;
-  /// The number of lost nodes that the latest census accounts for.
-  std::uint32_t examined_count_ = 0;
+  /// The lowest counts since the latest census began.
+  NodeCounts examined_counts_;
+  bool is_minority_ = false;
 };
 
 }  // namespace vento

@@ -29,7 +29,7 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
   }
 
   bool is_minority_after_census(const std::vector<CensusPart>& parts) {
-    EXPECT_FALSE(is_minority_after(kMinorityDelay));
+    is_minority_after(kMinorityDelay);
     const WaveId wave = services.waves.take_batch(neighbor).requests.at(0).id;
     services.waves.handle_batch(neighbor, {.results = {{.id = wave, .parts = parts}}});
     services.waves.poll();
@@ -58,7 +58,8 @@ TEST_F(SplitDetectorTest, AMinorityEndsWhenTheNodesReturnButNotWhenTheyAreForgot
   EXPECT_TRUE(is_minority_after_census({{{5}, 29, 29}}));
   EXPECT_TRUE(is_minority_after(2 * kLostNodeLifetime));
   set_second_cost(0);
-  EXPECT_FALSE(is_minority_after({}));
+  EXPECT_TRUE(is_minority_after({}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60}}));
 }
 
 TEST_F(SplitDetectorTest, PartsThatADetourConnectsCountSeparately) {

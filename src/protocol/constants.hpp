@@ -154,8 +154,8 @@ inline constexpr Duration kDetourHopDelay = 10ms;
 /// Keeps the routes inside a part off a detour.
 inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
 inline constexpr Duration kDetourNoticeInterval = 800ms;
-/// Age of a detour at which the smaller parts move out. Until then a restarted daemon may end the split.
-inline constexpr Duration kEvictionDelay = 1s;
+/// Age of a split at which the smaller parts move out. Until then a restarted daemon may end it.
+inline constexpr Duration kEvictionDelay = 1700ms;
 /// An evicted holder that has found no other slot in this time founds a network.
 inline constexpr Duration kEvictionTimeout = 12s;
 

@@ -79,6 +79,9 @@ class ConditionTimer {
     since_ = condition ? std::min(since_, context.now) : kNever;
   }
   void reset() { since_ = kNever; }
+  [[nodiscard]] Duration get_duration(const Context& context) const {
+    return context.now - std::min(since_, context.now);
+  }
   bool has_lasted(Context& context, Duration duration) const {
     return since_ != kNever && context.has_reached(since_ + duration);
   }
