@@ -53,13 +53,14 @@ void Relay::forward_envelope(Envelope envelope) {
   if (is_directory) envelope.return_path.clear();
   std::uint64_t replacement_key = envelope.replacement_key;
   if (envelope.type == MessageType::kDirectorySearch)
-    replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches};
+    replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches +
+                                     (envelope.options.is_urgent ? kMaxQueuedSearches : 0)};
   // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
   const bool is_retirement =
       envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
   links_.send_message(cheapest->second,
                       is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
-                      encode_message(envelope), replacement_key);
+                      encode_message(envelope), replacement_key, envelope.options.is_urgent);
 }
 
 void Relay::poll() {

@@ -37,8 +37,10 @@ struct RelayOptions {
   /// If set, every node of the path attaches to this group, which connects the receiver to it.
   GroupId attach_group = 0;
   std::uint8_t attach_level = 0;
+  /// A user waits for the message, so it passes the queued ones of its priority.
+  bool is_urgent = false;
 
-  VENTO_FIELDS(coordinator_of, attach_group, attach_level)
+  VENTO_FIELDS(coordinator_of, attach_group, attach_level, is_urgent)
 };
 
 struct Envelope {

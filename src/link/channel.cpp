@@ -13,8 +13,6 @@ constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
-/// Limits the directory while user traffic shares a queue with it.
-constexpr std::int64_t kDirectoryBytesPerCongestionDelay = 300;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -36,14 +34,16 @@ Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, boo
       liveness_(now, is_primary, policy.probing, quality_),
       capacity_estimator_(policy.trials),
       pacer_(now, kDefaultCapacity),
+      directory_throttle_(now, quality_),
       largest_received_at_(now),
       flush_at_(now),
       backlog_end_(now),
       neighbor_(neighbor) {}
 
-bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key) {
-  const bool is_accepted = get_sender(priority).enqueue_message(std::move(message), replacement_key,
-                                                                quality_.get_congestion_delay() > 0s);
+bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key,
+                              bool is_urgent) {
+  const bool is_accepted = get_sender(priority).enqueue_message(
+      std::move(message), replacement_key, quality_.get_congestion_delay() > 0s, is_urgent);
   counters_.refused_message_count += is_accepted ? 0 : 1;
   return is_accepted;
 }
@@ -200,9 +200,11 @@ void Channel::run_probe_timer(Instant now) {
   liveness_.record_probe(now);
   is_probe_due_ = true;
   // A full queue may admit only a bare probe.
-  if (liveness_.get_retry_count() <= (quality_.get_congestion_delay() > 0s ? 1 : kMaxTailRepeatCount)) {
-    for (StreamSender& sender : senders_) {
-      sender.retransmit_tail(kMaxRepeatedTailSize);
+  const bool is_congested = quality_.get_congestion_delay() > 0s;
+  if (liveness_.get_retry_count() <= (is_congested ? 1 : kMaxTailRepeatCount)) {
+    for (const Priority priority : kPriorities) {
+      if (!is_congested || priority != Priority::kDirectory)
+        get_sender(priority).retransmit_tail(kMaxRepeatedTailSize);
     }
   }
 }
@@ -214,6 +216,9 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   if (fields.is_padded) {
     --trial_packet_count_;
     is_probe_due_ = true;
+  }
+  if (is_probe_due_ || now >= flush_at_) {
+    partial_packet_time_ = Instant::min();
   }
   const bool is_limited = size_limiter_.is_limited(now);
   SegmentBatch batch{next_number_, is_limited ? SizeLimiter::kSegmentCapacity : segment_capacity,
@@ -257,7 +262,9 @@ void Channel::select_segments(Instant now, bool is_trial, SegmentBatch& batch) {
 void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   StreamSender& sender = get_sender(priority);
   const std::size_t initial_free_size = batch.free_size;
-  sender.fill_batch(batch);
+  const bool is_throttled =
+      priority == Priority::kDirectory && directory_throttle_.is_active(now, policy_.probing.busy_until);
+  sender.fill_batch(batch, is_throttled ? DirectoryThrottle::kBurstSize : kMaxPacketSize);
   while (priority == Priority::kRouting && sender.is_drained() && produce_at_ <= now) {
     produce_at_ = kNever;
     Bytes message = listener_.produce_message(neighbor_);
@@ -266,15 +273,13 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
     }
     produce_at_ = Instant::min();
     backlog_end_ = std::clamp(backlog_end_, now, now + kUnbatchedBacklog) + kBacklogPerMessage;
-    enqueue_message(priority, std::move(message), 0);
+    enqueue_message(priority, std::move(message));
     sender.fill_batch(batch);
   }
   const std::size_t size = initial_free_size - batch.free_size;
   credits_.spend_credit(priority, size);
-  if (priority == Priority::kDirectory && now < policy_.probing.busy_until) {
-    directory_release_time_ = std::max(now, directory_release_time_) + quality_.get_congestion_delay() *
-                                                                           static_cast<std::int64_t>(size) /
-                                                                           kDirectoryBytesPerCongestionDelay;
+  if (is_throttled && size > 0) {
+    directory_throttle_.record_transmission(now, size);
   }
   for (const Priority other : kPriorities) {
     if (other > priority && get_data_time(other) <= now) {
@@ -303,6 +308,8 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   liveness_.record_transmission(now);
   if (!fields.segments.empty()) {
     size_limiter_.record_transmission(now, fields.number);
+    const bool has_room = size < kMaxPacketSize / 2 && !size_limiter_.is_limited(now);
+    partial_packet_time_ = has_room ? now : Instant::min();
   }
   if (size_limiter_.is_limited(now)) {
     repeat_segments();
@@ -336,7 +343,7 @@ void Channel::repeat_segments() {
 Instant Channel::get_data_time(Priority priority) const {
   const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
   if (sender.has_sendable_segment()) {
-    return priority == Priority::kDirectory ? directory_release_time_ : Instant::min();
+    return priority == Priority::kDirectory ? directory_throttle_.get_release_time() : Instant::min();
   }
   return priority == Priority::kRouting && sender.is_drained() ? produce_at_ : kNever;
 }
@@ -349,7 +356,8 @@ Instant Channel::get_send_time(Priority priority) const {
   }
   const Instant borrow_time =
       uses_shared_budget() ? policy_.shared_budget.get_release_time(priority) : kNever;
-  return std::max({data_time, size_limiter_.get_release_time(priority),
+  return std::max({data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
+                   size_limiter_.get_release_time(priority),
                    std::min(pacer_.get_release_time(priority), borrow_time)});
 }
 

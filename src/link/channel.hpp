@@ -3,6 +3,7 @@
 #pragma once
 
 #include "link/capacity_estimator.hpp"
+#include "link/directory_throttle.hpp"
 #include "link/link_layer.hpp"
 #include "link/liveness.hpp"
 #include "link/message_stream.hpp"
@@ -30,7 +31,8 @@ class Channel {
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
-  bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key);
+  bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key = 0,
+                       bool is_urgent = false);
   [[nodiscard]] Duration get_queue_delay(Priority priority) {
     return Duration(1s) * static_cast<std::int64_t>(get_sender(priority).get_queued_byte_count()) /
            pacer_.get_rate();
@@ -100,11 +102,13 @@ class Channel {
   Pacer pacer_;
   /// When this process last found the probe timer long overdue.
   Instant stall_end_ = Instant::min();
-  Instant directory_release_time_ = Instant::min();
+  /// When the latest packet with segments was sent, if it had room for more.
+  Instant partial_packet_time_ = Instant::min();
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;
   SizeLimiter size_limiter_{quality_};
+  DirectoryThrottle directory_throttle_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
   std::array<StreamReceiver, kPriorityCount> receivers_;

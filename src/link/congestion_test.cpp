@@ -43,6 +43,20 @@ TEST_P(CongestionTest, ProbesLeaveRoomForTrafficThatFillsTheLink) {
   EXPECT_EQ(network.get_down_count(), 0);
 }
 
+TEST_P(CongestionTest, DirectoryBacklogYieldsToUserTrafficAndToUrgentMessages) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 49, 5);
+  network.left.send_messages(Priority::kDirectory, 1000, 150);
+  EXPECT_LT(run_user_traffic(network, 49, 600), 0.005);
+  const Bytes urgent_message = draw_message(network.random, 70);
+  network.left.link->send_message(network.left.neighbor, Priority::kDirectory, urgent_message, 0, true);
+  run_user_traffic(network, 49, 60);
+  EXPECT_EQ(std::ranges::count(network.right.messages[Priority::kDirectory], urgent_message), 1);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kDirectory, 1001, 180s));
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
 TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   Network network(GetParam(), kSlowBridge);
   ASSERT_TRUE(network.wait_for_adjacency());
@@ -81,6 +95,27 @@ TEST(CongestionScenarioTest, OwnPauseIsNotCongestion) {
   network.run_for(1s);
   network.set_loss(100);
   EXPECT_TRUE(network.wait_for_failure(299s + 10s));
+}
+
+TEST(CongestionScenarioTest, HellosSlowDownAfterASlowHandshake) {
+  Network network(1, {.delay = 200ms});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.sent_packets.clear();
+  network.run_for(1s);
+  const auto is_hello = [](const auto& sent) { return sent.second.destination == kLinkMulticastGroup; };
+  EXPECT_LE(std::ranges::count_if(network.left.sent_packets, is_hello), 2);
+}
+
+TEST(CongestionScenarioTest, CoalescesSmallMessages) {
+  Network network(1, {.delay = 500ms});
+  network.run_for(30s);
+  network.left.sent_packets.clear();
+  for (int count = 0; count < 10; ++count) {
+    network.left.send_messages(Priority::kControl, 1, 20);
+    network.run_for(10ms);
+  }
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 10, 700ms));
+  EXPECT_LE(network.left.sent_packets.size(), 4U);
 }
 
 TEST(CongestionScenarioTest, HoldsBackRetriesUntilTheFirstCopyIsAcknowledged) {

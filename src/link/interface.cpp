@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kFirstHelloInterval = 20ms;
 /// The interval grows by the elapsed time over this divisor: 30 hellos in 1 s, 56 in 3 s.
 constexpr int kHelloGrowthDivisor = 32;
+/// Hellos 20 ms apart take 70% of 64 kbit/s, and would delay the report that ends them.
+constexpr int kRoundTripsPerHello = 8;
 constexpr Duration kMaxIsolatedHelloInterval = 2s;
 constexpr Duration kMaxUnverifiedHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
@@ -41,13 +43,16 @@ void Interface::set_config(const InterfaceConfig& config) {
   update_policy();
 }
 
-void Interface::add_neighbor() {
+void Interface::add_neighbor(Duration handshake_round_trip) {
+  min_round_trip_ =
+      neighbor_count_ == 0 ? handshake_round_trip : std::min(min_round_trip_, handshake_round_trip);
   ++neighbor_count_;
   update_policy();
 }
 
 void Interface::remove_neighbor(Instant now) {
   if (--neighbor_count_ == 0) {
+    min_round_trip_ = {};
     restart_discovery(now);
   }
   update_policy();
@@ -102,7 +107,9 @@ Duration Interface::get_hello_interval(Instant now) const {
     return adjust_interval(std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
   }
   const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
-  return adjust_interval(std::min(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, limit), elapsed);
+  const Duration min_interval = std::min(kRoundTripsPerHello * min_round_trip_, kMaxCrowdedInterval);
+  return adjust_interval(std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_interval, limit),
+                         elapsed);
 }
 
 Duration Interface::adjust_interval(Duration interval, Duration elapsed) const {

@@ -13,7 +13,7 @@ class Interface {
 
   /// `config` must have the same index and addresses as before.
   void set_config(const InterfaceConfig& config);
-  void add_neighbor();
+  void add_neighbor(Duration handshake_round_trip);
   void remove_neighbor(Instant now);
 
   /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.
@@ -47,6 +47,8 @@ class Interface {
   ChannelPolicy policy_;
   DeadlineQueue<Interface>::Timer hello_timer_;
   Instant discovery_start_;
+  /// The shortest handshake since the interface last had no neighbor; 0 while it has none.
+  Duration min_round_trip_{};
   Instant hello_token_drawn_at_ = Instant::min();
   std::uint64_t hello_token_ = 0;
   std::optional<std::uint64_t> transmit_counter_;

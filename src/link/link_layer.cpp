@@ -202,10 +202,10 @@ Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) cons
 }
 
 bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message,
-                             std::uint64_t replacement_key) {
+                             std::uint64_t replacement_key, bool is_urgent) {
   Peer* peer = state_->find_neighbor(neighbor);
   if (peer == nullptr ||
-      !peer->get_channel().enqueue_message(priority, std::move(message), replacement_key)) {
+      !peer->get_channel().enqueue_message(priority, std::move(message), replacement_key, is_urgent)) {
     return false;
   }
   peer->update_deadline(state_->now);

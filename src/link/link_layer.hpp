@@ -60,7 +60,9 @@ class LinkLayer {
   /// A wholly unsent message of this priority with the same non-zero `replacement_key` is dropped, and
   /// `message` takes its position in the queue. On a congested link, `message` also waits until a sent one
   /// with that key is acknowledged, and later messages may pass it.
-  bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0);
+  /// With `is_urgent`, a message that replaces none passes the wholly unsent ones of its priority.
+  bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0,
+                    bool is_urgent = false);
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   void request_transmission(NeighborId neighbor);

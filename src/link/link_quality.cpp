@@ -15,8 +15,8 @@ constexpr Duration kMinDeviationMargin = 5ms;
 /// Limits how far one long stall of this process can raise the retransmission and failure timeouts.
 constexpr Duration kMaxResponseTimeStep = 1s;
 constexpr Duration kUncongestedRoundTrip = 100ms;
-/// An acknowledgment waits for this fraction of the congestion delay.
-constexpr int kCongestionAckDivisor = 8;
+constexpr Duration kMaxCongestionMargin = 500ms;
+constexpr int kCoalescingDivisor = 8;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
@@ -116,16 +116,20 @@ std::uint32_t LinkQuality::compute_target_cost() const {
 
 Duration LinkQuality::get_retransmission_timeout() const {
   // The margin can be small, because an early timeout costs only one short packet.
+  // A queue that has begun to grow is longer than the latest sample shows.
   const Duration margin =
-      std::max(std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin);
+      std::max({std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin,
+                std::min(2 * congestion_delay_, kMaxCongestionMargin)});
   return std::clamp(
       (congestion_delay_ > 0s ? std::max(smoothed_round_trip_, latest_round_trip_) : smoothed_round_trip_) +
-          margin + kAckDelay + congestion_delay_ / kCongestionAckDivisor,
+          margin + kAckDelay + get_coalescing_delay(),
       kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
 }
 
+Duration LinkQuality::get_coalescing_delay() const { return congestion_delay_ / kCoalescingDivisor; }
+
 Duration LinkQuality::get_ack_delay() const {
-  return std::max(kAckDelay + congestion_delay_ / kCongestionAckDivisor,
+  return std::max(kAckDelay + get_coalescing_delay(),
                   kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
 }
 

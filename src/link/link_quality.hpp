@@ -9,7 +9,7 @@
 namespace vento::link_detail {
 
 inline constexpr std::uint32_t kBaseCost = 16;
-/// How long an acknowledgment may wait for a message to share its packet. Messages never wait.
+/// How long an acknowledgment may wait for a message to share its packet.
 inline constexpr Duration kAckDelay = 5ms;
 
 /// The loss ratio of one direction over roughly the latest 256 packets.
@@ -47,6 +47,9 @@ class LinkQuality {
   /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
   [[nodiscard]] Duration get_retransmission_timeout() const;
+  /// Returns how long a message or an acknowledgment may wait on a congested link for others to share its
+  /// packet.
+  [[nodiscard]] Duration get_coalescing_delay() const;
   /// Returns kAckDelay, or more if the neighbor's retransmission timeout allows it.
   [[nodiscard]] Duration get_ack_delay() const;
   /// The probability that a packet or its reply is lost.

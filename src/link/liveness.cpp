@@ -18,6 +18,7 @@ constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
 constexpr std::uint32_t kSpacedRetryCount = 3;
+constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
 constexpr int kCongestedProbeFactor = 10;
 
@@ -54,8 +55,9 @@ void Liveness::record_probe(Instant now) {
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
+  const Duration congestion_delay = retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() : 0s;
   const Duration congestion_interval =
-      retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() * 2 / 3 : Duration::zero();
+      congestion_delay > 0s ? std::max(congestion_delay * 2 / 3, kMinSpacedRetryInterval) : 0s;
   retry_at_ = now + std::min(backoff, std::max({limit, policy_.shared_retry_interval, congestion_interval}));
 }
 

@@ -10,7 +10,8 @@ constexpr std::size_t kMinSplitSize = 128;
 
 }  // namespace
 
-bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested) {
+bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested,
+                                   bool is_urgent) {
   const auto replaced = replaceable_messages_.find(replacement_key);
   const bool is_new = replaced == replaceable_messages_.end();
   const std::size_t byte_count =
@@ -22,7 +23,9 @@ bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key,
   queued_byte_count_ = byte_count;
   auto& list =
       is_congested && replacement_key != 0 && is_unacknowledged(replacement_key) ? held_messages_ : queue_;
-  Bytes& data = is_new ? list.emplace_back(QueuedMessage{{}, replacement_key}).data : *replaced->second;
+  const auto position =
+      is_urgent && &list == &queue_ ? std::next(queue_.begin(), front_offset_ > 0 ? 1 : 0) : list.end();
+  Bytes& data = is_new ? list.insert(position, QueuedMessage{{}, replacement_key})->data : *replaced->second;
   data = std::move(message);
   if (replacement_key != 0) {
     replaceable_messages_[replacement_key] = &data;
@@ -30,7 +33,8 @@ bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key,
   return true;
 }
 
-void StreamSender::fill_batch(SegmentBatch& batch) {
+void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
+  const std::size_t final_free_size = batch.free_size - std::min(batch.free_size, target_size);
   for (std::size_t index = 0; lost_count_ > 0; ++index) {
     if (!unacknowledged_[index].is_lost) {
       continue;
@@ -39,7 +43,7 @@ void StreamSender::fill_batch(SegmentBatch& batch) {
       split_segment(index);
     }
     SentSegment& segment = unacknowledged_[index];
-    if (segment.get_encoded_size() > batch.free_size) {
+    if (segment.get_encoded_size() > batch.free_size || batch.free_size <= final_free_size) {
       return;
     }
     add_segment(batch, segment);
@@ -48,7 +52,7 @@ void StreamSender::fill_batch(SegmentBatch& batch) {
     ++batch.retransmission_count;
   }
   const std::size_t max_size = batch.is_size_limited ? kFragmentSize : kMaxPacketSize;
-  while (has_sendable_segment() &&
+  while (has_sendable_segment() && batch.free_size > final_free_size &&
          std::min({queue_.front().data.size() - front_offset_, kMinSplitSize, max_size}) +
                  kMaxSegmentOverhead <=
              batch.free_size) {

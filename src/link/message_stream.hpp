@@ -33,9 +33,10 @@ class StreamSender {
 
   /// Returns false if `message` exceeds kMaxMessageSize or the queue is full.
   /// With `is_congested`, the message is held back while an earlier one with its key is unacknowledged.
-  bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested);
+  bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested, bool is_urgent);
   /// Adds lost segments, then new ones, while they fit. Their data stays valid until it is acknowledged.
-  void fill_batch(SegmentBatch& batch);
+  /// Stops once it has added `target_size` bytes or more.
+  void fill_batch(SegmentBatch& batch, std::size_t target_size = kMaxPacketSize);
   /// Releases the segments that arrived, and marks those in other packets up to `window.largest` as lost.
   void apply_acknowledgment(const PacketWindow& window);
   /// Marks every unacknowledged segment as lost if together they have at most `max_size` bytes.

@@ -169,19 +169,19 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   Tokens tokens{.local = attempt_ ? attempt_->tokens.local : context_.random.draw_id()};
   tokens.record_remote(now, handshake);
   attempt_.reset();
-  interface_->add_neighbor();
+  const Duration round_trip =
+      std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(now) - handshake.echoed_timestamp)),
+                 Duration::zero(), kMaxHandshakeRoundTrip);
+  interface_->add_neighbor(round_trip);
   if (session_) {
     close_session(now, false);
   }
-  const NeighborInfo info{
-      .node_id = handshake.node_id,
-      .incarnation = handshake.incarnation,
-      .interface_index = key_.first,
-      .address = key_.second,
-      .round_trip_time =
-          std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(now) - handshake.echoed_timestamp)),
-                     Duration::zero(), kMaxHandshakeRoundTrip),
-      .mac_address = handshake.mac_address};
+  const NeighborInfo info{.node_id = handshake.node_id,
+                          .incarnation = handshake.incarnation,
+                          .interface_index = key_.first,
+                          .address = key_.second,
+                          .round_trip_time = round_trip,
+                          .mac_address = handshake.mac_address};
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.cost = get_cost();

@@ -1,0 +1,47 @@
+// Limits the lowest priority of a channel while it shares a queue with user traffic.
+//
+// The rate falls as the congestion delay grows, and above 1 s with its square. The queue therefore stops
+// growing where the rate equals what the user traffic leaves unused.
+#pragma once
+
+#include "link/link_quality.hpp"
+
+namespace vento::link_detail {
+
+class DirectoryThrottle {
+ public:
+  /// The bytes per congestion delay. A packet that has this many takes no further segment.
+  static constexpr std::size_t kBurstSize = 300;
+
+  /// The host may need this long to report the user traffic of a new link.
+  static constexpr Duration kTrafficDetectionTime = 4s;
+
+  DirectoryThrottle(Instant now, const LinkQuality& quality)
+      : quality_(quality), detection_end_(now + kTrafficDetectionTime) {}
+
+  /// `busy_until` is that of the interface's ProbePolicy.
+  [[nodiscard]] bool is_active(Instant now, Instant busy_until) const {
+    return quality_.get_congestion_delay() > 0s && now < std::max(busy_until, detection_end_);
+  }
+
+  /// Records `segment_size` bytes that one packet carried while the throttle was active.
+  void record_transmission(Instant now, std::size_t segment_size) {
+    sent_at_ = now;
+    sent_size_ = static_cast<std::int64_t>(segment_size + kPacketOverhead);
+  }
+
+  /// The result follows the current delay, so the limit ends as soon as the queue has drained.
+  [[nodiscard]] Instant get_release_time() const {
+    const Duration delay = quality_.get_congestion_delay();
+    const Duration burst_interval = delay * std::max<Duration>(delay, 1s).count() / Duration(1s).count();
+    return sent_at_ + burst_interval * sent_size_ / std::int64_t{kBurstSize};
+  }
+
+ private:
+  const LinkQuality& quality_;
+  Instant detection_end_;
+  Instant sent_at_ = Instant::min();
+  std::int64_t sent_size_ = 0;
+};
+
+}  // namespace vento::link_detail
