@@ -44,7 +44,7 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
   if (!message->answer) return;
   if (message->answer->get_owner() != get_id()) {
-    resolver_.handle_answer(*message->answer);
+    resolver_.handle_answer(*message->answer, message->echoed_timestamp);
   } else if (clone_detector_.handle_answer(*message->answer)) {
     replace_key(message->answer->locator);
   }

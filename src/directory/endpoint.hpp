@@ -20,7 +20,13 @@ struct DirectoryEndpoint {
   }
 
   [[nodiscard]] Query make_query(StableId target, std::uint64_t nonce, std::uint8_t attempt) const {
-    return {target, nonce, attempt, signer.get_id(), context.self, signer.get_record().locator};
+    return {target,
+            nonce,
+            attempt,
+            signer.get_id(),
+            context.self,
+            signer.get_record().locator,
+            signer.get_uptime(context.now)};
   }
 
   /// Returns whether the owner signed `record`, and counts it as refused otherwise.

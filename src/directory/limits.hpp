@@ -24,7 +24,15 @@ inline constexpr std::size_t kMaxRecordsPerOwner = 6;
 // Lookups.
 inline constexpr Duration kLookupTimeout = 3s;
 inline constexpr Duration kLookupRetryInterval = 250ms;
+/// Replaces kLookupRetryInterval if nothing waits for the lookup, whose timeout grows in proportion.
+inline constexpr Duration kBackgroundRetryInterval = 2s;
+/// A datagram to a correspondent is repeated after this multiple of the round trip, up to the maximum.
+inline constexpr int kRetryRoundTripCount = 2;
+inline constexpr Duration kMaxRetryTimeout = 6s;
 inline constexpr Duration kNegativeCacheLifetime = 250ms;
+/// Until this time after a first lookup, its repetitions keep its nonce, so an answer may arrive after the
+/// timeout.
+inline constexpr Duration kNonceLifetime = 30s;
 /// A record that is in use is confirmed with its owner at this interval.
 inline constexpr Duration kConfirmInterval = 30s;
 inline constexpr Duration kCorrespondentLifetime = 120s;
@@ -37,6 +45,10 @@ inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
 // Moves.
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
+/// On a path of any round trip, one repetition leaves within kMaxDrainHold.
+inline constexpr Duration kMaxFirstUpdateTimeout = 1s;
+/// Spaces the later repetitions while the correspondent has answered no query.
+inline constexpr Duration kUnmeasuredUpdateTimeout = 1s;
 /// Longest time for which unacknowledged updates postpone the drain of an old locator.
 inline constexpr Duration kMaxDrainHold = 1500ms;
 

@@ -14,11 +14,13 @@ struct Query {
   StableId requester = 0;
   Incarnation requester_incarnation = 0;
   Ipv6Address requester_locator{};
+  /// The requester's uptime when it sent this attempt. The owner echoes it.
+  Duration timestamp{};
 
   [[nodiscard]] bool is_valid() const {
     return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
   }
-  VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator)
+  VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp)
 };
 
 /// Carries a query down the hierarchy to the replicas of its target.
@@ -78,8 +80,10 @@ struct DirectMessage {
   std::optional<LocatorRecord> update;
   std::optional<UpdateAcknowledgment> acknowledgment;
   std::optional<CloneHint> clone_hint;
+  /// Query::timestamp of the query that `answer` is for. 0 if the owner or a replica runs 0.1.0.
+  Duration echoed_timestamp{};
 
-  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint)
+  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp)
 };
 
 }  // namespace vento

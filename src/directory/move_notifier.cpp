@@ -10,8 +10,8 @@ constexpr Duration kBatchInterval = 5ms;
 }  // namespace
 
 void MoveNotifier::start_updates() {
-  const std::vector<StableId> ids = resolver_.list_correspondents();
-  pending_ = {ids.begin(), ids.end()};
+  pending_.clear();
+  for (const StableId id : resolver_.list_correspondents()) pending_.try_emplace(id);
   next_id_ = 0;
   next_batch_ = context_.now;
   retry_interval_ = kUpdateRetryInterval;
@@ -26,22 +26,30 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
   context_.request_pass();
 }
 
+void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
+  endpoint_.send_datagram(locator, {.update = endpoint_.signer.get_record()});
+  const std::optional<Duration> timeout = resolver_.find_retry_timeout(id);
+  update.retry_time = context_.now + (std::exchange(update.was_sent, true)
+                                          ? timeout.value_or(kUnmeasuredUpdateTimeout)
+                                          : std::min(timeout.value_or(0s), kMaxFirstUpdateTimeout));
+  // After a split, the correspondent may have lost its locator too.
+  if (retry_interval_ > kMaxDrainHold) resolver_.confirm_locator(id);
+}
+
 void MoveNotifier::poll() {
   if (context_.now < get_next_deadline()) return;
-  auto id = pending_.lower_bound(next_id_);
-  for (int count = 0; count < kBatchSize && id != pending_.end(); ++count) {
-    const std::optional<Ipv6Address> locator = resolver_.find_locator(*id);
+  auto entry = pending_.lower_bound(next_id_);
+  for (int count = 0; count < kBatchSize && entry != pending_.end(); ++count) {
+    const std::optional<Ipv6Address> locator = resolver_.find_locator(entry->first);
     if (!locator) {
-      id = pending_.erase(id);
+      entry = pending_.erase(entry);
       continue;
     }
-    endpoint_.send_datagram(*locator, {.update = endpoint_.signer.get_record()});
-    // After a split, the correspondent may have lost its locator too.
-    if (retry_interval_ > kMaxDrainHold) resolver_.confirm_locator(*id);
-    ++id;
+    if (context_.now >= entry->second.retry_time) send_update(entry->first, *locator, entry->second);
+    ++entry;
   }
-  if (id != pending_.end()) {
-    next_id_ = *id;
+  if (entry != pending_.end()) {
+    next_id_ = entry->first;
     next_batch_ = context_.now + kBatchInterval;
   } else {
     next_id_ = 0;

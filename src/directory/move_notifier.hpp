@@ -2,7 +2,7 @@
 // Meanwhile Context::drain_hold_end keeps the old locator, so both ends of a connection may move at once.
 #pragma once
 
-#include <set>
+#include <map>
 
 #include "directory/resolver.hpp"
 
@@ -21,10 +21,18 @@ class MoveNotifier {
   [[nodiscard]] Instant get_next_deadline() const { return pending_.empty() ? kNever : next_batch_; }
 
  private:
+  struct PendingUpdate {
+    /// Rounds before this time skip the correspondent, whose acknowledgment may still be in transit.
+    Instant retry_time{};
+    bool was_sent = false;
+  };
+
+  void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
+
   DirectoryEndpoint& endpoint_;
   Context& context_;
   Resolver& resolver_;
-  std::set<StableId> pending_;
+  std::map<StableId, PendingUpdate> pending_;
   /// The current round continues at this ID.
   StableId next_id_ = 0;
   Instant next_batch_{};

@@ -1,7 +1,5 @@
 #include "directory/rendezvous.hpp"
 
-#include "directory/limits.hpp"
-
 namespace vento {
 namespace {
 
@@ -15,16 +13,28 @@ std::uint64_t compute_weight(StableId id, HolderId child) {
 
 }  // namespace
 
-std::vector<const Route*> select_replicas(const Membership& group, StableId id) {
+std::vector<const Route*> select_replicas(const Membership& group, StableId id, std::size_t count) {
   std::vector<const Route*> candidates = group.routes.list_routes(DestinationKind::kChild);
   std::vector<const Route*> replicas;
-  while (replicas.size() < kReplicaCount && !candidates.empty()) {
+  while (replicas.size() < count && !candidates.empty()) {
     const Route* best = *std::ranges::max_element(
         candidates, {}, [id](const Route* route) { return compute_weight(id, route->value); });
     replicas.push_back(best);
     std::erase_if(candidates, [best](const Route* route) { return route->value == best->value; });
   }
   return replicas;
+}
+
+std::vector<const Route*> select_searched_groups(const Membership& group, StableId id, std::size_t attempt) {
+  constexpr std::size_t kFirstExtendedAttempt = 2;
+  if (attempt < kFirstExtendedAttempt) return select_replicas(group, id);
+  const std::size_t offset = attempt - kFirstExtendedAttempt;
+  std::vector<const Route*> groups = select_replicas(group, id, kReplicaCount + offset + 1);
+  if (groups.size() > kReplicaCount) {
+    groups[kReplicaCount] = groups[kReplicaCount + offset % (groups.size() - kReplicaCount)];
+    groups.resize(kReplicaCount + 1);
+  }
+  return groups;
 }
 
 const Membership* find_own_group(const GroupSet& groups, int level) {

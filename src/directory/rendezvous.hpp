@@ -2,13 +2,20 @@
 // renumbering moves no record, and a child that appears or disappears moves only its own share.
 #pragma once
 
+#include "directory/limits.hpp"
 #include "directory/record.hpp"
 #include "group/group_set.hpp"
 
 namespace vento {
 
-/// Returns the routes to at most kReplicaCount distinct children of `group`, best first.
-std::vector<const Route*> select_replicas(const Membership& group, StableId id);
+/// Returns the routes to at most `count` distinct children of `group`, best first.
+std::vector<const Route*> select_replicas(const Membership& group, StableId id,
+                                          std::size_t count = kReplicaCount);
+
+/// Returns the replicas and, from the third attempt of a lookup on, each other child in turn. Publications
+/// can wait minutes for a full link, and meanwhile only the former replicas and the owner's group have the
+/// record.
+std::vector<const Route*> select_searched_groups(const Membership& group, StableId id, std::size_t attempt);
 
 /// Returns the group of `level` that holds this node's preferred locator, or null.
 const Membership* find_own_group(const GroupSet& groups, int level);

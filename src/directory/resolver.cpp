@@ -22,7 +22,7 @@ void Resolver::handle_user_packet(ByteSpan packet) {
   const std::optional<StableId> id = parse_destination(packet);
   if (!id) return;
   ++endpoint_.counters.captured_packet_count;
-  Entry* entry = find_or_add_entry(*id);
+  Entry* entry = request_entry(*id);
   if (entry == nullptr || (!entry->locator && !entry->lookup)) {
     reject_packet(packet);
   } else if (entry->locator) {
@@ -44,14 +44,15 @@ void Resolver::handle_query(const Query& query) {
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
-      start_lookup(*entry, query.requester_locator);
+      start_lookup(*entry, query.requester_locator, entry->locator ? Urgency::kUrgent : Urgency::kBackground);
     }
   }
   endpoint_.send_datagram(query.requester_locator,
-                          {.answer = endpoint_.signer.sign_answer(context_.now, query.nonce)});
+                          {.answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
+                           .echoed_timestamp = query.timestamp});
 }
 
-void Resolver::handle_answer(const LocatorRecord& answer) {
+void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
   const auto found = entries_.find(answer.get_owner());
   if (found == entries_.end()) return;
   auto& [id, entry] = *found;
@@ -60,6 +61,10 @@ void Resolver::handle_answer(const LocatorRecord& answer) {
   if (!entry.lookup && entry.locator) {
     endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
     return;
+  }
+  if (echoed_timestamp > 0s) {
+    const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
+    entry.retry_timeout = std::clamp(kRetryRoundTripCount * round_trip, Duration::zero(), kMaxRetryTimeout);
   }
   entry.lookup.reset();
   entry.failure_delay = {};
@@ -104,14 +109,16 @@ Resolution Resolver::resolve_id(StableId id) {
   using State = Resolution::State;
   if (id == endpoint_.signer.get_id() && endpoint_.signer.has_locator())
     return {State::kResolved, endpoint_.signer.get_record().locator};
-  const Entry* entry = find_or_add_entry(id);
+  const Entry* entry = request_entry(id);
   if (entry != nullptr && entry->locator) return {State::kResolved, *entry->locator};
   return {entry != nullptr && entry->lookup ? State::kPending : State::kUnknown};
 }
 
 void Resolver::confirm_locator(StableId id) {
   const auto found = entries_.find(id);
-  if (found != entries_.end() && !found->second.lookup) start_lookup(found->second, found->second.locator);
+  if (found == entries_.end()) return;
+  Entry& entry = found->second;
+  start_lookup(entry, entry.lookup ? entry.lookup->hint : entry.locator);
 }
 
 Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
@@ -129,29 +136,45 @@ Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
   }
   Entry& entry = entries_[id];
   entry.expiry = context_.now;
-  start_lookup(entry, std::nullopt);
   return &entry;
 }
 
-void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint) {
-  if (entry.lookup && entry.lookup->hint == hint) return;
-  if (!entry.lookup) {
+Resolver::Entry* Resolver::request_entry(StableId id) {
+  Entry* entry = find_or_add_entry(id);
+  if (entry != nullptr && !entry->locator && (entry->lookup || context_.now >= entry->next_confirmation))
+    start_lookup(*entry, entry->lookup ? entry->lookup->hint : std::nullopt);
+  return entry;
+}
+
+void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency) {
+  if (!entry.lookup && (entry.locator || context_.now >= entry.nonce_expiry)) {
     entry.nonce = context_.random.draw_id();
-    entry.lookup = Lookup{.deadline = context_.now + kLookupTimeout};
+    entry.nonce_expiry = context_.now + kNonceLifetime;
+    entry.query_count = 0;
   }
-  entry.lookup->hint = hint;
-  entry.lookup->next_attempt = next_deadline_ = context_.now;
+  if (!entry.lookup) entry.lookup = Lookup{.next_attempt = context_.now};
+  Lookup& lookup = *entry.lookup;
+  const Duration retry_interval = std::max(
+      urgency == Urgency::kUrgent ? kLookupRetryInterval : kBackgroundRetryInterval, entry.retry_timeout);
+  if (retry_interval < lookup.retry_interval) {
+    lookup.retry_interval = retry_interval;
+    lookup.deadline = context_.now + retry_interval * (kLookupTimeout / kLookupRetryInterval);
+    lookup.next_attempt = std::min(lookup.next_attempt, context_.now + retry_interval);
+  }
+  if (std::exchange(lookup.hint, hint) != hint) lookup.next_attempt = context_.now;
+  next_deadline_ = std::min(next_deadline_, lookup.next_attempt);
 }
 
 void Resolver::send_query(StableId id, Entry& entry) {
   Lookup& lookup = *entry.lookup;
   if (endpoint_.signer.has_locator()) {
-    const Query query = endpoint_.make_query(id, entry.nonce, lookup.attempt_count++);
+    const Query query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
+    ++lookup.attempt_count;
     if (lookup.hint) endpoint_.send_datagram(*lookup.hint, {.query = query});
     if ((!lookup.hint || query.attempt > 0) && search_limiter_.take_token(context_.now))
       endpoint_.searches.push_back(query);
   }
-  lookup.next_attempt = context_.now + kLookupRetryInterval * std::max<int>(lookup.attempt_count, 1);
+  lookup.next_attempt = context_.now + lookup.retry_interval * std::max<int>(lookup.attempt_count, 1);
   has_reached(lookup.next_attempt);
 }
 
@@ -161,7 +184,10 @@ void Resolver::fail_lookup(Entry& entry) {
   entry.lookup.reset();
   entry.failure_delay = std::clamp(2 * entry.failure_delay, kLookupTimeout, kConfirmInterval);
   entry.next_confirmation = context_.now + entry.failure_delay;
-  if (!entry.locator) entry.expiry = context_.now + kNegativeCacheLifetime;
+  if (!entry.locator) {
+    entry.next_confirmation = context_.now + kNegativeCacheLifetime;
+    entry.expiry = std::max(entry.next_confirmation, entry.nonce_expiry);
+  }
   for (const Bytes& packet : take_packets(entry)) reject_packet(packet);
 }
 
@@ -192,7 +218,7 @@ bool Resolver::poll_entry(StableId id, Entry& entry) {
     endpoint_.output.routes[get_stable_prefix(id)] = std::nullopt;
   }
   if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry.next_confirmation))
-    start_lookup(entry, entry.locator);
+    start_lookup(entry, entry.locator, Urgency::kBackground);
   if (entry.lookup && has_reached(entry.lookup->next_attempt)) send_query(id, entry);
   return !has_expired;
 }
@@ -215,6 +241,12 @@ std::vector<StableId> Resolver::list_correspondents() const {
     if (find_locator(id)) ids.push_back(id);
   }
   return ids;
+}
+
+std::optional<Duration> Resolver::find_retry_timeout(StableId id) const {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || !found->second.locator) return std::nullopt;
+  return found->second.retry_timeout;
 }
 
 }  // namespace vento

@@ -27,7 +27,7 @@ class Resolver {
   void handle_user_packet(ByteSpan packet);
   /// Answers `query`, whose target is this node.
   void handle_query(const Query& query);
-  void handle_answer(const LocatorRecord& answer);
+  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {});
   void handle_update(const LocatorRecord& update);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
@@ -39,17 +39,23 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
+  /// Returns the least time between two copies of a datagram to `id`, if its locator is proven.
+  [[nodiscard]] std::optional<Duration> find_retry_timeout(StableId id) const;
 
  private:
+  enum class Urgency : std::uint8_t { kBackground, kUrgent };
+
   struct Lookup {
     /// Where to send the query directly. The first attempt goes nowhere else.
     std::optional<Ipv6Address> hint;
     Instant deadline;
     Instant next_attempt;
+    /// Attempt n + 1 follows attempt n after n times this interval.
+    Duration retry_interval = Duration::max();
     std::uint8_t attempt_count = 0;
   };
 
-  /// An entry with neither `locator` nor `lookup` caches a failure.
+  /// An entry with neither `locator` nor `lookup` caches a failure until `next_confirmation`.
   struct Entry {
     std::optional<Ipv6Address> locator;
     /// 0 until an answer arrives.
@@ -58,8 +64,12 @@ class Resolver {
     std::optional<Lookup> lookup;
     /// Of the latest lookup.
     std::uint64_t nonce = 0;
+    Instant nonce_expiry{};
+    /// The queries sent with `nonce`.
+    std::uint8_t query_count = 0;
     /// Identifies the latest query from this correspondent, which arrives once per replica.
     std::uint64_t answered_query = 0;
+    Duration retry_timeout{};
     std::vector<Bytes> packets;
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
@@ -71,7 +81,9 @@ class Resolver {
 
   /// Returns null if the cache is full of entries that are in use.
   Entry* find_or_add_entry(StableId id);
-  void start_lookup(Entry& entry, std::optional<Ipv6Address> hint);
+  /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
+  Entry* request_entry(StableId id);
+  void start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency = Urgency::kUrgent);
   void send_query(StableId id, Entry& entry);
   void fail_lookup(Entry& entry);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);

@@ -34,6 +34,12 @@ struct TestNode {
     return std::exchange(endpoint.output, {});
   }
 
+  std::size_t count_datagrams(Duration duration) {
+    std::size_t datagram_count = poll().datagrams.size();
+    for (; duration > 0s; duration -= 10ms) datagram_count += poll(10ms).datagrams.size();
+    return datagram_count;
+  }
+
   /// Sends a packet to `owner` and returns its answer to the resulting search.
   LocatorRecord request_answer(const TestNode& owner) {
     resolver.handle_user_packet(make_packet(owner.id));
@@ -153,6 +159,48 @@ TEST_F(ResolverTest, DrainIsHeldUntilTheCurrentRecordIsAcknowledged) {
   EXPECT_EQ(server.context.drain_hold_end, server.context.start_time + kMaxDrainHold);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence});
   EXPECT_LE(server.context.drain_hold_end, server.context.now);
+}
+
+TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {
+  client.poll(7s);
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  const auto message = decode_message<DirectMessage>(server.poll().datagrams.at(0).payload);
+  EXPECT_EQ(message.value_or(DirectMessage{}).echoed_timestamp, 7s);
+}
+
+TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
+  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 7U), std::pair(2000ms, 2U)}) {
+    TestNode mover(1, 1);
+    mover.poll(1s);
+    const LocatorRecord answer = mover.request_answer(server);
+    mover.poll(round_trip);
+    mover.resolver.handle_answer(answer, 1s);
+    mover.move_to(4);
+    EXPECT_EQ(mover.count_datagrams(3s), expected_count);
+  }
+}
+
+TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  EXPECT_EQ(server.poll().datagrams.size(), 2U);
+  EXPECT_EQ(server.count_datagrams(1s), 0U);
+  EXPECT_TRUE(server.endpoint.searches.empty());
+  server.resolver.handle_user_packet(make_packet(client.id));
+  EXPECT_EQ(server.count_datagrams(1s), 2U);
+  EXPECT_EQ(server.poll(kLookupTimeout - 1s).packets.size(), 1U);
+}
+
+TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
+  const LocatorRecord expired_answer = client.request_answer(server);
+  client.poll(kNonceLifetime);
+  client.poll(kNegativeCacheLifetime);
+  const LocatorRecord late_answer = client.request_answer(server);
+  client.poll(kLookupTimeout);
+  client.poll(kNegativeCacheLifetime);
+  client.resolver.handle_answer(expired_answer);
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
+  client.resolver.handle_answer(late_answer);
+  EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kResolved);
 }
 
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {

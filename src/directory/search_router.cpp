@@ -15,7 +15,7 @@ void SearchRouter::start_search(const Query& query) {
   search_nearby_groups(query);
   search_network(query);
   for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
-    if (!route->path.empty()) relay_.send_message(route->path, Search{query, 0, Search::kWholeNetwork});
+    if (!route->path.empty()) send_search(route->path, Search{query, 0, Search::kWholeNetwork});
   }
 }
 
@@ -31,12 +31,17 @@ void SearchRouter::forward_search(const Search& search) {
   }
 }
 
+// No user waits for a node's search for its own clones.
+void SearchRouter::send_search(const Path& path, const Search& search) {
+  relay_.send_message(path, search, {.is_urgent = search.query.target != search.query.requester});
+}
+
 bool SearchRouter::send_to_adjacent_owner(const Query& query) {
   bool has_sent = false;
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     const NeighborInfo& info = links_.get_neighbor(neighbor);
     if (to_stable_id(info.node_id) != query.target) continue;
-    relay_.send_message({info.incarnation}, Search{query, 0, Search::kOwner});
+    send_search({info.incarnation}, Search{query, 0, Search::kOwner});
     has_sent = true;
   }
   return has_sent;
@@ -59,7 +64,7 @@ void SearchRouter::search_nearby_groups(const Query& query) {
       search = {query, group.id, group.level};
       searched_groups.push_back(group.id);
     }
-    relay_.send_message({links_.get_neighbor(neighbor).incarnation}, search);
+    send_search({links_.get_neighbor(neighbor).incarnation}, search);
   }
 }
 
@@ -74,17 +79,16 @@ void SearchRouter::search_group(const Query& query, const Membership& group, boo
   if (group.level > kHomeLevel) {
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (includes_own_children || !route->path.empty())
-        relay_.send_message(route->path, Search{query, route->value, child_level});
+        send_search(route->path, Search{query, route->value, child_level});
     }
     return;
   }
-  const std::vector<const Route*> replicas = select_replicas(group, query.target);
   if (group.level > 1) {
-    for (const Route* route : replicas)
-      relay_.send_message(route->path, Search{query, route->value, child_level});
-  } else if (!replicas.empty()) {
+    for (const Route* route : select_searched_groups(group, query.target, query.attempt))
+      send_search(route->path, Search{query, route->value, child_level});
+  } else if (const auto replicas = select_replicas(group, query.target); !replicas.empty()) {
     // Attempts alternate, because a replica may have died without its route being withdrawn yet.
-    relay_.send_message(replicas[query.attempt % replicas.size()]->path, Search{query});
+    send_search(replicas[query.attempt % replicas.size()]->path, Search{query});
   }
 }
 

@@ -15,6 +15,7 @@ class SearchRouter {
   void forward_search(const Search& search);
 
  private:
+  void send_search(const Path& path, const Search& search);
   bool send_to_adjacent_owner(const Query& query);
   void search_nearby_groups(const Query& query);
   void search_network(const Query& query);
