@@ -11,6 +11,7 @@ PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPa
   });
   PositionSet positions;
   for (const CensusPart& part : parts) {
+    if (part.former_count == 0) continue;
     for (const Position position : part.positions)
       positions[position] = !contains(largest->positions, position);
   }
@@ -25,9 +26,12 @@ void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path)
 }
 
 void Evictor::poll() {
-  std::erase_if(detour_nodes_, [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
-  if (detour_nodes_.empty()) split_time_ = kNever;
+  // A detour retires as soon as another identity bypasses it, which does not end the split.
+  if (!has_evictions_ || group_.is_failed)
+    std::erase_if(detour_nodes_,
+                  [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
   if (detour_nodes_.empty() || group_.is_failed) {
+    split_time_ = kNever;
     wave_ = 0;
     return;
   }
@@ -41,6 +45,7 @@ void Evictor::poll() {
   next_census_ = context_.schedule_pass(result->has_failed ? kRouteHoldTime : kCensusInterval);
   if (result->has_failed) return;
   const PositionSet positions = select_evictions(context_.self, result->parts);
+  has_evictions_ = positions.any();
   for (const Slot& slot : table_.slots) {
     if (positions[slot.position]) order_eviction(slot);
   }
@@ -52,7 +57,8 @@ void Evictor::order_eviction(const Slot& slot) {
   const auto nearest = std::ranges::min_element(detour_nodes_, {}, [&](const auto& entry) {
     const Path& path = entry.second.path;
     const auto shared_count = std::ranges::mismatch(path, route->path).in1 - path.begin();
-    return std::pair(entry.second.destination == 0, std::ssize(path) - 2 * shared_count);
+    return std::tuple(entry.second.destination == 0, entry.second.expiry <= context_.now,
+                      std::ssize(path) - 2 * shared_count);
   });
   send_order(
       relay_, route->path, group_.level - 1,

@@ -11,7 +11,8 @@
 namespace vento {
 
 /// Returns the children that have no node in the largest of `parts`. The part of `coordinator` wins a tie.
-/// A child that lies in several parts evicts its own smaller parts first.
+/// A child that lies in several parts evicts its own smaller parts first. A part that has only newcomers
+/// stays.
 PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPart>& parts);
 
 class Evictor {
@@ -46,6 +47,8 @@ class Evictor {
   Instant split_time_ = kNever;
   WaveId wave_ = 0;
   Instant next_census_{};
+  /// The latest census found a child to evict.
+  bool has_evictions_ = false;
 };
 
 }  // namespace vento

@@ -29,6 +29,10 @@ TEST(Evictor, ComparesTheSizesAtTheTimeOfTheSplit) {
   EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 3, 3, {0}}, {{8}, 4, 1, {1}}}), 0b01);
 }
 
+TEST(Evictor, KeepsAPartThatJoinedAfterTheSplit) {
+  EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 3, 3, {0}}, {{8}, 0, 1, {1}}}), 0);
+}
+
 TEST(Evictor, KeepsAChildThatHasANodeInTheLargestPart) {
   EXPECT_EQ(select_evictions(kCoordinator, {{{kCoordinator}, 9, 9, {0, 1}}, {{8}, 4, 4, {1, 2}}}), 0b100);
 }

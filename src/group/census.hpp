@@ -1,8 +1,8 @@
 // A census is a wave that finds the connected parts of a group and counts the nodes in each.
 //
 // It refers to a time in the recent past, and also crosses the nodes that have left the group since. The
-// moves that repair a split therefore do not change its result. A detour carries the wave, but connects no
-// parts.
+// moves that repair a split therefore do not change its result. A detour, or any other identity that has
+// attached since, carries the wave but connects no parts.
 #pragma once
 
 #include <map>

@@ -63,5 +63,20 @@ TEST_F(CensusWaveTest, ADetourIsInNoPart) {
   EXPECT_THAT(answer_census({}), testing::IsEmpty());
 }
 
+TEST_F(CensusWaveTest, AnIdentityThatAttachedLaterIsInNoPart) {
+  EXPECT_THAT(answer_census(1s), testing::IsEmpty());
+}
+
+TEST_F(CensusWaveTest, ANodeOutsideTheGroupDoesNotUniteThePartsNextToIt) {
+  WaveRequest request{.id = 1, .group = kGroup + 1, .kind = WaveKind::kCensus, .entry_node = kEntryNode};
+  services.waves.handle_batch(neighbor, {.requests = {request}});
+  ++request.entry_node;
+  services.waves.handle_batch(neighbor, {.requests = {request}});
+  services.waves.poll();
+  EXPECT_THAT(services.waves.take_batch(neighbor).results,
+              testing::AllOf(testing::SizeIs(2),
+                             testing::Each(testing::Field(&WaveResult::parts, testing::IsEmpty()))));
+}
+
 }  // namespace
 }  // namespace vento

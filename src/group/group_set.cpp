@@ -11,6 +11,7 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
       return nullptr;
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
+    group->attach_time = context_.now;
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
     }
@@ -32,7 +33,8 @@ void GroupSet::add_former_groups(const std::vector<GroupId>& groups) {
 }
 
 void GroupSet::detach_group(GroupId id) {
-  if (const Membership* group = find_group(id); group != nullptr && !group->is_detour)
+  if (const Membership* group = find_group(id);
+      group != nullptr && group->is_in_part_at(context_.now - kMaxCensusAge))
     history_.record_departure(id, context_.now);
   memberships_.erase(id);
   context_.request_pass();
@@ -284,7 +286,7 @@ void GroupSet::update_history(Membership& group) {
 
 std::optional<CensusPart> GroupSet::count_self(GroupId group, Instant time) const {
   const Membership* membership = find_group(group);
-  if ((membership == nullptr || membership->is_detour) && !history_.has_left_since(group, time))
+  if ((membership == nullptr || !membership->is_in_part_at(time)) && !history_.has_left_since(group, time))
     return std::nullopt;
   CensusPart part{.former_count = history_.was_holder_at(group, time) ? 1U : 0U,
                   .node_count = membership != nullptr && membership->is_holder ? 1U : 0U};

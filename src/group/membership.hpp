@@ -43,6 +43,7 @@ struct Membership {
   bool was_holder = false;
   /// The node attached because the previous daemon may have been a member.
   bool is_restored = false;
+  Instant attach_time{};
   /// The node is a member only in order to connect the parts of a split.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
@@ -52,6 +53,10 @@ struct Membership {
   ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
+  /// Returns whether the node belongs to a part of a split at `time`, rather than connecting two since then.
+  [[nodiscard]] bool is_in_part_at(Instant time) const {
+    return !is_detour && (was_holder || is_restored || attach_time <= time);
+  }
   [[nodiscard]] bool contains_locator(const Prefix& locator) const {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
            addresses.end();

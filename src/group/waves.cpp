@@ -154,7 +154,7 @@ void Waves::forward_census(Wave& wave) {
   const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   auto part = groups_.count_self(request.group, context_.now - request.age);
-  if (!part && groups_.find_group(request.group) == nullptr) return;
+
   if (part) {
     if (request.entry_node == 0) request.entry_node = context_.self;
     part->entry_nodes = {request.entry_node};
@@ -163,7 +163,8 @@ void Waves::forward_census(Wave& wave) {
     request.entry_node = 0;
   }
   // Any neighbor may be a former member.
-  forward_to_peers(wave, groups_.get_global_routes(), senders);
+  if (part || groups_.find_group(request.group) != nullptr)
+    forward_to_peers(wave, groups_.get_global_routes(), senders);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

@@ -110,6 +110,9 @@ void DetourBuilder::find_unplanned_detours() {
     // A division can stretch a new child of the group over the detour, and then that child is split too.
     const Binding* active = group.view.holder.find_binding(BindingState::kActive);
     if (active != nullptr && detours_.contains(active->parent)) add_detour(group);
+    // A detour also connects two parts of any parent that its group gets later.
+    Membership* parent = group.is_detour && active != nullptr ? groups_.find_group(active->parent) : nullptr;
+    if (parent != nullptr && !parent->is_in_part_at(group.attach_time)) add_detour(*parent);
     // The path of a grant can pass a failed part.
     if (!group.is_ready && !group.is_restored &&
         std::ranges::any_of(group.routes.get_peers(), [&, id = id](const auto& peer) {
