@@ -7,12 +7,11 @@ import time
 from collections import Counter
 from collections.abc import Sequence
 
+from acceptance.topology import Document
 from stable_connections import get_address, run_connections, run_shell, start_iperf_server
 from stable_mesh import (
-    Document,
-    Pair,
     add_newcomers,
-    generate_document,
+    generate_topology,
     get_locators,
     make_chain,
     read_log,
@@ -67,9 +66,9 @@ def run_group_migration(seed: int, endpoint_count: int = 20, newcomer_count: int
     return _run_joins(document, newcomers, "--group-sizes=4,3,5")
 
 
-def run_merge(seed: int, sizes: Pair = (680, 320)) -> Document:
+def run_merge(seed: int, sizes: tuple[int, int] = (680, 320)) -> Document:
     """Both ends of each connection are in the smaller island, so they move at once."""
-    document = generate_document(f"merge --island-sizes={sizes[0]},{sizes[1]}", seed)
+    document = generate_topology("merge", seed, island_sizes=f"{sizes[0]},{sizes[1]}")
     with start_mesh(document, "--lan-interface=lan") as mesh:
         operation = mesh.scenario.events[0].operation
         islands = sorted((list_connected_nodes(mesh, node) for node in operation.links[0]), key=len)

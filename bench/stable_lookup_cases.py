@@ -6,14 +6,16 @@ import time
 from collections.abc import Iterable, Sequence
 from contextlib import closing
 
-from stable_mesh import Document, Pair, add_newcomers, generate_document, get_locators, make_chain, start_mesh
+from acceptance.topology import Document
+from stable_mesh import add_newcomers, generate_topology, get_locators, make_chain, start_mesh
 from vento_lab import Mesh, Operation
+from vento_lab.scenario import NodePair
 from vento_lab.stable_probe import StableProber
 
 
-def _measure_delays(mesh: Mesh, prober: StableProber, pairs: Sequence[Pair]) -> dict[Pair, float]:
+def _measure_delays(mesh: Mesh, prober: StableProber, pairs: Sequence[NodePair]) -> dict[NodePair, float]:
     """Sends one packet per pair, 100 per second. Returns the delays of those that arrived."""
-    delays: dict[Pair, float] = {}
+    delays: dict[NodePair, float] = {}
 
     def collect_delays(targets: Iterable[int]) -> bool:
         for target in targets:
@@ -28,11 +30,11 @@ def _measure_delays(mesh: Mesh, prober: StableProber, pairs: Sequence[Pair]) -> 
     return delays
 
 
-def _draw_new_pairs(nodes: list[int], count: int, seed: int) -> list[Pair]:
+def _draw_new_pairs(nodes: list[int], count: int, seed: int) -> list[NodePair]:
     """Draws uniform sources and Zipf-distributed targets. No pair repeats, in either direction."""
     generator = random.Random(seed)
     targets, weights = generator.sample(nodes, len(nodes)), [1 / (rank + 1) for rank in range(len(nodes))]
-    pairs: dict[frozenset[int], Pair] = {}
+    pairs: dict[frozenset[int], NodePair] = {}
     while len(pairs) < min(count, len(nodes) * (len(nodes) - 1) // 2):
         pair = generator.choice(nodes), generator.choices(targets, weights)[0]
         if pair[0] != pair[1]:
@@ -42,7 +44,7 @@ def _draw_new_pairs(nodes: list[int], count: int, seed: int) -> list[Pair]:
 
 def run_first_packet(seed: int, node_count: int = 1000) -> Document:
     """Compares the delay of the first packet of a pair with the round trip of later packets."""
-    document = generate_document(f"cold-start --nodes={node_count}", seed)
+    document = generate_topology("cold-start", seed, nodes=node_count)
     for link in document["links"]:
         link["delay_ms"] = 5
     with start_mesh(document) as mesh, closing(StableProber(mesh, set(mesh.scenario.nodes))) as prober:
@@ -64,7 +66,7 @@ def run_first_packet(seed: int, node_count: int = 1000) -> Document:
 
 def run_server_move(seed: int, correspondent_count: int = 1000, group_size: int = 64) -> Document:
     """Newcomers join at a server until it moves, while every correspondent exchanges packets with it."""
-    document = generate_document(f"cold-start --nodes={correspondent_count}", seed)
+    document = generate_topology("cold-start", seed, nodes=correspondent_count)
     server = add_newcomers(document, 1, [correspondent_count - 1], seed)[0]
     document["nodes"][server]["up"] = True
     newcomers = list(add_newcomers(document, 5 * group_size, [server, correspondent_count - 1], seed))

@@ -3,17 +3,13 @@
 import json
 import random
 import re
-import subprocess
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
-from typing import Any
 
+from acceptance.topology import Document, generate_scenario
 from stable_connections import require
-from vento_lab import Daemon, Mesh, Ventod, get_program_path, parse_scenario
+from vento_lab import Daemon, Mesh, Ventod, parse_scenario
 from vento_lab.stable_probe import read_stable_address
-
-Document = dict[str, Any]
-Pair = tuple[int, int]
 
 
 def make_chain(node_count: int, steps: Sequence[int] = (1,), is_ring: bool = False) -> Document:
@@ -29,9 +25,8 @@ def make_chain(node_count: int, steps: Sequence[int] = (1,), is_ring: bool = Fal
     }
 
 
-def generate_document(arguments: str, seed: int) -> Document:
-    command = [str(get_program_path("vento-sim")), "generate", *arguments.split(), f"--seed={seed}"]
-    return {**json.loads(subprocess.check_output(command)), "flows": []}
+def generate_topology(kind: str, seed: int, **options: object) -> Document:
+    return generate_scenario(kind, seed, **options) | {"flows": []}
 
 
 @contextmanager
