@@ -5,6 +5,8 @@
              upstream  upstream
 """
 
+import signal
+
 import pytest
 from daemon_network import wait_until, wait_until_settled
 
@@ -81,3 +83,29 @@ def test_replies_reach_a_lan_host_before_and_after_a_failover(network, chain, ne
     wait_until(lambda: identify_upstream(lan_host) == "near")
     near_upstream.add_firewall_rule("input", "drop")
     wait_until(lambda: identify_upstream(lan_host) == "far")
+
+
+def test_replies_reach_the_stable_address_and_the_locator(chain, near_upstream):
+    client = chain[0]
+    for source in (client.get_report("status")["stable_address"], client.get_locator()):
+        assert f"from {SERVER}" in client.run_command(f"ping -n -c 1 -I {source} {SERVER}").stdout
+
+
+def test_node_keeps_its_own_uplink(network, chain, near_upstream):
+    client = chain[0]
+    own_upstream = add_upstream(network, client)
+    assert len(client.query_ip("route show default")) == 2
+    assert client.query_ip(f"route get {SERVER}")[0]["dev"] == f"wan-{own_upstream.name}"
+
+
+def test_failover_after_a_gateway_loses_power(network, chain, near_upstream):
+    client, near, far = chain
+    for host, peer in ((client, far), (far, client)):
+        cost_setting = f'\ninterface-cost = "mesh-{peer.name}=500"'
+        assert host.reload_daemon(host.config_path.read_text() + cost_setting) is None
+    network.add_link(client, far)
+    wait_until(lambda: len(client.get_report("neighbors")) == 2)
+    wait_until(lambda: identify_upstream(client) == "near" and client.get_report("neighbors")[0]["is_busy"])
+    near.add_firewall_rule("prerouting", "drop")
+    near.stop_daemon(signal.SIGKILL)
+    wait_until(lambda: identify_upstream(client) == "far")
