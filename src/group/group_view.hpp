@@ -4,6 +4,7 @@
 // Its prefixes are those of each binding's parent, extended by the binding's position.
 #pragma once
 
+#include "group/move_reason.hpp"
 #include "protocol/context.hpp"
 #include "wire/codec.hpp"
 
@@ -32,6 +33,8 @@ struct Binding {
   BindingState state = BindingState::kActive;
   /// A root binding above which a parent group was founded. It is never renewed.
   bool is_sealed = false;
+  /// Only for the logs of the members that the binding renumbers. Version 0.1.0 does not send it.
+  MoveReason reason = MoveReason::kJoin;
   /// End of the lease on the local clock; on the wire, on the receiver's clock. Not replicated or compared.
   Instant deadline{};
 
@@ -41,7 +44,7 @@ struct Binding {
   }
   bool operator==(const Binding& other) const { return has_same_slot(other) && state == other.state; }
   [[nodiscard]] bool is_valid() const { return state <= BindingState::kDropped; }
-  VENTO_FIELDS(parent, network_id, position, grant, state, is_sealed, deadline)
+  VENTO_FIELDS(parent, network_id, position, grant, state, is_sealed, deadline, reason)
 };
 
 struct HolderState {

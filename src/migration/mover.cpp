@@ -212,10 +212,12 @@ void Mover::accept_grant(const SlotReply& reply) {
   const bool is_late_join = was_refused() || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
                             (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
+  const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
   holder_.state.add_binding({.parent = request_.group,
                              .position = reply.position,
                              .grant = reply.grant,
                              .state = is_immediate ? BindingState::kActive : BindingState::kAnnounced,
+                             .reason = is_split_repair ? MoveReason::kSplit : order_.reason,
                              .deadline = reply.send_time + reply.lease_duration});
   refusal_time_.reset();
   request_timeout_ = kRequestTimeout;
@@ -229,7 +231,8 @@ void Mover::found_network() {
   order_ = {MoveReason::kSplit};
   holder_.state.add_binding({.network_id = context_.random.draw_id(),
                              .grant = context_.random.draw_id(),
-                             .state = BindingState::kAnnounced});
+                             .state = BindingState::kAnnounced,
+                             .reason = order_.reason});
   enter_state(State::kAttach);
 }
 
@@ -384,10 +387,11 @@ void Mover::enter_state(State state) {
   if (state == State::kSwitch) drain_end_ = kNever;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
-  context_.log_event("move_step",
-                     fmt::format("{}: level {} holder {:016x} to group {:016x} ({})", get_step_name(),
-                                 holder_.level, holder_.id, order_.destination, get_reason_name()),
-                     holder_.level);
+  context_.log_event(
+      "move_step",
+      fmt::format("{}: level {} holder {:016x} to group {:016x} ({})", get_step_name(), holder_.level,
+                  holder_.id, order_.destination, get_reason_name(order_.reason)),
+      holder_.level);
 }
 
 bool Mover::was_refused_within(Duration interval) const {
@@ -397,12 +401,6 @@ bool Mover::was_refused_within(Duration interval) const {
 std::string_view Mover::get_step_name() const {
   constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "confirm", "drain"};
   return kNames.at(static_cast<std::size_t>(state_));
-}
-
-std::string_view Mover::get_reason_name() const {
-  constexpr std::array kNames{"join",  "migration path", "division", "coalescing",
-                              "merge", "new top level",  "split",    "eviction"};
-  return kNames.at(static_cast<std::size_t>(order_.reason));
 }
 
 }  // namespace vento

@@ -65,7 +65,7 @@ class Mover {
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] GroupId get_destination() const { return order_.destination; }
   [[nodiscard]] std::string_view get_step_name() const;
-  [[nodiscard]] std::string_view get_reason_name() const;
+  [[nodiscard]] MoveReason get_reason() const { return order_.reason; }
   /// Returns whether the last request ended with an exhausted address space, less than `interval` ago.
   [[nodiscard]] bool was_refused_within(Duration interval) const;
   [[nodiscard]] bool was_ordered_within(Duration interval) const {

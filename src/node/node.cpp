@@ -127,6 +127,9 @@ class Node::Components final : public LinkListener {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);
     }
+    if (!locators.empty() && !current.empty() && locators.front().address != current.front().address)
+      context.log_event("renumbered",
+                        describe_renumbering(locators.front(), current.front(), holder.state, groups));
     if (current != locators) output.locators = locators = std::move(current);
   }
 

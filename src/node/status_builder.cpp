@@ -49,7 +49,7 @@ void describe_move(const Mover& mover, HolderId holder, int level, const HolderS
                    std::vector<MigrationStatus>& migrations) {
   if (mover.get_state() == Mover::State::kIdle && state.bindings.size() <= 1) return;
   migrations.push_back({level, holder, mover.get_destination(), std::string(mover.get_step_name()),
-                        std::string(mover.get_reason_name())});
+                        std::string(get_reason_name(mover.get_reason()))});
 }
 
 void describe_committees(const CommitteeSet& committees, const GroupSet& groups, NodeStatus& status) {
@@ -78,6 +78,23 @@ std::string describe_join_delay(const Mover& mover, const GroupSet& groups) {
   }
   return groups.get_summaries().empty() ? "listening for neighbors"
                                         : "waiting for a neighbor with a working group";
+}
+
+std::string describe_renumbering(const Locator& previous, const Locator& current,
+                                 const HolderState& own_state, const GroupSet& groups) {
+  const auto get_position = [](const Locator& locator, int level) {
+    return Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{}).get_position(level);
+  };
+  int level = 0;
+  while (level < kTopLevel && previous.group_ids[level] == current.group_ids[level] &&
+         get_position(previous, level) == get_position(current, level))
+    ++level;
+  const Membership* group = level > 0 ? groups.find_group(current.group_ids[level - 1]) : nullptr;
+  const auto& bindings = (group != nullptr ? group->view.holder : own_state).bindings;
+  return fmt::format("{} to {}: {} moved ({})", format_address(previous.address),
+                     format_address(current.address),
+                     group != nullptr ? fmt::format("level {} group {:016x}", level, group->id) : "this node",
+                     bindings.empty() ? "unknown" : get_reason_name(bindings.front().reason));
 }
 
 }  // namespace vento

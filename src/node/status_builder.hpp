@@ -26,5 +26,8 @@ void describe_move(const Mover& mover, HolderId holder, int level, const HolderS
 /// Fills NodeStatus::committees and appends the moves of the coordinated groups.
 void describe_committees(const CommitteeSet& committees, const GroupSet& groups, NodeStatus& status);
 std::string describe_join_delay(const Mover& mover, const GroupSet& groups);
+/// Names the holder whose move changed the preferred locator from `previous` to `current`, and its reason.
+std::string describe_renumbering(const Locator& previous, const Locator& current,
+                                 const HolderState& own_state, const GroupSet& groups);
 
 }  // namespace vento

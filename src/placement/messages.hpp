@@ -90,17 +90,6 @@ struct SlotReply {
                is_group_moving)
 };
 
-enum class MoveReason : std::uint8_t {
-  kJoin,
-  kMigrationPath,
-  kDivision,
-  kCoalescing,
-  kMerge,  ///< Also the repair of a split, where the holder's network has rank zero.
-  kRedirect,
-  kSplit,
-  kEviction,  ///< Out of the smaller part of a group that a detour holds together.
-};
-
 /// Asks a holder to move to `destination`.
 struct MoveOrder {
   static constexpr MessageType kType = MessageType::kMoveOrder;

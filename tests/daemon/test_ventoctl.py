@@ -88,16 +88,30 @@ def test_trace(chain):
     assert (result.returncode, result.stdout.split()[-1]) == (1, "unreachable")
 
 
+def start_watcher(host):
+    command = ["timeout", "30", VENTOCTL, "--socket", host.socket_path, "watch", "--json"]
+    return host.start_process(command, stdout=subprocess.PIPE)
+
+
 def test_watch(pair):
-    watcher = pair[0].start_process(
-        ["timeout", "30", VENTOCTL, "--socket", pair[0].socket_path, "watch", "--json"],
-        stdout=subprocess.PIPE,
-    )
+    watcher = start_watcher(pair[0])
     assert json.loads(watcher.stdout.readline()) in pair[0].read_log()
     pair[1].run_command("ip link set mesh-0 down")
     assert any(json.loads(line).get("detail") == "mesh-1 no_carrier" for line in watcher.stdout)
     pair[0].stop_daemon()
     assert watcher.wait() == 1
+
+
+@pytest.mark.parametrize("island_size, mover", [(1, "this node"), (3, r"level 1 group \w+")])
+def test_watch_gives_every_node_the_reason_for_its_renumbering(network, island_size, mover):
+    larger, smaller = (network.start_chain(size, "--group-sizes=8,4,4") for size in (7, island_size))
+    old_locators = [host.get_locator() for host in smaller]
+    network.add_link(larger[0], smaller[0])
+    wait_until_settled([larger[0], *smaller])
+    for host, old_locator in zip(smaller, old_locators):
+        details = (json.loads(line).get("detail", "") for line in start_watcher(host).stdout)
+        expected = rf"{old_locator} to {host.get_locator()}: {mover} moved \(merge\)"
+        assert any(re.fullmatch(expected, detail) for detail in details)
 
 
 def test_stuck_clients_stall_neither_routing_nor_other_clients(network):
