@@ -52,6 +52,16 @@ TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
   EXPECT_TRUE(removed_routes.empty());
 }
 
+TEST(KernelTable, IgnoresAGatewayToLocatorOrStableSpace) {
+  Forwarder node;
+  const Ipv6Prefix external_prefix{{0x20, 0x01}, 16};
+  for (const Ipv6Prefix& prefix : {external_prefix, kLocatorSpace, kStableSpace, Prefix{7}.to_ipv6()})
+    node.groups.get_global_routes().apply_update(node.neighbor, {.routes = {make_gateway_route(prefix)}});
+  node.apply_changes();
+  EXPECT_EQ(node.kernel_routes.size(), 1U);
+  EXPECT_TRUE(node.kernel_routes.contains(external_prefix));
+}
+
 TEST(KernelTable, IncrementalChangesAddUpToTheFullTable) {
   Forwarder node;
   Random random(1);
