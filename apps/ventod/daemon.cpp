@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 #include <sodium.h>
 #include <sys/signalfd.h>
-#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -82,11 +81,7 @@ void Daemon::apply_config(Instant now, Config config) {
   if (config.mesh_keys != config_.mesh_keys) node_.get_link_layer().set_mesh_keys(config.mesh_keys);
   config_ = std::move(config);
   logger_.set_format(config_.log_format);
-  struct stat status {};
-  if (stat(config_.key_file.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0) {
-    logger_.log_warning(
-        fmt::format("key-file: all users can access {}; set its mode to 600", config_.key_file));
-  }
+  for (const std::string& warning : list_config_warnings(config_)) logger_.log_warning(warning);
 }
 
 void Daemon::reload_config(Instant now) {

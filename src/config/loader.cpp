@@ -1,6 +1,8 @@
 #include "config/loader.hpp"
 
 #include <fmt/format.h>
+#include <fnmatch.h>
+#include <sys/stat.h>
 #include <toml++/toml.h>
 
 #include <algorithm>
@@ -116,6 +118,20 @@ Config load_config(const CommandLine& command_line) {
   if (!config.is_open)
     config.mesh_keys = parse_mesh_keys(read_input_file("key-file", config.key_file), config.key_file);
   return config;
+}
+
+std::vector<std::string> list_config_warnings(const Config& config) {
+  std::vector<std::string> warnings;
+  struct stat status {};
+  if (stat(config.key_file.c_str(), &status) == 0 && (status.st_mode & S_IRWXO) != 0)
+    warnings.push_back(
+        fmt::format("key-file: all users can access {}; set its mode to 600", config.key_file));
+  for (const std::string& glob : config.interface_globs) {
+    if (config.lan_interface.empty() || fnmatch(glob.c_str(), config.lan_interface.c_str(), 0) != 0) continue;
+    warnings.push_back(fmt::format("lan-interface: {} must not be a mesh interface, but matches '{}'",
+                                   config.lan_interface, glob));
+  }
+  return warnings;
 }
 
 void check_reloadable(const Config& current, const Config& next) {

@@ -7,6 +7,8 @@ namespace vento {
 
 /// Throws ConfigError.
 Config load_config(const CommandLine& command_line);
+/// Describes the settings that are valid but probably mistakes.
+std::vector<std::string> list_config_warnings(const Config& config);
 /// Throws ConfigError if `next` changes a setting that needs a restart.
 void check_reloadable(const Config& current, const Config& next);
 

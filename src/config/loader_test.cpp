@@ -92,6 +92,17 @@ TEST_F(ConfigTest, ErrorsNameTheField) {
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "--unknown", get_error("", {"--unknown"}));
 }
 
+TEST_F(ConfigTest, WarnsOfAPublicKeyFileAndOfALanOnAMeshInterface) {
+  const std::string key_path = directory.write_file("mesh.key", generate_mesh_key());
+  Config config = load_input("lan-interface = 'eth0'", {"--key-file", key_path.c_str(), "wlan*"});
+  std::filesystem::permissions(key_path, std::filesystem::perms{0640});
+  EXPECT_TRUE(list_config_warnings(config).empty());
+  std::filesystem::permissions(key_path, std::filesystem::perms{0644});
+  config.interface_globs.emplace_back("eth*");
+  EXPECT_TRUE(list_config_warnings(config).at(0).starts_with("key-file: all users"));
+  EXPECT_TRUE(list_config_warnings(config).at(1).starts_with("lan-interface: eth0"));
+}
+
 TEST(MeshKey, IgnoresCommentsAndWhiteSpace) {
   const std::string first = generate_mesh_key();
   const std::string second = generate_mesh_key();
