@@ -13,7 +13,7 @@ function(vento_add_module name)
     set_target_properties(${name}_test PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/tests)
     # Test files reuse the names of their fixtures.
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD OFF)
-    target_link_libraries(${name}_test PRIVATE vento_${name} GTest::gtest_main)
+    target_link_libraries(${name}_test PRIVATE vento_${name} GTest::gmock_main)
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 
