@@ -254,6 +254,7 @@ class Checker::Components {
     unapplied_link_attributes_.insert(entry.unapplied_link_attributes.begin(),
                                       entry.unapplied_link_attributes.end());
     if (entry.daemon == "yggdrasil") convergence_.use_probes_only();
+    if (entry.daemon == "babeld") convergence_.allow_nonatomic_replacement();
   }
 
   void apply_entry(const TimeZeroEntry& /*entry*/) {

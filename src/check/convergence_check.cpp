@@ -10,6 +10,8 @@ namespace {
 constexpr Duration kExhaustionInterval = 10s;
 /// Without kernel routes, progress needs this many answered probes in a row, or one for each running node.
 constexpr std::size_t kSettledAnswerCount = 200;
+/// One cycle could lack a failing pair, because probes that are still in flight at the end are not recorded.
+constexpr std::size_t kMinAnsweredCycleCount = 2;
 
 Report format_interval(Duration start, std::optional<Duration> end) {
   return end ? Report(to_seconds(std::max(*end, start) - start)) : Report();
@@ -25,6 +27,11 @@ void ConditionTracker::update_condition(bool holds, const RunClock& clock) {
   } else if (clock.now - end_ > clock.tolerance || end_ <= clock.last_change) {
     start_ = clock.now;
   }
+}
+
+std::optional<Duration> ConditionTracker::get_provisional_start(const RunClock& clock) const {
+  const bool is_brief = end_ > clock.last_change && clock.now - end_ <= clock.tolerance;
+  return holds_ || is_brief ? std::optional(start_) : std::nullopt;
 }
 
 ConvergenceCheck::ConvergenceCheck(const CheckContext& context, Reachability& reachability)
@@ -74,22 +81,27 @@ void ConvergenceCheck::update_first_reachable_time(Duration time) {
   if (first_reachable_time_ < context_.clock.last_change) first_reachable_time_ = time;
 }
 
+std::optional<Duration> ConvergenceCheck::get_reported_start(const ConditionTracker& tracker) const {
+  if (uses_probes_only_ && answered_cycle_count_ < kMinAnsweredCycleCount) return std::nullopt;
+  return allows_nonatomic_replacement_ ? tracker.get_provisional_start(context_.clock) : tracker.get_start();
+}
+
 void ConvergenceCheck::update_answer_sequence(const ProbeEntry& probe) {
   if (!probe.answered || first_answer_time_ < context_.clock.last_change) consecutive_answer_count_ = 0;
-  if (!probe.answered || !uses_probes_only_) return;
+  if (consecutive_answer_count_ == 0) answered_cycle_count_ = 0;
+  if (!probe.answered) return;
   if (++consecutive_answer_count_ == 1) {
     first_answer_ = probe;
     first_answer_time_ = context_.clock.now;
   } else if (probe.source == first_answer_.source && probe.target == first_answer_.target) {
-    // The runner cycles through its sample, so every pair has answered.
-    update_first_reachable_time(first_answer_time_);
+    if (++answered_cycle_count_ == kMinAnsweredCycleCount) update_first_reachable_time(first_answer_time_);
   }
 }
 
 void ConvergenceCheck::add_probe(const ProbeEntry& probe) {
   const auto& [mesh, clock, verdicts] = context_;
   if (!mesh.are_connected(probe.source, probe.target)) return;
-  update_answer_sequence(probe);
+  if (uses_probes_only_) update_answer_sequence(probe);
   if (probe.answered) {
     verdicts.route_convergence.add_checks();
   } else if (clock.get_stable_duration() > kConvergenceLimit) {
@@ -204,6 +216,7 @@ Progress ConvergenceCheck::get_progress() {
   if (uses_probes_only_) {
     progress.reachable = consecutive_answer_count_ >= std::min(kSettledAnswerCount, running_count_);
   }
+  if (allows_nonatomic_replacement_ && get_reported_start(reachable_)) progress.reachable = true;
   const bool is_join_waiting =
       progress.unaddressed_count > 0 && context_.clock.now - last_locator_change_ < kExhaustionInterval;
   progress.settled = progress.reachable && has_one_network_per_component() && !is_join_waiting;
@@ -265,9 +278,9 @@ void ConvergenceCheck::finish_run(Report& report) {
   report["cold_start_s"] = format_interval(0s, cold_start_);
   const Duration first_delay = first_reachable_time_ - context_.clock.last_change;
   report["first_reachable_s"] = first_delay < 0s ? Report() : Report(to_seconds(first_delay));
-  report["reachable_s"] = format_interval(context_.clock.last_change, reachable_.get_start());
-  report["settled_s"] = format_interval(context_.clock.last_change, settled_.get_start());
-  report["unsettled_reason"] = settled_.get_start() ? Report() : Report(describe_unsettled_state());
+  report["reachable_s"] = format_interval(context_.clock.last_change, get_reported_start(reachable_));
+  report["settled_s"] = format_interval(context_.clock.last_change, get_reported_start(settled_));
+  report["unsettled_reason"] = get_reported_start(settled_) ? Report() : Report(describe_unsettled_state());
   report["sampled_probe_failure_count"] = probe_failure_count_;
   check_end_conditions();
   check_remaining_locators();

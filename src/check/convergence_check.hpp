@@ -18,6 +18,8 @@ class ConditionTracker {
   [[nodiscard]] std::optional<Duration> get_start() const {
     return holds_ ? std::optional(start_) : std::nullopt;
   }
+  /// As get_start, but assumes that a current interruption within the timestamp uncertainty is about to end.
+  [[nodiscard]] std::optional<Duration> get_provisional_start(const RunClock& clock) const;
   /// Returns when the condition last stopped holding.
   [[nodiscard]] Duration get_end() const { return end_; }
 
@@ -34,13 +36,16 @@ class ConvergenceCheck {
   /// For a daemon without kernel routes.
   void use_probes_only() { uses_probes_only_ = true; }
   [[nodiscard]] bool uses_probes_only() const { return uses_probes_only_; }
+  /// For a daemon that deletes a route before it adds the replacement. A query or the end of the run can fall
+  /// between the two.
+  void allow_nonatomic_replacement() { allows_nonatomic_replacement_ = true; }
   /// Must follow a change to the state, component or locators of `node`.
   void update_node(NodeIndex node);
   void add_probe(const ProbeEntry& probe);
   /// Evaluates the state after all entries of one instant.
   void finish_step();
   void check_deadlines();
-  void record_cold_start() { cold_start_ = settled_.get_start(); }
+  void record_cold_start() { cold_start_ = get_reported_start(settled_); }
 
   /// Fills every field except `identity_count` and `violation_count`.
   Progress get_progress();
@@ -71,6 +76,7 @@ class ConvergenceCheck {
     std::vector<DirectedLink> hops;
   };
 
+  [[nodiscard]] std::optional<Duration> get_reported_start(const ConditionTracker& tracker) const;
   void update_answer_sequence(const ProbeEntry& probe);
   /// Records that all pairs were reachable at `time`.
   void update_first_reachable_time(Duration time);
@@ -103,10 +109,13 @@ class ConvergenceCheck {
   std::size_t probe_failure_count_ = 0;
   Duration last_inspected_change_{};
   bool uses_probes_only_ = false;
+  bool allows_nonatomic_replacement_ = false;
   std::size_t consecutive_answer_count_ = 0;
   /// The first of those answered probes.
   ProbeEntry first_answer_;
   Duration first_answer_time_{};
+  /// How often its pair has answered again. The runner cycles through its sample of pairs.
+  std::size_t answered_cycle_count_ = 0;
   /// Before the last change if all pairs have not been reachable since.
   Duration first_reachable_time_ = kDistantPast;
 

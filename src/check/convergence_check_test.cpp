@@ -130,6 +130,20 @@ TEST_F(ConvergenceTest, FirstReachableTimeWithoutRoutesNeedsAnAnswerFromEveryPai
   EXPECT_EQ(report["reachable_s"], 15);
 }
 
+TEST_F(ConvergenceTest, RunThatEndsDuringARouteReplacementOfBabeldIsReachable) {
+  add_entry(3s, RunEntry{.daemon = "babeld", .uncertainty = 5ms});
+  set_route(10s, 0, get_initial_locator(5), 0);
+  finish_run(10005ms);
+  EXPECT_EQ(report["reachable_s"], 2);
+}
+
+TEST_F(ConvergenceTest, RouteOfBabeldThatIsAbsentBeyondTheUncertaintyIsUnreachable) {
+  add_entry(3s, RunEntry{.daemon = "babeld", .uncertainty = 5ms});
+  set_route(10s, 0, get_initial_locator(5), 0);
+  finish_run(10011ms);
+  EXPECT_TRUE(report["reachable_s"].is_null());
+}
+
 TEST_F(ConvergenceTest, SecondNetworkIsReachableButNotSettled) {
   move_node(5s, 5, make_locator(0, 0, 2), 0xc);
   finish_run(121s);
