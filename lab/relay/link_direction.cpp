@@ -9,7 +9,9 @@ Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std
   if (attributes_.rate_kbit > 0 && frame.kind != FrameKind::kProbe) {
     const double bytes_per_s = attributes_.rate_kbit * 1000 / 8;
     const double end_s = std::max(now_s, busy_until_s_) + static_cast<double>(frame.size) / bytes_per_s;
-    if ((end_s - now_s) * bytes_per_s > kQueueByteCount) return {};
+    const double max_byte_count =
+        frame.kind == FrameKind::kControl ? attributes_.control_queue_byte_count : kQueueByteCount;
+    if ((end_s - now_s) * bytes_per_s > max_byte_count) return {};
     busy_until_s_ = end_s;
     delivery.delay_s += busy_until_s_ - now_s;
     if (frame.kind == FrameKind::kControl) control_byte_count_ += frame.size;

@@ -20,6 +20,8 @@ struct LinkAttributes {
   double multicast_loss_percent = 0;
   double reorder_percent = 0;
   double duplicate_percent = 0;
+  /// Control frames enter the queue until it holds this many bytes.
+  double control_queue_byte_count = kQueueByteCount;
 };
 
 struct Delivery {

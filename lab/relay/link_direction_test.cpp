@@ -38,6 +38,14 @@ TEST_F(LinkDirectionTest, FullQueueDropsFlowsButNotProbes) {
   EXPECT_EQ(count_deliveries(attributes, {FrameKind::kProbe, false, 100}), kFrameCount);
 }
 
+TEST_F(LinkDirectionTest, LargerControlQueueAdmitsOnlyControlFrames) {
+  const LinkAttributes attributes{.rate_kbit = 800, .control_queue_byte_count = 50000};
+  EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kControl, false, 100}), 500, 1);
+  EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kFlow, false, 100}), kQueueByteCount / 100, 1);
+  EXPECT_NEAR(count_deliveries({.rate_kbit = 800}, {FrameKind::kControl, false, 100}), kQueueByteCount / 100,
+              1);
+}
+
 TEST_F(LinkDirectionTest, ConfiguredLossSparesFlowsAndProbes) {
   const LinkAttributes attributes{.loss_percent = 30};
   EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kControl}), 7000, 200);

@@ -16,7 +16,8 @@
 namespace vento::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkAttributes, rate_kbit, delay_ms, loss_percent,
-                                                multicast_loss_percent, reorder_percent, duplicate_percent)
+                                                multicast_loss_percent, reorder_percent, duplicate_percent,
+                                                control_queue_byte_count)
 
 namespace {
 

@@ -17,7 +17,7 @@ from .display import print_message
 from .errors import LabError
 from .nodes import DAEMON_NICE_INCREMENT
 from .runner import RunOptions, run_scenario
-from .scenario import load_scenario
+from .scenario import Scenario, load_scenario
 from .shard import Shard, resolve_hosts
 from .verdict import check_records
 
@@ -144,13 +144,18 @@ def _create_parser() -> argparse.ArgumentParser:
         default=None,
         help="after the last event, kill the smallest network's top coordinator as it starts to move",
     )
+    run_parser.add_argument(
+        "--end-when-settled",
+        type=_parse_seconds,
+        metavar="SECONDS",
+        help="end early, once the mesh has been settled for this long after the last event",
+    )
     _add_shard_options(run_parser)
 
     demo_parser = commands.add_parser("demo", help="merge two small islands under traffic")
     _add_mesh_options(demo_parser)
     demo_parser.set_defaults(
-        daemon="vento",
-        hello_seconds=None,
+        end_when_settled=None,
         kill_coordinator=None,
         group_sizes=DEMO_GROUP_SIZES,
         idle_seconds=3,
@@ -180,7 +185,7 @@ def _require_options(arguments: argparse.Namespace, *options: str) -> None:
         raise LabError(f"the following options are required: {', '.join(missing_options)}")
 
 
-def _create_daemon(arguments: argparse.Namespace, shard: Shard | None) -> Daemon:
+def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Shard | None) -> Daemon:
     if arguments.daemon != "babeld":
         _reject_options(arguments, "only for --daemon babeld", "--hello-seconds")
     if arguments.daemon != "vento":
@@ -192,7 +197,11 @@ def _create_daemon(arguments: argparse.Namespace, shard: Shard | None) -> Daemon
             "--ventod",
             "--kill-coordinator",
         )
-        return Babeld(arguments.hello_seconds) if arguments.daemon == "babeld" else Yggdrasil()
+        return Babeld(scenario, arguments.hello_seconds) if arguments.daemon == "babeld" else Yggdrasil()
+    return _create_ventod(arguments, shard)
+
+
+def _create_ventod(arguments: argparse.Namespace, shard: Shard | None) -> Ventod:
     options = _get_given_options(arguments, "--group-sizes", "--lease-seconds")
     key = shard.derive_mesh_key() if shard else None
     daemon = Ventod([f"{option}={value}" for option, value in options.items()], arguments.ventod, key)
@@ -207,6 +216,7 @@ def _create_shard(arguments: argparse.Namespace) -> Shard | None:
         _require_options(arguments, "--report")
         return None
     _reject_options(arguments, "a shard only records; use 'vento-lab check' afterwards", "--report", "--html")
+    _reject_options(arguments, "a shard cannot tell whether the mesh has settled", "--end-when-settled")
     _require_options(arguments, "--host-index", "--start-time", "--record-dir")
     names = arguments.hosts.split(",")
     if not 0 <= arguments.host_index < len(names):
@@ -235,15 +245,17 @@ def _run_command(arguments: argparse.Namespace) -> int:
         idle_duration_s=arguments.idle_seconds,
         is_quiet=arguments.quiet,
         kills_coordinator=bool(arguments.kill_coordinator),
+        end_hold_s=arguments.end_when_settled,
     )
-    daemon = _create_daemon(arguments, options.shard)
     # With this privilege the daemons keep the caller's priority, and do not yield to unrelated processes.
     with contextlib.suppress(PermissionError):
         os.nice(-DAEMON_NICE_INCREMENT)
     if arguments.command == "demo":
-        return run_demo(daemon, options)
+        return run_demo(_create_ventod(arguments, None), options)
+    scenario = load_scenario(arguments.scenario)
+    daemon = _create_daemon(arguments, scenario, options.shard)
     daemon.mover_probe_rate = arguments.mover_probe_rate
-    return run_scenario(load_scenario(arguments.scenario), daemon, options)
+    return run_scenario(scenario, daemon, options)
 
 
 def main() -> int:

@@ -5,15 +5,16 @@ import json
 import secrets
 import subprocess
 from abc import ABC, abstractmethod
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from ipaddress import IPv6Address, IPv6Network
 from pathlib import Path
 
 from .errors import LabError
-from .network import INTERFACE_PREFIX
+from .network import INTERFACE_PREFIX, get_interface_name
 from .programs import find_system_program, get_program_path
 from .sandbox import Command
+from .scenario import Link, Scenario
 
 
 @dataclass(frozen=True)
@@ -42,6 +43,8 @@ class Daemon(ABC):
     mover_probe_rate = 2000
     # For how long the checker must report a settled mesh before the lab accepts that.
     settle_hold_s = 1.0
+    # Settings of the relay, in addition to the attributes of each link.
+    relay_attributes: Mapping[str, float] = {}
 
     @abstractmethod
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -82,19 +85,41 @@ class Ventod(Daemon):
         ]
 
 
-class Babeld(Daemon):
-    name = "babeld"
+def _get_babel_interface_type(link: Link) -> str:
+    """A wired link is down when two of three hellos are lost; a wireless link only gets a higher cost."""
+    return "wireless" if link.attributes.keys() & {"loss_percent", "multicast_loss_percent"} else "wired"
 
-    def __init__(self, hello_interval_s: float | None = None) -> None:
+
+class Babeld(Daemon):
+    """journal/peer-comparison.md gives the effect of each setting."""
+
+    name = "babeld"
+    # babeld sends its whole table as one burst in a fixed order, so a shorter queue drops the same routes
+    # every time. This stands for a traffic shaper on the router that gives precedence to Babel.
+    relay_attributes = {"control_queue_byte_count": 256 * 1024}
+
+    def __init__(self, scenario: Scenario, hello_interval_s: float | None = None) -> None:
+        self._interface_types = {
+            get_interface_name(link): _get_babel_interface_type(link) for link in scenario.links
+        }
         self._program = find_system_program("babeld", "babeld")
         self._timers = [] if hello_interval_s is None else [f"-h{hello_interval_s}", f"-H{hello_interval_s}"]
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
         config_path = files.directory / "babeld.conf"
-        # babeld refuses to start without an interface.
-        statements = [f"interface {name}" for name in interfaces or ["lo"]]
+        # Every link is point-to-point, so split horizon is safe.
+        statements = [
+            "skip-kernel-setup true",
+            "random-id true",
+            "link-detect true",
+            "default split-horizon true",
+        ]
+        statements += [f"interface {name} type {self._interface_types[name]}" for name in interfaces]
+        if not interfaces:
+            # babeld refuses to start without an interface.
+            statements.append("interface lo")
         statements += [f"redistribute local ip {self.address_space} allow", "redistribute local deny"]
-        config_path.write_text("\n".join(["skip-kernel-setup true", "random-id true", *statements, ""]))
+        config_path.write_text("\n".join([*statements, ""]))
         return [
             self._program,
             "-I",

@@ -60,7 +60,7 @@ class Mesh:
             host_index = shard.host_index if shard else 0
             self.record.write_line("host", t=0, index=host_index, nodes=self.network.nodes)
             raise_descriptor_limit(len(self.network.nodes))
-            self.network.create_topology(relayed_links)
+            self.network.create_topology(relayed_links, self.daemon.relay_attributes)
             self._logs = stack.enter_context(closing(LogCollector(self.record)))
             self.nodes = NodeSet(scenario, self.daemon, self._sandbox, self.network, self._logs)
             self.observer = stack.enter_context(
@@ -154,8 +154,8 @@ class Mesh:
             time.sleep(max(0, min(_POLL_INTERVAL_S, deadline_s - self.record.get_time())))
         return True
 
-    def wait_until_settled(self, timeout_s: float = 60) -> bool:
-        """Returns whether the mesh settled, and stayed so for the daemon's `settle_hold_s`."""
+    def wait_until_settled(self, timeout_s: float = 60, hold_s: float = 0) -> bool:
+        """Returns whether the mesh settled, and stayed so for `hold_s` and the daemon's `settle_hold_s`."""
         unsettled_s = self.record.get_time()
 
         def has_settled() -> bool:
@@ -163,7 +163,7 @@ class Mesh:
             progress = self.get_progress()
             if not progress.settled:
                 unsettled_s = self.record.get_time()
-            return progress.t >= unsettled_s + self.daemon.settle_hold_s
+            return progress.t >= unsettled_s + max(hold_s, self.daemon.settle_hold_s)
 
         return self.wait_until(has_settled, timeout_s)
 

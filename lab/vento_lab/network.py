@@ -13,7 +13,7 @@ one host changes but has no attributes, tc filters join its ports in place of th
 import math
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -48,6 +48,10 @@ def get_interface_index(link: Link, node: int) -> int:
     return 100 + 4 * link.index + link.ends.index(node)
 
 
+def get_interface_name(link: Link) -> str:
+    return f"{INTERFACE_PREFIX}{link.index}"
+
+
 def _get_port_index(link: Link, node: int) -> int:
     return get_interface_index(link, node) + 2
 
@@ -79,7 +83,10 @@ class Network:
         # The indexes of the ports whose frames the kernel redirects.
         self._redirected_ports: set[int] = set()
 
-    def create_topology(self, relayed_links: Iterable[NodePair]) -> None:
+    def create_topology(
+        self, relayed_links: Iterable[NodePair], relay_attributes: Mapping[str, float]
+    ) -> None:
+        """`relay_attributes` are added to those of each link that passes through a relay."""
         for node in self.nodes:
             self.namespaces[node] = self.create_namespace(_NODE_SETTINGS)
         pairs = [*relayed_links, *(pair for event in self._scenario.events for pair in event.operation.links)]
@@ -107,7 +114,7 @@ class Network:
         relay_limit = math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_RELAY)
         relay_count = min(math.ceil(len(relayed) / _LINKS_PER_RELAY), relay_limit)
         for offset in range(relay_count):
-            self._create_relay(relayed[offset::relay_count])
+            self._create_relay(relayed[offset::relay_count], relay_attributes)
         run_concurrently(self._set_interfaces_up, self.nodes)
         deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
         for node in self.nodes:
@@ -117,7 +124,7 @@ class Network:
         return [node for node in pair if node not in self.remote_hosts]
 
     def get_interface_names(self, node: int) -> list[str]:
-        return [f"{INTERFACE_PREFIX}{link.index}" for link in self._node_links[node]]
+        return [get_interface_name(link) for link in self._node_links[node]]
 
     def apply_link_operation(self, operation: Operation) -> None:
         carrier_commands: dict[Namespace, list[str]] = {}
@@ -193,7 +200,7 @@ class Network:
             raise LabError(f"{program.name} exited with status {result.returncode}: {result.stderr.strip()}")
 
     def _describe_interface(self, link: Link, node: int) -> str:
-        name = f"{INTERFACE_PREFIX}{link.index}"
+        name = get_interface_name(link)
         return _describe_device(name, get_interface_index(link, node), self.namespaces[node])
 
     def _get_port_command(self, link: Link, node: int, namespace: Namespace) -> str:
@@ -234,7 +241,7 @@ class Network:
                 commands += self._update_redirect(link, sender, is_enabled=True)
         self._run_tc(namespace, commands)
 
-    def _create_relay(self, links: list[Link]) -> None:
+    def _create_relay(self, links: list[Link], attributes: Mapping[str, float]) -> None:
         namespace = self._create_ports(links)
         addresses = self._shard.host_addresses if self._shard else []
         host_indexes = {address: index for index, address in enumerate(addresses)}
@@ -244,7 +251,7 @@ class Network:
                 "peer_index": _get_port_index(link, receiver),
                 "node": sender,
                 "link": link.index,
-                "attributes": {} if sender in self.remote_hosts else link.attributes,
+                "attributes": {} if sender in self.remote_hosts else {**link.attributes, **attributes},
                 "remote_host": host_indexes.get(self.remote_hosts.get(sender, "")),
             }
             for link in links

@@ -38,6 +38,8 @@ class RunOptions:
     idle_duration_s: float = 10
     is_quiet: bool = False
     kills_coordinator: bool = False
+    # If set, the run ends once the mesh has been settled for this long after the last event.
+    end_hold_s: float | None = None
 
 
 def _warn_about_neighbor_limit(scenario: Scenario, host_count: int) -> None:
@@ -85,7 +87,11 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     if fault and fault.node is not None:
         fault.wait_for_move()
         play_operation(Operation("kill", [fault.node]))
-    wait_for_offset(mesh.scenario.duration_s)
+    if options.end_hold_s is None:
+        wait_for_offset(mesh.scenario.duration_s)
+    else:
+        remaining_s = time_zero_s + mesh.scenario.duration_s - mesh.record.get_time()
+        mesh.wait_until_settled(remaining_s, options.end_hold_s)
 
 
 def run_scenario(

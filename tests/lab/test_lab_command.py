@@ -11,6 +11,7 @@ from pathlib import Path
 
 import pytest
 from lab_fixtures import LAB, create_chain, run_lab, write_scenario
+from vento_lab import daemons, parse_scenario
 
 MERGE = create_chain(
     4,
@@ -54,10 +55,24 @@ def test_kill_coordinator_hits_the_smaller_island(tmp_path):
 def test_other_daemon(tmp_path, options):
     if not shutil.which(options[0], path="/usr/bin:/usr/sbin"):
         pytest.skip(f"{options[0]} is not installed; 'make bench' installs it")
-    # babeld drops a wired link that loses two of three hellos, which fails the run at a random time.
+    # babeld does not repeat a lost update until its next periodic one, which can fail the run.
     links = [{**link, "loss_percent": 0} for link in MERGE["links"]]
     document = {**MERGE, "links": links, "flows": []}
     assert run_scenario(tmp_path, document, "--idle-seconds=0", "--daemon", *options)["reachable_s"] > 0
+
+
+def test_babeld_treats_only_lossy_links_as_wireless(tmp_path, monkeypatch):
+    monkeypatch.setattr(daemons, "find_system_program", lambda name, package: Path(name))
+    daemon = daemons.Babeld(parse_scenario(create_chain(3, {"loss_percent": 5})))
+    daemon.prepare_command(1, daemons.NodeFiles(tmp_path), ["mesh0", "mesh1"])
+    statements = (tmp_path / "babeld.conf").read_text().splitlines()
+    assert statements[-2:] == ["interface mesh0 type wireless", "interface mesh1 type wired"]
+
+
+def test_end_when_settled_waits_for_the_last_event_and_the_hold_time(tmp_path):
+    report = run_scenario(tmp_path, {**MERGE, "duration_s": 3600}, "--idle-seconds=0", "--end-when-settled=3")
+    assert report["component_count"] == 1
+    assert report["end_s"] - report["last_event_s"] >= 3
 
 
 def test_demo_ends_with_both_trees_and_the_verdict():
