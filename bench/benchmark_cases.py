@@ -3,7 +3,7 @@
 import json
 import subprocess
 from collections.abc import Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 
@@ -14,6 +14,7 @@ DAEMON_OPTIONS = {
     "babeld-hello-1s": ["--daemon=babeld", "--hello-seconds=1"],
     "yggdrasil": ["--daemon=yggdrasil"],
 }
+VENTO_COLUMNS = ("vento", "baseline")
 
 # A flow packet's size on the wire.
 _FLOW_FRAME_BITS = 162 * 8
@@ -27,15 +28,28 @@ class Case:
     # The options that --scale multiplies.
     sizes: Mapping[str, tuple[int, ...]]
     report_fields: tuple[str, ...]
-    # One host cannot carry the other daemons beyond about 2,600 nodes, and they have no coordinators.
-    is_vento_only: bool = False
+    # At scale 1 on 32 cores, in the order of DAEMON_OPTIONS. A case with one entry runs only Vento.
+    expected_wall_times_s: tuple[int, ...]
+    lab_options: tuple[str, ...] = ()
+    idle_duration_s: int = 0
     fills_bridge: bool = False
-    # A longer run for the other daemons, which may not converge within the scenario's duration.
-    peer_duration_s: int | None = None
-    lab_options: list[str] = field(default_factory=lambda: ["--idle-seconds=0"])
+    # False if the case needs more than one host with 32 cores.
+    is_default: bool = True
+    # A peer's run ends once it has been settled for this long. None plays the scenario as for Vento.
+    peer_hold_s: int | None = 0
+
+    @property
+    def has_peers(self) -> bool:
+        return len(self.expected_wall_times_s) > 1
+
+    def get_expected_wall_time(self, daemon: str) -> int:
+        return self.expected_wall_times_s[
+            0 if daemon in VENTO_COLUMNS else list(DAEMON_OPTIONS).index(daemon)
+        ]
 
 
 _MERGE_FIELDS = (
+    "first_reachable_s",
     "reachable_s",
     "settled_s",
     "stable_reachable_s",
@@ -43,58 +57,86 @@ _MERGE_FIELDS = (
     "bridge_peak_control_percent",
     "lost_packet_count",
 )
+_KILL_FIELDS = ("coordinator_kill_delay_s", "settled_s")
 _COLD_START_FIELDS = ("cold_start_s", "idle_control_bytes_per_s", "rss_median_kib", "route_count_mean")
 _JOIN_FIELDS = ("reachable_s", "join_latency_p99_s", "join_latency_max_s")
+_MERGE = "merge --duration-s 45"
 _SLOW_MERGE = "merge --bridge-rate-kbit 64 --bridge-loss-percent 10 --duration-s 65"
-_LONG_IDLE_OPTIONS = ["--idle-seconds=60"]
+_COLD_START = "cold-start --duration-s 35"
 _SMALL_ISLANDS = {"--island-sizes": (680, 320)}
-_REFERENCE_ISLANDS = {"--island-sizes": (2500, 1200)}
+
+_MERGE_CASES = [
+    # The hold time covers one of babeld's periodic updates, which come every 16 s.
+    Case("merge", _MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, (60, 80, 55, 150), peer_hold_s=16),
+    Case("merge-kill", _MERGE, _SMALL_ISLANDS, _KILL_FIELDS, (60,), lab_options=("--kill-coordinator",)),
+    Case(
+        "slow-merge",
+        _SLOW_MERGE,
+        _SMALL_ISLANDS,
+        _MERGE_FIELDS,
+        (80, 110, 100, 200),
+        fills_bridge=True,
+        peer_hold_s=16,
+    ),
+]
+_COLD_START_CASE = Case(
+    "cold-start",
+    _COLD_START,
+    {"--nodes": (1000,)},
+    _COLD_START_FIELDS,
+    (110, 90, 80, 140),
+    idle_duration_s=60,
+)
 
 CASES = [
-    Case("merge", "merge --duration-s 45", _SMALL_ISLANDS, _MERGE_FIELDS, peer_duration_s=125),
-    Case("slow-merge", _SLOW_MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, fills_bridge=True, peer_duration_s=125),
-    Case(
-        "cold-start",
-        "cold-start --duration-s 35",
-        {"--nodes": (1000,)},
-        _COLD_START_FIELDS,
-        lab_options=_LONG_IDLE_OPTIONS,
-    ),
+    *_MERGE_CASES,
+    _COLD_START_CASE,
     Case(
         "join",
         "crowd --hub-count 0 --duration-s 40",
         {"--nodes": (1000,), "--crowd-size": (10,)},
         _JOIN_FIELDS,
-    ),
-    Case("crowd", "crowd --duration-s 40", {"--nodes": (1000,), "--crowd-size": (300,)}, _JOIN_FIELDS),
-    Case("silent-cut", "silent-cut --duration-s 45", {"--nodes": (1000,)}, ("outage_p50_s", "max_outage_s")),
-    Case(
-        "hub", "cold-start --shape star --duration-s 35", {"--nodes": (601,)}, ("cold_start_s", "rss_max_kib")
-    ),
-    Case("reference-merge", "merge --duration-s 45", _REFERENCE_ISLANDS, _MERGE_FIELDS, is_vento_only=True),
-    Case(
-        "reference-merge-kill",
-        "merge --duration-s 45",
-        _REFERENCE_ISLANDS,
-        ("coordinator_kill_delay_s", "settled_s"),
-        is_vento_only=True,
-        lab_options=["--idle-seconds=0", "--kill-coordinator"],
+        (55, 50, 35, 110),
     ),
     Case(
-        "reference-slow-merge",
-        _SLOW_MERGE,
-        _REFERENCE_ISLANDS,
-        _MERGE_FIELDS,
-        is_vento_only=True,
-        fills_bridge=True,
+        "crowd",
+        "crowd --duration-s 40",
+        {"--nodes": (1000,), "--crowd-size": (300,)},
+        _JOIN_FIELDS,
+        (60, 55, 40, 130),
+    ),
+    # Probes cannot show that every flow has recovered, so no run ends early.
+    Case(
+        "silent-cut",
+        "silent-cut --duration-s 45",
+        {"--nodes": (1000,)},
+        ("outage_p50_s", "max_outage_s", "reachable_s"),
+        (60, 75, 65, 130),
+        peer_hold_s=None,
     ),
     Case(
-        "large-cold-start",
-        "cold-start --duration-s 35",
-        {"--nodes": (6000,)},
-        _COLD_START_FIELDS,
-        is_vento_only=True,
-        lab_options=_LONG_IDLE_OPTIONS,
+        "hub",
+        f"{_COLD_START} --shape star",
+        {"--nodes": (601,)},
+        ("cold_start_s", "rss_max_kib"),
+        (45, 30, 30, 60),
+    ),
+    *(
+        replace(
+            case,
+            name=f"reference-{case.name}",
+            sizes={"--island-sizes": (2500, 1200)},
+            expected_wall_times_s=(240,),
+            is_default=False,
+        )
+        for case in _MERGE_CASES
+    ),
+    replace(
+        _COLD_START_CASE,
+        name="large-cold-start",
+        sizes={"--nodes": (6000,)},
+        expected_wall_times_s=(360,),
+        is_default=False,
     ),
 ]
 
@@ -108,11 +150,11 @@ def _add_bridge_flows(scenario: dict[str, Any]) -> None:
                 )
 
 
-def generate_scenario(generator: Path, case: Case, seed: int, scale: float) -> str:
+def generate_scenario(generator: Path, case: Case, seed: int, scale: float) -> dict[str, Any]:
     command = [str(generator), "generate", *case.generator_arguments.split(), f"--seed={seed}"]
     for option, sizes in case.sizes.items():
         command += [option, ",".join(str(max(1, round(size * scale))) for size in sizes)]
-    scenario = json.loads(subprocess.check_output(command))
+    scenario: dict[str, Any] = json.loads(subprocess.check_output(command))
     if case.fills_bridge:
         _add_bridge_flows(scenario)
-    return json.dumps(scenario)
+    return scenario
