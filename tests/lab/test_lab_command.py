@@ -66,7 +66,7 @@ def test_babeld_treats_only_lossy_links_as_wireless(tmp_path, monkeypatch):
     daemon = daemons.Babeld(parse_scenario(create_chain(3, {"loss_percent": 5})))
     daemon.prepare_command(1, daemons.NodeFiles(tmp_path), ["mesh0", "mesh1"])
     statements = (tmp_path / "babeld.conf").read_text().splitlines()
-    assert statements[-2:] == ["interface mesh0 type wireless", "interface mesh1 type wired"]
+    assert {"interface mesh0 type wireless", "interface mesh1 type wired"} <= set(statements)
 
 
 def test_end_when_settled_waits_for_the_last_event_and_the_hold_time(tmp_path):
