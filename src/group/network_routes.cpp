@@ -6,8 +6,6 @@ void NetworkRoutes::poll(std::span<const OwnNetwork> own_networks) {
   if (context_.now >= next_expiry_time_) expire_records();
   admit_advertised_networks(own_networks);
   originate_routes(own_networks);
-  // At kMaxForeignNetworks, only an expiry makes room.
-  if (!waiting_networks_.empty()) context_.has_reached(next_expiry_time_);
 }
 
 NetworkRoutes::Admission& NetworkRoutes::admit_network(NetworkId id) {
@@ -20,33 +18,46 @@ NetworkRoutes::Admission& NetworkRoutes::admit_network(NetworkId id) {
 }
 
 void NetworkRoutes::admit_advertised_networks(std::span<const OwnNetwork> own_networks) {
-  for (const NetworkId id : routes_.take_advertised_networks()) {
-    const auto candidates = routes_.get_candidates({DestinationKind::kNetwork, id});
-    if (std::ranges::find(candidates, kLargeNetwork, &Route::value) != candidates.end()) {
-      Admission& admission = admit_network(id);
-      admission.large_time = std::min(admission.large_time, context_.now);
-    } else if (is_admitted(id)) {
-      admit_network(id);
-    } else if (!contains(waiting_networks_, id)) {
-      waiting_networks_.push_back(id);
-    }
-  }
   for (const OwnNetwork& network : own_networks) {
     if (is_advertised(network.id)) admit_network(network.id);
   }
-  for (; !waiting_networks_.empty(); waiting_networks_.erase(waiting_networks_.begin())) {
-    const NetworkId id = waiting_networks_.front();
+  for (const NetworkId id : routes_.take_advertised_networks()) {
+    std::uint64_t network_class = 0;
+    for (const Route& candidate : routes_.get_candidates({DestinationKind::kNetwork, id}))
+      network_class = std::max(network_class, candidate.value);
+    if (network_class == kLargeNetwork || is_admitted(id)) {
+      Admission& admission = admit_network(id);
+      if (network_class == kLargeNetwork) admission.large_time = std::min(admission.large_time, context_.now);
+      admission.is_published |= network_class == kSmallNetwork;
+    } else if (auto& queue = network_class == kMergingNetwork ? merging_networks_ : waiting_networks_;
+               !contains(queue, id)) {
+      queue.push_back(id);
+    }
+  }
+  admit_queued_networks(waiting_networks_);
+  if (!merging_networks_.empty() && !has_route_to_large_network()) admit_queued_networks(merging_networks_);
+}
+
+void NetworkRoutes::admit_queued_networks(std::vector<NetworkId>& queue) {
+  for (; !queue.empty(); queue.erase(queue.begin())) {
+    const NetworkId id = queue.front();
     if (is_admitted(id) || !is_advertised(id)) continue;
-    if (!take_admission_token()) break;
+    if (admissions_.size() >= kMaxForeignNetworks || !rate_limiter_.take_token(context_.now)) {
+      context_.has_reached(rate_limiter_.get_next_token_time());
+      // At kMaxForeignNetworks, only an expiry makes room.
+      context_.has_reached(next_expiry_time_);
+      return;
+    }
     admit_network(id);
   }
 }
 
-bool NetworkRoutes::take_admission_token() {
-  if (admissions_.size() >= kMaxForeignNetworks || !context_.has_reached(next_token_time_)) return false;
-  const Instant full_bucket_time = context_.now - (kNetworkAdmissionBurst - 1) * kNetworkAdmissionInterval;
-  next_token_time_ = std::max(next_token_time_, full_bucket_time) + kNetworkAdmissionInterval;
-  return true;
+bool NetworkRoutes::has_route_to_large_network() const {
+  return std::ranges::any_of(admissions_, [&](const auto& entry) {
+    if (entry.second.large_time == kNever) return false;
+    const Route* route = routes_.find_route({DestinationKind::kNetwork, entry.first});
+    return route != nullptr && route->cost < kFailedGroupCost;
+  });
 }
 
 void NetworkRoutes::originate_routes(std::span<const OwnNetwork> own_networks) {
@@ -57,9 +68,10 @@ void NetworkRoutes::originate_routes(std::span<const OwnNetwork> own_networks) {
     admission.was_originated = true;
     if (network.node_count >= kSmallNetworkSize)
       admission.large_time = std::min(admission.large_time, context_.now);
+    const std::uint64_t small_class = admission.is_published ? kSmallNetwork : kMergingNetwork;
     const Route origin{{DestinationKind::kNetwork, network.id},
                        network.cost,
-                       admission.large_time != kNever ? kLargeNetwork : kSmallNetwork};
+                       admission.large_time != kNever ? kLargeNetwork : small_class};
     // Only the new root knows every route of the network, so a new member of the former root keeps
     // forwarding.
     const Route* current = routes_.find_route(origin.destination);
@@ -81,13 +93,18 @@ void NetworkRoutes::expire_records() {
         has_route(id) ? kNever : std::min(admission.expiry, context_.now + kStaleRouteLifetime);
   std::erase_if(admissions_, [&](const auto& entry) { return entry.second.expiry <= context_.now; });
   std::erase_if(changes_, [&](const auto& entry) { return entry.second.expiry <= context_.now; });
-  std::erase_if(waiting_networks_, [&](NetworkId id) { return !is_advertised(id); });
+  for (auto* queue : {&waiting_networks_, &merging_networks_})
+    std::erase_if(*queue, [&](NetworkId id) { return !is_advertised(id); });
 }
 
 bool NetworkRoutes::require_network(NetworkId id) {
   if (!is_admitted(id) && admissions_.size() >= kMaxRequiredNetworks) return false;
   admit_network(id);
   return true;
+}
+
+void NetworkRoutes::publish_network(NetworkId id) {
+  if (require_network(id) && !std::exchange(admissions_.at(id).is_published, true)) context_.request_pass();
 }
 
 void NetworkRoutes::record_change(NetworkChange change, ChangeState state) {

@@ -6,13 +6,14 @@
 //
 //   - a large network at once;
 //   - a network that it is a member of, unless it is the only member and may be about to leave;
-//   - other small networks at a limited rate;
-//   - a network that a holder is moving to, if it admits the one that the holder leaves (see
-//   NetworkNotifier).
+//   - other small networks at a limited rate. If it has a route to a large network, which will absorb them,
+//     it admits only those that are published because their merge has stalled;
+//   - a network that a holder is moving to, if it admits the one that the holder leaves (NetworkNotifier).
 //
 // An admission lasts for as long as the route, so no limit takes a working route away.
 #pragma once
 
+#include "base/rate_limiter.hpp"
 #include "routing/route_scope.hpp"
 
 namespace vento {
@@ -50,6 +51,8 @@ class NetworkRoutes {
   void poll(std::span<const OwnNetwork> own_networks);
   /// Admits `id` regardless of the rate. Returns false if kMaxRequiredNetworks prevents it.
   bool require_network(NetworkId id);
+  /// Requires the node's own network `id`, and asks all other nodes to admit it.
+  void publish_network(NetworkId id);
   /// Remembers `change` for kMoveTimeout. Its state never decreases.
   void record_change(NetworkChange change, ChangeState state);
   /// Returns the pending changes whose old network has been admitted meanwhile, and admits the new ones.
@@ -73,6 +76,7 @@ class NetworkRoutes {
     /// Set once the route is found missing. The kernel keeps a withdrawn one for as long.
     Instant expiry = kNever;
     bool was_originated = false;
+    bool is_published = false;
   };
 
   struct ChangeRecord {
@@ -85,22 +89,24 @@ class NetworkRoutes {
   [[nodiscard]] bool is_advertised(NetworkId id) const {
     return !routes_.get_candidates({DestinationKind::kNetwork, id}).empty();
   }
-  /// Returns whether the limits allow one more small network, and if so counts it against the rate.
-  bool take_admission_token();
+  /// Admits and removes the networks at the front of `queue`, as far as the limits allow.
+  void admit_queued_networks(std::vector<NetworkId>& queue);
+  /// A network whose root has failed does not count.
+  [[nodiscard]] bool has_route_to_large_network() const;
   void originate_routes(std::span<const OwnNetwork> own_networks);
   void expire_records();
 
   Context& context_;
   RouteScope& routes_;
   std::map<NetworkId, Admission> admissions_;
-  /// The small networks that wait for a token, oldest first.
+  /// The published small networks that wait for admission, and the unpublished ones, oldest first.
   std::vector<NetworkId> waiting_networks_;
+  std::vector<NetworkId> merging_networks_;
   std::map<NetworkChange, ChangeRecord> changes_;
   /// A network was admitted or a change recorded since the last take_due_changes.
   bool has_new_records_ = false;
   Instant next_expiry_time_{};
-  /// When the token bucket of small networks next has a token.
-  Instant next_token_time_ = context_.now - kNetworkAdmissionBurst * kNetworkAdmissionInterval;
+  RateLimiter rate_limiter_{kNetworkAdmissionInterval, kNetworkAdmissionBurst};
 };
 
 }  // namespace vento

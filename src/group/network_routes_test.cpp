@@ -51,6 +51,21 @@ TEST_F(NetworkRoutesTest, LimitsTheRateAndNumberOfSmallNetworks) {
   EXPECT_TRUE(networks.has_route(kChange.new_network));
 }
 
+TEST_F(NetworkRoutesTest, BesideALargeNetworkAdmitsOnlyPublishedSmallOnes) {
+  advertise_network(kChange.new_network, kLargeNetwork);
+  for (NetworkId id = 1; id <= 200; ++id) advertise_network(id, kMergingNetwork);
+  EXPECT_EQ(count_routes_after(60s), 1U);
+  advertise_network(200, kSmallNetwork);
+  EXPECT_TRUE(networks.has_route(200));
+}
+
+TEST_F(NetworkRoutesTest, AdmitsUnpublishedNetworksOnceTheLargeOneHasFailed) {
+  advertise_network(kChange.new_network, kLargeNetwork);
+  advertise_network(1, kMergingNetwork);
+  TestLayers::advertise_network(kChange.new_network, kFailedGroupCost);
+  EXPECT_TRUE(networks.has_route(1));
+}
+
 TEST_F(NetworkRoutesTest, AnswersAMoveOnlyWithARouteToTheNewNetwork) {
   advertise_network(kChange.old_network);
   advertise_small_networks(100);

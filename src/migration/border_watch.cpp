@@ -146,10 +146,14 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
   const auto is_foreign = [&](const auto& neighbor) {
     return neighbor.second.network.id != ancestry.network.id;
   };
-  border_timer_.update(context_,
-                       ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
-  if (border_timer_.has_lasted(context_, kStalledMergeDelay))
-    groups_.get_network_routes().require_network(ancestry.network.id);
+  const bool is_border = std::ranges::any_of(groups_.get_summaries(), is_foreign);
+  border_timer_.update(context_, is_border);
+  merge_timer_.update(context_, is_border && ancestry.is_complete());
+  if (!merge_timer_.has_lasted(context_, kStalledMergeDelay)) return;
+  groups_.get_network_routes().require_network(ancestry.network.id);
+  // A merge that is only slow would get slower still, so it has as long as route convergence allows.
+  if (mover_.was_refused() || border_timer_.has_lasted(context_, kPublicationDelay))
+    groups_.get_network_routes().publish_network(ancestry.network.id);
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

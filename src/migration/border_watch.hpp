@@ -58,8 +58,10 @@ class BorderWatch {
   const Mover& mover_;
   ConditionTimer failure_timer_;
   std::size_t working_level_count_ = 0;
-  /// For how long a neighbor has been in another network.
+  /// For how long a neighbor has been in another network, and for how much of that this node has had a
+  /// working one.
   ConditionTimer border_timer_;
+  ConditionTimer merge_timer_;
   /// The node count of this network has kept rising until shortly before growth_end_.
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;

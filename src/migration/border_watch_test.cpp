@@ -75,6 +75,17 @@ TEST_F(BorderWatchTest, StaysBesideALesserNetworkAndAnnouncesItsOwnIfTheMergeSta
   EXPECT_TRUE(orders.empty());
 }
 
+TEST_F(BorderWatchTest, PublishesItsNetworkOnlyAfterThePublicationDelay) {
+  const auto get_class_after = [&](Duration delay) {
+    advance_time(delay);
+    groups.poll();
+    return groups.get_global_routes().list_routes(DestinationKind::kNetwork).at(0)->value;
+  };
+  set_adjacent_network(kLesserNetwork);
+  EXPECT_EQ(get_class_after(kPublicationDelay - 1ms), kMergingNetwork);
+  EXPECT_EQ(get_class_after(1ms), kSmallNetwork);
+}
+
 TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
   group.view.is_minority = true;
   set_adjacent_network(kLesserNetwork);

@@ -49,7 +49,7 @@ void NetworkNotifier::prepare_return(const HolderState& state, int holder_level)
 
 void NetworkNotifier::announce_old_networks(const HolderState& state, int holder_level) {
   for (const NetworkId network : list_old_networks(state, holder_level))
-    groups_.get_network_routes().require_network(network);
+    groups_.get_network_routes().publish_network(network);
 }
 
 std::set<NetworkId> NetworkNotifier::list_networks(const Binding& binding) const {

@@ -40,6 +40,8 @@ inline constexpr std::size_t kMaxForeignNetworks = 64;
 inline constexpr std::size_t kMaxRequiredNetworks = 128;
 /// A network of one node is announced once it has been next to another for this long.
 inline constexpr Duration kStalledMergeDelay = 8s;
+/// After this long next to another, a small network is admitted also by nodes that route a large one.
+inline constexpr Duration kPublicationDelay = 20s;
 inline constexpr std::size_t kMaxPathLength = 255;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// Route updates are added to a message until it has about this size.

@@ -26,13 +26,15 @@ namespace vento {
 
 enum class DestinationKind : std::uint8_t {
   kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
-  kNetwork,  ///< `id` is a network ID and `value` kSmallNetwork or kLargeNetwork. Global scope only.
+  kNetwork,  ///< `id` is a network ID and `value` its class, such as kLargeNetwork. Global scope only.
   kGateway,  ///< `id` is a hash of the external prefix in `detail`. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
   kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
 };
 
+/// A small network that is not published. Earlier versions treat it as kSmallNetwork.
+inline constexpr std::uint64_t kMergingNetwork = 253;
 inline constexpr std::uint64_t kSmallNetwork = 254;
 inline constexpr std::uint64_t kLargeNetwork = 255;
 
