@@ -16,6 +16,9 @@ namespace {
 /// How long the core may take to hand its committee seats over.
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
+/// A neighbor that never resumes has to be replaced in time for route convergence, and well within a lease.
+constexpr Duration kMaxStallTime = 9500ms;
+constexpr int kStallLeaseDivisor = 16;
 
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -58,7 +61,10 @@ Daemon::Daemon(CommandLine command_line, Config config)
 
 Node Daemon::create_node() {
   InheritedState inherited = kernel_.adopt_state(config_.interface_globs);
-  const LinkConfig link_config{.mesh_keys = config_.mesh_keys, .group_sizes = config_.group_sizes};
+  const LinkConfig link_config{
+      .mesh_keys = config_.mesh_keys,
+      .group_sizes = config_.group_sizes,
+      .max_stall_time = std::min(Duration(config_.lease_duration) / kStallLeaseDivisor, kMaxStallTime)};
   NodeConfig node_config{.link = link_config,
                          .lease_duration = config_.lease_duration,
                          .node_id = derive_node_id(state_store_.get_state().node_key),
@@ -172,6 +178,7 @@ void Daemon::run_until_stopped() {
 void Daemon::poll_components() {
   if (gateway_monitor_.poll(read_clock())) update_announcements();
   link_driver_.poll(read_clock());
+  stall_prober_.poll(read_clock());
   tunnel_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();

@@ -5,6 +5,7 @@
 #include "control/control_server.hpp"
 #include "linux/service_notifier.hpp"
 #include "reports.hpp"
+#include "stall_prober.hpp"
 
 namespace vento {
 
@@ -45,6 +46,7 @@ class Daemon {
   Kernel kernel_;
   Node node_;
   LinkDriver link_driver_;
+  StallProber stall_prober_{node_.get_link_layer()};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   GatewayMonitor gateway_monitor_{event_loop_};
   ServiceNotifier service_notifier_;

@@ -57,6 +57,7 @@ class Channel {
   /// Whether the neighbor stopped answering or violated the protocol.
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
+  Liveness& get_liveness() { return liveness_; }
   [[nodiscard]] const LinkQuality& get_quality() const { return quality_; }
   /// Sets the fields of `status` that describe the channel.
   void fill_status(Instant now, NeighborStatus& status) const;

@@ -85,7 +85,8 @@ LinkLayer::LinkLayer(const LinkConfig& config, NodeId node_id, Incarnation incar
     : state_(new State{.context = {.local = {node_id, incarnation, config.group_sizes,
                                              link_detail::Authenticator(config.mesh_keys)},
                                    .random = random,
-                                   .listener = listener},
+                                   .listener = listener,
+                                   .max_stall_time = config.max_stall_time},
                        .idle_interval_scale = config.idle_interval_scale}) {}
 
 LinkLayer::~LinkLayer() = default;
@@ -192,8 +193,24 @@ void LinkLayer::report_transmit_counter(Instant now, InterfaceIndex index, std::
   }
 }
 
+std::vector<PeerAddress> LinkLayer::take_silent_neighbors() {
+  return std::exchange(state_->context.silent_neighbors, {});
+}
+
+void LinkLayer::report_stall(const PeerAddress& address, bool is_stalled) {
+  const auto peer = state_->peers.find(address);
+  if (peer != state_->peers.end() && peer->second.has_session())
+    peer->second.get_channel().get_liveness().allow_stall(is_stalled ? state_->context.max_stall_time
+                                                                     : Duration{});
+}
+
 void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
+}
+
+Duration LinkLayer::get_retransmission_timeout(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr ? peer->get_channel().get_quality().get_retransmission_timeout() : Duration{};
 }
 
 Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {

@@ -51,6 +51,12 @@ class LinkLayer {
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
+  /// Returns the neighbors that have missed several probes since the last call. The host sends one packet to
+  /// the kernel of each.
+  std::vector<PeerAddress> take_silent_neighbors();
+  /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the adjacency stays up
+  /// for a few more probes.
+  void report_stall(const PeerAddress& address, bool is_stalled);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
   /// step on all nodes: {old, new}, then {new, old}, then {new}.
   void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);
@@ -63,6 +69,8 @@ class LinkLayer {
   /// With `is_urgent`, a message that replaces none passes the wholly unsent ones of its priority.
   bool send_message(NeighborId neighbor, Priority priority, Bytes message, std::uint64_t replacement_key = 0,
                     bool is_urgent = false);
+  /// Returns the recent round-trip time with a margin. It includes queues and stalls.
+  [[nodiscard]] Duration get_retransmission_timeout(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   void request_transmission(NeighborId neighbor);

@@ -40,7 +40,12 @@ struct LinkConfig {
   /// that years of idle time are cheap. Silent cuts and heals of idle links are then detected as much later,
   /// unless the host calls report_user_traffic (cut) or toggles the carrier (heal).
   std::uint32_t idle_interval_scale = 1;
+  /// The longest silence of a neighbor that LinkLayer::report_stall can excuse. 0 if the host never calls it.
+  Duration max_stall_time{};
 };
+
+/// An interface, and the link-local address of a peer on it.
+using PeerAddress = std::pair<InterfaceIndex, Ipv6Address>;
 
 struct InterfaceConfig {
   InterfaceIndex index = 0;

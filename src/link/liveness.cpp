@@ -10,6 +10,9 @@ constexpr Duration kLossTimeoutScale = 16s;
 /// 24 exchanges all fail with probability 1e-7 at 30% loss each way, so an unmeasured link is safe too.
 constexpr int kRetriesPerTimeout = 24;
 constexpr std::uint32_t kMinRetryCount = 20;
+/// Two kernel probes precede kMinRetryCount, and two follow each answer, so one may be lost.
+constexpr std::uint32_t kRetriesPerKernelProbe = 4;
+constexpr std::uint32_t kFirstKernelProbeRetry = kMinRetryCount - 2 * kRetriesPerKernelProbe;
 constexpr std::uint32_t kMinHeardPacketCount = 3;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
@@ -35,7 +38,7 @@ void Liveness::record_transmission(Instant now) {
 void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   starts_next_exchange_ = !is_waiting();
   progress_at_ = now;
-  retry_count_ = 0;
+  retry_count_ = stall_retry_limit_ = 0;
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
@@ -51,14 +54,22 @@ void Liveness::record_probe(Instant now) {
     return;
   }
   ++retry_count_;
+  is_kernel_probe_due_ = retry_count_ >= kFirstKernelProbeRetry && retry_count_ % kRetriesPerKernelProbe == 0;
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
-  const Duration limit = std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
+  const Duration limit = is_stalled(now)
+                             ? kMaxRetryInterval
+                             : std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
   const Duration congestion_delay = retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() : 0s;
   const Duration congestion_interval =
       congestion_delay > 0s ? std::max(congestion_delay * 2 / 3, kMinSpacedRetryInterval) : 0s;
   retry_at_ = now + std::min(backoff, std::max({limit, policy_.shared_retry_interval, congestion_interval}));
+}
+
+void Liveness::allow_stall(Duration max_stall_time) {
+  stall_retry_limit_ = retry_count_ + 3 * kRetriesPerKernelProbe;
+  stall_deadline_ = progress_at_ + max_stall_time;
 }
 
 Instant Liveness::get_deadline() const {
@@ -74,7 +85,7 @@ Instant Liveness::get_deadline() const {
 }
 
 bool Liveness::has_failed(Instant now) const {
-  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout();
+  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout() && !is_stalled(now);
 }
 
 Duration Liveness::get_max_first_retry_delay() const {

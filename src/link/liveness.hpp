@@ -2,8 +2,11 @@
 //
 // Only a new acknowledgment counts as progress, because it proves both directions. The state is *quiet* while
 // no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
-// probes, so a node that was itself stalled does not drop its neighbors.
+// probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
+// answers is stalled, and gets more time.
 #pragma once
+
+#include <utility>
 
 #include "link/link_quality.hpp"
 
@@ -37,6 +40,11 @@ class Liveness {
   void record_progress(Instant now, Instant oldest_sent_at);
   /// Records that get_deadline has passed and that the caller sends a probe.
   void record_probe(Instant now);
+  /// Returns whether the host should probe the neighbor's kernel now.
+  bool take_kernel_probe() { return std::exchange(is_kernel_probe_due_, false); }
+  /// Postpones the failure until after the next kernel probes, but not beyond `max_stall_time` without
+  /// progress.
+  void allow_stall(Duration max_stall_time);
 
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
@@ -49,6 +57,9 @@ class Liveness {
   }
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
+  [[nodiscard]] bool is_stalled(Instant now) const {
+    return retry_count_ < stall_retry_limit_ && now < stall_deadline_;
+  }
 
   const ProbePolicy& policy_;
   const LinkQuality& quality_;
@@ -58,6 +69,10 @@ class Liveness {
   /// Both count from `waiting_since_`.
   std::uint32_t retry_count_ = 0;
   std::uint32_t reception_count_ = 0;
+  /// The neighbor counts as stalled until `retry_count_` or the time reaches its limit.
+  std::uint32_t stall_retry_limit_ = 0;
+  Instant stall_deadline_ = Instant::min();
+  bool is_kernel_probe_due_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
   bool is_primary_;

@@ -32,6 +32,29 @@ TEST_P(LivenessTest, DetectsASilentOrOneWayCutOfAnIdleLink) {
   EXPECT_TRUE(network.wait_for_failure(6s));
 }
 
+/// Stops the right host, whose kernel answers for `answer_time`. Returns when the left host drops it.
+Duration measure_stall_timeout(int seed, Duration answer_time) {
+  Network network(seed);
+  network.left.config.max_stall_time = 9s;
+  network.restart_host(network.left);
+  network.run_busy_for(10s);
+  const Instant start = network.now;
+  network.right.stalled_until = start + 1min;
+  network.run_until(1min, [&] {
+    for (const PeerAddress& address : network.left.link->take_silent_neighbors()) {
+      if (network.now < start + answer_time) network.left.link->report_stall(address, true);
+    }
+    return network.left.down_count > 0;
+  });
+  return network.now - start;
+}
+
+TEST_P(LivenessTest, KeepsAStalledNeighborWhileItsKernelAnswers) {
+  EXPECT_LT(measure_stall_timeout(GetParam(), 0s), 1500ms);
+  EXPECT_LT(std::chrono::abs(measure_stall_timeout(GetParam(), 3s) - 4500ms), 1500ms);
+  EXPECT_LT(std::chrono::abs(measure_stall_timeout(GetParam(), 1min) - 9s), 500ms);
+}
+
 TEST_P(LivenessTest, IdleTrafficIsUnder75BytesPerSecond) {
   for (const Conditions& conditions :
        {Conditions{}, kBridge, Conditions{.multicast_loss_percent = 89}, Conditions{.loss_percent = 100}}) {

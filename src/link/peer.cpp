@@ -228,6 +228,10 @@ bool Peer::poll(Instant now, std::vector<Packet>& packets) {
   }
   if (session_) {
     send_channel_packets(now, packets);
+    if (context_.max_stall_time > Duration{} && session_->channel.get_liveness().take_kernel_probe()) {
+      context_.silent_neighbors.push_back(key_);
+      interface_->record_control_packet();
+    }
   }
   update_deadline(now);
   return true;

@@ -14,7 +14,7 @@
 namespace vento::link_detail {
 
 class Peer;
-using PeerKey = std::pair<InterfaceIndex, Ipv6Address>;
+using PeerKey = PeerAddress;
 
 /// What the peers of one node share.
 struct PeerContext {
@@ -28,6 +28,8 @@ struct PeerContext {
   NeighborId last_neighbor_id = 0;
   /// Unset until the host first asks for neighbor entries.
   std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
+  Duration max_stall_time{};
+  std::vector<PeerAddress> silent_neighbors;
 };
 
 class Peer {

@@ -1,5 +1,7 @@
 #include "node/node.hpp"
 
+#include <fmt/format.h>
+
 #include <fmt/core.h>
 
 #include "directory/directory.hpp"
@@ -60,6 +62,9 @@ class Node::Components final : public LinkListener {
 
   void handle_neighbor_down(NeighborId neighbor) override {
     begin_link_event();
+    context.log_event("neighbor_lost",
+                      fmt::format("{} on interface {}", format_address(links.get_neighbor(neighbor).address),
+                                  links.get_neighbor(neighbor).interface_index));
     gossip.remove_neighbor(neighbor);
     relay.remove_neighbor(neighbor);
   }
