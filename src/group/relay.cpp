@@ -10,6 +10,16 @@ constexpr std::uint32_t kMaxQueuedSearches = 64;
 
 }  // namespace
 
+Duration Relay::estimate_round_trip(const Path& path, GroupId group) const {
+  const Membership* membership = path.empty() ? groups_.find_group(group) : nullptr;
+  const Route* coordinator = membership != nullptr ? membership->routes.find_coordinator() : nullptr;
+  const Path& known_path = coordinator != nullptr ? coordinator->path : path;
+  const auto first_hop = known_path.empty() ? neighbors_.end() : neighbors_.find(known_path.front());
+  if (first_hop == neighbors_.end()) return {};
+  return links_.get_queue_delay(first_hop->second, Priority::kControl) +
+         std::ssize(known_path) * links_.get_retransmission_timeout(first_hop->second);
+}
+
 void Relay::add_neighbor(NeighborId neighbor) {
   neighbors_.emplace(links_.get_neighbor(neighbor).incarnation, neighbor);
 }

@@ -87,6 +87,10 @@ class Relay {
     };
   }
 
+  /// Estimates the round-trip time along `path` and on to the coordinator of `group`. Only the first link is
+  /// measured, so each link counts as that slow.
+  [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
+
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   /// Returns false if `bytes` is malformed.

@@ -131,10 +131,9 @@ bool Mover::is_applicable(const MoveOrder& order) const {
 
 void Mover::poll_commit(NodeCounts counts) {
   // A withdrawal voids a grant that is only delayed.
-  const bool is_new_group = holder_.level > 0 && order_.reason == MoveReason::kJoin;
-  const bool may_be_delayed = context_.now >= deadline_ && (is_destination_adjacent() || is_new_group) &&
-                              !context_.has_reached(state_time_ + 3 * kRequestTimeout);
-  if (context_.has_reached(deadline_) && !may_be_delayed) {
+  const Duration transit_time = std::min(
+      kRequestRoundTrips * relay_.estimate_round_trip(order_.path, request_.group), 2 * kRequestTimeout);
+  if (context_.has_reached(deadline_ + transit_time)) {
     withdraw_request();
     request_timeout_ = std::min(2 * request_timeout_, kMoveTimeout);
     enter_state(State::kIdle);
@@ -147,15 +146,6 @@ void Mover::poll_commit(NodeCounts counts) {
         order_.reason == MoveReason::kSplit ? NetworkRank{} : groups_.get_ancestry(holder_.id).network;
     relay_.send_message(order_.path, request_, {.coordinator_of = request_.group});
   }
-}
-
-bool Mover::is_destination_adjacent() const {
-  const auto& neighbors = groups_.get_global_routes().get_peers();
-  return order_.path.size() == 1 && std::ranges::any_of(groups_.get_summaries(), [&](const auto& entry) {
-           const MembershipSummary* group = entry.second.find_membership(order_.destination);
-           return group != nullptr && group->is_joinable &&
-                  neighbors.at(entry.first).incarnation == order_.path.front();
-         });
 }
 
 void Mover::cancel_request() {

@@ -81,8 +81,6 @@ class Mover {
   [[nodiscard]] GroupId get_source() const;
   [[nodiscard]] bool is_applicable(const MoveOrder& order) const;
   void poll_commit(NodeCounts counts);
-  /// Returns whether the request goes to a neighbor for which the destination still works.
-  [[nodiscard]] bool is_destination_adjacent() const;
   void accept_grant(const SlotReply& reply);
   void withdraw_request();
   void poll_announcement();

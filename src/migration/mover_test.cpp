@@ -137,6 +137,17 @@ TEST_F(MoverTest, ReleasesAGrantThatArrivesAfterTheTimeout) {
   EXPECT_EQ(state.bindings.size(), 1U);
 }
 
+TEST_F(MoverTest, RequestTimeoutGrowsWithTheRoundTripOfThePath) {
+  relay.add_neighbor(neighbor);
+  const Path path{links.get_neighbor(neighbor).incarnation, 2, 3};
+  mover.handle_order({MoveReason::kDivision, context.self, kSource, kDestination, path}, {});
+  advance_time({});
+  advance_time(kRequestTimeout + kRequestRoundTrips * 3 * links.get_retransmission_timeout(neighbor) - 1ms);
+  EXPECT_EQ(mover.get_state(), Mover::State::kCommit);
+  advance_time(1ms + kRequestRoundTrips * links.get_queue_delay(neighbor, Priority::kControl));
+  EXPECT_EQ(mover.get_state(), Mover::State::kIdle);
+}
+
 TEST_F(MoverTest, BacksOffAfterARefusal) {
   order_move();
   answer_request(Result::kExhausted);

@@ -86,6 +86,8 @@ inline constexpr Duration kReplicaRetention = 600s;
 
 // Moves and placement.
 inline constexpr Duration kRequestTimeout = 3s;
+/// A slot request waits this many round trips longer, for quorum rounds and for queues beyond the first link.
+inline constexpr int kRequestRoundTrips = 16;
 inline constexpr Duration kMoveTimeout = 15s;
 inline constexpr Duration kDrainTime = 500ms;
 /// Drain time of a node that got its first locator less than kStartupPeriod ago.
