@@ -54,7 +54,8 @@ void StallProber::open_socket() {
 void StallProber::receive_answers() {
   for (int count = 0; count < kMaxAnswersPerPoll; ++count) {
     Answer answer{};
-    const auto datagram = receive_datagram(socket_, {reinterpret_cast<std::uint8_t*>(&answer), sizeof(answer)});
+    const auto datagram =
+        receive_datagram(socket_, {reinterpret_cast<std::uint8_t*>(&answer), sizeof(answer)});
     if (!datagram) return;
     const PeerAddress peer{datagram->interface_index, datagram->source};
     if (answer.is_link_port_unreachable()) {

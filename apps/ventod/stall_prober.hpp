@@ -1,8 +1,9 @@
 // Distinguishes a stalled neighbor from a failed link.
 //
 // A daemon can wait seconds for a CPU or for the RTNL lock, while its kernel forwards as before. That kernel
-// still answers an ICMPv6 echo request. If the daemon has exited, it also reports the link port as unreachable.
-// Neither message is authenticated, so they can only delay a failure, up to LinkConfig::max_stall_time.
+// still answers an ICMPv6 echo request. If the daemon has exited, it also reports the link port as
+// unreachable. Neither message is authenticated, so they can only delay a failure, up to
+// LinkConfig::max_stall_time.
 #pragma once
 
 #include <set>
@@ -16,8 +17,8 @@ class StallProber {
  public:
   explicit StallProber(LinkLayer& link_layer) : link_layer_(link_layer) {}
 
-  /// Reports the kernels' answers to the link layer, and probes the neighbors that it finds silent. Call before
-  /// each poll of the link layer, whose own probes set the pace.
+  /// Reports the kernels' answers to the link layer, and probes the neighbors that it finds silent. Call
+  /// before each poll of the link layer, whose own probes set the pace.
   void poll(Instant now);
 
  private:
