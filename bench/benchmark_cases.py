@@ -90,6 +90,14 @@ _COLD_START_CASE = Case(
 
 CASES = [
     *_MERGE_CASES,
+    Case(
+        "lossless-merge",
+        f"{_MERGE} --shape rooftops --bridge-delay-ms 0 --bridge-loss-percent 0",
+        _SMALL_ISLANDS,
+        ("cold_start_s", *_MERGE_FIELDS),
+        (70, 85, 60, 150),
+        peer_hold_s=16,
+    ),
     _COLD_START_CASE,
     Case(
         "join",

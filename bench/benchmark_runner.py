@@ -18,6 +18,10 @@ _ERROR_STATUS = 2
 # A peer that has not settled gets this long from time 0.
 _MAX_PEER_DURATION_S = 125
 _SETTLE_TIMEOUT_S = 120
+# With a 1 s hello, a cold start can overload the host. Links then flap, and the mesh never settles.
+_FAST_BABELD = "babeld-hello-1s"
+_FAST_BABELD_SETTLE_TIMEOUT_S = 45
+_FAST_BABELD_STAGGER_PER_NODE_S = 0.015
 # The longest time for the set-up, the verdict and the teardown together.
 _MAX_OVERHEAD_S = 30
 _MAX_OVERHEAD_PER_NODE_S = 0.06
@@ -91,21 +95,30 @@ class Runner:
     def _run_lab(self, run: Run, directory: Path, log: TextIO) -> int:
         case = run.case
         scenario = generate_scenario(BUILD_DIRECTORY / "bin" / "vento-sim", case, run.seed, self.scale)
+        settle_timeout_s = (
+            _FAST_BABELD_SETTLE_TIMEOUT_S * max(1, self.scale)
+            if run.daemon == _FAST_BABELD
+            else _SETTLE_TIMEOUT_S
+        )
         options = [
             f"--report={directory}/report.json",
             f"--record-dir={directory}/record",
-            f"--settle-timeout={_SETTLE_TIMEOUT_S}",
+            f"--settle-timeout={settle_timeout_s}",
             f"--idle-seconds={case.idle_duration_s}",
             *self.daemon_options[run.daemon],
             *case.lab_options,
         ]
-        if run.daemon not in VENTO_COLUMNS and case.peer_hold_s is not None:
-            scenario["duration_s"] = _MAX_PEER_DURATION_S
-            options.append(f"--end-when-settled={case.peer_hold_s}")
+        if run.daemon == _FAST_BABELD and "cold_start_s" not in case.report_fields:
+            options.append(f"--stagger-seconds={_FAST_BABELD_STAGGER_PER_NODE_S * len(scenario['nodes'])}")
+        if run.daemon not in VENTO_COLUMNS:
+            options.append("--require-settled")
+            if case.peer_hold_s is not None:
+                scenario["duration_s"] = _MAX_PEER_DURATION_S
+                options.append(f"--end-when-settled={case.peer_hold_s}")
         scenario_path = directory / "scenario.json"
         scenario_path.write_text(json.dumps(scenario))
         overhead_s = _MAX_OVERHEAD_S + _MAX_OVERHEAD_PER_NODE_S * len(scenario["nodes"])
-        timeout_s = _SETTLE_TIMEOUT_S + scenario["duration_s"] + case.idle_duration_s + overhead_s
+        timeout_s = settle_timeout_s + scenario["duration_s"] + case.idle_duration_s + overhead_s
         command = [f"{BUILD_DIRECTORY}/bin/vento-lab", "run", str(scenario_path), *options]
         return subprocess.call(
             command, stdout=log, stderr=log, timeout=min(timeout_s, self.deadline_s - time.monotonic())

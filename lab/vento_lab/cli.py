@@ -139,6 +139,18 @@ def _create_parser() -> argparse.ArgumentParser:
         help="babeld's hello interval",
     )
     run_parser.add_argument(
+        "--stagger-seconds",
+        type=_parse_seconds,
+        metavar="SECONDS",
+        help="spread babeld's cold start over this long, so that it does not overload the host",
+    )
+    run_parser.add_argument(
+        "--require-settled",
+        action="store_true",
+        default=None,
+        help="exit with status 2 and no report if the cold start exceeds --settle-timeout",
+    )
+    run_parser.add_argument(
         "--kill-coordinator",
         action="store_true",
         default=None,
@@ -156,6 +168,7 @@ def _create_parser() -> argparse.ArgumentParser:
     _add_mesh_options(demo_parser)
     demo_parser.set_defaults(
         end_when_settled=None,
+        require_settled=None,
         kill_coordinator=None,
         group_sizes=DEMO_GROUP_SIZES,
         idle_seconds=3,
@@ -187,7 +200,7 @@ def _require_options(arguments: argparse.Namespace, *options: str) -> None:
 
 def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Shard | None) -> Daemon:
     if arguments.daemon != "babeld":
-        _reject_options(arguments, "only for --daemon babeld", "--hello-seconds")
+        _reject_options(arguments, "only for --daemon babeld", "--hello-seconds", "--stagger-seconds")
     if arguments.daemon != "vento":
         _reject_options(
             arguments,
@@ -197,8 +210,9 @@ def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Sha
             "--ventod",
             "--kill-coordinator",
         )
-        return Babeld(scenario, arguments.hello_seconds) if arguments.daemon == "babeld" else Yggdrasil()
-    return _create_ventod(arguments, shard)
+    if arguments.daemon == "babeld":
+        return Babeld(scenario, arguments.hello_seconds, arguments.stagger_seconds or 0)
+    return Yggdrasil() if arguments.daemon == "yggdrasil" else _create_ventod(arguments, shard)
 
 
 def _create_ventod(arguments: argparse.Namespace, shard: Shard | None) -> Ventod:
@@ -216,7 +230,12 @@ def _create_shard(arguments: argparse.Namespace) -> Shard | None:
         _require_options(arguments, "--report")
         return None
     _reject_options(arguments, "a shard only records; use 'vento-lab check' afterwards", "--report", "--html")
-    _reject_options(arguments, "a shard cannot tell whether the mesh has settled", "--end-when-settled")
+    _reject_options(
+        arguments,
+        "a shard cannot tell whether the mesh has settled",
+        "--end-when-settled",
+        "--require-settled",
+    )
     _require_options(arguments, "--host-index", "--start-time", "--record-dir")
     names = arguments.hosts.split(",")
     if not 0 <= arguments.host_index < len(names):
@@ -245,6 +264,7 @@ def _run_command(arguments: argparse.Namespace) -> int:
         idle_duration_s=arguments.idle_seconds,
         is_quiet=arguments.quiet,
         kills_coordinator=bool(arguments.kill_coordinator),
+        requires_settled_start=bool(arguments.require_settled),
         end_hold_s=arguments.end_when_settled,
     )
     # With this privilege the daemons keep the caller's priority, and do not yield to unrelated processes.

@@ -98,7 +98,12 @@ class Babeld(Daemon):
     # every time. This stands for a traffic shaper on the router that gives precedence to Babel.
     relay_attributes = {"control_queue_byte_count": 256 * 1024}
 
-    def __init__(self, scenario: Scenario, hello_interval_s: float | None = None) -> None:
+    def __init__(
+        self, scenario: Scenario, hello_interval_s: float | None = None, stagger_s: float = 0
+    ) -> None:
+        """The first starts of the initial nodes are spread evenly over `stagger_s`."""
+        nodes = scenario.initial_nodes
+        self._start_delays_s = {node: stagger_s * index / len(nodes) for index, node in enumerate(nodes)}
         self._interface_types = {
             get_interface_name(link): _get_babel_interface_type(link) for link in scenario.links
         }
@@ -120,7 +125,9 @@ class Babeld(Daemon):
             statements.append("interface lo")
         statements += [f"redistribute local ip {self.address_space} allow", "redistribute local deny"]
         config_path.write_text("\n".join([*statements, ""]))
+        delay_s = self._start_delays_s.pop(node, 0)
         return [
+            *(["/bin/sh", "-c", 'sleep "$0"; exec "$@"', f"{delay_s:.3f}"] if delay_s else []),
             self._program,
             "-I",
             "",

@@ -38,6 +38,7 @@ class RunOptions:
     idle_duration_s: float = 10
     is_quiet: bool = False
     kills_coordinator: bool = False
+    requires_settled_start: bool = False
     # If set, the run ends once the mesh has been settled for this long after the last event.
     end_hold_s: float | None = None
 
@@ -111,7 +112,11 @@ def run_scenario(
         daemon_exit = None
         try:
             with closing(BackgroundLoop(display.print_progress, _DISPLAY_INTERVAL_S)):
-                mesh.wait_until_settled(options.settle_timeout_s - mesh.record.get_time())
+                has_settled = mesh.wait_until_settled(options.settle_timeout_s - mesh.record.get_time())
+                if options.requires_settled_start and not has_settled:
+                    raise LabError(
+                        f"--require-settled: the mesh did not settle in {options.settle_timeout_s:g} s"
+                    )
                 inspect_mesh(mesh)
                 with ExitStack() as resources:
                     _play_events(mesh, options, display, resources)

@@ -69,10 +69,24 @@ def test_babeld_treats_only_lossy_links_as_wireless(tmp_path, monkeypatch):
     assert {"interface mesh0 type wireless", "interface mesh1 type wired"} <= set(statements)
 
 
+def test_stagger_delays_only_the_first_start_of_babeld(tmp_path, monkeypatch):
+    monkeypatch.setattr(daemons, "find_system_program", lambda name, package: Path(name))
+    daemon = daemons.Babeld(parse_scenario(MERGE), stagger_s=8)
+    first, second = (daemon.prepare_command(3, daemons.NodeFiles(tmp_path), ["mesh2"]) for _ in range(2))
+    assert first[3:] == ["6.000", *second]
+
+
 def test_end_when_settled_waits_for_the_last_event_and_the_hold_time(tmp_path):
     report = run_scenario(tmp_path, {**MERGE, "duration_s": 3600}, "--idle-seconds=0", "--end-when-settled=3")
     assert report["component_count"] == 1
     assert report["end_s"] - report["last_event_s"] >= 3
+
+
+def test_require_settled_rejects_a_cold_start_beyond_the_timeout(tmp_path):
+    write_scenario(tmp_path, MERGE)
+    result = run_lab(*RUN_ARGUMENTS, "--require-settled", "--settle-timeout=0.1", cwd=tmp_path)
+    assert result.returncode == 2
+    assert "did not settle in 0.1 s" in result.stderr
 
 
 def test_demo_ends_with_both_trees_and_the_verdict():
