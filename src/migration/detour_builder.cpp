@@ -72,14 +72,6 @@ const Route* DetourBuilder::find_outside_route(const Membership& group) const {
   if (!group.is_failed || !group.is_ready || group.view.is_closed ||
       group.routes.list_routes(DestinationKind::kChild).empty())
     return nullptr;
-  // The coordinator cannot divide the count of a child that lies in both parts, and might evict the larger
-  // part. Above level 1, only a part that lies inside one child with a minority of the nodes builds a detour.
-  if (group.level > 1) {
-    const auto children = group.routes.list_routes(DestinationKind::kChild);
-    const Membership* child = groups_.find_group(children.front()->value);
-    if (children.size() > 1 || child == nullptr || child->view.node_count > group.view.node_count / 3)
-      return nullptr;
-  }
   const Binding* active = group.view.holder.find_binding(BindingState::kActive);
   const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
   const Route* route =
