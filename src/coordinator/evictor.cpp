@@ -30,8 +30,8 @@ void Evictor::poll() {
   if (!has_evictions_ || group_.is_failed)
     std::erase_if(detour_nodes_,
                   [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
-  if (detour_nodes_.empty() || group_.is_failed) {
-    split_time_ = kNever;
+  if (detour_nodes_.empty() || group_.is_failed) split_time_ = kNever;
+  if (split_time_ == kNever) {
     wave_ = 0;
     return;
   }

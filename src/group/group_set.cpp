@@ -272,6 +272,12 @@ void GroupSet::update_failure(Membership& group) {
       group.was_isolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context_, kFailureDelay) ||
       group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
+  // Children that disappear together with the quorum may only be restarting.
+  const bool was_empty = std::exchange(
+      group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
+  const bool is_old_failure =
+      group.view.is_minority || group.failure_timer.get_duration(context_) >= kRejoinDelay;
+  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure));
 }
 
 void GroupSet::update_history(Membership& group) {

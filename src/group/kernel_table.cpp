@@ -62,7 +62,7 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
       add_entry(*prefix, *route);
   }
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (!group.is_ready) continue;
+    if (!group.is_forwarding()) continue;
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (group.level == 1 && route->next_hop == 0) continue;
       for (const GroupAddress& address : group.addresses) {
@@ -85,7 +85,7 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
   bool has_changed = aggregator_.update_default_hops() || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {
     const PositionSet changed = group.routes.take_changed_children();
-    if (needs_full_update || !group.is_ready || changed.none()) continue;
+    if (needs_full_update || !group.is_forwarding() || changed.none()) continue;
     has_changed = true;
     for (std::size_t position = 0; position < changed.size(); ++position) {
       if (!changed[position]) continue;
@@ -103,7 +103,7 @@ bool KernelTable::update_inputs() {
   bool has_changed = std::exchange(global_version_, version) != version;
   std::size_t count = 0;
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (!group.is_ready) continue;
+    if (!group.is_forwarding()) continue;
     for (const GroupAddress& address : group.addresses) {
       const Input input{address.prefix, id, group.handle};
       if (count == inputs_.size()) inputs_.emplace_back();

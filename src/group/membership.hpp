@@ -37,6 +37,11 @@ struct Membership {
   bool is_failed = false;
   /// The node has had no quorum since it last had no peers.
   bool was_isolated = false;
+  /// The group failed while this part had holders, and they have moved away since. Its stale routes would
+  /// loop.
+  bool is_abandoned = false;
+  /// The group has failed, and no child is reachable.
+  bool is_empty = false;
   /// The group is real, or contains an inherited locator.
   bool is_holder = false;
   /// `is_holder` has been set since the node attached.
@@ -53,6 +58,7 @@ struct Membership {
   ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
+  [[nodiscard]] bool is_forwarding() const { return is_ready && !is_abandoned; }
   /// Returns whether the node belongs to a part of a split at `time`, rather than connecting two since then.
   [[nodiscard]] bool is_in_part_at(Instant time) const {
     return !is_detour && (was_holder || is_restored || attach_time <= time);

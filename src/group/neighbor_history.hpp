@@ -32,8 +32,8 @@ class NeighborHistory {
     Instant expiry{};
   };
 
-  /// By link address, because a node that has lost its state has another node ID.
-  std::map<std::pair<InterfaceIndex, Ipv6Address>, Entry> entries_;
+  /// By MAC address, because a node that has lost its state has another node ID.
+  std::map<std::pair<InterfaceIndex, MacAddress>, Entry> entries_;
 };
 
 }  // namespace vento

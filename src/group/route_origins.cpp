@@ -18,9 +18,7 @@ std::uint32_t get_origin_cost(const Membership& group) {
 }
 
 // A failed part without holders would only attract the traffic of the other parts.
-bool can_originate(const Membership& group) {
-  return group.is_ready && !(group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
-}
+bool can_originate(const Membership& group) { return group.is_ready && !group.is_empty; }
 
 }  // namespace
 
