@@ -22,8 +22,8 @@ void Gossip::add_neighbor(NeighborId neighbor) {
 
 void Gossip::remove_neighbor(NeighborId neighbor) {
   if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
-    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second, context_.now,
-                             groups_.get_longest_lease());
+    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second,
+                             neighbors_.at(neighbor).remote_time, context_.now, groups_.get_longest_lease());
   neighbors_.erase(neighbor);
   groups_.remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);
@@ -45,7 +45,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     state.needs_clock = true;
     links_.request_transmission(neighbor);
   }
-  if (message->former_memberships) groups_.add_former_groups(message->former_memberships->groups);
+  if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
   if (message->summary) groups_.set_summary(neighbor, std::move(*message->summary));
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
   for (ScopeUpdate& update : message->updates) {

@@ -27,9 +27,9 @@ Membership* GroupSet::found_group(GroupId id, int level) {
   return group;
 }
 
-void GroupSet::add_former_groups(const std::vector<GroupId>& groups) {
-  if (!former_groups_) former_groups_.emplace();
-  if (former_groups_->size() < kMaxMemberships) former_groups_->insert(groups.begin(), groups.end());
+void GroupSet::accept_former_memberships(FormerMemberships memberships) {
+  if (!former_memberships_ || former_memberships_->clock < memberships.clock)
+    former_memberships_ = std::move(memberships);
 }
 
 void GroupSet::detach_group(GroupId id) {

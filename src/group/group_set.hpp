@@ -5,9 +5,8 @@
 // that no binding implies is a connectivity identity; it lasts until detach is called.
 #pragma once
 
-#include <set>
-
 #include "group/census.hpp"
+#include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 
 namespace vento {
@@ -44,10 +43,12 @@ class GroupSet {
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
   [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
   [[nodiscard]] const std::vector<Prefix>& get_inherited_locators() const { return inherited_locators_; }
-  /// Adds groups that, according to a neighbor, the previous daemon was a member of.
-  void add_former_groups(const std::vector<GroupId>& groups);
+  /// Stores the groups of the previous daemon, unless another neighbor has sent a newer list.
+  void accept_former_memberships(FormerMemberships memberships);
   /// Returns no value unless a neighbor remembers the previous daemon.
-  [[nodiscard]] const std::optional<std::set<GroupId>>& get_former_groups() const { return former_groups_; }
+  [[nodiscard]] const std::optional<FormerMemberships>& get_former_memberships() const {
+    return former_memberships_;
+  }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -123,7 +124,7 @@ class GroupSet {
   NeighborMap<NodeSummary> summaries_;
   HolderState own_state_;
   std::vector<Prefix> inherited_locators_;
-  std::optional<std::set<GroupId>> former_groups_;
+  std::optional<FormerMemberships> former_memberships_;
   MembershipHistory history_;
   std::vector<GroupAddress> own_addresses_;
   std::vector<GrantId> revoked_grants_;

@@ -17,14 +17,15 @@ std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInf
   return entry.memberships;
 }
 
-void NeighborHistory::remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary, Instant now,
-                                      Duration lifetime) {
+void NeighborHistory::remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary,
+                                      Instant remote_time, Instant now, Duration lifetime) {
   std::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= now; });
   if (entries_.size() >= kMaxQueueLength) return;
   Entry& entry = entries_[{neighbor.interface_index, neighbor.mac_address}];
   entry.incarnation = neighbor.incarnation;
   entry.loss_time = now;
   entry.expiry = now + lifetime;
+  entry.memberships.clock = remote_time;
   auto& groups = entry.memberships.groups;
 
   for (const MembershipSummary& group : summary.memberships) {

@@ -11,9 +11,11 @@ namespace vento {
 
 struct FormerMemberships {
   std::vector<GroupId> groups;
+  /// The clock of that daemon in its last message. A neighbor that was cut off or paused has an older list.
+  Instant clock{};
 
   [[nodiscard]] bool is_valid() const { return groups.size() <= kMaxMemberships; }
-  VENTO_FIELDS(groups)
+  VENTO_FIELDS(groups, clock)
 };
 
 class NeighborHistory {
@@ -21,8 +23,8 @@ class NeighborHistory {
   /// Returns the groups of the previous daemon at the address of `neighbor`, if one is known.
   std::optional<FormerMemberships> add_neighbor(const NeighborInfo& neighbor, Instant now);
   /// Keeps the groups in `summary` for `lifetime`.
-  void remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary, Instant now,
-                       Duration lifetime);
+  void remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary, Instant remote_time,
+                       Instant now, Duration lifetime);
 
  private:
   struct Entry {

@@ -12,7 +12,7 @@ class NeighborHistoryTest : public testing::Test {
   static constexpr Duration kLifetime = 300s;
 
   NeighborHistoryTest() {
-    history.remove_neighbor({.incarnation = 1}, {{{7, 1}, {.id = 8, .level = 1, .is_detour = true}}},
+    history.remove_neighbor({.incarnation = 1}, {{{7, 1}, {.id = 8, .level = 1, .is_detour = true}}}, {},
                             kLossTime, kLifetime);
   }
 
@@ -29,7 +29,7 @@ TEST_F(NeighborHistoryTest, ARestartedDaemonGetsItsGroupsButNoDetour) {
 
 TEST_F(NeighborHistoryTest, KeepsTheGroupsAcrossTwoQuickRestarts) {
   add_neighbor(2, 1s);
-  history.remove_neighbor({.incarnation = 2}, {}, kLossTime + 2s, kLifetime);
+  history.remove_neighbor({.incarnation = 2}, {}, {}, kLossTime + 2s, kLifetime);
   EXPECT_THAT(add_neighbor(3, 3s).value().groups, testing::ElementsAre(7));
 }
 

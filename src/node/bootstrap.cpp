@@ -87,20 +87,20 @@ void Bootstrap::restore_memberships() {
   }
   const std::uint64_t version = groups_.get_summary_version();
   if (std::exchange(summary_version_, version) == version) return;
-  const auto& former_groups = groups_.get_former_groups();
+  const auto& former = groups_.get_former_memberships();
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
     const bool was_peer = std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
       return summary.network.id == 0 || summary.network.id == to_prefix(locator).network_id;
     });
     for (const MembershipSummary& other : summary.memberships) {
-      const bool was_member = former_groups && former_groups->contains(other.id);
+      const bool was_member = former && contains(former->groups, other.id);
       if ((was_peer || (was_member && other.is_failed)) && restored_groups_.try_emplace(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
       if (group == nullptr || group->was_holder) continue;
       group->is_restored = true;
-      const bool is_detour = former_groups && !was_member;
+      const bool is_detour = former && !was_member;
       if (std::exchange(restored_groups_[other.id], is_detour) != is_detour) group->is_detour = is_detour;
     }
   }
