@@ -91,3 +91,37 @@ removing more idle time could not help. The figures are single runs on a busy ho
 The first run found a forwarding loop between aggregated routes, and movers without a route back to their old network. Both runs
 level off; [performance.md](../docs/performance.md) has the second. Stretch was measured only at their ends, as 1.60 and 1.70,
 so it is unknown whether it levels off too.
+
+## The cost of fragmenting splits
+
+The guess was that they cost many times more than splits into two parts. At 6,000 nodes, four of them took 6 to 10 million packets
+each, against a mean of 4.5 million. The host was too busy for wall times, so each task was timed with its thread's CPU clock.
+A window on N idle cores takes at least its longest task, and at least the sum of its tasks over N. One run gave:
+
+| Seconds | CPU time | Of that, checker and trace | Serial | Lower bound, 8 cores | 16 cores |
+|---|--:|--:|--:|--:|--:|
+| An ordinary day | 3.6 | 0.04 | 0.2 | 0.8 | 0.7 |
+| A day with a fragmenting split | 200 | 5 | 5 | 31 | 20 |
+
+That is at least 34 minutes for two years on 8 cores, and 24 on 16. The protocol core has over 90% of the CPU time. Most of the serial
+time was in actions of the main queue, so the mover probes and the daily route counts now run on all threads. That gain was not measured.
+
+## Why stretch ends at 1.7
+
+It was compared with 1.22-1.29 in new meshes of 6,000 nodes, but those are two smaller islands with one bridge. The ageing graph has
+1.36-1.50 before its first split (5 seeds), and 1.60 and 1.63 after it (2 runs). A likely cause of that step is that a split
+and its merge form groups along the few links that work at that moment.
+
+An offline model routed 600 pairs through the groups of one state dump after a split, and then again without the upper levels:
+
+| Levels that routing uses | Stretch | Mean hops in each level, top first |
+|---|--:|---|
+| All four (the checker measured 1.63) | 1.61 | 1.0, 2.2, 4.9, 2.4 |
+| Three: one route to each of the 10 level-2 groups | 1.50 | 2.8, 4.7, 2.4 |
+| Two: one route to each of the 151 level-1 groups | 1.10 | 4.8, 2.5 |
+
+Shortest paths average 6.6 hops. A packet enters a level-2 group at the nearest member and may not leave it again. The group
+lacks most shortcuts of the graph, so crossing it takes as long as crossing the whole mesh. There is therefore no small fix:
+
+- Without the fourth level, which a merge adds in order to move a block, stretch falls by only 0.1.
+- Routes to the children of sibling groups could remove most of the rest, for about three times the routes. Not built.
