@@ -12,6 +12,7 @@
 #include "migration/repair_timer.hpp"
 #include "placement/coalescer.hpp"
 #include "placement/planner.hpp"
+#include "placement/sibling_founder.hpp"
 #include "placement/split_detector.hpp"
 
 namespace vento {

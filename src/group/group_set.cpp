@@ -1,5 +1,6 @@
 #include "group/group_set.hpp"
 
+#include "group/group_health.hpp"
 #include "group/route_origins.hpp"
 
 namespace vento {
@@ -152,8 +153,8 @@ void GroupSet::poll() {
     for (auto& [id, group] : memberships_) {
       if (group.level != level) continue;
       derive_addresses(group.view.holder, id, level, group.addresses);
-      update_readiness(group);
-      update_failure(group);
+      update_readiness(context_, *this, group);
+      update_failure(context_, *this, group);
       update_history(group);
     }
   }
@@ -225,59 +226,6 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
       }
     }
   }
-}
-
-// A node that forwards in a group must know every prefix that its peers route by.
-void GroupSet::update_readiness(Membership& group) {
-  if (group.is_ready || !group.routes.is_synchronized()) return;
-  // With only the routes of a failed part, the node would attract and drop the traffic of a working one.
-  if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context_, kFailureDelay) &&
-      !has_only_failed_parts(group)) {
-    for (const auto& [neighbor, peer] : group.routes.get_peers()) {
-      if (!peer.is_synchronized && !summaries_.at(neighbor).find_membership(group.id)->is_failed) return;
-    }
-  }
-  for (const Membership* ancestor : list_ancestors(group)) {
-    if (ancestor->has_view()) continue;
-    for (const auto& [neighbor, peer] : ancestor->routes.get_peers()) {
-      if (summaries_.at(neighbor).find_membership(ancestor->id)->is_ready) return;
-    }
-  }
-  group.is_ready = true;
-  group.routes.enable_export();
-}
-
-bool GroupSet::has_only_failed_parts(const Membership& group) const {
-  const Binding* active = group.view.holder.find_binding(BindingState::kActive);
-  const Membership* parent = active != nullptr ? find_parent(*active, group.level) : nullptr;
-  const Route* route = parent != nullptr && parent->routes.has_quorum()
-                           ? parent->routes.find_route({DestinationKind::kChild, active->position})
-                           : nullptr;
-  return route != nullptr && route->cost >= kFailedGroupCost;
-}
-
-void GroupSet::update_failure(Membership& group) {
-  // However long the routes of a working peer take to arrive, a new member has no evidence of a failure.
-  const bool is_synchronizing =
-      !group.is_ready && std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
-        const MembershipSummary* other = summaries_.at(peer.first).find_membership(group.id);
-        return other->is_ready && !other->is_failed;
-      });
-  group.failure_timer.update(context_, !is_synchronizing && !group.routes.has_quorum());
-  group.election_timer.update(context_, !is_synchronizing && group.routes.find_coordinator() == nullptr);
-  // Without peers there is no route or election to wait for.
-  const bool is_isolated = group.is_ready && !group.routes.has_quorum() && group.routes.get_peers().empty();
-  group.was_isolated = is_isolated || (group.was_isolated && !group.routes.has_quorum());
-  group.is_failed =
-      group.was_isolated || group.view.is_minority || group.view.is_closed ||
-      group.failure_timer.has_lasted(context_, kFailureDelay) ||
-      group.election_timer.has_lasted(context_, std::min(kMoveTimeout, context_.lease_duration / 3));
-  // Children that disappear together with the quorum may only be restarting.
-  const bool was_empty = std::exchange(
-      group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
-  const bool is_old_failure =
-      group.view.is_minority || group.failure_timer.get_duration(context_) >= kRejoinDelay;
-  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure));
 }
 
 void GroupSet::update_history(Membership& group) {

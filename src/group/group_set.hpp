@@ -54,6 +54,7 @@ class GroupSet {
 
   Membership* find_group(GroupId id);
   [[nodiscard]] const Membership* find_group(GroupId id) const;
+  [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
   std::map<GroupId, Membership>& get_memberships() { return memberships_; }
   [[nodiscard]] const std::map<GroupId, Membership>& get_memberships() const { return memberships_; }
   /// The scope of all nodes, in which whole networks and gateways are the destinations.
@@ -95,7 +96,6 @@ class GroupSet {
 
  private:
   void update_history(Membership& group);
-  [[nodiscard]] const Membership* find_parent(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool can_install_first_locator() const;
   void leave_outdated_groups();
@@ -110,10 +110,6 @@ class GroupSet {
   void imply_new_roots(const Membership& group);
   void derive_addresses(const HolderState& holder, HolderId id, int level,
                         std::vector<GroupAddress>& addresses);
-  void update_readiness(Membership& group);
-  /// Returns whether the parent works and has no route to a working part of `group`.
-  [[nodiscard]] bool has_only_failed_parts(const Membership& group) const;
-  void update_failure(Membership& group);
   void originate_routes();
 
   Context& context_;

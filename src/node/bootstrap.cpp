@@ -1,6 +1,6 @@
 #include "node/bootstrap.hpp"
 
-#include "migration/border_watch.hpp"
+#include "migration/join_target.hpp"
 
 namespace vento {
 namespace {

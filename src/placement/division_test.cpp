@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "group/test_layers.hpp"
+#include "placement/sibling_founder.hpp"
 
 namespace vento {
 namespace {

@@ -1,0 +1,63 @@
+#include "group/group_health.hpp"
+
+namespace vento {
+namespace {
+
+/// Returns whether the parent works and has no route to a working part of `group`.
+bool has_only_failed_parts(const GroupSet& groups, const Membership& group) {
+  const Binding* active = group.view.holder.find_binding(BindingState::kActive);
+  const Membership* parent = active != nullptr ? groups.find_parent(*active, group.level) : nullptr;
+  const Route* route = parent != nullptr && parent->routes.has_quorum()
+                           ? parent->routes.find_route({DestinationKind::kChild, active->position})
+                           : nullptr;
+  return route != nullptr && route->cost >= kFailedGroupCost;
+}
+
+}  // namespace
+
+// A node that forwards in a group must know every prefix that its peers route by.
+void update_readiness(Context& context, const GroupSet& groups, Membership& group) {
+  if (group.is_ready || !group.routes.is_synchronized()) return;
+  // With only the routes of a failed part, the node would attract and drop the traffic of a working one.
+  if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context, kFailureDelay) &&
+      !has_only_failed_parts(groups, group)) {
+    for (const auto& [neighbor, peer] : group.routes.get_peers()) {
+      if (!peer.is_synchronized && !groups.get_summaries().at(neighbor).find_membership(group.id)->is_failed)
+        return;
+    }
+  }
+  for (const Membership* ancestor : groups.list_ancestors(group)) {
+    if (ancestor->has_view()) continue;
+    for (const auto& [neighbor, peer] : ancestor->routes.get_peers()) {
+      if (groups.get_summaries().at(neighbor).find_membership(ancestor->id)->is_ready) return;
+    }
+  }
+  group.is_ready = true;
+  group.routes.enable_export();
+}
+
+void update_failure(Context& context, const GroupSet& groups, Membership& group) {
+  // However long the routes of a working peer take to arrive, a new member has no evidence of a failure.
+  const bool is_synchronizing =
+      !group.is_ready && std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+        const MembershipSummary* other = groups.get_summaries().at(peer.first).find_membership(group.id);
+        return other->is_ready && !other->is_failed;
+      });
+  group.failure_timer.update(context, !is_synchronizing && !group.routes.has_quorum());
+  group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
+  // Without peers there is no route or election to wait for.
+  const bool is_isolated = group.is_ready && !group.routes.has_quorum() && group.routes.get_peers().empty();
+  group.was_isolated = is_isolated || (group.was_isolated && !group.routes.has_quorum());
+  group.is_failed =
+      group.was_isolated || group.view.is_minority || group.view.is_closed ||
+      group.failure_timer.has_lasted(context, kFailureDelay) ||
+      group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
+  // Children that disappear together with the quorum may only be restarting.
+  const bool was_empty = std::exchange(
+      group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
+  const bool is_old_failure =
+      group.view.is_minority || group.failure_timer.get_duration(context) >= kRejoinDelay;
+  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure));
+}
+
+}  // namespace vento
