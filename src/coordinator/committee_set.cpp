@@ -21,7 +21,7 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
     if (Coordinator* coordinator = find_coordinator(request.group)) {
       coordinator->handle_request(request, return_path);
-    } else if (request.operation <= SlotRequest::Operation::kReclaim) {
+    } else if (request.is_join()) {
       services_.relay.send_message(return_path,
                                    SlotReply{SlotReply::Result::kUnavailable, request.holder, request.grant});
     }

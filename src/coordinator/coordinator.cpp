@@ -32,7 +32,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
 }
 
 void Coordinator::handle_request(const SlotRequest& request, const Path& return_path) {
-  if (request.operation > SlotRequest::Operation::kReclaim) {
+  if (!request.is_join()) {
     if (!table_.is_closed) allocator_.handle_request(request, return_path);
     return;
   }
@@ -100,9 +100,7 @@ void Coordinator::poll_closure() {
   unused_timer_.update(context_, split_detector_.count_reachable_children() == 0 && !is_busy);
   // An orphaned slot cannot be reused before it expires, but the children of a closed root move to a new
   // network, in which every slot is free.
-  const Binding* active = table_.holder.find_binding(BindingState::kActive);
-  const bool is_blocked =
-      group_.level > 1 && active != nullptr && active->is_root() && allocator_.is_blocked_by_orphan();
+  const bool is_blocked = group_.level > 1 && table_.holder.is_root() && allocator_.is_blocked_by_orphan();
   if (!is_blocked && !unused_timer_.has_lasted(
                          context_, table_.slots.empty() ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
     return;
@@ -201,9 +199,7 @@ GroupView Coordinator::build_view() const {
                  .is_minority = split_detector_.is_minority(),
                  .is_closed = committed_table_.is_closed,
                  .lease_duration = services_.groups.get_longest_lease()};
-  if (const Binding* active = view.holder.find_binding(BindingState::kActive);
-      active != nullptr && active->is_root())
-    view.full_levels = allocator_.get_full_levels();
+  if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;
 }

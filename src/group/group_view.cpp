@@ -7,6 +7,11 @@ const Binding* HolderState::find_binding(BindingState state) const {
   return binding == bindings.end() ? nullptr : &*binding;
 }
 
+bool HolderState::is_root() const {
+  const Binding* active = find_binding(BindingState::kActive);
+  return active != nullptr && active->is_root();
+}
+
 void HolderState::add_binding(const Binding& binding) {
   bindings.insert(std::ranges::lower_bound(bindings, binding.state, {}, &Binding::state), binding);
 }

@@ -55,6 +55,8 @@ struct HolderState {
   std::vector<GrantId> revoked_grants;
 
   [[nodiscard]] const Binding* find_binding(BindingState state) const;
+  /// Returns whether the active binding is a root binding.
+  [[nodiscard]] bool is_root() const;
   void add_binding(const Binding& binding);
   /// Gives every binding in the state `from` the state `to`.
   void change_state(BindingState from, BindingState to);

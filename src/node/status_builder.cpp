@@ -60,8 +60,7 @@ void describe_committees(const CommitteeSet& committees, const GroupSet& groups,
     const auto table = decode_message<SlotTable>(replica.get_value());
     status.committees.push_back({id, group->level, entry.seat.is_coordinator(), replica.get_voters().size(),
                                  table ? table->slots.size() : 0});
-    const Binding* active = table ? table->holder.find_binding(BindingState::kActive) : nullptr;
-    status.committees.back().is_root = active != nullptr && active->is_root();
+    status.committees.back().is_root = table && table->holder.is_root();
     if (entry.coordinator) {
       status.committees.back().reservation_count = entry.coordinator->count_reservations();
       describe_move(entry.coordinator->get_mover(), id, group->level, entry.coordinator->get_table().holder,

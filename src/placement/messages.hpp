@@ -52,6 +52,11 @@ struct SlotRequest {
   /// The group that the holder has to leave. No migration path may lead it, or its neighbors, back there.
   GroupId source = 0;
 
+  [[nodiscard]] bool is_join() const { return operation <= Operation::kReclaim; }
+  /// Returns whether the request cancels a join that had no grant yet. Its sender expects no reply.
+  [[nodiscard]] bool is_withdrawal() const {
+    return operation == Operation::kRelease && send_time == Instant{};
+  }
   [[nodiscard]] bool is_valid() const {
     return holder != 0 && grant != 0 && lease_duration <= kMaxLeaseDuration &&
            confirmed_revocations.size() <= kMaxBindings * kMaxAddressesPerGroup;

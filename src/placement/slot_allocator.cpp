@@ -49,15 +49,13 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
       std::erase_if(newcomers_,
                     [&](const Newcomer& newcomer) { return newcomer.request.grant == request.grant; });
       for (Reservation& reservation : reservations_) {
-        if (request.send_time == Instant{} && reservation.beneficiary == request.holder)
-          reservation.beneficiary = 0;
+        if (request.is_withdrawal() && reservation.beneficiary == request.holder) reservation.beneficiary = 0;
         // The holder may already be waiting to return, as a step of another path.
         if (slot != nullptr && reservation.outgoing == slot->holder) reservation.outgoing = 0;
       }
       std::erase_if(table_.slots, [&](const Slot& held) { return held.grant == request.grant; });
       leases_.erase(request.grant);
-      // A holder that withdraws a join expects no reply.
-      if (request.send_time != Instant{}) defer_reply(return_path, not_held);
+      if (!request.is_withdrawal()) defer_reply(return_path, not_held);
       break;
   }
 }
