@@ -133,7 +133,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .uptime = read_clock() - started_at_});
 }
 
-// A node that hears nobody founds a network. That timer starts with the core's first poll, which therefore
+// A node that has no neighbor founds a network. That timer starts with the core's first poll, which therefore
 // waits while a busy kernel has yet to activate the first link-local address.
 void Daemon::wait_for_first_interface() {
   const auto has_interface = [this](std::string_view state) {

@@ -39,7 +39,7 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
   const NetworkRank network = services_.groups.get_ancestry(group_.id).network;
   const bool is_open = !table_.is_closed && table_.holder.find_binding(BindingState::kActive) != nullptr &&
                        network.id != 0 && !group_.is_failed;
-  // Each of two networks may believe for a moment that it is the lesser.
+  // Each of two networks may briefly rank itself as the lesser.
   if (!is_open || (request.network.id != network.id && request.network > network) ||
       request.holder_level + 1 < group_.level) {
     allocator_.send_result(request, return_path, SlotReply::Result::kUnavailable);

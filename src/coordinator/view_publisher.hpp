@@ -1,4 +1,4 @@
-// Decides when a group's view is worth a flood. Changes that members act on go out at once, counts only past
+// Decides when a group's view is flooded. Changes that members act on go out at once, counts only past
 // a threshold or after a delay, so that a change inside a child stays invisible in the groups above it.
 #pragma once
 

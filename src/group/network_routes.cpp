@@ -44,7 +44,7 @@ void NetworkRoutes::admit_queued_networks(std::vector<NetworkId>& queue) {
     if (is_admitted(id) || !is_advertised(id)) continue;
     if (admissions_.size() >= kMaxForeignNetworks || !rate_limiter_.take_token(context_.now)) {
       context_.has_reached(rate_limiter_.get_next_token_time());
-      // At kMaxForeignNetworks, only an expiry makes room.
+      // At kMaxForeignNetworks, only an expiry frees an admission.
       context_.has_reached(next_expiry_time_);
       return;
     }

@@ -95,7 +95,7 @@ class Waves {
   std::optional<WaveResult> take_result(WaveId id);
 
   void handle_batch(NeighborId neighbor, WaveBatch batch);
-  /// Returns at most one message's worth.
+  /// Returns at most what fits in one message.
   WaveBatch take_batch(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   void poll();

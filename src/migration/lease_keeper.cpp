@@ -17,7 +17,7 @@ void LeaseKeeper::handle_reply(const SlotReply& reply) {
       (reply.result == SlotReply::Result::kRenewed && reply.position != binding->position)) {
     bindings.erase(binding);
   } else if (reply.result == SlotReply::Result::kRenewed) {
-    // A group floods every new deadline, so the small gain from a report is not worth taking.
+    // A group floods every new deadline, so the small gain from a report is ignored.
     const Instant deadline = reply.send_time + reply.lease_duration;
     if (deadline - binding->deadline > reply.lease_duration / kRenewalsPerLease / 2)
       binding->deadline = deadline;

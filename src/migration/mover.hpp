@@ -44,7 +44,7 @@ class Mover {
         holder_(holder),
         notifier_(services) {}
 
-  /// Keeps `order` briefly, and obeys it if it still applies when the holder is free.
+  /// Keeps `order` briefly, and executes it if it still applies when the holder is free.
   void handle_order(MoveOrder order, const Path& return_path);
   void handle_reply(const SlotReply& reply, const Path& return_path);
   /// Applies to the next request only.

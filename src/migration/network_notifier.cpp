@@ -8,7 +8,7 @@ void NetworkNotifier::reset() {
 }
 
 bool NetworkNotifier::poll(const HolderState& state, int holder_level) {
-  // An isolated node has nobody to notify, and its network stays unannounced when its hub returns.
+  // An isolated node has no neighbor to notify, and its network stays unannounced when its hub returns.
   if (groups_.get_summaries().empty()) return true;
   const Binding* active = state.find_binding(BindingState::kActive);
   const bool has_followers = active != nullptr && !active->is_root();

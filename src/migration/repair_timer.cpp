@@ -24,7 +24,7 @@ bool RepairTimer::poll() {
     return false;
   }
 
-  // There is no point in waiting for a link to return if the address will not last until then.
+  // A holder waits for a link to return only if its address lasts until then.
   const Membership* parent = ancestry.failed_group;
   const bool is_urgent = parent == nullptr || parent->view.is_closed ||
                          parent->routes.find_route(kUrgentDestination) != nullptr ||

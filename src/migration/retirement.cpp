@@ -88,7 +88,7 @@ void Retirement::set_draining(Membership& group, bool is_draining) {
 
 bool Retirement::poll_identity(Membership& group, Identity& identity) {
   const RouteScope& routes = group.routes;
-  // A failed group without holders has nobody left to connect.
+  // A failed group without holders has no nodes to connect.
   identity.empty_timer.update(context_, group.is_empty);
   const bool is_pinned = !context_.has_reached(group.pinned_until);
   // The levels of a split part empty one after another, but wait for their lost holders only once.

@@ -41,8 +41,8 @@ void Coalescer::order_moves(const std::vector<Contact>& contacts) {
     // The ID breaks ties, so that two groups never move into each other.
     const bool is_fuller =
         std::pair(free_count, contact.group) < std::pair(capacity - slot_count_, group_.id);
-    const bool keeps_room = free_count >= slot_count_ + (capacity + 7) / 8;
-    if (!contact.is_slow && is_fuller && keeps_room &&
+    const bool keeps_free_slots = free_count >= slot_count_ + (capacity + 7) / 8;
+    if (!contact.is_slow && is_fuller && keeps_free_slots &&
         (target == nullptr || free_count > target->free_slot_count))
       target = &contact;
   }

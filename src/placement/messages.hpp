@@ -73,8 +73,8 @@ struct SlotReply {
     kRenewed,
     kNotHeld,      ///< The grant has expired or was released.
     kOccupied,     ///< The slot to reclaim has the grant `current_grant`.
-    kWaiting,      ///< The group is full and is making room.
-    kExhausted,    ///< Neither a migration path nor a division can make room.
+    kWaiting,      ///< The group is full and is freeing a slot.
+    kExhausted,    ///< Neither a migration path nor a division can free a slot.
     kUnavailable,  ///< The group takes no such holder at the moment.
   };
 

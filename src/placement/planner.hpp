@@ -1,9 +1,9 @@
-// Makes room for all newcomers of a full group at once. Those that nothing in progress will serve get, in
+// Gets slots for all newcomers of a full group at once. Those that nothing in progress will serve get, in
 // order of preference:
 //
 //   a short migration path, unless they arrive in a crowd;
 //   new sibling groups, themselves newcomers one level up, each of which takes up to half of the children;
-//   a migration path each to a free slot anywhere, if there is no room for a sibling;
+//   a migration path each to a free slot anywhere, if there is no slot for a sibling;
 //   a refusal.
 #pragma once
 
@@ -54,7 +54,7 @@ class Planner {
   std::list<Division> divisions_;
   /// Nothing new starts before this time.
   Instant backoff_end_{};
-  /// Until this time, newcomers for which no room is found are refused at once.
+  /// Until this time, newcomers for which no slot is found are refused at once.
   Instant exhaustion_end_{};
   /// Until these times, the strategy is known to fail.
   Instant short_search_retry_{};

@@ -78,7 +78,7 @@ void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_p
 }
 
 // A locator in the requester's kernel proves that no other node has it, but only at the time of sending.
-// The request therefore names the grant to replace, and fails if the slot has changed hands since.
+// The request therefore names the grant to replace, and fails if the slot has another holder by now.
 bool SlotAllocator::reclaim_slot(const SlotRequest& request, const Path& return_path) {
   const auto position = get_previous_position(request);
   Slot* slot = position ? table_.find_slot(&Slot::position, *position) : nullptr;

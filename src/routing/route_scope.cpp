@@ -83,8 +83,8 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   }
 }
 
-// Small networks that wait for admission leave room for large ones and for gateways.
-bool RouteScope::has_room(const Route& route) const {
+// Small networks that wait for admission leave entries for large ones and for gateways.
+bool RouteScope::has_capacity_for(const Route& route) const {
   const bool is_small_network =
       route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
   return entries_.size() < kMaxDestinationsPerScope - (is_small_network ? kMaxDestinationsPerScope / 4 : 0);
@@ -99,7 +99,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
-    if (!entries_.contains(destination) && (!is_usable || !has_room(route))) continue;
+    if (!entries_.contains(destination) && (!is_usable || !has_capacity_for(route))) continue;
     Entry& entry = add_entry(destination);
     std::erase_if(entry.candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
     if (is_usable) {

@@ -181,7 +181,7 @@ class RouteScope {
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
-  [[nodiscard]] bool has_room(const Route& route) const;
+  [[nodiscard]] bool has_capacity_for(const Route& route) const;
   void start_export(NeighborId neighbor, Peer& peer);
 
   Context& context_;
