@@ -20,6 +20,10 @@ VENTO_COLUMNS = ("vento", "baseline")
 _FLOW_FRAME_BITS = 162 * 8
 
 
+def _get_column_index(daemon: str) -> int:
+    return 0 if daemon in VENTO_COLUMNS else list(DAEMON_OPTIONS).index(daemon)
+
+
 @dataclass(frozen=True)
 class Case:
     name: str
@@ -28,7 +32,7 @@ class Case:
     # The options that --scale multiplies.
     sizes: Mapping[str, tuple[int, ...]]
     report_fields: tuple[str, ...]
-    # At scale 1 on 32 cores, in the order of DAEMON_OPTIONS. A case with one entry runs only Vento.
+    # At scale 1 on 32 cores, in the order of DAEMON_OPTIONS. Daemons without an entry do not run.
     expected_wall_times_s: tuple[int, ...]
     lab_options: tuple[str, ...] = ()
     idle_duration_s: int = 0
@@ -38,14 +42,11 @@ class Case:
     # A peer's run ends once it has been settled for this long. None plays the scenario as for Vento.
     peer_hold_s: int | None = 0
 
-    @property
-    def has_peers(self) -> bool:
-        return len(self.expected_wall_times_s) > 1
+    def supports_daemon(self, daemon: str) -> bool:
+        return _get_column_index(daemon) < len(self.expected_wall_times_s)
 
     def get_expected_wall_time(self, daemon: str) -> int:
-        return self.expected_wall_times_s[
-            0 if daemon in VENTO_COLUMNS else list(DAEMON_OPTIONS).index(daemon)
-        ]
+        return self.expected_wall_times_s[_get_column_index(daemon)]
 
 
 _MERGE_FIELDS = (
@@ -69,12 +70,13 @@ _MERGE_CASES = [
     # The hold time covers one of babeld's periodic updates, which come every 16 s.
     Case("merge", _MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, (60, 80, 55, 150), peer_hold_s=16),
     Case("merge-kill", _MERGE, _SMALL_ISLANDS, _KILL_FIELDS, (60,), lab_options=("--kill-coordinator",)),
+    # Not for Yggdrasil, whose probes cannot bypass the full queue and would time out.
     Case(
         "slow-merge",
         _SLOW_MERGE,
         _SMALL_ISLANDS,
         _MERGE_FIELDS,
-        (80, 110, 100, 200),
+        (80, 110, 100),
         fills_bridge=True,
         peer_hold_s=16,
     ),
@@ -99,12 +101,13 @@ CASES = [
         peer_hold_s=16,
     ),
     _COLD_START_CASE,
+    # Not for Yggdrasil, whose sample of probed pairs rarely includes a joining node.
     Case(
         "join",
         "crowd --hub-count 0 --duration-s 40",
         {"--nodes": (1000,), "--crowd-size": (10,)},
         _JOIN_FIELDS,
-        (55, 50, 35, 110),
+        (55, 50, 35),
     ),
     Case(
         "crowd",
