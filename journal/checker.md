@@ -44,3 +44,24 @@ cuts. 4,000 seeds of 2,000 steps agreed; the test keeps 40. Of six mutants, each
   identities is still found, because its last element connects nothing.
 - A wrong guess: `moved_as_block` first compared the locators at time 0 and at the end. It reported false for a correct
   block move, because the block coalesced with its sibling 13 s later. It now compares across the change of network ID.
+
+## A false duplicate after a recorder stall
+
+In one run of `nearly-full-surge` the recorder stalled for 7.3 s. During the stall 16 nodes dropped their locators, and one of
+them took the same locator in a new group. Its `groups` line had the daemon's time, but the removals were stamped after the stall,
+with a delay of 0 because their order was exact. The checker saw one prefix in two groups for 7.2 s.
+
+| Option | Result |
+|---|---|
+| Excuse overlaps shorter than the run's `uncertainty_s` | Rejected. One stall would excuse short duplicates in the whole run |
+| Write the true delay and drop the order | Rejected. It excuses duplicates inside the stall that the kernel's order proves |
+| Move each `groups` line next to the addition that follows it | Rejected. Two lines and one addition can mean a change of ID before or after it |
+| Give each claim's start and end an interval and an order flag | Chosen. A violation needs both starts provably before both ends |
+
+The first version compared both starts with the first end in the record. That is wrong when the other claim's end is read later
+but happened earlier, so an overlap is now judged only after the uncertainty has passed.
+
+The same stall could also hide a duplicate: a `groups` line ended a claim before a delayed addition was read, or replaced the IDs
+that the addition really had. Both now give an inconclusive finding instead of none.
+
+The old record lacks the delays. With them filled in from the stall's start, its 2 violations become inconclusive.
