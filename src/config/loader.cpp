@@ -30,7 +30,7 @@ std::string read_input_file(std::string_view field, const std::string& path) {
 OptionValues split_at_commas(const OptionValues& values) {
   OptionValues elements;
   for (const std::string& value : values) {
-    for (const std::string& element : split_and_trim(value, ',')) elements.push_back(element);
+    for (const std::string_view element : split_and_trim(value, ',')) elements.emplace_back(element);
   }
   return elements;
 }

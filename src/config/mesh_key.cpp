@@ -26,7 +26,7 @@ std::vector<MeshKey> parse_mesh_keys(std::string_view text, const std::string& p
   if (text.starts_with(kByteOrderMark)) text.remove_prefix(kByteOrderMark.size());
   std::vector<MeshKey> keys;
   int line_number = 0;
-  for (const std::string& line : split_and_trim(text, '\n')) {
+  for (const std::string_view line : split_and_trim(text, '\n')) {
     ++line_number;
     if (line.empty() || line.starts_with('#')) continue;
     MeshKey& key = keys.emplace_back();
