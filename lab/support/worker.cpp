@@ -22,6 +22,9 @@ void Worker::schedule_periodic(std::chrono::milliseconds interval, std::function
 }
 
 void Worker::run_event_loop(const CommandHandler& handle_command) {
+  // Each read fills the buffer's spare capacity, so this lets it empty a pipe.
+  constexpr std::size_t kPipeCapacity = 65536;
+  input_buffer_.reserve(kPipeCapacity);
   await_command(handle_command);
   context_.run();
 }
@@ -39,7 +42,8 @@ Json Worker::take_line(std::size_t length) {
 void Worker::await_command(const CommandHandler& handle_command) {
   const std::function handle_line = [this, &handle_command](std::error_code error, std::size_t length) {
     if (error) return context_.stop();
-    handle_command(take_line(length));
+    // One command per turn of a busy event loop would fall behind, and traffic would go to released locators.
+    for (; length > 0; length = input_buffer_.find('\n') + 1) handle_command(take_line(length));
     await_command(handle_command);
   };
   asio::async_read_until(input_, asio::dynamic_buffer(input_buffer_), '\n', handle_line);
