@@ -6,7 +6,7 @@
 namespace vento {
 namespace {
 
-/// A msghdr with one buffer, a peer address and room for one control message: IPV6_PKTINFO or SO_TIMESTAMP.
+/// A msghdr with one buffer, a peer address and space for one control message: IPV6_PKTINFO or SO_TIMESTAMP.
 struct DatagramHeader {
   explicit DatagramHeader(ByteSpan payload)
       : buffer{const_cast<std::uint8_t*>(payload.data()), payload.size()} {}
