@@ -41,6 +41,11 @@ void Resolver::handle_query(const Query& query) {
   if (Entry* entry = find_or_add_entry(query.requester)) {
     const std::uint64_t query_id = query.nonce + query.attempt;
     if (std::exchange(entry->answered_query, query_id) == query_id) return;
+    // This attempt left before the previous answer could arrive.
+    if (std::exchange(entry->answered_nonce, query.nonce) == query.nonce &&
+        context_.now < entry->answer_time + entry->retry_timeout / kRetryRoundTripCount)
+      return;
+    entry->answer_time = context_.now;
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
@@ -79,7 +84,7 @@ void Resolver::handle_update(const LocatorRecord& update) {
     auto& [id, entry] = *found;
     // This may be a replay. A running sender repeats the update until its incarnation is proven.
     if (update.incarnation != entry.incarnation) {
-      start_lookup(entry, update.locator);
+      start_lookup(entry, update.locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
       return;
     }
     accept_record(id, entry, update);

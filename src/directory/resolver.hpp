@@ -69,6 +69,8 @@ class Resolver {
     std::uint8_t query_count = 0;
     /// Identifies the latest query from this correspondent, which arrives once per replica.
     std::uint64_t answered_query = 0;
+    std::uint64_t answered_nonce = 0;
+    Instant answer_time{};
     Duration retry_timeout{};
     std::vector<Bytes> packets;
     /// kNever while there is no kernel route.

@@ -180,6 +180,21 @@ TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
   }
 }
 
+TEST_F(ResolverTest, OwnerAnswersOneLookupOncePerRoundTrip) {
+  server.poll(1s);
+  const LocatorRecord answer = server.request_answer(client);
+  server.poll(2s);
+  server.resolver.handle_answer(answer, 1s);
+  const auto count_answers = [&](std::uint64_t nonce, std::uint8_t attempt) {
+    server.resolver.handle_query(client.endpoint.make_query(server.id, nonce, attempt));
+    return server.poll(1s).datagrams.size();
+  };
+  EXPECT_EQ(count_answers(10, 0), 1U);
+  EXPECT_EQ(count_answers(10, 1), 0U);
+  EXPECT_EQ(count_answers(10, 2), 1U);
+  EXPECT_EQ(count_answers(20, 0), 1U);
+}
+
 TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
   server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
   EXPECT_EQ(server.poll().datagrams.size(), 2U);
