@@ -98,6 +98,9 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
   if (destination == nullptr || (block == nullptr && !mover_.is_idle()) ||
       !retry_timer_.take_attempt(context_))
     return;
+  // The grant would attach this node a round trip later. Now the routes cross a slow link together with it.
+  if (is_slow && ancestry.is_complete() && block != nullptr && destination->level == level + 1)
+    groups_.attach_group(destination->id, destination->level, kGrantPinTime);
   send_order(relay_, {}, level,
              {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
 }

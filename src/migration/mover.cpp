@@ -265,7 +265,11 @@ void Mover::poll_announcement() {
   if (state_ == State::kAttach && (destination == nullptr || destination->is_ready))
     enter_state(State::kAnnounce);
   if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
-  const bool is_notified = state_ >= State::kConfirm && notifier_.poll(holder_.state, holder_.level);
+  // In a merge, the round trip over the new link overlaps the members' kernel updates.
+  const bool confirms_early = state_ == State::kAnnounce && is_merging();
+  if (confirms_early && early_confirm_wave_ == 0) early_confirm_wave_ = start_confirm_wave();
+  const bool is_notified =
+      (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
   // The waves of kNotify may cross the whole mesh, where one unresponsive node must not prevent every move.
   if (state_ == State::kNotify && !has_failed &&
@@ -353,8 +357,7 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
     }
   }
   if (state_ == State::kConfirm) {
-    wave_ = waves_.start_wave(group, WaveKind::kBarrier, required_group, holder_.id,
-                              holder_.state.find_binding(BindingState::kAnnounced)->position);
+    wave_ = start_confirm_wave();
   } else {
     wave_ = waves_.start_wave(group, state_ == State::kSwitch ? WaveKind::kSwitch : WaveKind::kBarrier,
                               required_group);
@@ -362,10 +365,16 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
   return false;
 }
 
+WaveId Mover::start_confirm_wave() {
+  const Binding& binding = *holder_.state.find_binding(BindingState::kAnnounced);
+  return waves_.start_wave(binding.parent, WaveKind::kBarrier, binding.parent, holder_.id, binding.position);
+}
+
 void Mover::enter_state(State state) {
   state_ = state;
   state_time_ = context_.now;
-  wave_ = 0;
+  wave_ = state == State::kConfirm ? early_confirm_wave_ : 0;
+  early_confirm_wave_ = 0;
   has_established_member_ = true;
   retry_timer_ = {};
   deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : move_timeout_);

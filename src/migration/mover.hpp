@@ -92,6 +92,7 @@ class Mover {
   void poll_removal();
   /// Returns whether the wave of the current state has completed. Starts or repeats it as needed.
   bool run_wave(GroupId group, GroupId required_group);
+  WaveId start_confirm_wave();
   void drop_bindings(BindingState state);
   [[nodiscard]] Duration get_drain_time() const;
   [[nodiscard]] bool is_merging() const;
@@ -119,6 +120,8 @@ class Mover {
   RetryTimer retry_timer_;
   ConditionTimer failure_timer_;
   WaveId wave_ = 0;
+  /// The wave of kConfirm, if it started during kAnnounce.
+  WaveId early_confirm_wave_ = 0;
   WaveId removal_wave_ = 0;
   Instant grant_time_{};
   /// From the result of the last wave.

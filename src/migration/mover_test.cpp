@@ -97,6 +97,20 @@ TEST_F(MoverTest, PrefersTheNewBindingOnlyAfterTheDestinationConfirms) {
   EXPECT_EQ(get_parent(kActive), kDestination);
 }
 
+TEST_F(MoverTest, MergeConfirmsDuringAnnounceAndWaitsForBoth) {
+  context.is_activation_pending = true;
+  mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, {}, {100, 6}}, {});
+  advance_time({});
+  answer_request(Result::kGranted);
+  answer_wave(false);
+  EXPECT_EQ(mover.get_state(), Mover::State::kAnnounce);
+  EXPECT_EQ(get_parent(kActive), kSource);
+  context.is_activation_pending = false;
+  context.request_pass();
+  advance_time({});
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
 TEST_F(MoverTest, DropsTheOldBindingAfterTheDrainTime) {
   advance_time(kStartupPeriod);
   order_move();
