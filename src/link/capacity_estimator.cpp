@@ -17,7 +17,7 @@ constexpr std::int64_t kBytesBetweenTrials = 100 * kFullPacketSize;
 constexpr Duration kShortTrialInterval = 500ms;
 constexpr Duration kMinSlowTrainBackoff = 100ms;
 constexpr int kBackoffRoundTripCount = 120;
-/// Longer than the pacer's 5 s window, which has room for one full trial.
+/// Longer than the pacer's 5 s window, which has capacity for one full trial.
 constexpr Duration kMinFullTrialBackoff = 6s;
 constexpr Duration kMaxTrialBackoff = 60s;
 constexpr Duration kStandingQueueDelay = 100ms;

@@ -308,8 +308,8 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   liveness_.record_transmission(now);
   if (!fields.segments.empty()) {
     size_limiter_.record_transmission(now, fields.number);
-    const bool has_room = size < kMaxPacketSize / 2 && !size_limiter_.is_limited(now);
-    partial_packet_time_ = has_room ? now : Instant::min();
+    const bool is_partial = size < kMaxPacketSize / 2 && !size_limiter_.is_limited(now);
+    partial_packet_time_ = is_partial ? now : Instant::min();
   }
   if (size_limiter_.is_limited(now)) {
     repeat_segments();

@@ -103,7 +103,7 @@ class Channel {
   Pacer pacer_;
   /// When this process last found the probe timer long overdue.
   Instant stall_end_ = Instant::min();
-  /// When the latest packet with segments was sent, if it had room for more.
+  /// When the latest packet with segments was sent, if it had free space.
   Instant partial_packet_time_ = Instant::min();
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};

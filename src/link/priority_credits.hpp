@@ -7,8 +7,8 @@
 
 namespace vento::link_detail {
 
-/// A waiting priority earns credit for the bytes that higher ones send, and gets the next packet once it has
-/// earned one. Three backlogged priorities share the bytes about 4:3:1.
+/// A waiting priority accumulates credit for the bytes that higher ones send, and gets the next packet once
+/// it has earned one. Three backlogged priorities share the bytes about 4:3:1.
 class PriorityCredits {
  public:
   /// Records that a higher priority sent `size` bytes while `priority` had data to send.

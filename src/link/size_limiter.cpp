@@ -1,7 +1,5 @@
 #include "link/size_limiter.hpp"
 
-#include <cmath>
-
 namespace vento::link_detail {
 namespace {
 
@@ -51,7 +49,9 @@ Instant SizeLimiter::get_release_time(Priority priority) const {
 
 std::size_t SizeLimiter::get_copy_count() const {
   std::size_t copy_count = 1;
-  while (copy_count < kMaxCopyCount && std::pow(small_loss_ratio_, copy_count) > kResidualLossRatio) {
+  // std::pow would load libm, which adds 330 KiB of resident memory.
+  for (float loss_ratio = small_loss_ratio_; copy_count < kMaxCopyCount && loss_ratio > kResidualLossRatio;
+       loss_ratio *= small_loss_ratio_) {
     ++copy_count;
   }
   return copy_count;

@@ -1,6 +1,6 @@
 // Detects that a link loses large packets and delivers small ones, and then schedules small packets.
 //
-// An overloaded queue with a limit in bytes has room only for packets as small as those that fill it, and
+// An overloaded queue with a limit in bytes has capacity only for packets as small as those that fill it, and
 // only for the first of a burst. A packet is *large* if it has more than kFragmentSize bytes of segment data.
 #pragma once
 
@@ -10,7 +10,7 @@ namespace vento::link_detail {
 
 class SizeLimiter {
  public:
-  /// The room for segments in a packet while the limit applies.
+  /// The capacity for segments in a packet while the limit applies.
   static constexpr std::size_t kSegmentCapacity = kFragmentSize + kMaxFragmentOverhead;
 
   explicit SizeLimiter(const LinkQuality& quality) : quality_(quality) {}
