@@ -90,7 +90,8 @@ int CapacityEstimator::start_trial(Instant now) {
     return 0;
   }
   if (std::exchange(was_last_train_fast_, false)) {
-    schedule_.postpone_trials(now, kMinFullTrialBackoff);
+    // Only a slow result increases the backoff. A train that loss or reordering broke has no result.
+    schedule_.next_trial_at = now + std::max(schedule_.backoff, kMinFullTrialBackoff);
     return kFullTrialPacketCount;
   }
   if (now < schedule_.next_short_trial_at) {

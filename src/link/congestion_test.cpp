@@ -75,6 +75,23 @@ TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 10s));
 }
 
+// Each trial succeeds only by chance.
+TEST(CongestionScenarioTest, MostLossyFastLinksLeaveTheDefaultRate) {
+  int success_count = 0;
+  for (int seed = 0; seed < 100; ++seed) {
+    Network network(seed, {.delay = 25ms, .loss_percent = 20, .rate_kbit = 2000});
+    ASSERT_TRUE(network.wait_for_adjacency());
+    const auto get_rate = [&] { return network.left.link->get_neighbors().at(0).pacing_rate_kbit; };
+    const std::uint32_t default_rate = get_rate();
+    for (Duration elapsed{}; elapsed < 75s; elapsed += 20ms) {
+      network.left.send_messages(Priority::kRouting, 1, 80);
+      network.run_for(20ms);
+    }
+    success_count += get_rate() > default_rate ? 1 : 0;
+  }
+  EXPECT_GE(success_count, 90);
+}
+
 TEST_P(CongestionTest, DetectsASilentCutOfAnOverloadedLink) {
   Network network(GetParam(), kSlowBridge);
   ASSERT_TRUE(network.wait_for_adjacency());
