@@ -3,14 +3,14 @@
 import json
 import subprocess
 
-from stable_mesh import generate_document
+from acceptance.topology import generate_scenario
 from vento_lab import get_program_path
 
 ROUND_TRIP_S = 0.09
 
 
 def test_renumbering_takes_two_round_trips_after_the_handshake(tmp_path):
-    document = generate_document("merge --island-sizes 136,40 --duration-s 8", 1)
+    document = generate_scenario("merge", 1, island_sizes="136,40", duration_s=8)
     bridge = next(link for link in document["links"] if link["rate_kbit"])
     bridge.update(rate_kbit=0, loss_percent=0, delay_ms=1000 * ROUND_TRIP_S / 2)
     scenario_path, report_path = tmp_path / "scenario.json", tmp_path / "report.json"
