@@ -1,6 +1,7 @@
 #include "coordinator/evictor.hpp"
 
 #include <algorithm>
+#include <ranges>
 
 namespace vento {
 
@@ -21,23 +22,24 @@ PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPa
 void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path) {
   if (detour_nodes_.size() >= kMaxQueueLength) return;
   detour_nodes_[return_path.empty() ? context_.self : return_path.back()] = {
-      notice.destination, return_path, context_.now + 2 * kDetourNoticeInterval};
-  split_time_ = std::min(split_time_, context_.now - notice.age);
+      notice.destination, return_path, context_.now - notice.age, context_.now + 2 * kDetourNoticeInterval};
 }
 
 void Evictor::poll() {
   // A detour retires as soon as another identity bypasses it, which does not end the split.
-  if (!has_evictions_ || group_.is_failed)
+  if (!may_be_split_ || group_.is_failed)
     std::erase_if(detour_nodes_,
                   [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
-  if (detour_nodes_.empty() || group_.is_failed) split_time_ = kNever;
-  if (split_time_ == kNever) {
+  if (detour_nodes_.empty() || group_.is_failed) {
     wave_ = 0;
     return;
   }
   if (wave_ == 0) {
-    if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
-    wave_ = waves_.start_census(group_.id, split_time_);
+    const Instant split_time =
+        std::ranges::min(detour_nodes_ | std::views::values | std::views::transform(&DetourNode::split_time));
+    if (!context_.has_reached(std::max(split_time + kEvictionDelay, next_census_))) return;
+    wave_ = waves_.start_census(group_.id, split_time);
+    may_be_split_ = true;
   }
   const auto result = waves_.take_result(wave_);
   if (!result) return;
@@ -45,7 +47,7 @@ void Evictor::poll() {
   next_census_ = context_.schedule_pass(result->has_failed ? kRouteHoldTime : kCensusInterval);
   if (result->has_failed) return;
   const PositionSet positions = select_evictions(context_.self, result->parts);
-  has_evictions_ = positions.any();
+  may_be_split_ = positions.any();
   for (const Slot& slot : table_.slots) {
     if (positions[slot.position]) order_eviction(slot);
   }

@@ -32,6 +32,7 @@ class Evictor {
   struct DetourNode {
     GroupId destination = 0;
     Path path;
+    Instant split_time{};
     Instant expiry{};
   };
 
@@ -43,12 +44,11 @@ class Evictor {
   const Membership& group_;
   const SlotTable& table_;
   std::map<Incarnation, DetourNode> detour_nodes_;
-  /// The earliest that a detour node has reported.
-  Instant split_time_ = kNever;
+
   WaveId wave_ = 0;
   Instant next_census_{};
-  /// The latest census found a child to evict.
-  bool has_evictions_ = false;
+  /// The latest census has not completed, or has found a child to evict.
+  bool may_be_split_ = false;
 };
 
 }  // namespace vento

@@ -33,8 +33,10 @@ void MembershipHistory::set_holder(GroupId group, bool is_holder, Instant time) 
   entry.holder_end = is_holder ? kNever : time;
 }
 
-void MembershipHistory::record_departure(GroupId group, Instant now) {
-  entries_[group].departure_time = now;
+void MembershipHistory::record_departure(GroupId group, Instant entry_time, Instant now) {
+  Entry& entry = entries_[group];
+  entry.entry_time = std::min(entry.entry_time, entry_time);
+  entry.departure_time = now;
   std::erase_if(entries_, [&](const auto& item) {
     return std::max(item.second.holder_end, item.second.departure_time) < now - kMaxCensusAge;
   });
@@ -45,9 +47,9 @@ bool MembershipHistory::was_holder_at(GroupId group, Instant time) const {
   return entry != entries_.end() && entry->second.holder_start <= time && time < entry->second.holder_end;
 }
 
-bool MembershipHistory::has_left_since(GroupId group, Instant time) const {
+bool MembershipHistory::was_member_at(GroupId group, Instant time) const {
   const auto entry = entries_.find(group);
-  return entry != entries_.end() && entry->second.departure_time >= time;
+  return entry != entries_.end() && entry->second.entry_time <= time && time <= entry->second.departure_time;
 }
 
 }  // namespace vento

@@ -32,15 +32,17 @@ class MembershipHistory {
  public:
   /// Call when the node gains or loses its last slot in or below `group`.
   void set_holder(GroupId group, bool is_holder, Instant time);
-  void record_departure(GroupId group, Instant now);
+  void record_departure(GroupId group, Instant entry_time, Instant now);
 
   [[nodiscard]] bool was_holder_at(GroupId group, Instant time) const;
-  [[nodiscard]] bool has_left_since(GroupId group, Instant time) const;
+  /// Considers only memberships that have ended.
+  [[nodiscard]] bool was_member_at(GroupId group, Instant time) const;
 
  private:
   struct Entry {
     Instant holder_start = kNever;
     Instant holder_end = Instant::min();
+    Instant entry_time = kNever;
     Instant departure_time = Instant::min();
   };
 

@@ -29,14 +29,17 @@ Membership* GroupSet::found_group(GroupId id, int level) {
 }
 
 void GroupSet::accept_former_memberships(FormerMemberships memberships) {
-  if (!former_memberships_ || former_memberships_->clock < memberships.clock)
+  // A clock that is ahead of this daemon's start is from before a reboot.
+  const auto get_rank = [&](const FormerMemberships& list) {
+    return std::pair(list.clock <= context_.start_time, list.clock);
+  };
+  if (!former_memberships_ || get_rank(*former_memberships_) < get_rank(memberships))
     former_memberships_ = std::move(memberships);
 }
 
 void GroupSet::detach_group(GroupId id) {
-  if (const Membership* group = find_group(id);
-      group != nullptr && group->is_in_part_at(context_.now - kMaxCensusAge))
-    history_.record_departure(id, context_.now);
+  if (const Membership* group = find_group(id); group != nullptr && !group->is_detour)
+    history_.record_departure(id, group->get_part_entry_time(), context_.now);
   memberships_.erase(id);
   context_.request_pass();
 }
@@ -240,7 +243,8 @@ void GroupSet::update_history(Membership& group) {
 
 std::optional<CensusPart> GroupSet::count_self(GroupId group, Instant time) const {
   const Membership* membership = find_group(group);
-  if ((membership == nullptr || !membership->is_in_part_at(time)) && !history_.has_left_since(group, time))
+  if ((membership == nullptr || membership->get_part_entry_time() > time) &&
+      !history_.was_member_at(group, time))
     return std::nullopt;
   CensusPart part{.former_count = history_.was_holder_at(group, time) ? 1U : 0U,
                   .node_count = membership != nullptr && membership->is_holder ? 1U : 0U};

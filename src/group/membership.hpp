@@ -46,9 +46,11 @@ struct Membership {
   bool is_holder = false;
   /// `is_holder` has been set since the node attached.
   bool was_holder = false;
-  /// The node attached because the previous daemon may have been a member.
+  /// The previous daemon was a member, or no neighbor knows whether it was.
   bool is_restored = false;
   Instant attach_time{};
+  /// For how long the group may have been split at `attach_time`.
+  Duration split_age = kFailureDelay;
   /// The node is a member only in order to connect the parts of a split.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
@@ -59,9 +61,11 @@ struct Membership {
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool is_forwarding() const { return is_ready && !is_abandoned; }
-  /// Returns whether the node belongs to a part of a split at `time`, rather than connecting two since then.
-  [[nodiscard]] bool is_in_part_at(Instant time) const {
-    return !is_detour && (was_holder || is_restored || attach_time <= time);
+  /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only
+  /// connects.
+  [[nodiscard]] Instant get_part_entry_time() const {
+    if (is_detour) return kNever;
+    return was_holder || is_restored ? Instant::min() : attach_time;
   }
   [[nodiscard]] bool contains_locator(const Prefix& locator) const {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=

@@ -13,7 +13,7 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
 void DetourBuilder::poll() {
   send_requests();
   send_notices();
-  find_unplanned_detours();
+  add_child_detours();
 }
 
 void DetourBuilder::handle_request(const DetourRequest& request) {
@@ -38,7 +38,7 @@ void DetourBuilder::handle_request(const DetourRequest& request) {
   // The relay has attached this node. If it is ready already, it was a member before.
   if (group->is_ready) return;
   add_detour(*group);
-  detours_[group->id] = {context_.now - request.split_age};
+  group->split_age = request.split_age;
 }
 
 void DetourBuilder::add_detour(Membership& group) {
@@ -96,41 +96,35 @@ void DetourBuilder::forward_request(DetourRequest request, const RelayOptions& o
   if (request.round_trip_time <= kMaxDetourRoundTrip) relay_.send_message({next_hop}, request, options);
 }
 
-void DetourBuilder::find_unplanned_detours() {
+void DetourBuilder::add_child_detours() {
   for (auto& [id, group] : groups_.get_memberships()) {
-    if (group.is_holder) continue;
-    // A division can stretch a new child of the group over the detour, and then that child is split too.
     const Binding* active = group.view.holder.find_binding(BindingState::kActive);
-    if (active != nullptr && detours_.contains(active->parent)) add_detour(group);
-    // A detour also connects two parts of any parent that its group gets later.
-    Membership* parent = group.is_detour && active != nullptr ? groups_.find_group(active->parent) : nullptr;
-    if (parent != nullptr && !parent->is_in_part_at(group.attach_time)) add_detour(*parent);
-    // The path of a grant can pass a failed part.
-    if (!group.is_ready && !group.is_restored &&
-        std::ranges::any_of(group.routes.get_peers(), [&, id = id](const auto& peer) {
-          const MembershipSummary& other = *groups_.get_summaries().at(peer.first).find_membership(id);
-          return other.is_ready && other.is_failed;
-        }))
-      add_detour(group);
+    const Membership* parent =
+        active != nullptr && !group.is_holder ? groups_.find_group(active->parent) : nullptr;
+    if (parent != nullptr && parent->is_detour) add_detour(group);
   }
 }
 
+// An identity on the path of a grant, or of a restarted node, may connect two parts before they detect their
+// split.
+bool DetourBuilder::needs_census(const Membership& group) const {
+  if (group.is_detour) return true;
+  const Instant start = group.attach_time + kNewIdentityDelay;
+  return !group.was_holder && !group.is_restored && context_.has_reached(start) &&
+         context_.now < start + kDetourNoticeInterval * 2;
+}
+
 void DetourBuilder::send_notices() {
-  std::erase_if(detours_, [&](const auto& entry) {
-    const Membership* group = groups_.find_group(entry.first);
-    return group == nullptr || !group->is_detour;
-  });
+  std::erase_if(notice_times_, [&](const auto& entry) { return context_.has_reached(entry.second); });
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (!group.is_detour) continue;
-    Detour& detour = detours_.try_emplace(id, Detour{context_.now}).first->second;
     const Route* coordinator = group.routes.find_coordinator();
-    if (coordinator == nullptr || !context_.has_reached(detour.next_notice)) continue;
-    detour.next_notice = context_.schedule_pass(kDetourNoticeInterval);
+    if (!needs_census(group) || coordinator == nullptr || notice_times_.contains(id)) continue;
+    notice_times_[id] = context_.schedule_pass(kDetourNoticeInterval);
     const Ancestry ancestry = groups_.get_ancestry(context_.self);
     const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
     relay_.send_message(coordinator->path,
                         DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
-                                     std::min(context_.now - detour.split_time, kMaxCensusAge)},
+                                     context_.now - group.attach_time + group.split_age},
                         {.coordinator_of = id});
   }
 }

@@ -36,7 +36,7 @@ struct DetourRequest {
   VENTO_FIELDS(group, remaining_path, is_returning, return_path, round_trip_time, split_age)
 };
 
-/// Tells the coordinator of `group` that the sender is on a detour.
+/// Tells the coordinator of `group` that the sender is on a detour, or may be.
 struct DetourNotice {
   static constexpr MessageType kType = MessageType::kDetourNotice;
 
@@ -56,17 +56,12 @@ class DetourBuilder {
   void poll();
 
  private:
-  /// A membership that this node has because it is on a detour.
-  struct Detour {
-    Instant split_time{};
-    Instant next_notice{};
-  };
-
   void handle_request(const DetourRequest& request);
   void add_detour(Membership& group);
   void send_requests();
-  /// Marks the memberships that connect two parts, although the node has them for another reason.
-  void find_unplanned_detours();
+  /// A division can stretch a new child of the group over the detour, and then that child is split too.
+  void add_child_detours();
+  [[nodiscard]] bool needs_census(const Membership& group) const;
   void send_notices();
   void forward_request(DetourRequest request, const RelayOptions& options);
   /// Returns the route to another part of the failed `group` if it leaves the group at this node, or null.
@@ -78,7 +73,8 @@ class DetourBuilder {
   const LinkLayer& links_;
   /// When to send the next request, for each group that has an outside route.
   std::map<GroupId, Instant> request_times_;
-  std::map<GroupId, Detour> detours_;
+  /// The earliest time of the next notice, for each group that has had one recently.
+  std::map<GroupId, Instant> notice_times_;
 };
 
 }  // namespace vento

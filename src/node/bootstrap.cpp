@@ -78,8 +78,7 @@ void Bootstrap::poll() {
 }
 
 // The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be
-// unnecessary retire like any other. One that it is known not to have had is a detour, or it could hide a
-// split.
+// unnecessary retire like any other.
 void Bootstrap::restore_memberships() {
   if (contact_time_ == kNever || context_.now > contact_time_ + kStartupPeriod) {
     restored_groups_.clear();
@@ -95,13 +94,10 @@ void Bootstrap::restore_memberships() {
     });
     for (const MembershipSummary& other : summary.memberships) {
       const bool was_member = former && contains(former->groups, other.id);
-      if ((was_peer || (was_member && other.is_failed)) && restored_groups_.try_emplace(other.id).second)
+      if ((was_peer || (was_member && other.is_failed)) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
-      if (group == nullptr || group->was_holder) continue;
-      group->is_restored = true;
-      const bool is_detour = former && !was_member;
-      if (std::exchange(restored_groups_[other.id], is_detour) != is_detour) group->is_detour = is_detour;
+      if (group != nullptr) group->is_restored = !former || was_member;
     }
   }
 }

@@ -55,8 +55,7 @@ class Bootstrap {
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.
   std::set<GroupId> inherited_groups_;
-  /// Whether each is taken for a detour.
-  std::map<GroupId, bool> restored_groups_;
+  std::set<GroupId> restored_groups_;
   std::uint64_t summary_version_ = 0;
   /// When the first neighbor appeared.
   Instant contact_time_ = kNever;

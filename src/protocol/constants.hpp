@@ -160,6 +160,8 @@ inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength
 inline constexpr Duration kDetourNoticeInterval = 800ms;
 /// Age of a split at which the smaller parts move out. Until then a restarted daemon may end it.
 inline constexpr Duration kEvictionDelay = 1700ms;
+/// A new connectivity identity that is still needed at this age asks for a census.
+inline constexpr Duration kNewIdentityDelay = 8s;
 /// An evicted holder that has found no other slot in this time founds a network.
 inline constexpr Duration kEvictionTimeout = 12s;
 
