@@ -73,46 +73,55 @@ void DetourCheck::check_deadlines() {
   });
   std::erase_if(failed_members_,
                 [&](const auto& entry) { return membership_.find_group(entry.first) == nullptr; });
-  for (auto& [key, detours] : detours_)
-    std::erase_if(detours.nodes,
-                  [&, group_id = key.second](NodeIndex node) { return is_holder(node, group_id); });
-  std::erase_if(detours_, [&](const auto& entry) {
-    const auto& [split_time, group_id] = entry.first;
-    const GroupMembership::Group* const group = membership_.find_group(group_id);
-    if (group == nullptr || entry.second.nodes.empty()) return true;
-    const auto pair = find_dependent_pair(*group, entry.second);
-    // The split has ended once the group is connected without its detours. Later moves may need them again.
-    if (now <= split_time + kSplitRepairLimit + context_.clock.tolerance)
-      return !pair && group->holder_counts.size() <= 1;
-    if (!pair) return true;
-    context_.verdicts.group_connectivity.add_violation(
-        split_time + kSplitRepairLimit, {pair->first, pair->second},
-        fmt::format("{} s after a split at {} s, only a detour connects nodes {} and {} in group {:016x}",
-                    to_seconds(kSplitRepairLimit), to_seconds(split_time), context_.mesh.get_id(pair->first),
-                    context_.mesh.get_id(pair->second), group_id));
-    return true;
+  for (auto entry = detours_.begin(); entry != detours_.end();)
+    entry = check_detours(entry->first.first, entry->first.second, entry->second) ? std::next(entry)
+                                                                                  : detours_.erase(entry);
+}
+
+bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& detours) {
+  std::erase_if(detours.nodes, [&](NodeIndex node) { return is_holder(node, group_id); });
+  std::erase_if(detours.holders, [&](const auto& entry) {
+    return !is_holder(entry.first, group_id) && context_.mesh.is_running(entry.first);
   });
+  const GroupMembership::Group* const group = membership_.find_group(group_id);
+  if (group == nullptr || detours.nodes.empty()) return false;
+  ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
+  for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
+    if (group->members.get_label(node) != kNoPart && !detours.nodes.contains(node))
+      parts.set_membership(node, true);
+  }
+  unite_healed_parts(parts, detours);
+  const auto pair = find_dependent_pair(*group, detours);
+  if (context_.clock.now <= split_time + kSplitRepairLimit + context_.clock.tolerance)
+    return pair || group->holder_counts.size() > 1;
+  if (!pair) return false;
+  context_.verdicts.group_connectivity.add_violation(
+      split_time + kSplitRepairLimit, {pair->first, pair->second},
+      fmt::format("{} s after a split at {} s, only a detour connects nodes {} and {} in group {:016x}",
+                  to_seconds(kSplitRepairLimit), to_seconds(split_time), context_.mesh.get_id(pair->first),
+                  context_.mesh.get_id(pair->second), group_id));
+  return false;
+}
+
+void DetourCheck::unite_healed_parts(const ConnectedParts& parts, Detours& detours) {
+  std::map<PartLabel, NodeIndex> first_holders;
+  for (const NodeIndex node : std::views::keys(detours.holders)) {
+    if (parts.get_label(node) == kNoPart) continue;
+    const PartLabel united =
+        detours.holders.at(first_holders.try_emplace(parts.get_label(node), node).first->second);
+    if (const PartLabel own = detours.holders.at(node); own != united)
+      std::ranges::replace(std::views::values(detours.holders), own, united);
+  }
 }
 
 std::optional<std::pair<NodeIndex, NodeIndex>> DetourCheck::find_dependent_pair(
-    const GroupMembership::Group& group, const Detours& detours) const {
-  ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
-  for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
-    if (group.members.get_label(node) != kNoPart &&
-        (!detours.nodes.contains(node) || group.holders.contains(node)))
-      parts.set_membership(node, true);
-  }
+    const GroupMembership::Group& group, const Detours& detours) {
   // Parts that not even a detour connects have their deadline in SplitCheck.
-  std::map<std::pair<PartLabel, PartLabel>, NodeIndex> first_holders;
-  for (const auto& [node, split_part] : detours.holders) {
-    if (!group.holders.contains(node) ||
-        !first_holders.try_emplace({split_part, parts.get_label(node)}, node).second)
-      continue;
-    for (const auto& [labels, other] : first_holders) {
-      if (labels.first != split_part && labels.second != parts.get_label(node) &&
-          group.members.get_label(other) == group.members.get_label(node))
-        return std::pair(other, node);
-    }
+  std::map<PartLabel, NodeIndex> first_holders;
+  for (const auto& [node, part] : detours.holders) {
+    if (!group.holders.contains(node)) continue;
+    const NodeIndex first = first_holders.try_emplace(group.members.get_label(node), node).first->second;
+    if (detours.holders.at(first) != part) return std::pair(first, node);
   }
   return std::nullopt;
 }

@@ -33,9 +33,14 @@ class DetourCheck {
   /// A node that gets a locator in the group is no longer on a detour, even if it moves away later.
   [[nodiscard]] bool is_holder(NodeIndex node, GroupId group_id) const;
   void add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node);
+  /// Returns whether the split still has to be followed.
+  bool check_detours(Duration split_time, GroupId group_id, Detours& detours);
+  /// Two parts of a split are one from when they are connected without detours, that is in the same of
+  /// `parts`. Later moves may need the detours again.
+  static void unite_healed_parts(const ConnectedParts& parts, Detours& detours);
   /// Returns holders of two parts of the split that only `detours` connect.
-  [[nodiscard]] std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
-      const GroupMembership::Group& group, const Detours& detours) const;
+  [[nodiscard]] static std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
+      const GroupMembership::Group& group, const Detours& detours);
 
   CheckContext context_;
   const GroupMembership& membership_;

@@ -182,6 +182,20 @@ TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumbered) {
   EXPECT_FALSE(has_detour_violation());
 }
 
+TEST_F(DetourTest, PassesIfTheLinkReturns) {
+  apply_to_link(20s, OperationKind::kLinkUp, 0);
+  EXPECT_FALSE(has_detour_violation());
+}
+
+TEST_F(DetourTest, PassesIfItsNodesJoinTheGroup) {
+  for (const NodeIndex node : {3, 4, 5}) move_node(20s, node, make_locator(0, node), kGroupA);
+  for (const NodeIndex node : {3, 4, 5}) {
+    add_locator(30s, node, get_initial_locator(node), kGroupB);
+    remove_locator(30s, node, make_locator(0, node));
+  }
+  EXPECT_FALSE(has_detour_violation());
+}
+
 /// Link 0 splits group A, and identities on nodes 3 to 5 can reconnect it. No daemon logs a detour.
 class UnannouncedDetourTest : public RingFixture {
  protected:
