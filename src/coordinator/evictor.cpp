@@ -35,10 +35,10 @@ void Evictor::poll() {
     return;
   }
   if (wave_ == 0) {
-    const Instant split_time =
+    split_time_ =
         std::ranges::min(detour_nodes_ | std::views::values | std::views::transform(&DetourNode::split_time));
-    if (!context_.has_reached(std::max(split_time + kEvictionDelay, next_census_))) return;
-    wave_ = waves_.start_census(group_.id, split_time);
+    if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
+    wave_ = waves_.start_census(group_.id, split_time_);
     may_be_split_ = true;
   }
   const auto result = waves_.take_result(wave_);
@@ -51,6 +51,16 @@ void Evictor::poll() {
   for (const Slot& slot : table_.slots) {
     if (positions[slot.position]) order_eviction(slot);
   }
+  if (!may_be_split_) send_replies(std::ranges::count_if(result->parts, &CensusPart::former_count) > 1);
+}
+
+void Evictor::send_replies(bool is_split) {
+  std::erase_if(detour_nodes_, [&](const auto& entry) {
+    // A later node may connect holders that this census took for newcomers.
+    if (entry.second.split_time > split_time_ + kFailureDelay) return false;
+    relay_.send_message(entry.second.path, DetourReply{group_.id, is_split});
+    return true;
+  });
 }
 
 void Evictor::order_eviction(const Slot& slot) {

@@ -37,6 +37,7 @@ class Evictor {
   };
 
   void order_eviction(const Slot& slot);
+  void send_replies(bool is_split);
 
   Context& context_;
   Waves& waves_;
@@ -45,6 +46,8 @@ class Evictor {
   const SlotTable& table_;
   std::map<Incarnation, DetourNode> detour_nodes_;
 
+  /// The time that the latest census refers to.
+  Instant split_time_{};
   WaveId wave_ = 0;
   Instant next_census_{};
   /// The latest census has not completed, or has found a child to evict.

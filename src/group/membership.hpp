@@ -48,9 +48,11 @@ struct Membership {
   bool was_holder = false;
   /// The previous daemon was a member, or no neighbor knows whether it was.
   bool is_restored = false;
+  /// No census has shown yet that the group was connected before the node attached.
+  bool may_hide_split = true;
   Instant attach_time{};
-  /// For how long the group may have been split at `attach_time`.
-  Duration split_age = kFailureDelay;
+  /// The time of the census that shows whether this node connects two parts.
+  Instant split_time{};
   /// The node is a member only in order to connect the parts of a split.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.

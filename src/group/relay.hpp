@@ -25,6 +25,7 @@ enum class MessageType : std::uint8_t {
   kDetourRequest = 16,
   kDetourNotice,
   // Type 18 is reserved.
+  kDetourReply = 19,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,

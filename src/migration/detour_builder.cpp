@@ -8,6 +8,12 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
     : context_(services.context), groups_(services.groups), relay_(services.relay), links_(links) {
   relay_.set_handler<DetourRequest>(
       [this](const DetourRequest& request, const Path&) { handle_request(request); });
+  relay_.set_handler<DetourReply>([this](const DetourReply& reply, const Path&) {
+    Membership* group = groups_.find_group(reply.group);
+    if (group == nullptr) return;
+    group->may_hide_split = false;
+    if (reply.is_split) add_detour(*group, group->split_time);
+  });
 }
 
 void DetourBuilder::poll() {
@@ -37,12 +43,12 @@ void DetourBuilder::handle_request(const DetourRequest& request) {
   forward_request(request, attachment);
   // The relay has attached this node. If it is ready already, it was a member before.
   if (group->is_ready) return;
-  add_detour(*group);
-  group->split_age = request.split_age;
+  add_detour(*group, context_.now - request.split_age);
 }
 
-void DetourBuilder::add_detour(Membership& group) {
+void DetourBuilder::add_detour(Membership& group, Instant split_time) {
   if (group.is_holder || std::exchange(group.is_detour, true)) return;
+  group.split_time = split_time;
 
   context_.request_pass();
   context_.log_event("detour", fmt::format("level {} group {:016x}", group.level, group.id));
@@ -101,7 +107,7 @@ void DetourBuilder::add_child_detours() {
     const Binding* active = group.view.holder.find_binding(BindingState::kActive);
     const Membership* parent =
         active != nullptr && !group.is_holder ? groups_.find_group(active->parent) : nullptr;
-    if (parent != nullptr && parent->is_detour) add_detour(group);
+    if (parent != nullptr && parent->is_detour) add_detour(group, context_.now);
   }
 }
 
@@ -109,9 +115,8 @@ void DetourBuilder::add_child_detours() {
 // split.
 bool DetourBuilder::needs_census(const Membership& group) const {
   if (group.is_detour) return true;
-  const Instant start = group.attach_time + kNewIdentityDelay;
-  return !group.was_holder && !group.is_restored && context_.has_reached(start) &&
-         context_.now < start + kDetourNoticeInterval * 2;
+  return group.may_hide_split && group.get_part_entry_time() > context_.now - kMaxCensusAge &&
+         context_.has_reached(group.attach_time + kNewIdentityDelay);
 }
 
 void DetourBuilder::send_notices() {
@@ -124,7 +129,7 @@ void DetourBuilder::send_notices() {
     const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
     relay_.send_message(coordinator->path,
                         DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
-                                     context_.now - group.attach_time + group.split_age},
+                                     context_.now - group.split_time},
                         {.coordinator_of = id});
   }
 }

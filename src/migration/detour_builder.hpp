@@ -50,6 +50,18 @@ struct DetourNotice {
   VENTO_FIELDS(group, destination, age)
 };
 
+/// Answers a DetourNotice: a census has found no child to evict.
+struct DetourReply {
+  static constexpr MessageType kType = MessageType::kDetourReply;
+
+  GroupId group = 0;
+  /// The group has several parts nevertheless, because a child stretches over a detour.
+  bool is_split = false;
+
+  [[nodiscard]] std::uint64_t get_subject() const { return group; }
+  VENTO_FIELDS(group, is_split)
+};
+
 class DetourBuilder {
  public:
   DetourBuilder(const Services& services, const LinkLayer& links);
@@ -57,7 +69,7 @@ class DetourBuilder {
 
  private:
   void handle_request(const DetourRequest& request);
-  void add_detour(Membership& group);
+  void add_detour(Membership& group, Instant split_time);
   void send_requests();
   /// A division can stretch a new child of the group over the detour, and then that child is split too.
   void add_child_detours();

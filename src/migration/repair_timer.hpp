@@ -37,7 +37,6 @@ class RepairTimer {
   ConditionTimer failure_timer_;
   Instant founding_time_ = kNever;
   Instant next_founding_{};
-  Instant next_report_{};
 };
 
 }  // namespace vento

@@ -144,7 +144,7 @@ inline constexpr int kLargeLossRatio = 3;
 inline constexpr Duration kMinorityDelay = 1s;
 inline constexpr Duration kCensusTimeout = 10s;
 inline constexpr Duration kCensusInterval = 1s;
-inline constexpr Duration kMaxCensusAge = 20s;
+inline constexpr Duration kMaxCensusAge = 30s;
 inline constexpr std::size_t kMaxCensusParts = 128;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
