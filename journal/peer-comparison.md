@@ -25,8 +25,9 @@ Without delay or loss, on the `rooftops` shape, the old set-up still had not con
 | The same, 1 s hello | 5.1 | 131 | 8.0 |
 | `hubs`, reference bridge (seed 721), default timers | 18.9 | 113 | 22.8 |
 | The same, 1 s hello, staggered | 4.6 | 103 | |
+| `hubs`, 64 kbit/s and 10% loss, filled (seed 1), default timers | 25.0 | 86 | |
 
-`first_reachable_s` equalled `reachable_s` in all four. The settings were changed together, so their separate gains are not known.
+`first_reachable_s` equalled `reachable_s` in all five. The settings were changed together, so their separate gains are not known.
 
 ### Collapse with a 1 s hello
 
@@ -41,6 +42,9 @@ This is a limit of one host and of the lab, and says little about routers that e
 | A higher priority for daemons with many links | Still collapsed, at 200,000 writes a second |
 | Starts spread over 10 s | Settled after 17 s, and the merge did not collapse. Chosen, with 15 s, for the cases that do not report the cold start |
 | One recorder socket per namespace | Not tried. It would remove the search but double the walk |
+
+The stagger is not always enough. With seed 1 the cold start settled, but the merge itself collapsed in the same way and had not
+converged after 70 s. The first late hellos were at the hubs. An idle host was not tried.
 
 ### Route replacement
 
