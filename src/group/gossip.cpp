@@ -5,6 +5,8 @@ namespace {
 
 constexpr std::uint32_t kGlobalHandle = 0;
 constexpr std::size_t kMaxViewsPerMessage = 16;
+/// After this many messages that left routes unsent, the next has up to as many batches of routes.
+constexpr int kMaxPartialMessages = 8;
 
 }  // namespace
 
@@ -67,12 +69,12 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   if (std::exchange(state.needs_summary, false)) message.summary = summary_;
   collect_views(neighbor, state.estimate_clock(context_.now), message.views);
 
-  std::size_t size = 0;
-  bool is_flushed = message.views.size() < kMaxViewsPerMessage &&
-                    groups_.get_global_routes().collect_updates(neighbor, message.updates, size);
-  for (auto& [id, group] : groups_.get_memberships()) {
-    is_flushed = is_flushed && group.routes.collect_updates(neighbor, message.updates, size);
-  }
+  // Routes can change faster than a slow link sends them, and waves would then wait indefinitely.
+  int batch_count = state.partial_message_count < kMaxPartialMessages ? 1 : kMaxPartialMessages;
+  bool is_flushed = false;
+  while (!is_flushed && message.views.size() < kMaxViewsPerMessage && batch_count-- > 0)
+    is_flushed = collect_updates(neighbor, message.updates);
+  state.partial_message_count = is_flushed ? 0 : state.partial_message_count + 1;
   if (is_flushed) message.waves = waves_.take_batch(neighbor);
 
   if (!std::exchange(state.needs_clock, false) && !message.summary && message.views.empty() &&
@@ -81,6 +83,14 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   }
   state.last_send_time = context_.now;
   return encode_message(message);
+}
+
+bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
+  std::size_t size = 0;
+  return groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
+         std::ranges::all_of(groups_.get_memberships(), [&](auto& entry) {
+           return entry.second.routes.collect_updates(neighbor, updates, size);
+         });
 }
 
 // A view is followed by those of the ancestors that the neighbor is not in yet. It may be the first view

@@ -44,6 +44,7 @@ class Gossip {
     std::optional<FormerMemberships> former_memberships;
     bool needs_summary = true;
     bool needs_clock = false;
+    int partial_message_count = 0;
     Instant last_send_time{};
     /// The neighbor's clock showed at least `remote_time` when the local clock showed `local_time`.
     Instant remote_time{};
@@ -53,6 +54,8 @@ class Gossip {
     [[nodiscard]] Instant estimate_clock(Instant now) const;
   };
 
+  /// Appends one batch of routes. Returns false if some did not fit.
+  bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);
 
   Context& context_;

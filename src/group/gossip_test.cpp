@@ -82,5 +82,24 @@ TEST(Gossip, RejectsAMembershipAboveTheTopLevel) {
   EXPECT_TRUE(node.groups.get_summaries().empty());
 }
 
+TEST(Gossip, SendsAWaveAlthoughRoutesChangeFasterThanTheyAreSent) {
+  Member member(1h, 0);
+  member.groups.set_summary(member.neighbor, {{{kGroup, 1, 1}}});
+  member.services.waves.start_wave(kGroup, WaveKind::kBarrier);
+  member.services.waves.poll();
+  bool is_sent = false;
+  for (std::uint64_t holder = 1; holder < 20 && !is_sent; ++holder) {
+    std::vector<Route> origins(100);
+    for (std::size_t position = 0; position < origins.size(); ++position)
+      origins[position] = {{DestinationKind::kChild, position}, 0, holder};
+    member.groups.find_group(kGroup)->routes.set_origins(DestinationKind::kChild, origins);
+    is_sent = !decode_message<GossipMessage>(member.gossip.produce_message(member.neighbor))
+                   .value()
+                   .waves.requests.empty();
+    EXPECT_FALSE(is_sent && holder == 1);
+  }
+  EXPECT_TRUE(is_sent);
+}
+
 }  // namespace
 }  // namespace vento
