@@ -3,6 +3,8 @@
 Figures are simulated unless they say otherwise. Other parts of the core changed between the rows of a table, and any
 change draws the groups again, so differences of a few cases are noise.
 
+Eviction and counting were later replaced: see [census.md](census.md).
+
 ## Problem
 
 A part without the quorum waited 1.5 s and then moved away, whatever its size. A silent split with an outside path took
