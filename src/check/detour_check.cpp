@@ -6,6 +6,11 @@
 #include <ranges>
 
 namespace vento {
+namespace {
+
+constexpr Duration kCheckInterval = 200ms;
+
+}  // namespace
 
 void DetourCheck::add_event(const EventEntry& entry) {
   if (entry.kind != "detour" && entry.kind != "identity_retired") return;
@@ -63,7 +68,6 @@ void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group
 }
 
 void DetourCheck::check_deadlines() {
-  constexpr Duration kCheckInterval = 200ms;
   const Duration now = context_.clock.now;
   if (now < next_check_) return;
   next_check_ = now + kCheckInterval;
@@ -71,8 +75,15 @@ void DetourCheck::check_deadlines() {
     const GroupMembership::Group* const group = membership_.find_group(entry.first);
     return group == nullptr || group->holder_counts.size() <= 1;
   });
-  std::erase_if(failed_members_,
-                [&](const auto& entry) { return membership_.find_group(entry.first) == nullptr; });
+  for (std::set<NodeIndex>& nodes : std::views::values(failed_members_)) {
+    std::erase_if(nodes, [&](NodeIndex node) {
+      return context_.mesh.is_running(node) &&
+             now > context_.mesh.get_state_change_time(node) + kConvergenceLimit;
+    });
+  }
+  std::erase_if(failed_members_, [&](const auto& entry) {
+    return entry.second.empty() || membership_.find_group(entry.first) == nullptr;
+  });
   for (auto entry = detours_.begin(); entry != detours_.end();)
     entry = check_detours(entry->first.first, entry->first.second, entry->second) ? std::next(entry)
                                                                                   : detours_.erase(entry);
@@ -80,9 +91,13 @@ void DetourCheck::check_deadlines() {
 
 bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& detours) {
   std::erase_if(detours.nodes, [&](NodeIndex node) { return is_holder(node, group_id); });
-  std::erase_if(detours.holders, [&](const auto& entry) {
-    return !is_holder(entry.first, group_id) && context_.mesh.is_running(entry.first);
-  });
+  // Such a holder may return with the same locator.
+  const auto is_absent = [&](const auto& entry) {
+    return !context_.mesh.is_running(entry.first) ||
+           context_.mesh.get_kernel(entry.first).get_locators().empty();
+  };
+  std::erase_if(detours.holders,
+                [&](const auto& entry) { return !is_holder(entry.first, group_id) && !is_absent(entry); });
   const GroupMembership::Group* const group = membership_.find_group(group_id);
   if (group == nullptr || detours.nodes.empty()) return false;
   ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
@@ -92,8 +107,12 @@ bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& 
   }
   unite_healed_parts(parts, detours);
   const auto pair = find_dependent_pair(*group, detours);
-  if (context_.clock.now <= split_time + kSplitRepairLimit + context_.clock.tolerance)
-    return pair || group->holder_counts.size() > 1;
+  const bool has_absent_holder = std::ranges::any_of(detours.holders, is_absent);
+  if (!pair && has_absent_holder)
+    detours.suspended_time = std::min(detours.suspended_time + kCheckInterval, kSplitRepairLimit);
+  if (context_.clock.now <=
+      split_time + kSplitRepairLimit + detours.suspended_time + context_.clock.tolerance)
+    return pair || has_absent_holder || group->holder_counts.size() > 1;
   if (!pair) return false;
   context_.verdicts.group_connectivity.add_violation(
       split_time + kSplitRepairLimit, {pair->first, pair->second},

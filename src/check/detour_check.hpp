@@ -28,6 +28,8 @@ class DetourCheck {
     std::set<NodeIndex> nodes;
     /// The part of each holder when the first detour was built.
     std::map<NodeIndex, PartLabel> holders;
+    /// For how long only holders that could not renumber were left to do so.
+    Duration suspended_time{};
   };
 
   /// A node that gets a locator in the group is no longer on a detour, even if it moves away later.

@@ -182,6 +182,12 @@ TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumbered) {
   EXPECT_FALSE(has_detour_violation());
 }
 
+TEST_F(DetourTest, FailsAlthoughTheSmallerPartWasPaused) {
+  apply_to_node(20s, OperationKind::kPause, 0);
+  apply_to_node(21s, OperationKind::kResume, 0);
+  EXPECT_TRUE(has_detour_violation());
+}
+
 TEST_F(DetourTest, PassesIfTheLinkReturns) {
   apply_to_link(20s, OperationKind::kLinkUp, 0);
   EXPECT_FALSE(has_detour_violation());
@@ -205,8 +211,8 @@ class UnannouncedDetourTest : public RingFixture {
     for (const NodeIndex node : {3, 4, 5}) add_entry(time, IdentitiesEntry{node, {{kGroupA}}});
   }
 
-  bool has_detour_violation() {
-    finish_run(70s);
+  bool has_detour_violation(Duration end = 70s) {
+    finish_run(end);
     return get_promise("group_connectivity").dump().find("only a detour") != std::string::npos;
   }
 };
@@ -215,6 +221,15 @@ TEST_F(UnannouncedDetourTest, FailsIfNewIdentitiesReplaceTheRenumbering) {
   apply_to_link(5s, OperationKind::kLinkCut, 0);
   add_identities(7s);
   EXPECT_TRUE(has_detour_violation());
+}
+
+TEST_F(UnannouncedDetourTest, FailsIfAFormerMemberReturnedFromAFailureLongBefore) {
+  add_identities(4s);
+  for (const NodeIndex node : {3, 4, 5}) apply_to_node(5s, OperationKind::kKill, node);
+  for (const NodeIndex node : {3, 4, 5}) apply_to_node(6s, OperationKind::kStart, node);
+  apply_to_link(50s, OperationKind::kLinkCut, 0);
+  add_identities(52s);
+  EXPECT_TRUE(has_detour_violation(115s));
 }
 
 TEST_F(UnannouncedDetourTest, PassesIfAFormerMemberReturnsFromAFailure) {
