@@ -40,7 +40,9 @@ class Judge:
         self.log_times = {}  # (node, locator) -> time, for the locators that are logged but not installed
         self.splits = {}  # group ID -> start, part count and time limit
         self.renumberings = {}  # (group ID, parts) -> start, and the members that are not on a detour
+        self.suspension_times = {}  # key of renumberings -> time since which a part has been absent
         self.failed_members = defaultdict(set)  # group ID -> nodes that were members when they failed
+        self.operation_times = {}  # node -> time of its last operation
         self.join_times = {}  # locator -> time, for those that a node without a locator installed
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
         self.cloned_nodes, self.preferred_locators = set(), {}
@@ -51,10 +53,12 @@ class Judge:
     def handle_operation(self, entry):
         is_fault = entry["op"] not in ("start", "link_up") and entry["at_s"] > 0
         self.traffic.mark_affected_pairs(self.now, is_fault=False)
+        self.expire_failed_members()
         for group_id, members in self.mesh.get_groups()[1].items():
             self.failed_members[group_id] |= members.intersection(entry.get("nodes", []))
         self.mesh.apply_operation(entry)
         self.last_operation = self.now + entry["duration_s"]
+        self.operation_times.update(dict.fromkeys(entry.get("nodes", []), self.last_operation))
         self.traffic.mark_affected_pairs(self.last_operation, is_fault)
         if is_fault:
             self.last_fault = self.last_operation
@@ -198,14 +202,24 @@ class Judge:
             self.check_rule(f"group_connectivity.{rule}", self.now - start <= limit, message, group_id, start)
             self.verdicts.update_maximum("split_duration_s", self.now - start)
         for (group_id, parts), (start, _) in self.renumberings.items():
+            if (group_id, parts) in self.suspension_times:
+                continue
             message = f"the parts {list(map(sorted, parts))} have shared group {group_id} since {start:.2f} s"
             has_held = self.now - start <= SPLIT_LIMIT_S
             self.check_rule("group_connectivity.renumbering", has_held, message, group_id, start)
             self.verdicts.update_maximum("renumbering_s", self.now - start)
 
+    def expire_failed_members(self):
+        since = self.now - CONVERGENCE_LIMIT_S
+        recovered_nodes = {node for node in self.mesh.running if self.operation_times[node] < since}
+        for nodes in self.failed_members.values():
+            nodes -= recovered_nodes
+
     def update_renumberings(self, split_groups):
         """An identity that enters a split group is a detour, unless its node returns from a failure."""
+        self.expire_failed_members()
         holders, members = self.mesh.get_groups()
+        addressed_nodes = {node for node in self.mesh.running if self.mesh.locators[node]}
         for group_id, parts in split_groups.items():
             nodes = members[group_id] | self.failed_members[group_id]
             self.renumberings.setdefault((group_id, frozenset(parts)), (self.now, nodes))
@@ -213,8 +227,14 @@ class Judge:
         for (group_id, first_parts), (start, former_members) in previous.items():
             nodes = former_members & (members[group_id] | self.failed_members[group_id]) | holders[group_id]
             parts = self.mesh.find_holder_parts(nodes & members[group_id], holders[group_id])
-            if is_same_split(first_parts, parts):
-                self.renumberings[group_id, first_parts] = start, nodes
+            key = group_id, first_parts
+            start += self.now - self.suspension_times.pop(key, self.now)
+            # An absent node may return with its locator, so its absence only suspends the clock.
+            absent_parts = [part - addressed_nodes for part in first_parts]
+            if is_same_split(first_parts, parts + absent_parts):
+                self.renumberings[key] = start, nodes
+                if not is_same_split(first_parts, parts):
+                    self.suspension_times[key] = self.now
 
     def check_smaller_parts(self):
         holders, _ = self.mesh.get_groups()

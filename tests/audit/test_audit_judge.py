@@ -65,6 +65,10 @@ def restart_node(node, state):
     return make_operation(10, "power_off", nodes=[node]) + remove_locator(10, node) + restart
 
 
+def pause_node(time, node):
+    return make_operation(time, "pause", nodes=[node]) + make_operation(time + 0.5, "resume", nodes=[node])
+
+
 def set_stable_address(time, node, address):
     return make_entry(time, "stable_address", node=node, address=address)
 
@@ -93,6 +97,13 @@ CORRECT_RECORDS = {
     "identity_returns_after_pause": make_operation(10, "pause", nodes=[3])
     + make_operation(15, "resume", nodes=[3]),
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
+}
+DETOUR_FAULTS = {
+    "none": [],
+    "detour_pauses": pause_node(43, 3),
+    "detour_paused_as_a_former_member": pause_node(3, 3),
+    "smaller_part_pauses": pause_node(50, 0),
+    "smaller_part_regains_its_locator": remove_locator(50, 0) + add_locator(50.5, 0, 1),
 }
 PLANTED_ERRORS = [
     ("unique_addresses.overlap", DUPLICATE + remove_locator(10.000001, 1)),
@@ -171,15 +182,14 @@ def test_planted_error_is_a_violation(rule, entries):
 
 
 @pytest.mark.parametrize(
-    "move_time, expected", [(69, {}), (71, {"group_connectivity.renumbering": "violated"})]
+    "move_time, expected", [(99, {}), (101, {"group_connectivity.renumbering": "violated"})]
 )
-@pytest.mark.parametrize("pauses_detour", [False, True])
-def test_detour_does_not_replace_renumbering(move_time, expected, pauses_detour):
+@pytest.mark.parametrize("fault_name", DETOUR_FAULTS)
+def test_detour_does_not_replace_renumbering(move_time, expected, fault_name):
     """Node 3 leaves group 1 with node 4, and later connects node 0 to the rest of that group."""
     entries = move_nodes(5, [4], 2) + make_entry(5, "identities", node=3, identities=[])
-    entries += ISOLATE_NODE_0 + make_entry(12, "identities", node=3, identities=[[1]])
-    if pauses_detour:
-        entries += make_operation(13, "pause", nodes=[3]) + make_operation(14, "resume", nodes=[3])
+    entries += make_operation(40, "link_down", links=[(0, 1)])
+    entries += make_entry(42, "identities", node=3, identities=[[1]]) + DETOUR_FAULTS[fault_name]
     plan = PLAN | {"links": [*PLAN["links"], (0, 3)]}
     statuses = judge_entries(entries + move_nodes(move_time, [0], 2), plan)
     assert {rule: statuses[rule] for rule in statuses if rule.startswith("group_connectivity")} == expected
