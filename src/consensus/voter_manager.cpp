@@ -36,8 +36,7 @@ void VoterManager::update_selection(const Membership& group) {
     }
   }
   if (have_routes_changed || exclusion_ended) {
-    if (rebalance_time_ == kNever) rebalance_limit_ = context_.now + 2 * kRebalanceDelay;
-    rebalance_time_ = std::min(context_.now + kRebalanceDelay, rebalance_limit_);
+    rebalance_timer_.record_change(context_.now);
     needs_selection_ |= selected_paths_.size() < kMaxVoters;
   }
   for (const Path& path : selected_paths_) {
@@ -54,9 +53,8 @@ void VoterManager::update_selection(const Membership& group) {
       if (route != nullptr) next_selection_ = {};
     }
   }
-  const bool is_rebalance = context_.has_reached(rebalance_time_);
+  const bool is_rebalance = rebalance_timer_.take_rebalance(context_, group.view.node_count);
   if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
-  if (is_rebalance) rebalance_time_ = kNever;
   needs_selection_ = false;
 
   select_committee(group, !is_rebalance);

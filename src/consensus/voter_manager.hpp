@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "consensus/committee_seat.hpp"
+#include "consensus/rebalance_timer.hpp"
 
 namespace vento {
 
@@ -63,8 +64,7 @@ class VoterManager {
   std::map<Incarnation, ConditionTimer> absence_timers_;
   std::vector<Incarnation> learners_;
   std::uint64_t route_version_ = 0;
-  Instant rebalance_time_ = kNever;
-  Instant rebalance_limit_ = kNever;
+  RebalanceTimer rebalance_timer_;
   ConditionTimer hand_over_timer_;
   Instant next_selection_{};
   Instant next_dismissal_{};

@@ -81,6 +81,9 @@ inline constexpr Duration kMinExclusionTime = 5s;
 inline constexpr Duration kMaxExclusionTime = 1h;
 /// Voters are moved towards the center of a group once its routes have been unchanged for this long.
 inline constexpr Duration kRebalanceDelay = 1500ms;
+/// The least time between two such moves, unless the size of the group has changed by a quarter.
+inline constexpr Duration kRebalanceIntervalPerNode = 30ms;
+inline constexpr Duration kMaxRebalanceInterval = 30s;
 /// How long a former voter remembers its votes; far longer than any message stays in transit.
 inline constexpr Duration kReplicaRetention = 600s;
 
