@@ -304,6 +304,7 @@ void Mover::poll_switch() {
   if (active == nullptr || (parent != nullptr && parent->is_failed) || run_wave(holder_.id, active->parent) ||
       context_.has_reached(deadline_)) {
     drain_end_ = context_.now + get_drain_time();
+    switch_check_time_ = context_.now + kKernelUpdateTime;
     enter_state(State::kIdle);
   }
 }
@@ -320,6 +321,9 @@ Duration Mover::get_drain_time() const {
 bool Mover::is_merging() const { return order_.reason == MoveReason::kMerge && request_.network.id != 0; }
 
 void Mover::poll_drain() {
+  // Only a later poll proves that the kernel prefers the new locator. A stall before it is no drain time.
+  if (context_.has_reached(switch_check_time_))
+    drain_end_ += context_.now - std::exchange(switch_check_time_, kNever);
   if (!context_.has_reached(drain_end_)) return;
   // If the new binding has failed meanwhile, an old locator may be the only one that works.
   if (!groups_.get_ancestry(holder_.id).is_complete() && holder_.state.bindings.size() < kMaxBindings) return;
@@ -383,7 +387,7 @@ void Mover::enter_state(State state) {
     failure_timer_.reset();
     notifier_.reset();
   }
-  if (state == State::kSwitch) drain_end_ = kNever;
+  if (state == State::kSwitch) drain_end_ = switch_check_time_ = kNever;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event(

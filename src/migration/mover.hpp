@@ -134,6 +134,8 @@ class Mover {
   /// The timeout of each later step. It grows with the round-trip time of the grant.
   Duration move_timeout_ = kMoveTimeout;
   Instant drain_end_ = kNever;
+  /// When the first poll after kSwitch is due. Its delay extends `drain_end_`.
+  Instant switch_check_time_ = kNever;
   Instant next_request_{};
   std::optional<Instant> refusal_time_;
 };

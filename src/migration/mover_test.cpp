@@ -116,10 +116,21 @@ TEST_F(MoverTest, DropsTheOldBindingAfterTheDrainTime) {
   order_move();
   answer_request(Result::kGranted);
   answer_wave(false);
-  advance_time(kDrainTime - 1ms);
+  advance_time(kKernelUpdateTime);
+  advance_time(kDrainTime - kKernelUpdateTime - 1ms);
   EXPECT_EQ(get_parent(kDraining), kSource);
   advance_time(1ms);
   EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
+TEST_F(MoverTest, StallBeforeTheKernelUpdateIsNoDrainTime) {
+  advance_time(kStartupPeriod);
+  order_move();
+  answer_request(Result::kGranted);
+  answer_wave(false);
+  advance_time(4 * kDrainTime);
+  advance_time(kDrainTime - kKernelUpdateTime - 1ms);
+  EXPECT_EQ(get_parent(kDraining), kSource);
 }
 
 TEST_F(MoverTest, ResumesAMoveFromTheBindings) {

@@ -93,6 +93,8 @@ inline constexpr Duration kRequestTimeout = 3s;
 inline constexpr int kRequestRoundTrips = 16;
 inline constexpr Duration kMoveTimeout = 15s;
 inline constexpr Duration kDrainTime = 500ms;
+/// A host that takes longer to apply the end of a move lengthens the drain by the excess.
+inline constexpr Duration kKernelUpdateTime = 10ms;
 /// Drain time of a node that got its first locator less than kStartupPeriod ago.
 inline constexpr Duration kStartupDrainTime = 50ms;
 /// Drain time after a change of network, where no newcomer waits for the slot.
