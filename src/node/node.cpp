@@ -1,7 +1,5 @@
 #include "node/node.hpp"
 
-#include <fmt/format.h>
-
 #include <fmt/core.h>
 
 #include "directory/directory.hpp"
