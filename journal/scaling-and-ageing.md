@@ -109,7 +109,7 @@ time was in actions of the main queue, so the mover probes and the daily route c
 ## Why stretch ends at 1.7
 
 It was compared with 1.22-1.29 in new meshes of 6,000 nodes, but those are two smaller islands with one bridge. The ageing graph has
-1.36-1.50 before its first split (5 seeds), and 1.60 and 1.63 after it (2 runs). A likely cause of that step is that a split
+1.36-1.50 before its first split (5 seeds), and 1.50-1.78 in the days after it (6 runs). A likely cause of that step is that a split
 and its merge form groups along the few links that work at that moment.
 
 An offline model routed 600 pairs through the groups of one state dump after a split, and then again without the upper levels:
@@ -125,3 +125,23 @@ lacks most shortcuts of the graph, so crossing it takes as long as crossing the 
 
 - Without the fourth level, which a merge adds in order to move a block, stretch falls by only 0.1.
 - Routes to the children of sibling groups could remove most of the rest, for about three times the routes. Not built.
+
+At 600 nodes stretch levels off. Each row is one run of `vento-sim age --nodes 600 --joins-per-day 4`, and both held every promise:
+
+| Mean / maximum over the days | 1 | 1-182 | 183-365 | 366-547 | 548-730 |
+|---|--:|--:|--:|--:|--:|
+| Splits into two parts, seed 1 | 1.11 | 1.16 / 1.39 | 1.17 / 1.35 | 1.24 / 1.42 | 1.17 / 1.25 |
+| `--fragmenting-splits`, seed 2 | 1.09 | 1.28 / 1.67 | 1.28 / 1.55 | 1.30 / 1.52 | 1.27 / 1.52 |
+
+## Searching for violations with short runs
+
+The runs had 400 to 3,000 nodes and both kinds of splits, most of them one every 1 to 10 days.
+
+| Code | Finished runs | Violations |
+|---|--:|---|
+| Before the census (`ab10cee`) | 16 | 16, counting unfinished runs: only a detour connected a group |
+| With the census (`1b59b88`) | 5 | 1 of the same kind. A node outside the group that got the requests of two parts in one poll united them |
+| From `83fb807` to `986588a` | 58 | None in 13,596 group splits; 4 inconclusive checks. The longest repair took 17.5 s |
+
+The last row has 328 million packets, fewer than one run of two years at 6,000 nodes, so it does not exclude rarer failures.
+`--trace-directory` keeps the traces of a violating day, so such a failure needs no second run to be seen.
