@@ -21,6 +21,7 @@ We made the checker treat any identity that enters a split group as a detour, an
 | Identities that attached after the split connect no parts; a second false alarm removed | 2 of 840 |
 | Detours at every level; abandoned parts drop their routes; the newest list wins | 7 of 1,050 |
 | Every new identity asks for a census; a third false alarm removed (only the four profiles with bursts) | 5 of 800 |
+| A detour ends when a census finds one part; the checker is stricter after its review | 1 of 1,050 |
 
 The remaining failures need several faults within a second or two. About half are the loss of 1 to 9 packets to a node whose
 preferred locator is in a failed part, just after a link has returned.
@@ -49,3 +50,5 @@ Exact parts allow detours at every level. With an outside path, the slowest renu
   the identity meanwhile: 8 of 1,050 runs failed. Notices now repeat until a reply.
 - The identities of a failed part kept withdrawn routes for 4 s after its holders had left, and those looped. It failed 2 of 8
   `silent-splits` runs, and 0 of 6 after the change.
+- Newcomers behind a detour were evicted too. A leaf of a hub that was on two detours then alternated between both groups
+  (campaign seed 1800). A node that returns to a group now counts as a newcomer, and newcomers stay.

@@ -21,8 +21,9 @@ PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPa
 
 void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path) {
   if (detour_nodes_.size() >= kMaxQueueLength) return;
-  detour_nodes_[return_path.empty() ? context_.self : return_path.back()] = {
-      notice.destination, return_path, context_.now - notice.age, context_.now + 2 * kDetourNoticeInterval};
+  DetourNode& node = detour_nodes_[return_path.empty() ? context_.self : return_path.back()];
+  node = {notice.destination, return_path, context_.now - notice.age,
+          context_.now + 2 * kDetourNoticeInterval, node.is_examined};
 }
 
 void Evictor::poll() {
@@ -40,6 +41,9 @@ void Evictor::poll() {
     if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
     wave_ = waves_.start_census(group_.id, split_time_);
     may_be_split_ = true;
+    // A later node may connect holders that this census takes for newcomers.
+    for (DetourNode& node : std::views::values(detour_nodes_))
+      node.is_examined = node.split_time <= split_time_ + kFailureDelay;
   }
   const auto result = waves_.take_result(wave_);
   if (!result) return;
@@ -56,8 +60,7 @@ void Evictor::poll() {
 
 void Evictor::send_replies(bool is_split) {
   std::erase_if(detour_nodes_, [&](const auto& entry) {
-    // A later node may connect holders that this census took for newcomers.
-    if (entry.second.split_time > split_time_ + kFailureDelay) return false;
+    if (!entry.second.is_examined) return false;
     relay_.send_message(entry.second.path, DetourReply{group_.id, is_split});
     return true;
   });

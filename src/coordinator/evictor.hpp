@@ -34,6 +34,8 @@ class Evictor {
     Path path;
     Instant split_time{};
     Instant expiry{};
+    /// The node was a member when the latest census began.
+    bool is_examined = false;
   };
 
   void order_eviction(const Slot& slot);

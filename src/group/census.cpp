@@ -29,7 +29,7 @@ void merge_part(std::vector<CensusPart>& parts, CensusPart part) {
 
 void MembershipHistory::set_holder(GroupId group, bool is_holder, Instant time) {
   Entry& entry = entries_[group];
-  if (is_holder) entry.holder_start = std::min(entry.holder_start, time);
+  if (is_holder) entry.holder_start = time;
   entry.holder_end = is_holder ? kNever : time;
 }
 

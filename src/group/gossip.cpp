@@ -123,10 +123,11 @@ void Gossip::update_summary(const BootState& boot) {
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);
     // A newcomer behind a connectivity identity would keep it from retiring, unless a leaf does so already.
-    const bool is_joinable =
-        ancestry.is_complete() && !context_.is_shutting_down && has_locator && !is_expiring &&
-        (is_preferred || (group.is_ready && !group.is_failed && groups_.has_dependent_leaf(group) &&
-                          groups_.get_ancestry(id).network.id == ancestry.network.id));
+    const bool is_joinable = ancestry.is_complete() && !context_.is_shutting_down && has_locator &&
+                             !is_expiring &&
+                             (is_preferred || (group.is_ready && !group.is_failed && !group.is_detour &&
+                                               groups_.has_dependent_leaf(group) &&
+                                               groups_.get_ancestry(id).network.id == ancestry.network.id));
     summary.memberships.push_back({id, static_cast<std::uint8_t>(group.level), group.handle, group.is_ready,
                                    group.is_failed, is_preferred, is_joinable,
                                    is_joinable ? group.view.free_slot_count : std::uint16_t{0},

@@ -13,6 +13,8 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
     if (group == nullptr) return;
     group->may_hide_split = false;
     if (reply.is_split) add_detour(*group, group->split_time);
+    // Only newcomers may still need the node, and evicting those could repeat indefinitely.
+    group->is_detour &= reply.is_split;
   });
 }
 
