@@ -44,7 +44,9 @@ This is a limit of one host and of the lab, and says little about routers that e
 | One recorder socket per namespace | Not tried. It would remove the search but double the walk |
 
 The stagger is not always enough. With seed 1 the cold start settled, but the merge itself collapsed in the same way and had not
-converged after 70 s. The first late hellos were at the hubs. An idle host was not tried.
+converged after 70 s. The first late hellos were at the hubs. With both the stagger and the higher priority, the same scenario
+merged in 2.4 s with 57 kB on the bridge, so the lab now applies both. The other load differed between those two runs, and an idle
+host was not tried. The five runs above precede the priority.
 
 ### Route replacement
 

@@ -45,6 +45,8 @@ class Daemon(ABC):
     settle_hold_s = 1.0
     # Settings of the relay, in addition to the attributes of each link.
     relay_attributes: Mapping[str, float] = {}
+    # Whether a daemon's scheduling weight grows with its number of links.
+    has_cpu_share_per_link = False
 
     @abstractmethod
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -97,6 +99,8 @@ class Babeld(Daemon):
     # babeld sends its whole table as one burst in a fixed order, so a shorter queue drops the same routes
     # every time. This stands for a traffic shaper on the router that gives precedence to Babel.
     relay_attributes = {"control_queue_byte_count": 256 * 1024}
+    # A hub with the share of a leaf reads its hellos late, and its links flap.
+    has_cpu_share_per_link = True
 
     def __init__(
         self, scenario: Scenario, hello_interval_s: float | None = None, stagger_s: float = 0

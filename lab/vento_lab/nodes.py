@@ -1,5 +1,6 @@
 """The daemon processes of the nodes on this host, and the scenario operations on them."""
 
+import math
 import os
 import signal
 import subprocess
@@ -22,6 +23,7 @@ from .storage import apply_state_operation
 _STOP_TIMEOUT_S = 10
 # Daemons yield the processors to the lab, so that operations and timestamps are not delayed.
 DAEMON_NICE_INCREMENT = 10
+_WEIGHT_RATIO_PER_NICE_LEVEL = 1.25
 # Blocks until standard input ends, so that many daemons start at the same instant.
 _BARRIER_COMMAND = ("/bin/sh", "-c", 'read -r _; exec "$@"', "sh")
 
@@ -133,9 +135,8 @@ class NodeSet:
 
     def _start_process(self, barrier_descriptor: int, node_id: int) -> None:
         node = self[node_id]
-        command = self._daemon.prepare_command(
-            node.id, node.files, self._network.get_interface_names(node.id)
-        )
+        interfaces = self._network.get_interface_names(node.id)
+        command = self._daemon.prepare_command(node.id, node.files, interfaces)
         if address := self._daemon.get_static_address(node.index):
             script = f'"$0" address replace {address}/128 dev lo noprefixroute && exec "$@"'
             command = ["/bin/sh", "-c", script, self._network.ip_program, *command]
@@ -147,7 +148,9 @@ class NodeSet:
                 )
         finally:
             os.close(output)
-        os.setpriority(os.PRIO_PROCESS, node.process.pid, os.nice(0) + DAEMON_NICE_INCREMENT)
+        weight = max(1, len(interfaces)) if self._daemon.has_cpu_share_per_link else 1
+        nice_increment = max(0, DAEMON_NICE_INCREMENT - round(math.log(weight, _WEIGHT_RATIO_PER_NICE_LEVEL)))
+        os.setpriority(os.PRIO_PROCESS, node.process.pid, os.nice(0) + nice_increment)
         node.state = NodeState.RUNNING
 
     @staticmethod
