@@ -153,3 +153,40 @@ The reviewer, a model, wrote none of these changes. "Record" means a constructed
 | 658cac5, the split cases compare locators | Correct: a part that takes the group ID to a new network has renumbered |
 | e47b15e, the lab restarts a daemon that died while paused | Correct: only after SIGKILL, which is how a daemon ends itself, and recorded as `kill` and `start`. It cannot tell who sent the signal |
 | cf1410f, 69d6a47, 6d49aa1, 5eb000a, and unit tests adapted to new interfaces | As strict or stricter |
+
+## Review of changes to tests since 68663b8
+
+The reviewer, a model, wrote none of these changes. It compared the old and the new `vento-check` on 24 constructed
+records with detours.
+
+| Change | Judgement |
+|---|---|
+| 7e87a7c, any identity that enters a split group is a detour | Stricter, but a node that had once failed as a member was exempt for ever. A record in which it connected a split 117 s after a pause passed. It fails since b168339 |
+| 97f418b, only pairs from different parts count | Correct for a second cut behind an existing detour, which never disconnects the group. With the exemption above, it passed a record that the old checker failed; b168339 closed that too |
+| 02ba34d, a locator in the group ends a detour | Correct: migrations may reconnect a group. A record in which two detour nodes join and leave in turn now passes. It fails if only one joins |
+| a2c48aa, parts heal in pairs | Correct: a third part that heals does not excuse the other two. But it forgot a holder that removed and added the same locator. That record fails again since b168339 |
+| b168339, an absent holder suspends the clock | Stricter. Before, a pause or restart of the smaller part ended the deadline, also in the old checker |
+| 7d3c3e7, overlaps are judged by order and delay | Correct: the specification makes an overlap within the uncertainty inconclusive. See below |
+| 121a541 and 07ba378, rules for babeld and Yggdrasil | They depend on the daemon's name, and cannot apply to Vento. `first_reachable_s` ignores later interruptions, so it is no substitute for `reachable_s` |
+| d27a776, 8053c32 and 1b41064, settings of the peers | The larger queue, the staggered start and the early end apply only to peers. Vento's scenarios and durations are unchanged |
+| 577454d, the unattended benchmark | Its test is stricter. The figures of a run with status 2 now enter the table, where they ranked as the worst; the run still counts as not passed. The reference merge is no longer a default case |
+| 0f1a672, a worker handles all buffered commands | Correct: no verdict changes, and probes use the current locators |
+| 8eba78b and ab10cee, parallel mover probes and daily stretch | The same probes and random draws |
+| Unit tests of the evictor and the split detector | Rewritten for the census. The removed cases tested presence reports, confirmed detours and eviction targets, which are no longer in these interfaces |
+| All other changes | New tests or refactoring. No skip, and no changed limit or seed |
+
+The independent judge had both gaps that b168339 closed. c4e74ab closes them, with three planted errors that the former
+judge passed. The three kept records of failed runs have the same findings as before.
+
+The uniqueness check got 5,000 random histories of 3 nodes, with known overlaps and recorder stalls of up to 1.9 s:
+
+| Truth | Order of the record | `violated` | `inconclusive` | `held` |
+|---|---|--:|--:|--:|
+| Overlap | Exact | 1,182 | 2 | 0 |
+| Overlap | Per node | 759 | 36 | 1 |
+| None | Exact | 0 | 20 | 1,865 |
+| None | Per node | 2 | 162 | 971 |
+
+With exact order, every duplicate locator was a violation. In the missed overlap, one node had one prefix in two groups
+for about 0.1 s inside a stall. In both false alarms, a node logged a new group for a locator whose removal the recorder
+had not yet read. The old checker makes the same three errors; they remain.
