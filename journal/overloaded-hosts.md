@@ -1,0 +1,108 @@
+# Overloaded hosts
+
+## Problem
+
+Three acceptance cases passed in the simulator and violated promises with 1,000 to 1,400 real daemons on 8 cores: `partition`,
+`nearly-full-rooftops` and `nearly-full-surge`. We found three ways in which the protocol turned load into more load, one timer
+that ran during a stall, and one defect in the lab.
+
+Real runs used `bench/run-acceptance --runner lab --stable-seconds 31` on 8 cores of a busy 32-core host, so the end conditions
+were not checked. Each was made once. *Modelled* figures come from a simulator patch that is not in the repository: all nodes share
+a few cores fairly, and a poll costs 150 µs, a packet 100 µs and a route write 150 µs. The real cost was about 150 µs for a wakeup
+with its packet, so 12 modelled cores are about 8 real ones.
+
+## Small networks beside a large one
+
+When the partition healed, lone nodes first merged with each other, and every resulting network was admitted by all 1,300 nodes.
+Each cost several floods: its route, a Notify wave, its changes of cost and its withdrawal. The merges then took over 8 s, so the
+remaining lone nodes announced themselves too. In the failed record, 139 networks reached more than 100 nodes, with 392,000 writes.
+
+A node that routes a working large network now ignores a small one until that one says that its merge has stalled.
+
+| Rejected without a measurement | Reason |
+|---|---|
+| A delay at each receiver | It adds up along a path |
+| Ignore young networks | The fragments of a long partition are old |
+| Apply the rule without a large network too | Failed nodes wait for a reachable network instead of founding their own |
+
+| This change alone, simulated, seeds 990122219, 1 and 2 | Before | After |
+|---|---|---|
+| Writes of /80 routes after the partition heals | 68,562, 64,134, 65,428 | 6,797, 4,057, 3,869 |
+| Networks routed by over 100 nodes | 28, 35, 33 | 3, 2, 2 |
+| `settled_s` | 1.46, 0.77, 0.93 | 1.46, 0.77, 0.93 |
+
+The price: a network of fewer than 32 nodes is reachable from a large one only after it has merged, or after 20 s.
+
+## False link failures
+
+On 5 modelled cores the merge still collapsed: hubs waited for a CPU, and their neighbors dropped them. Real daemons
+did not log a lost neighbor. Once they did, `nearly-full-rooftops` showed 256 losses within 6 s of the start of the crowd, while
+the kernel took up to 8.8 s to install a locator. In a nearly full address space, the repairs of those false splits did not end.
+
+| Option | Verdict |
+|---|---|
+| A longer timeout, always or after recent route changes | Not built. It lengthens the outage of a real cut |
+| A thread that answers probes during netlink calls | Not built. It does not help a process that waits for a CPU |
+| Ask the neighbor's kernel with an ICMPv6 echo | Chosen. A cut link does not answer, and a dead daemon's port is unreachable |
+
+The limit is 9.5 s, because a daemon that never resumes has to be replaced in time for route convergence. We have seen the RTNL lock
+blocked for 15 s, beside another lab run. Such a stall is still a fault.
+
+## Smaller causes
+
+| Finding | Change | Effect |
+|---|---|---|
+| Routes to the root's voters were in 158,000 of 353,000 gossip messages of a modelled crowd | A group is rebalanced less often the larger it is | 49,000 of 210,000, in a run that was 4 s shorter. No visible gain in real `settled_s` |
+| A daemon stalled for 0.8 s before it told the kernel to prefer its new locator, and removed the old one 2 ms after that | The drain counts from the next poll | A unit test. One probe round was lost 23 ms after that removal, which the lab defect may also explain |
+| The lab's traffic worker read one address change per turn of its event loop. It probed with released locators, and its full pipe blocked the recorder for 4.5 s | It reads all that are pending | `nearly-full-surge`: 925 unanswered rounds to 0, together with the drain |
+
+## Real runs
+
+| Case | Build | Seed | Violations | `settled_s` |
+|---|---|--:|--:|--:|
+| `partition` | Before | 990122219, 52 | 149, 326 | 65.0, 37.1 |
+| | Admission and stalls, with the poll pause described below | 990122219 | 0 | 6.3 |
+| | Admission and stalls | 52 | 0 | 6.5 |
+| | All protocol changes | 77002 | 0 | 5.0 |
+| | The same on 32 cores | 77001 | 0 | 4.6 |
+| `nearly-full-rooftops` | Admission only, beside another lab run | 11 | A daemon exited | |
+| | Admission and stalls, with the poll pause | 11 | 0 | 21.5 |
+| | Admission and stalls | 11 | 2: four nodes had no locator after 30 s | 33.5 |
+| | Also rebalancing | 11 | 1: the probe round above | 20.1 |
+| | All changes | 77003 | 0 | 18.3 |
+| `nearly-full-surge` | Without the drain and lab changes; the crowd took 15 s to start | 11 | 929 | 6.1 |
+| | All changes | 11 | 0 | 25.0 |
+
+## What failed
+
+- **A pause between polls** of up to 50 ms, in proportion to the daemon's scheduling latency, together with postponed directory
+  publications. On 8 modelled cores, a pause of up to 100 ms removed the violations of 2 in 4 partitions and cut a cold start from 24 to 16 s.
+  Real daemons disagreed. Cold starts of 1,000 took 4.5 and 5.3 s without it, and 8.1 (under `perf`) and 7.4 s with it. Limits of 15 and
+  8 ms gave 5.6 and 7.1 s. The build before all changes took 5.3 s.
+- **A search for a level-1 slot within 4 groups** before founding a sibling that needs a path itself. It was slower in the two
+  modelled crowds that settled without it: 27 s instead of 20 s, and over 31 s instead of 25 s.
+- **Postponing a node's first publication** for up to 20 s instead of 5 s, since publications are about a fifth of the messages of
+  a cold start. Four modelled starts took 22.2, 25.1, 15.6 and 18.4 s with it, and 21.7, 24.3, 16.9 and 18.2 s without.
+
+## The timeout of a slot request
+
+It was 9 s instead of 3 s for an adjacent destination and for a new group. It now grows with the round trip of the first link times
+the length of the path. Simulated `small-networks-behind-slow-link.json`, 288 seeds:
+
+| Timeout | Median, s | 240th, s | Failed |
+|---|--:|--:|--:|
+| The two special cases | 13.7 | 32.7 | 1 |
+| 3 s | 13.5 | 34.2 | 1 |
+| 3 s and 4 round trips | 13.3 | 35.1 | 2 |
+| 3 s and 16 round trips (chosen) | 13.9 | 33.9 | 0 |
+
+The differences are within the spread of the seeds.
+
+## Open
+
+- The nearly full cases settle in 18 to 25 s on 8 cores, which is close to the 30 s of route convergence. More siblings compete
+  than there are free level-2 slots. Each parent surveys the mesh until the last slot is taken, and only then do the waiting nodes get paths.
+  A search that follows the `full_levels` of the slot tables down from the root would need no surveys. It was not built.
+- In one such run, a few fast links were paced at 25 kbit/s, with 4 to 8 kB queued.
+- The cold start is no faster. The profile of a mass merge is flat: 55% of the daemons' time is in the kernel, and 11% goes to the
+  host-wide list of netlink subscribers, which each route write walks.
