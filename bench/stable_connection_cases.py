@@ -18,7 +18,7 @@ from stable_mesh import (
     start_mesh,
     wait_for_moves,
 )
-from vento_lab import Mesh, Operation, Yggdrasil
+from vento_lab import Mesh, Operation, Yggdrasil, parse_scenario
 from vento_lab.stable_probe import list_connected_nodes, read_stable_address
 
 _SMALL_GROUPS = "--group-sizes=4,4,4,4,4,4"
@@ -120,7 +120,8 @@ def run_restart(seed: int) -> Document:
 
 def run_throughput(seed: int) -> Document:
     """Measures TCP over three hops in Gbit/s, three times each in random order."""
-    with start_mesh(make_chain(4)) as mesh, start_mesh(make_chain(4), daemon=Yggdrasil()) as overlay:
+    chain = make_chain(4)
+    with start_mesh(chain) as mesh, start_mesh(chain, daemon=Yggdrasil(parse_scenario(chain))) as overlay:
         paths = {
             "locator": (mesh, get_locators(mesh, 3)[0]),
             "stable": (mesh, get_address(mesh, 3)),

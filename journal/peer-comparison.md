@@ -62,6 +62,7 @@ found a missing route every few seconds, so a run could not end early, and a ver
 | The host saturates | The load stayed below 90%, nearly all of it other jobs. The cold start took 9.1 s | None |
 | No silent-cut figure | The checker classed loss as outage only after a walk over kernel routes | Any fault in the component starts an outage. At 50 nodes the median was 6.1 s |
 | An error in its favor | The run that never converged reported 58.5 s, because its last probe was answered | Two whole cycles of the sample must be answered |
+| Simultaneous dialing | Not suspected; the stricter rule exposed it. In 7 of 20 merges of 4 nodes, the bridge carried nothing for 18 s or more. Both ends dialed at once, both handshakes failed, and the lab's simultaneous start kept the retries synchronized. The runs above precede this change | Only one end of each link dials. All of 40 merges then converged: in 1.4-5.0 s beside RTNL waits of 1 s, and in 8.6-13.5 s beside waits of 2.7 s |
 
 Two cases of the benchmark leave it out. In `join` it scored 0.02 s at 50 nodes, because 40 sampled pairs rarely include a joining node.
 In `slow-merge` it never counted as reachable: its probes wait in the full queue, which those of the other daemons bypass.

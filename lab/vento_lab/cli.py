@@ -212,7 +212,7 @@ def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Sha
         )
     if arguments.daemon == "babeld":
         return Babeld(scenario, arguments.hello_seconds, arguments.stagger_seconds or 0)
-    return Yggdrasil() if arguments.daemon == "yggdrasil" else _create_ventod(arguments, shard)
+    return Yggdrasil(scenario) if arguments.daemon == "yggdrasil" else _create_ventod(arguments, shard)
 
 
 def _create_ventod(arguments: argparse.Namespace, shard: Shard | None) -> Ventod:

@@ -154,7 +154,10 @@ class Yggdrasil(Daemon):
     probe_rate_pps = 20
     settle_hold_s = 5.0
 
-    def __init__(self) -> None:
+    def __init__(self, scenario: Scenario) -> None:
+        # If both ends of a link dial at once, both connections fail. The lab starts all daemons at the same
+        # instant, so their retries would collide too.
+        self._dialing_nodes = {get_interface_name(link): link.ends[0] for link in scenario.links}
         self._program = find_system_program("yggdrasil", "yggdrasil")
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -162,7 +165,12 @@ class Yggdrasil(Daemon):
         if not config_path.exists():
             config = json.loads(subprocess.check_output([self._program, "-genconf", "-json"]))
             config["AdminListen"] = "none"
-            config["MulticastInterfaces"][0]["Regex"] = f"^{INTERFACE_PREFIX}"
+            defaults = config["MulticastInterfaces"][0]
+            dialing_names = "|".join(name for name in interfaces if self._dialing_nodes[name] == node)
+            config["MulticastInterfaces"] = [
+                defaults | {"Regex": f"^({dialing_names})$"},
+                defaults | {"Regex": f"^{INTERFACE_PREFIX}", "Listen": False},
+            ]
             config_path.write_text(json.dumps(config))
         # Go would otherwise start a thread per host core in every daemon.
         return ["env", "GOMAXPROCS=4", self._program, "-useconffile", config_path]
