@@ -54,6 +54,20 @@ lines around the kernel's `NLMSG_` and `RTA_` macros, and passed the daemon test
 should parse netlink, and because libc's pages are shared with every other process anyway. Debian's static libnl is no
 substitute: it pulls in 420 kB, including name service code that needs the shared libc.
 
+## Third attempt
+
+A later `std::pow` in the link layer had loaded libm again; a test now checks the libraries. Median of 100 daemons about 10 s after a
+68 + 32 merge, one run each, in KiB:
+
+| Build | Peak RSS | RSS | PSS | Anonymous |
+|---|--:|--:|--:|--:|
+| With libm | 4,044 | 4,044 | 303 | 280 |
+| Without libm, and with the other changes since (chosen) | 3,794 | 3,794 | 300 | 280 |
+| Also `MADV_DONTNEED` on all read-only segments after start-up, through a preloaded library | 3,260 | 2,990 | 300 | 284 |
+
+The last row is under 3 MiB in steady state, but PSS does not change: it only unmaps clean, shared pages that the kernel can
+reclaim anyway. It was not adopted, and the target is still missed. Function ordering and removing iostreams were not tried.
+
 ## What a neighbor costs
 
 Heaptrack on the hub with 600 neighbors showed a peak of 5.9 MB, and 2.6 MB at the end of the run, or 4.3 kB per neighbor.

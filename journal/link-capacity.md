@@ -26,6 +26,12 @@ link between hubs stayed at 25 kbit/s for 6 s. Retrying after 200 ms was rejecte
 shaped link's budget. The receiver now also reports its shortest gap beyond the shaper's burst. A stall of the sender can produce
 one on a shaped link too, so it counts only for 2 Mbit/s, which one standing queue undoes.
 
+**Trials on a lossy link.** A trial tripled the backoff when it started, and again if it was slow. Loss and reordering break most
+trains, so a 2 Mbit/s link with 10% of each stayed at 25 kbit/s for a whole fault scenario. Route updates used all of that, waves waited
+13 s behind them, and leases expired. Now only a slow result increases the backoff. At 20% loss, 92 of 100 seeds instead of 72 leave the
+default rate within 75 s; over 1,000 seeds it is 865. A sixth padded packet gave about 10 points more, and was rejected because it adds
+1.3 kB to every trial of a shaped link. Continuous route updates can still delay waves on a link that is really that slow.
+
 **Per neighbor or per interface.** The default capacity was per neighbor at first. With 40 real daemons on one segment with
 256 kbit/s ports, that collapsed: 130 MB and 507,000 retransmissions in 30 s. Dividing it by the neighbor count and sharing
 one trial schedule gave 12 MB and 10,400 in 28 s, with no adjacency lost (one run each).
