@@ -3,6 +3,10 @@
 namespace vento {
 namespace {
 
+/// A sparse level-1 group of this many nodes crosses a slow link in one move, since each move costs
+/// kilobytes.
+constexpr std::uint32_t kMinSlowLinkBlockSize = 4;
+
 /// Returns the neighbor's own group of `level`, or its root if that is lower.
 const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int level) {
   const MembershipSummary* found = nullptr;
@@ -80,7 +84,9 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Node
   const auto block =
       std::find_if(ancestry.groups.rbegin(), ancestry.groups.rend(), [&](const Membership* group) {
         const bool avoids_slow_link =
-            is_slow && group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize;
+            is_slow &&
+            (group->level == 1 ? ancestry.is_complete() && group->view.node_count >= kMinSlowLinkBlockSize
+                               : group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize);
         return (!group->view.is_sparse || avoids_slow_link) && group->level < max_root_level &&
                context_.has_parent_level(group->level);
       });
