@@ -64,7 +64,54 @@ with 680 + 320 daemons on a shared host:
 Two further runs failed badly. One of the last variant lost routes inside the islands; the host blocked daemons for up to 8 s.
 One of the diagnostic variant lost 53% and ended unsettled. Its record was not kept, so its cause is unknown.
 
+## Every byte on the bridge
+
+Packet sockets at both ends of the bridge captured the benchmark's runs. The flows leave 62 B/s unused and the queue holds
+16 KiB, so a direction can carry about 20 kB of other traffic in a run of 60 s before it drops a user packet. The lab's own
+packets between stable addresses were under 1 kB of that, and its attribution of loss was correct.
+
+| Bytes from the smaller island, 68 + 32 daemons, one run each | Before | After |
+|---|--:|--:|
+| Directory answers | 8,320 | 1,917 |
+| Directory updates | 5,432 | 1,552 |
+| Directory queries | 4,782 | 1,115 |
+| Retransmitted segments | 4,498 | 756 |
+| Packet headers and acknowledgments | 6,510 | 6,035 |
+| Hellos and handshake | 2,294 | 2,178 |
+| Publications and searches | 1,665 | 2,520 |
+| Routes, slots and consensus | 1,606 | 1,985 |
+| Liveness probes | 394 | 294 |
+| The kernel's listener reports, and the lab's packets | 1,368 | 922 |
+| Total | 36,869 | 19,274 |
+
+Liveness probes were a wrong guess. The directory's timers of 100 and 250 ms ran against a round trip of 1 to 4 s, so it sent
+up to 8 copies of each update and 5 of each query, and each copy drew a reply.
+
+| Change, cumulative; 68 + 32 real daemons on a shared host | Runs | Worst flow's loss | Peak control share |
+|---|--:|--:|--:|
+| None | 3 | 1.7-4.3% | 30-40% |
+| Directory retries follow the measured round trip; reverse lookups retry after 2 s | 6 | 0-0.17% | 24-29% |
+| Slower hellos and link retries, coalescing, and a directory rate that falls with the square of the delay | 6 | 0-0.04% | 21-30% |
+| That rate applies before user traffic is detected; searches pass publications; late answers count | 10 | 0-0.15% | 22-26% |
+| Later searches visit other groups | 8 | 0 | 18-27% |
+| One answer per round trip, and the [shorter merge](merge-latency.md); fresh seeds | 10 | 0-0.19% | 23-28% |
+| No repeated tail above a flight of 500 bytes (dropped: little gain); runs of 13 s | 6 | 0 | 21-26% |
+
+Limiting the directory broke lookups at first: in 3 of 10 runs a pair never connected. The new replicas of a record were across
+the bridge, and its publication was still queued. After searches began to visit other groups, all pairs connected in 18 of 18 full
+runs, the slowest after 18 s.
+
+Three fresh seeds at 680 + 320 lost nothing, settled after 2.5, 4.6 and 9.3 s, and peaked at 23-26%. A fourth, with the dropped change, also lost nothing.
+
+## Small islands
+
+An island of 16 nodes is sparse, so its nodes moved one by one, and those moves put over 100 kB on the bridge. A level-1 group of four or
+more nodes now crosses a slow link as a block, at the cost of a slot in level 2. In 24 simulated merges of 34 + 16, the median run had lost
+14% and not settled; now none loses a packet, and they settle in 1.2 s (worst 3.3 s). Two runs of real daemons lost nothing and took 1.4 and 1.5 s.
+
 ## Not solved
 
-The benchmark still misses the 1% limit, because the directory's datagrams bypass the channel. Even without them, a small merge
-exceeds it in about 3% of simulated runs. At 149% the slowest runs have no margin to the 120 s limit.
+- The peak share is above 20%. Without a configured rate the pacer assumes 256 kbit/s, and four lookups, the handshake and the merge all fall
+  into the first 5 s. The merge also still fills most of the queue.
+- The run that lost 53% did not recur in about 50 real runs, or in 700 simulated ones of the old code, whose worst was 4.6%. Stopping every
+  daemon for up to 8 s in mid-merge gave 26% and 2% with the old code, and 8% and 0 with the new. A stalled host is therefore a plausible cause, but not a proven one.
