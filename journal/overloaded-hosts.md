@@ -98,6 +98,18 @@ the length of the path. Simulated `small-networks-behind-slow-link.json`, 288 se
 
 The differences are within the spread of the seeds.
 
+## 2,500 + 1,200 daemons on one host
+
+One run on 32 cores (seed 77004) settled, after a cold start of 56 s in which 11 networks were founded and 26 neighbors lost. The merge
+then had a `reachable_s` of 0.23 and a `settled_s` of 3.8, and lost no packet.
+
+The cold start violated two promises. 1,333 nodes had no locator after 30 s. The kernel's host-wide work queue took up to 15.5 s to
+activate a locator while a third or more of the CPU time was idle, and 352 moves were abandoned. We did not trace what delayed that queue.
+There were also 3 violations of `group_connectivity`, which are not fixed:
+
+- A node's first locator became active 5.6 s late, while its group moved. It was removed 0.2 s later, before its successor was active.
+- A node gave up the new locator of a merge after 0.6 s, and another node had no route to its old network.
+
 ## Open
 
 - The nearly full cases settle in 18 to 25 s on 8 cores, which is close to the 30 s of route convergence. More siblings compete
