@@ -105,10 +105,9 @@ then had a `reachable_s` of 0.23 and a `settled_s` of 3.8, and lost no packet.
 
 The cold start violated two promises. 1,333 nodes had no locator after 30 s. The kernel's host-wide work queue took up to 15.5 s to
 activate a locator while a third or more of the CPU time was idle, and 352 moves were abandoned. We did not trace what delayed that queue.
-There were also 3 violations of `group_connectivity`, which are not fixed:
-
-- A node's first locator became active 5.6 s late, while its group moved. It was removed 0.2 s later, before its successor was active.
-- A node gave up the new locator of a merge after 0.6 s, and another node had no route to its old network.
+There were also 3 violations of `group_connectivity`, which are not fixed. In each, a node had entered a moving group, and removed
+its locator under the old prefix before the kernel had activated the one under the new prefix. One node then had no locator. The other
+still had one in a small network, but the large network had no route to that, probably because of the new admission rule.
 
 ## Open
 
