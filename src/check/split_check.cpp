@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace vento {
 namespace {
@@ -37,6 +38,22 @@ SplitCheck::SplitCheck(const CheckContext& context, GroupMembership& membership)
 
 void SplitCheck::finish_step() {
   for (const GroupId group_id : membership_.apply_changes()) update_group(group_id);
+  if (context_.clock.last_change == context_.clock.now) record_new_outside_paths();
+}
+
+void SplitCheck::record_new_outside_paths() {
+  for (const auto& [group_id, disconnection] : disconnections_) {
+    const Group& group = *membership_.find_group(group_id);
+    std::set<PartLabel> components;
+    for (const NodeIndex node : std::views::keys(disconnection.separation_times)) {
+      if (group.holders.contains(node)) components.insert(context_.mesh.get_component(node));
+    }
+    for (const NodeIndex node : group.holders) {
+      if (split_times_[node] < disconnection.first_split_time &&
+          components.contains(context_.mesh.get_component(node)))
+        split_times_[node] = context_.clock.now;
+    }
+  }
 }
 
 void SplitCheck::update_group(GroupId group_id) {

@@ -61,6 +61,8 @@ class SplitCheck {
   template <typename Split>
   [[nodiscard]] bool is_in_split(NodeIndex node, const std::map<GroupId, Split>& splits) const;
   void update_group(GroupId group_id);
+  /// A split affects its largest part from when an operation connects that to another part outside the group.
+  void record_new_outside_paths();
   Disconnection classify_disconnection(GroupId group_id, const Group& group);
   Disconnection record_split(GroupId group_id, const Group& group, Disconnection previous);
   void record_larger_part(GroupId group_id, const Group& group);

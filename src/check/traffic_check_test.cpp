@@ -56,6 +56,16 @@ TEST_F(TrafficTest, FaultOffThePathDoesNotExcuseLoss) {
   expect_violation(get_promise("traffic_continuity"), "lost 1 of 2");
 }
 
+TEST_F(TrafficTest, ASplitExcusesLossInItsLargestPartOnlyOnceAnOutsidePathExists) {
+  apply_to_link(5s, OperationKind::kLinkDown, 0);
+  add_entry(15s, MoverProbeEntry{1, 2, true});
+  add_entry(16s, MoverProbeEntry{1, 2, false});
+  apply_to_link(21s, OperationKind::kLinkUp, 5);
+  add_entry(22s, MoverProbeEntry{1, 2, false});
+  finish_run(50s);
+  EXPECT_EQ(report["mover_probe_failure_count"], 1);
+}
+
 TEST_F(TrafficTest, PacketsBetweenDisconnectedNodesAreNeitherLossNorOutageTime) {
   apply_to_link(4s, OperationKind::kLinkDown, 2);
   for (Duration time = 5s; time < 50s; time += 1s) add_entry(time, FlowEntry{0, 1, 1});
