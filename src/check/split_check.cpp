@@ -155,8 +155,9 @@ void SplitCheck::record_larger_part(GroupId group_id, const Group& group) {
   for (const NodeIndex node : group.holders) {
     if (group.members.get_label(node) == largest->first) continue;
     part.smaller_part_holders.push_back(node);
-    part.prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
   }
+  for (const NodeIndex node : part.holders)
+    part.prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
   larger_parts_.push_back(std::move(part));
 }
 

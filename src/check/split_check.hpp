@@ -48,7 +48,7 @@ class SplitCheck {
     std::vector<NodeIndex> holders;
     /// The holders of the other parts that must still renumber.
     std::vector<NodeIndex> smaller_part_holders;
-    /// The prefixes of the group at the split. A group keeps its ID when it moves to another.
+    /// The prefixes of the larger part at the split. A group keeps its ID when it moves to another.
     std::set<PrefixKey> prefixes;
   };
 
