@@ -94,7 +94,11 @@ void Bootstrap::restore_memberships() {
     });
     for (const MembershipSummary& other : summary.memberships) {
       const bool was_member = former && contains(former->groups, other.id);
-      if ((was_peer || (was_member && other.is_failed)) && restored_groups_.insert(other.id).second)
+      const bool may_connect_parts = was_member && other.is_failed &&
+                                     std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
+                                       return entry.second.find_membership(other.id) != nullptr;
+                                     }) > 1;
+      if ((was_peer || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
       if (group != nullptr) group->is_restored = !former || was_member;
