@@ -115,3 +115,22 @@ more nodes now crosses a slow link as a block, at the cost of a slot in level 2.
   into the first 5 s. The merge also still fills most of the queue.
 - The run that lost 53% did not recur in about 50 real runs, or in 700 simulated ones of the old code, whose worst was 4.6%. Stopping every
   daemon for up to 8 s in mid-merge gave 26% and 2% with the old code, and 8% and 0 with the new. A stalled host is therefore a plausible cause, but not a proven one.
+
+## A crowd whose coordinators are behind the link
+
+`small-networks-behind-slow-link.json` failed about 1 run in 100. Repeated joins were the largest load on the link, 15 a second,
+and about half of the siblings were placed only after their division had timed out. They then closed unused, but had already
+divided the levels above. Simulated `settled_s`; the median stayed at 12 to 15 s:
+
+| Change | Seeds | Slowest settled runs, s | Failed |
+|---|--:|--:|--:|
+| None | 96 | 79, 80, 123 | 2 |
+| Hand the coordinator role to the crowd's side (rejected) | 240 | 80, 83, 123 | 1 |
+| A queued join is repeated after 32 round trips | 240 | 75, 80, 94 | 1 |
+| Also: a division waits 90 s, and an unrequested sibling is abandoned after 12 s | 240 | 74, 80, 87 | 0 |
+| Also: one sibling at a time after a timeout | 240 | 62, 62, 63 | 0 |
+| The same on fresh seeds | 480 | 65, 68, 80 | 1 |
+| The same without the longer repeat interval | 480 | 86, 91, 105 | 1 |
+
+Seed 427 still has two networks after 120 s. The failure in the last row, seed 393, was a node that installed a locator in a group
+to which it was not connected. We did not trace it.

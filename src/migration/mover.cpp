@@ -137,8 +137,10 @@ void Mover::poll_commit(NodeCounts counts) {
     withdraw_request();
     request_timeout_ = std::min(2 * request_timeout_, kMoveTimeout);
     enter_state(State::kIdle);
-  } else if (retry_timer_.take_attempt(context_)) {
+  } else if (context_.has_reached(request_.send_time + request_.retry_delay) &&
+             retry_timer_.take_attempt(context_)) {
     request_.send_time = context_.now;
+    request_.retry_delay = std::exchange(retry_delay_, {});
     request_.lease_duration = context_.lease_duration;
     request_.counts = {counts.reachable};
     // A group refuses holders of a greater network, but a node whose lease is ending has to enter its own.
@@ -174,7 +176,11 @@ void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
   } else if (reply.result == Result::kWaiting) {
     // The member at the end of the original path may leave the group before the slot is free.
     order_.path = return_path;
-    deadline_ = std::min(context_.now + request_timeout_, state_time_ + 2 * kMoveTimeout);
+    // The repeated requests of a crowd can fill a slow link, and displace the messages that would place it.
+    if (reply.send_time != Instant{})
+      retry_delay_ = std::min(kJoinRetryRoundTrips * (context_.now - reply.send_time), kMaxJoinRetryDelay);
+    deadline_ =
+        std::min(context_.now + request_.retry_delay + request_timeout_, state_time_ + 2 * kMoveTimeout);
   } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
     request_.replaced_grant = reply.current_grant;
     retry_timer_ = {};
@@ -379,6 +385,7 @@ void Mover::enter_state(State state) {
   state_time_ = context_.now;
   wave_ = state == State::kConfirm ? early_confirm_wave_ : 0;
   early_confirm_wave_ = 0;
+  retry_delay_ = {};
   has_established_member_ = true;
   retry_timer_ = {};
   deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : move_timeout_);

@@ -118,6 +118,8 @@ class Mover {
   std::optional<PreviousLocator> next_previous_locator_;
   Instant reclaim_deadline_{};
   RetryTimer retry_timer_;
+  /// For the next transmission of the request.
+  Duration retry_delay_{};
   ConditionTimer failure_timer_;
   WaveId wave_ = 0;
   /// The wave of kConfirm, if it started during kAnnounce.

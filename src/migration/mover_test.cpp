@@ -76,6 +76,18 @@ TEST_F(MoverTest, DiscardingAnOrderSchedulesAPass) {
   EXPECT_TRUE(context.begin_pass());
 }
 
+TEST_F(MoverTest, AQueuedRequestIsRepeatedLessOftenOnASlowPath) {
+  constexpr Duration kRoundTrip = 200ms;
+  order_move();
+  advance_time(kRoundTrip);
+  answer_request(Result::kWaiting);
+  advance_time(kRetryInterval);
+  ASSERT_EQ(requests.size(), 2U);
+  EXPECT_EQ(requests.back().retry_delay, kJoinRetryRoundTrips * kRoundTrip);
+  advance_time(kMaxRetryInterval);
+  EXPECT_EQ(requests.size(), 2U);
+}
+
 TEST_F(MoverTest, AnnouncesOnlyOnceTheDestinationIsReady) {
   order_move();
   destination.is_ready = false;

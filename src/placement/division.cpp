@@ -20,7 +20,7 @@ Division::Division(const Services& services, const Membership& group, Path found
 void Division::handle_reply(const SiblingReply& reply) {
   if (reply.division != id_ || last_reply_.progress != SiblingProgress::kPending) return;
   last_reply_ = reply;
-  deadline_ = std::min(context_.now + reply_timeout_ + kMaxRetryInterval, start_time_ + 2 * kMoveTimeout);
+  deadline_ = std::min(context_.now + reply_timeout_ + kMaxRetryInterval, start_time_ + kDivisionTimeout);
 }
 
 SiblingProgress Division::poll() {

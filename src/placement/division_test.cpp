@@ -79,9 +79,18 @@ TEST_F(DivisionTest, FailsAfterTheScaledTimeoutIfTheFounderIsUnreachable) {
 }
 
 TEST_F(DivisionTest, RepliesExtendTheTimeoutUpToALimit) {
-  for (const Instant limit = context.now + 2 * kMoveTimeout; context.now < limit; context.now += 1s)
+  for (const Instant limit = context.now + kDivisionTimeout; context.now < limit; context.now += 1s)
     ASSERT_EQ(run_exchange(division), kPending);
   EXPECT_EQ(run_exchange(division), kFailed);
+}
+
+TEST_F(DivisionTest, TheFounderAbandonsASiblingThatIsNoLongerRequested) {
+  run_exchange(division);
+  context.now += kRequestTimeout * kMaxPlacementTimeoutFactor;
+  founder.poll();
+  Division later_division(services, group, {}, 1);
+  run_exchange(later_division);
+  EXPECT_EQ(sibling_count, 2U);
 }
 
 TEST_F(DivisionTest, FoundsNoFurtherSiblingWhileAPlacementIsSlow) {

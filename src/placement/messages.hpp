@@ -51,6 +51,8 @@ struct SlotRequest {
   GrantId replaced_grant = 0;
   /// The group that the holder has to leave. No migration path may lead it, or its neighbors, back there.
   GroupId source = 0;
+  /// The least time until the holder repeats a join, by which its entry in the queue has to last longer.
+  Duration retry_delay{};
 
   [[nodiscard]] bool is_join() const { return operation <= Operation::kReclaim; }
   /// Returns whether the request cancels a join that had no grant yet. Its sender expects no reply.
@@ -59,11 +61,12 @@ struct SlotRequest {
   }
   [[nodiscard]] bool is_valid() const {
     return holder != 0 && grant != 0 && lease_duration <= kMaxLeaseDuration &&
+           retry_delay <= kMaxJoinRetryDelay &&
            confirmed_revocations.size() <= kMaxBindings * kMaxAddressesPerGroup;
   }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
-               confirmed_revocations, network, previous_locator, replaced_grant, source)
+               confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay)
 };
 
 struct SlotReply {

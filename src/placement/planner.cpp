@@ -57,10 +57,12 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     // it.
     const std::size_t sibling_count = std::clamp<std::size_t>(
         divisions_.size() + newcomers.size() / context_.get_capacity(group_.level), 1, kMaxSiblings);
-    if (sibling_count == divisions_.size()) return;
+    // Behind a congested link, concurrent siblings delay each other until all of them time out.
+    if (sibling_count == divisions_.size() || (!divisions_.empty() && allocator_.get_timeout_factor() > 1))
+      return;
     // Only the coordinator of a root can found its parent.
     const bool is_local = &root == &group_ || context_.now < remote_founder_retry_;
-    const auto halves = select_halves(sibling_count);
+    const auto halves = select_halves(allocator_.get_timeout_factor() > 1 ? 1 : sibling_count);
     while (divisions_.size() < halves.size())
       divisions_.emplace_back(services_, group_, is_local ? Path() : find_center(halves[divisions_.size()]),
                               allocator_.get_timeout_factor());

@@ -3,7 +3,8 @@
 namespace vento {
 namespace {
 
-constexpr Duration kSiblingLifetime = 2 * kMoveTimeout;
+/// A sibling is abandoned this long after the last request of its division.
+constexpr Duration kSiblingLifetime = kRequestTimeout * kMaxPlacementTimeoutFactor;
 /// A node founds no sibling while another of that level has waited this long for a slot.
 constexpr Duration kSlowPlacementTime = 2s;
 
@@ -33,6 +34,7 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
   }
   const Membership* group = services_.groups.find_group(request.division.origin);
   if (sibling != siblings_.end()) {
+    sibling->expiry = context.now + kSiblingLifetime;
     services_.relay.send_message(return_path, sibling->reply);
   } else if (group == nullptr || context.is_shutting_down || siblings_.size() >= kMaxMemberships) {
     services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kFailed});
@@ -44,13 +46,14 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
                          return_path,
                          request.reservation_time,
                          context.now + kSiblingLifetime,
-                         group->level});
+                         group->level,
+                         context.now});
   }
 }
 
 bool SiblingFounder::has_slow_sibling(int level) const {
   return std::ranges::any_of(siblings_, [&](const Sibling& sibling) {
-    const Duration age = services_.context.now - (sibling.expiry - kSiblingLifetime);
+    const Duration age = services_.context.now - sibling.founding_time;
     return sibling.level == level && sibling.reply.progress == SiblingProgress::kPending &&
            age > kSlowPlacementTime;
   });
@@ -58,7 +61,7 @@ bool SiblingFounder::has_slow_sibling(int level) const {
 
 void SiblingFounder::poll() {
   std::erase_if(siblings_, [&](const Sibling& sibling) { return services_.context.now >= sibling.expiry; });
-  for (auto& [reply, return_path, reservation_time, expiry, level] : siblings_) {
+  for (auto& [reply, return_path, reservation_time, expiry, level, founding_time] : siblings_) {
     if (reply.progress != SiblingProgress::kPending) continue;
     reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
     // A reservation keeps the empty sibling open until its beneficiaries are known.

@@ -30,6 +30,7 @@ class SiblingFounder {
     Duration reservation_time{};
     Instant expiry{};
     int level = 0;
+    Instant founding_time{};
   };
 
   void handle_request(const SiblingRequest& request, const Path& return_path);

@@ -61,7 +61,8 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
 }
 
 void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_path) {
-  const Newcomer newcomer{request, return_path, context_.now + kRequestTimeout};
+  const Newcomer newcomer{request, return_path,
+                          context_.now + std::max(kRequestTimeout, request.retry_delay * 3 / 2)};
   const auto queued = std::ranges::find(newcomers_, request.holder,
                                         [](const Newcomer& other) { return other.request.holder; });
   if (queued != newcomers_.end()) {
@@ -159,7 +160,7 @@ std::vector<DeferredReply> SlotAllocator::take_deferred_replies() {
 }
 
 void SlotAllocator::send_result(const SlotRequest& request, const Path& path, Result result) {
-  relay_.send_message(path, SlotReply{result, request.holder, request.grant});
+  relay_.send_message(path, SlotReply{result, request.holder, request.grant, request.send_time});
 }
 
 ReservationReply::Result SlotAllocator::handle_reservation(const ReservationRequest& request) {

@@ -91,6 +91,9 @@ inline constexpr Duration kReplicaRetention = 600s;
 inline constexpr Duration kRequestTimeout = 3s;
 /// A slot request waits this many round trips longer, for quorum rounds and for queues beyond the first link.
 inline constexpr int kRequestRoundTrips = 16;
+/// A queued newcomer waits at least this many round trips before it asks again.
+inline constexpr int kJoinRetryRoundTrips = 32;
+inline constexpr Duration kMaxJoinRetryDelay = 8s;
 inline constexpr Duration kMoveTimeout = 15s;
 inline constexpr Duration kDrainTime = 500ms;
 /// A host that takes longer to apply the end of a move lengthens the drain by the excess.
@@ -102,6 +105,9 @@ inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = 3s;
 inline constexpr int kMaxPlacementTimeoutFactor = 4;
+/// How long a division waits for a sibling whose founder keeps answering. Another would start from the
+/// beginning.
+inline constexpr Duration kDivisionTimeout = 90s;
 /// Most moves of a migration path that is preferred to a division, and of any migration path.
 /// Each move delays the join by a drain time: see journal/group-sizes.md and journal/crowd-placement.md.
 inline constexpr std::size_t kShortPathLength = 1;
