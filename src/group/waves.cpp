@@ -3,9 +3,11 @@
 namespace vento {
 namespace {
 
-/// A barrier through a mover proves that its members receive packets at their new locators.
+/// A barrier through a mover proves that its members receive packets at their new locators. The switch does
+/// so for those that have joined since.
 bool awaits_activation(const Context& context, const WaveRequest& request) {
-  return context.is_activation_pending && request.kind == WaveKind::kBarrier && request.holder == 0;
+  return context.is_activation_pending &&
+         (request.kind == WaveKind::kSwitch || (request.kind == WaveKind::kBarrier && request.holder == 0));
 }
 
 }  // namespace

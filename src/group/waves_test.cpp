@@ -40,6 +40,14 @@ TEST_F(WavesTest, WaitsForTheKernelToActivateALocator) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, ASwitchWaitsForTheLocatorOfALateMember) {
+  context.is_activation_pending = true;
+  wave = waves.start_wave(7, WaveKind::kSwitch);
+  waves.poll();
+  acknowledge_wave();
+  EXPECT_FALSE(waves.take_result(wave));
+}
+
 TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
   RouteScope& routes = groups.found_group(8, 1)->routes;
   routes.set_origin({{DestinationKind::kChild, 2}, 0, 41}, true);
