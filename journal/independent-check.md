@@ -190,3 +190,39 @@ The uniqueness check got 5,000 random histories of 3 nodes, with known overlaps 
 With exact order, every duplicate locator was a violation. In the missed overlap, one node had one prefix in two groups
 for about 0.1 s inside a stall. In both false alarms, a node logged a new group for a locator whose removal the recorder
 had not yet read. The old checker makes the same three errors; they remain.
+
+Changes that arrived during the review:
+
+| Change | Judgement |
+|---|---|
+| 82cd89e, outage in the largest part once an outside path appears | A wider exemption, for the same cause as before: packets can be misrouted into the other part. Records with loss and no outside path fail, also after an unrelated operation or after one of two parts has healed |
+| 084e0b4, a smaller part gives up only the larger part's prefixes | Correct. Records in which it keeps the shared prefix fail, also during a move of the group |
+| 9f88d33 and 7c2dce0, CPU shares and dialing | Only for babeld and Yggdrasil |
+| 0cb8c1b, the drain time test | The same total time, and a new case for a stall |
+| f304935, the division timeout test | It follows the protocol's limit, which rose from 30 s to 90 s. No limit of a promise changed |
+
+## Audits after the census-based split repair
+
+This is every audit that ran, on one shared host with 32 cores. None had a duplicate locator or prefix, or a crash.
+
+| Commit | `--seed` | Profiles | Longest kernel stall | Exit status | Findings |
+|---|--:|---|--:|--:|---|
+| bda7e6f | 6101 | `default-bursts` | 3.8 s | 0 | None |
+| c4e74ab | 10401 | `default-expiry` | 15.7 s | 0 | None |
+| 466f6d0 | 6101 | All six | 15.7 s, at the start | 0 | None |
+| 9f88d33 | 7301 | All six | 1.7 s | 0 | None |
+| 9f88d33 | 10501 | `default-churn`, `small-bursts` | 0.46 s | 1 | 1 violation of `smaller_part` |
+| bfd5b38 | 10301 | All six | 0.96 s | 1 | 1 violation of `delivery` |
+
+Seeds 6101 and 7301 failed before. A seed does not fix IDs or timing, so one pass of each does not prove the fixes.
+
+The violation in `small-bursts-10502` is a false alarm. A cut divided a group into two parts of 2 nodes. One node left its part,
+which made that part the smaller at the next operation. The remaining node took the group ID to a new prefix, and removed its old
+locator 5.4 s after the cut. The rule compares group IDs, but should compare prefixes. It is unchanged, because that
+relaxation needs a reviewer other than its author.
+
+In `small-churn-10306`, six replies for node 4 reached node 14. Node 4 had been stopped for 56 s, far beyond its lease, and the
+recorder sent requests from it. They arrived, presumably with the remaining stable address as their source; the record has no
+source addresses. About 1 s later, node 14 restarted with a clone of node 4's state, took that stable address, and received the delayed replies.
+The rule exempts clones, but only those that exist when the request is sent. It is unchanged for the same reason.
+The record suggests that packets from a stable address to a locator are not refused while the daemon is stopped.
