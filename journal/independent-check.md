@@ -224,5 +224,6 @@ relaxation needs a reviewer other than its author.
 In `small-churn-10306`, six replies for node 4 reached node 14. Node 4 had been stopped for 56 s, far beyond its lease, and the
 recorder sent requests from it. They arrived, presumably with the remaining stable address as their source; the record has no
 source addresses. About 1 s later, node 14 restarted with a clone of node 4's state, took that stable address, and received the delayed replies.
-The rule exempts clones, but only those that exist when the request is sent. It is unchanged for the same reason.
-The record suggests that packets from a stable address to a locator are not refused while the daemon is stopped.
+The rule exempts clones, but only those that exist when the request is sent. It is unchanged.
+The cause is a defect, the rest of finding 4: only a running daemon adds the rule that drops such packets
+(`IngressFilter::set_has_locator`), so it is absent when the locator expires after the daemon has stopped. It is not fixed.
