@@ -64,7 +64,11 @@ class Judge:
             self.last_fault = self.last_operation
         self.has_route_changes = self.has_group_changes = True
         self.smaller_parts = {
-            group_id: (parts[0], [part for part in parts if len(part) < len(parts[0])])
+            group_id: (
+                parts[0],
+                [part for part in parts if len(part) < len(parts[0])],
+                self.mesh.list_prefixes(group_id, parts[0]),
+            )
             for group_id, parts in self.mesh.find_split_groups().items()
         }
         for status in entry["exit_statuses"]:
@@ -238,9 +242,10 @@ class Judge:
 
     def check_smaller_parts(self):
         holders, _ = self.mesh.get_groups()
-        for group_id, (largest, parts) in self.smaller_parts.items():
+        for group_id, (largest, parts, prefixes) in self.smaller_parts.items():
             for part in parts:
-                has_held = not holders[group_id] & part or bool(holders[group_id] & largest)
+                has_prefix = self.mesh.list_prefixes(group_id, holders[group_id] & part) & prefixes
+                has_held = not has_prefix or bool(holders[group_id] & largest)
                 message = f"{sorted(part)} kept group {group_id}, and the larger part {sorted(largest)} left"
                 self.check_rule("group_connectivity.smaller_part", has_held, message, since=self.last_fault)
         self.smaller_parts = {}

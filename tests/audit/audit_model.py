@@ -77,6 +77,15 @@ class MeshModel:
                     members[group_id].add(node)
         return holders, members
 
+    def list_prefixes(self, group_id, nodes):
+        return {
+            address[:digit_count]
+            for node in nodes
+            for address in self.locators[node]
+            for digit_count, other_id in zip(PREFIX_DIGITS[1:], self.group_ids.get((node, address), []))
+            if other_id == group_id
+        }
+
     def find_holder_parts(self, members, holders):
         return [part & holders for part in self.find_parts(members) if part & holders]
 
