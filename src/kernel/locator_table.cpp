@@ -45,11 +45,6 @@ bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
                      [&](const Locator& locator) { return locator.address == address; });
 }
 
-bool KernelLocatorTable::has_active_locator() const {
-  return std::ranges::any_of(
-      locators_, [this](const Locator& locator) { return !pending_activations_.contains(locator.address); });
-}
-
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
   for (const Locator& locator : previous) {

@@ -29,7 +29,6 @@ class KernelLocatorTable {
   void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
-  [[nodiscard]] bool has_active_locator() const;
 
  private:
   void install_locator(const Locator& locator);

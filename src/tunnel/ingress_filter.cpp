@@ -113,6 +113,7 @@ IngressFilter::IngressFilter() : client_(open_client()) {
   put_attribute(set, NFTA_SET_USERDATA, HostByteOrderData{});
   queue_ingress_chain("input", NF_INET_LOCAL_IN);
   queue_ingress_chain("forward", NF_INET_FORWARD);
+  queue_output_chain();
   commit_batch();
   read_interfaces();
 }
@@ -144,20 +145,13 @@ void IngressFilter::set_interfaces(std::set<InterfaceIndex> mesh_interfaces) {
   interfaces_ = std::move(mesh_interfaces);
 }
 
-void IngressFilter::set_has_locator(bool has_locator) {
-  if (std::exchange(has_locator_, has_locator) == has_locator) return;
-  queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
-  if (has_locator) {
-    mnl_attr_put_strz(&queue_request(NFT_MSG_DELRULE, 0), NFTA_RULE_CHAIN, kOutputChainName);
-  } else {
-    queue_chain(kOutputChainName, NF_INET_LOCAL_OUT);
-    RuleWriter rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
-    rule.match_locator_destination();
-    rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kSourceAddressOffset, 1);
-    rule.compare_value(NFT_CMP_EQ, kStableSpace.address[0]);
-    rule.drop_packet();
-  }
-  commit_batch();
+void IngressFilter::queue_output_chain() {
+  queue_chain(kOutputChainName, NF_INET_LOCAL_OUT);
+  RuleWriter rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
+  rule.match_locator_destination();
+  rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kSourceAddressOffset, 1);
+  rule.compare_value(NFT_CMP_EQ, kStableSpace.address[0]);
+  rule.drop_packet();
 }
 
 bool IngressFilter::is_installed() {

@@ -6,7 +6,6 @@
 //     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
 //     # In both chains, because VXLAN-GPE can also carry IPv4:
 //     meta nfproto ipv4 iifname "vento-stable" drop
-//     # Only while the node has no locator:
 //     chain output  { ip6 saddr fc00::/8 ip6 daddr fd76::/16 drop }
 //   }
 #pragma once
@@ -24,9 +23,7 @@ class IngressFilter {
   IngressFilter();
 
   void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
-  /// Without a locator, the kernel selects the stable address as the source of packets to locators. Replies
-  /// could then reach only a clone, so those packets are dropped.
-  void set_has_locator(bool has_locator);
+
   /// A firewall reload may have removed the table.
   bool is_installed();
 
@@ -35,13 +32,16 @@ class IngressFilter {
   void queue_batch_marker(std::uint16_t type);
   void queue_chain(const char* name, std::uint32_t hook);
   void queue_ingress_chain(const char* name, std::uint32_t hook);
+  /// Without a locator, the kernel selects the stable address as the source of packets to locators, and
+  /// replies
+  /// could reach only a clone. The rule is permanent, because a locator can expire while no daemon runs.
+  void queue_output_chain();
   void read_interfaces();
   void change_element(int type, InterfaceIndex index);
   void commit_batch();
 
   NetlinkClient client_;
   std::set<InterfaceIndex> interfaces_;
-  bool has_locator_ = true;
 };
 
 }  // namespace vento
