@@ -91,6 +91,7 @@ void TunnelDriver::configure_kernel() {
   }
   // The filter precedes the tunnel device, which accepts packets as soon as it is up.
   filter_ = std::make_unique<IngressFilter>();
+  filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_latest_deadline());
   update_interfaces();
   close_lookup_device();
   lookup_device_ = open_lookup_device(client_);
@@ -160,7 +161,10 @@ void TunnelDriver::receive_datagrams() {
 void TunnelDriver::apply_output(const DirectoryOutput& output) {
   needs_setup_ |= output.new_node_key.has_value();
   try {
-    if (is_active()) table_.change_routes(output.routes);
+    if (is_active()) {
+      table_.change_routes(output.routes);
+      filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_latest_deadline());
+    }
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
     needs_setup_ = true;

@@ -45,6 +45,14 @@ bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
                      [&](const Locator& locator) { return locator.address == address; });
 }
 
+Instant KernelLocatorTable::get_latest_deadline() const {
+  Instant deadline{};
+  for (const Locator& locator : locators_) {
+    if (!pending_activations_.contains(locator.address)) deadline = std::max(deadline, locator.deadline);
+  }
+  return deadline;
+}
+
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
   const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
   for (const Locator& locator : previous) {

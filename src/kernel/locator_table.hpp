@@ -29,6 +29,8 @@ class KernelLocatorTable {
   void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
+  /// Returns the latest deadline of an active locator, or time zero.
+  [[nodiscard]] Instant get_latest_deadline() const;
 
  private:
   void install_locator(const Locator& locator);

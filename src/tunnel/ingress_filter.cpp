@@ -1,6 +1,7 @@
 #include "tunnel/ingress_filter.hpp"
 
 #include <arpa/inet.h>
+#include <endian.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
@@ -12,11 +13,14 @@ namespace {
 
 constexpr const char* kFailure = "cannot install the ingress filter (needs CONFIG_NF_TABLES_INET)";
 constexpr const char* kOutputChainName = "output";
-constexpr const char* kSetName = "mesh";
+constexpr const char* kInterfaceSetName = "mesh";
+constexpr const char* kLocatorSetName = "addressed";
 constexpr std::uint32_t kDestinationPortOffset = 2;
 constexpr std::uint32_t kSourceAddressOffset = 8;
 constexpr std::uint32_t kDestinationAddressOffset = 24;
-/// How nft(8) displays the keys of the set: as interface indexes, in host byte order.
+/// How nft(8) displays the keys of the sets: as address families, and as interface indexes in host byte
+/// order.
+constexpr std::uint32_t kFamilyType = 2;
 constexpr std::uint32_t kInterfaceIndexType = 20;
 struct [[gnu::packed]] HostByteOrderData {
   std::uint8_t type = 0;
@@ -105,21 +109,20 @@ IngressFilter::IngressFilter() : client_(open_client()) {
   queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
   queue_request(NFT_MSG_NEWTABLE, NLM_F_CREATE);
   queue_request(NFT_MSG_DELRULE, 0);
-  nlmsghdr& set = queue_request(NFT_MSG_NEWSET, NLM_F_CREATE);
-  mnl_attr_put_strz(&set, NFTA_SET_NAME, kSetName);
-  put_attribute(set, NFTA_SET_ID, htonl(1));
-  put_attribute(set, NFTA_SET_KEY_TYPE, htonl(kInterfaceIndexType));
-  put_attribute(set, NFTA_SET_KEY_LEN, htonl(sizeof(InterfaceIndex)));
-  put_attribute(set, NFTA_SET_USERDATA, HostByteOrderData{});
+  put_attribute(queue_set(kInterfaceSetName, kInterfaceIndexType, sizeof(InterfaceIndex)), NFTA_SET_USERDATA,
+                HostByteOrderData{});
+  put_attribute(queue_set(kLocatorSetName, kFamilyType, 1), NFTA_SET_FLAGS, htonl(NFT_SET_TIMEOUT));
+  queue_set_flush(kLocatorSetName);
+  queue_output_chain();
   queue_ingress_chain("input", NF_INET_LOCAL_IN);
   queue_ingress_chain("forward", NF_INET_FORWARD);
-  queue_output_chain();
   commit_batch();
   read_interfaces();
 }
 
 void IngressFilter::read_interfaces() {
-  mnl_attr_put_strz(&queue_request(NFT_MSG_GETSETELEM, NLM_F_DUMP), NFTA_SET_ELEM_LIST_SET, kSetName);
+  mnl_attr_put_strz(&queue_request(NFT_MSG_GETSETELEM, NLM_F_DUMP), NFTA_SET_ELEM_LIST_SET,
+                    kInterfaceSetName);
   const auto add_element = [](const nlattr* attribute, void* interfaces) {
     const NetlinkAttributes element({static_cast<const std::uint8_t*>(mnl_attr_get_payload(attribute)),
                                      mnl_attr_get_payload_len(attribute)});
@@ -137,21 +140,25 @@ void IngressFilter::read_interfaces() {
 
 void IngressFilter::set_interfaces(std::set<InterfaceIndex> mesh_interfaces) {
   for (const InterfaceIndex index : interfaces_) {
-    if (!mesh_interfaces.contains(index)) change_element(NFT_MSG_DELSETELEM, index);
+    if (!mesh_interfaces.contains(index)) change_interface(NFT_MSG_DELSETELEM, index);
   }
   for (const InterfaceIndex index : mesh_interfaces) {
-    if (!interfaces_.contains(index)) change_element(NFT_MSG_NEWSETELEM, index);
+    if (!interfaces_.contains(index)) change_interface(NFT_MSG_NEWSETELEM, index);
   }
   interfaces_ = std::move(mesh_interfaces);
 }
 
-void IngressFilter::queue_output_chain() {
-  queue_chain(kOutputChainName, NF_INET_LOCAL_OUT);
-  RuleWriter rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
-  rule.match_locator_destination();
-  rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kSourceAddressOffset, 1);
-  rule.compare_value(NFT_CMP_EQ, kStableSpace.address[0]);
-  rule.drop_packet();
+void IngressFilter::set_locator_deadline(Instant now, Instant deadline) {
+  // The element gets half of the remaining time, so that most changes of the deadline need no write.
+  const Duration lifetime = (std::max(deadline, now) - now) / 2;
+  const Duration remaining_time = std::max(locator_expiry_, now) - now;
+  if (remaining_time >= lifetime / 2 && remaining_time <= 2 * lifetime) return;
+  locator_expiry_ = now + lifetime;
+  queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
+  queue_set_flush(kLocatorSetName);
+  if (lifetime >= 1ms)
+    queue_element(NFT_MSG_NEWSETELEM, kLocatorSetName, std::uint8_t{NFPROTO_IPV6}, lifetime);
+  commit_batch();
 }
 
 bool IngressFilter::is_installed() {
@@ -189,7 +196,7 @@ void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook) {
   port_rule.compare_value(NFT_CMP_LTE, htons(kTunnelPort));
   if (hook == NF_INET_FORWARD) port_rule.match_locator_destination();
   port_rule.load_metadata(NFT_META_IIF);
-  port_rule.exclude_set(kSetName);
+  port_rule.exclude_set(kInterfaceSetName);
   port_rule.drop_packet();
 
   std::array<char, 16> device_name{};
@@ -200,15 +207,46 @@ void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook) {
   ipv4_rule.drop_packet();
 }
 
-void IngressFilter::change_element(int type, InterfaceIndex index) {
-  queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
+void IngressFilter::queue_output_chain() {
+  queue_chain(kOutputChainName, NF_INET_LOCAL_OUT);
+  RuleWriter rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
+  rule.match_locator_destination();
+  rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kSourceAddressOffset, 1);
+  rule.compare_value(NFT_CMP_EQ, kStableSpace.address[0]);
+  rule.load_metadata(NFT_META_NFPROTO);
+  rule.exclude_set(kLocatorSetName);
+  rule.drop_packet();
+}
+
+nlmsghdr& IngressFilter::queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size) {
+  nlmsghdr& set = queue_request(NFT_MSG_NEWSET, NLM_F_CREATE);
+  mnl_attr_put_strz(&set, NFTA_SET_NAME, name);
+  // The kernel requires an ID that is unique in the batch.
+  put_attribute(set, NFTA_SET_ID, htonl(key_type));
+  put_attribute(set, NFTA_SET_KEY_TYPE, htonl(key_type));
+  put_attribute(set, NFTA_SET_KEY_LEN, htonl(key_size));
+  return set;
+}
+
+void IngressFilter::queue_set_flush(const char* set) {
+  mnl_attr_put_strz(&queue_request(NFT_MSG_DELSETELEM, 0), NFTA_SET_ELEM_LIST_SET, set);
+}
+
+template <typename Key>
+void IngressFilter::queue_element(int type, const char* set, Key value, Duration lifetime) {
   nlmsghdr& message = queue_request(type, 0);
-  mnl_attr_put_strz(&message, NFTA_SET_ELEM_LIST_SET, kSetName);
+  mnl_attr_put_strz(&message, NFTA_SET_ELEM_LIST_SET, set);
   nlattr* list = mnl_attr_nest_start(&message, NFTA_SET_ELEM_LIST_ELEMENTS);
   nlattr* element = mnl_attr_nest_start(&message, NFTA_LIST_ELEM);
+  if (lifetime != Duration{}) put_attribute(message, NFTA_SET_ELEM_TIMEOUT, htobe64(lifetime / 1ms));
   nlattr* key = mnl_attr_nest_start(&message, NFTA_SET_ELEM_KEY);
-  put_attribute(message, NFTA_DATA_VALUE, index);
+  put_attribute(message, NFTA_DATA_VALUE, value);
   for (nlattr* attribute : {key, element, list}) mnl_attr_nest_end(&message, attribute);
+}
+
+void IngressFilter::change_interface(int type, InterfaceIndex index) {
+  queue_batch_marker(NFNL_MSG_BATCH_BEGIN);
+  queue_element(type, kInterfaceSetName, index, {});
   commit_batch();
 }
 

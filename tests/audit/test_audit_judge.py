@@ -94,7 +94,8 @@ CORRECT_RECORDS = {
     "smaller_part_renumbers_in_59_s": ISOLATE_NODE_0 + move_nodes(69, [0], 3),
     "smaller_part_moves_with_its_group": ISOLATE_NODE_0
     + move_nodes(20, [1, 2, 4], 2)
-    + move_nodes(30, [0], 3, group_id=1),
+    + move_nodes(30, [0], 3, group_id=1)
+    + make_entry(31, "identities", node=3, identities=[]),
     "loss_below_limit": move_nodes(10, [3], 3) + send_flow(9),
     "outage": make_operation(9, "link_cut", links=[(0, 1)]) + send_flow(1000) + move_nodes(30, [0], 3),
     "identity_returns_after_pause": make_operation(10, "pause", nodes=[3])

@@ -188,3 +188,14 @@ def test_node_without_a_locator_sends_nothing_to_locators(network):
     peer.start_daemon()
     wait_until_settled([host, peer])
     wait_until(lambda: host.send_ping(f"-I {address} {peer.get_locator()}"))
+
+
+def test_nothing_is_sent_to_locators_after_the_locator_of_a_killed_daemon_expires(network):
+    host, peer = network.start_chain(2, "--lease-seconds", "8")
+    address = get_stable_address(host)
+    wait_until(lambda: host.send_ping(f"-I {address} {peer.get_locator()}"))
+    host.stop_daemon(signal.SIGKILL)
+    host.run_command("ip route add fd76::1 dev mesh-1")
+    wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address, timeout_s=60)
+    result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
+    assert "Operation not permitted" in result.stderr
