@@ -132,7 +132,7 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
   if (has_outside_path) {
     for (const NodeIndex node : largest_part) split_times_[node] = now;
   }
-  record_larger_part(group_id, group);
+  record_larger_part(group_id, group, previous);
   Disconnection disconnection{.first_split_time = previous.part_count == 0 ? now : previous.first_split_time,
                               .last_split_time = now,
                               .separation_times = std::move(previous.separation_times)};
@@ -142,7 +142,7 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
 }
 
 // A moving node has locators in two groups. It adds to the size of a part only in the one that it prefers.
-void SplitCheck::record_larger_part(GroupId group_id, const Group& group) {
+void SplitCheck::record_larger_part(GroupId group_id, const Group& group, const Disconnection& previous) {
   std::map<PartLabel, std::vector<NodeIndex>> parts;
   for (const NodeIndex node : group.holders) {
     const GroupIds& group_ids = context_.mesh.get_kernel(node).get_locators().front().group_ids;
@@ -151,6 +151,10 @@ void SplitCheck::record_larger_part(GroupId group_id, const Group& group) {
   const auto get_size = [](const auto& entry) { return entry.second.size(); };
   const auto largest = std::ranges::max_element(parts, {}, get_size);
   if (largest == parts.end() || std::ranges::count(parts, get_size(*largest), get_size) > 1) return;
+  // A smaller part of an earlier split has to renumber, even if the rest has shrunk below its size since.
+  if (std::ranges::all_of(largest->second,
+                          [&](NodeIndex node) { return previous.separation_times.contains(node); }))
+    return;
   LargerPart part{context_.clock.now, group_id, std::move(largest->second)};
   for (const NodeIndex node : group.holders) {
     if (group.members.get_label(node) == largest->first) continue;

@@ -65,7 +65,7 @@ class SplitCheck {
   void record_new_outside_paths();
   Disconnection classify_disconnection(GroupId group_id, const Group& group);
   Disconnection record_split(GroupId group_id, const Group& group, Disconnection previous);
-  void record_larger_part(GroupId group_id, const Group& group);
+  void record_larger_part(GroupId group_id, const Group& group, const Disconnection& previous);
   /// Sets `start` and `deadline` from the holder that has been separated for the longest time.
   void update_deadline(Disconnection& disconnection, const Group& group) const;
   /// Removes the smaller parts' holders that have left, are reconnected, or are no longer in a smaller part.
