@@ -16,16 +16,27 @@ Instant Gossip::NeighborState::estimate_clock(Instant now) const {
   return remote_time + elapsed - elapsed / kClockDriftDivisor;
 }
 
+void Gossip::record_loss(NeighborId neighbor) {
+  if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
+    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second,
+                             neighbors_.at(neighbor).remote_time, context_.now, groups_.get_longest_lease());
+}
+
 void Gossip::add_neighbor(NeighborId neighbor) {
-  neighbors_[neighbor] = {history_.add_neighbor(links_.get_neighbor(neighbor), context_.now)};
+  // After a reboot the neighbor has another link-local address, so its previous adjacency may still be up.
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  for (const auto& [other, state] : neighbors_) {
+    const NeighborInfo& previous = links_.get_neighbor(other);
+    if (previous.interface_index == info.interface_index && previous.mac_address == info.mac_address)
+      record_loss(other);
+  }
+  neighbors_[neighbor] = {history_.add_neighbor(info, context_.now)};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
   links_.request_transmission(neighbor);
 }
 
 void Gossip::remove_neighbor(NeighborId neighbor) {
-  if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
-    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second,
-                             neighbors_.at(neighbor).remote_time, context_.now, groups_.get_longest_lease());
+  record_loss(neighbor);
   neighbors_.erase(neighbor);
   groups_.remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);

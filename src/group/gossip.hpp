@@ -54,6 +54,7 @@ class Gossip {
     [[nodiscard]] Instant estimate_clock(Instant now) const;
   };
 
+  void record_loss(NeighborId neighbor);
   /// Appends one batch of routes. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);

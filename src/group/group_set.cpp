@@ -13,6 +13,8 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     group->attach_time = context_.now;
+    group->is_restored = context_.now < context_.start_time + kLostNodeLifetime && former_memberships_ &&
+                         contains(former_memberships_->groups, id);
     group->split_time = context_.now - kFailureDelay;
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);

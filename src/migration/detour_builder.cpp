@@ -44,7 +44,7 @@ void DetourBuilder::handle_request(const DetourRequest& request) {
   }
   forward_request(request, attachment);
   // The relay has attached this node. If it is ready already, it was a member before.
-  if (group->is_ready) return;
+  if (group->is_ready || group->is_restored) return;
   add_detour(*group, context_.now - request.split_age);
 }
 
