@@ -74,3 +74,16 @@ The lab runs shared 32 cores with other work, at load averages of 90 to 400.
 | `splits` | 8 cores | 124 nodes founded networks within 3 s; 1 violation | Founding now waits for a reachable network: 1-3 founders instead of 2-8 in six simulated replays |
 | `splits` | 8 cores, after that change | 592 nodes renumbered and 408 kept the prefix | Not traced |
 | `partition` | 8 cores | 149 violations, 65 s | Two earlier runs passed, in 10 and 22 s |
+
+## Runs after the census
+
+1,000 real daemons each, on 24 cores, with up to three runs and a simulation at once.
+
+| Case | Outcome |
+|---|---|
+| `aimed-faults`, seed 415164099 | 24,733 violations and no duplicate. Deleting another run's namespaces held the RTNL lock for 33 s, against a lease of 20 s. Every node founded a network, and 91 remained 100 s later, at 15,000 route writes a second. A simulated pause of all nodes for 33 s settles in 4.8 s, so the shared kernel probably limits the recovery |
+| `single-failures` | Ended in the same stall: a daemon killed itself, as it does after 15 s in an address change. Not repeated |
+| `restarts`, seed 3816644820 | 3 violations, from a real defect. A rebooted hub has another link-local address, so its leaves had not yet lost the old daemon when they met the new one, and listed no groups. It was taken for a detour. The simulator keeps the address, so it could not show this |
+| `reference-slow-merge`, 12 machines | 3 of 5 lost 1.0-1.6%, although 18 smaller runs had lost at most 0.2%. The loss began 15 to 21 s after link-up. A steeper limit on directory messages was within the noise in one small run, and doubled the time of a first lookup, so it was dropped |
+
+Campaign seeds 4138, 4552 and 7217 were false alarms of the checker, and 1800 and 6348 led to changes in the daemon.
