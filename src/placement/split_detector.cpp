@@ -94,8 +94,8 @@ void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
       "census", fmt::format("level {} group {:016x}: the largest part has {} of {} nodes, and {} are missing",
                             group_.level, group_.id, largest_count, reference_count_, missing_count));
   const std::int64_t margin = std::min(margin_, largest_count) - missing_count;
-  // A part that is connected again only after it has renumbered does not end a minority.
-  is_minority_ = margin < 0 || (is_minority_ && 2 * node_count < reference_count_);
+  // The children of a minority are leaving already, so only a majority that has not renumbered ends it.
+  is_minority_ = margin < 0 || (is_minority_ && 2 * std::min(node_count, largest_count) < reference_count_);
   state_ = State::kDecided;
   context_.request_pass();
   if (is_minority_) return;

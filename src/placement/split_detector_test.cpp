@@ -62,6 +62,13 @@ TEST_F(SplitDetectorTest, AMinorityEndsWhenTheNodesReturnButNotWhenTheyAreForgot
   EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60}}));
 }
 
+TEST_F(SplitDetectorTest, ADetourToAnotherMinorityDoesNotEndAMinority) {
+  add_children(8, 9);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8}}));
+  set_second_cost(0);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8}, {{6}, 8, 8}}));
+}
+
 TEST_F(SplitDetectorTest, PartsThatADetourConnectsCountSeparately) {
   add_children(18, 15);
   EXPECT_TRUE(is_minority_after_census({{{5}, 10, 10}, {{6}, 8, 8}}));
