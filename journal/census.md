@@ -52,3 +52,17 @@ Exact parts allow detours at every level. With an outside path, the slowest renu
   `silent-splits` runs, and 0 of 6 after the change.
 - Newcomers behind a detour were evicted too. A leaf of a hub that was on two detours then alternated between both groups
   (campaign seed 1800). A node that returns to a group now counts as a newcomer, and newcomers stay.
+
+## Open
+
+A census refers to the time at which a split was detected, which for a silent cut is up to 6 s after the split. Lower levels may have
+begun their repairs by then. `bench/run-acceptance --cases silent-splits --nodes 32 --quick --stable-seconds 31` shows this in seeds 1 to 300:
+
+| Change | Runs in which a smaller part kept its locators |
+|---|--:|
+| None | 13 |
+| A detour between two minorities does not end a minority | 10 (seeds 16, 90, 154, 195, 213, 249, 267, 277, 287, 293) |
+| Also count the nodes that left in the 6 s before (rejected) | 9 |
+
+The first change came from a failure of that case with real daemons. In seeds 16 and 195, nodes had left the larger part before the census.
+Six others leave a lasting detour, five of them within 8 s of the cold start; we did not trace them. Dating a split from the last packet on a lost link would probably be the general fix.
