@@ -227,3 +227,41 @@ source addresses. About 1 s later, node 14 restarted with a clone of node 4's st
 The rule exempts clones, but only those that exist when the request is sent. It is unchanged.
 The cause is a defect, the rest of finding 4: only a running daemon adds the rule that drops such packets
 (`IngressFilter::set_has_locator`), so it is absent when the locator expires after the daemon has stopped. It is not fixed.
+
+## Review of changes to tests since 084e0b4
+
+The reviewer, a model, wrote none of these changes and no product code. Two of them follow from the findings above:
+e46c962 changes the rule `smaller_part`, and 3314794 addresses the packets from a stopped node.
+
+| Change | Judgement |
+|---|---|
+| e46c962, `smaller_part` compares prefixes | Correct. Judged again, `small-bursts-10502` has no finding, and the failed `default-bursts-6101` keeps its violation. All 35 planted errors are still found. Records also fail if the smaller part adds a new prefix but keeps the old one, or takes another position in the old one |
+| 340106b, the smaller part of an earlier split is not a larger part | Not as strict; see below. It has a regression seed, but no unit test |
+| f304935, the limit in `division_test.cpp` | As strict: it asserts that the division is pending until the protocol's timeout, and fails then. That timeout rose from 30 s to 90 s. The 60 s limit for a split is unchanged |
+| 3314794, an `identities` entry in a correct record of the judge's tests | Correct: it ends an identity that the moves made redundant. No rule changed |
+| All other changes, up to beba963 | New tests. No skip, and no changed limit or seed |
+
+The old and the new `vento-check` judged seven constructed records. Each has one group, cut at 10 s and, in five records, again at 15 s.
+
+| Sizes of the parts | Outcome | Old | New |
+|---|---|---|---|
+| 2, 3 | The 2 renumber | Passes | Passes |
+| 2, 3 | The 2 keep the prefix | Fails | Fails |
+| 1, 6, then 1, 4, 2 | The 2 keep the prefix | Fails | Fails |
+| 3, 4, then 3, 2, 2 | Two parts keep the prefix | Fails | Fails |
+| 3, 4, then 3, 2, 2 | The 3 renumber at 80 s | Fails | Fails |
+| 3, 4, then 3, 2, 2 | The 3 and one part of 2 renumber in time | Fails | Passes, as intended |
+| 4, 5, then 4, 3, 2 | The 4 and the 3 renumber; the 2 keep the prefix | Fails | **Passes, wrongly** |
+
+In the last record, the 4 rightly renumber, but the 3 should keep the prefix. `record_larger_part` returns when the largest
+part was separated earlier, so it never compares the other parts. It should exclude that part and select the largest of the rest.
+This is not fixed. Until it is, a pass of `vento-check` does not show that the right part kept the prefix after such a second split.
+
+## Audit at ece7dd2
+
+| Commit | `--seed` | Profiles | Longest kernel stall | Exit status | Findings |
+|---|--:|---|--:|--:|---|
+| ece7dd2 | 20701 | All six | 0.84 s | 0 | None |
+
+It made 849,593 checks of `delivery`, 2,133 of `unique_addresses.overlap` and 126 of `smaller_part`. The longest renumbering
+took 35.3 s. It does not cover 960b1cd, a later change to the split detector.
