@@ -145,16 +145,14 @@ SplitCheck::Disconnection SplitCheck::record_split(GroupId group_id, const Group
 void SplitCheck::record_larger_part(GroupId group_id, const Group& group, const Disconnection& previous) {
   std::map<PartLabel, std::vector<NodeIndex>> parts;
   for (const NodeIndex node : group.holders) {
+    // A smaller part of an earlier split has to renumber, even if the rest has shrunk below its size since.
+    if (previous.separation_times.contains(node)) continue;
     const GroupIds& group_ids = context_.mesh.get_kernel(node).get_locators().front().group_ids;
     if (std::ranges::count(group_ids, group_id) > 0) parts[group.members.get_label(node)].push_back(node);
   }
   const auto get_size = [](const auto& entry) { return entry.second.size(); };
   const auto largest = std::ranges::max_element(parts, {}, get_size);
   if (largest == parts.end() || std::ranges::count(parts, get_size(*largest), get_size) > 1) return;
-  // A smaller part of an earlier split has to renumber, even if the rest has shrunk below its size since.
-  if (std::ranges::all_of(largest->second,
-                          [&](NodeIndex node) { return previous.separation_times.contains(node); }))
-    return;
   LargerPart part{context_.clock.now, group_id, std::move(largest->second)};
   for (const NodeIndex node : group.holders) {
     if (group.members.get_label(node) == largest->first) continue;
