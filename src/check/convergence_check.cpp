@@ -83,6 +83,9 @@ void ConvergenceCheck::update_first_reachable_time(Duration time) {
 
 std::optional<Duration> ConvergenceCheck::get_reported_start(const ConditionTracker& tracker) const {
   if (uses_probes_only_ && answered_cycle_count_ < kMinAnsweredCycleCount) return std::nullopt;
+  // The tracker ignores a failure that is shorter than the tolerance, as that of a single probe can be.
+  if (const auto start = tracker.get_start(); start && uses_probes_only_)
+    return std::max(*start, first_reachable_time_);
   return allows_nonatomic_replacement_ ? tracker.get_provisional_start(context_.clock) : tracker.get_start();
 }
 
