@@ -21,7 +21,9 @@ class CoordinatorFault:
         self._mesh = mesh
         # None on every shard but the coordinator's own.
         self.node: int | None = None
-        for node in _list_smallest_island(mesh):
+        # The role may be handed to a node that the first search has passed already.
+        search_count = 2 if mesh.shard is None else 1
+        for node in _list_smallest_island(mesh) * search_count:
             if node in mesh.network.remote_hosts:
                 continue
             status = mesh.run_ventoctl(node, "status")
