@@ -265,3 +265,6 @@ This is not fixed. Until it is, a pass of `vento-check` does not show that the r
 
 It made 849,593 checks of `delivery`, 2,133 of `unique_addresses.overlap` and 126 of `smaller_part`. The longest renumbering
 took 35.3 s. It does not cover 960b1cd, a later change to the split detector.
+
+The audit of 960b1cd with `--seed 20801` also ended with exit status 0 and no finding. The next commit to the checker excludes
+earlier-separated parts instead of skipping the split, and the 4|3|2 record fails again.
