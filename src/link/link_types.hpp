@@ -69,7 +69,7 @@ struct NeighborInfo {
   /// 16 for a clean, fast link.
   std::uint32_t cost = 0;
   Duration round_trip_time{};
-    MacAddress mac_address{};
+  MacAddress mac_address{};
   /// Set for handle_neighbor_down: how long ago the link last worked. Zero if no probe was unanswered.
   Duration silence{};
 };

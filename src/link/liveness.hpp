@@ -49,10 +49,9 @@ class Liveness {
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
   [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
-    [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
+  [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
   /// See NeighborInfo::silence.
   [[nodiscard]] Duration get_silence(Instant now) const { return retry_count_ > 0 ? now - progress_at_ : 0s; }
-
 
  private:
   [[nodiscard]] Duration get_retry_timeout() const {

@@ -197,7 +197,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
 }
 
 void Peer::close_session(Instant now, bool is_failure) {
-    session_->is_closing = true;
+  session_->is_closing = true;
   session_->info.silence = session_->channel.get_liveness().get_silence(now);
 
   ++context_.local.counters.neighbor_down_count;
