@@ -33,6 +33,7 @@ INTERFACE_PREFIX = "mesh"
 _LINKS_PER_RELAY = 250
 _CORES_PER_RELAY = 4
 _LINK_LOCAL_TIMEOUT_S = 60
+_IFA_F_TENTATIVE = 0x40
 # For a full frame behind the relay's own header.
 _TUNNEL_MTU = 1600
 _NODE_SETTINGS = {
@@ -64,6 +65,15 @@ def _read_device_byte_counts() -> dict[str, int]:
     """Returns the bytes sent by each device of this thread's namespace, without taking the RTNL lock."""
     rows = (line.split(":") for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:])
     return {name.strip(): int(counters.split()[8]) for name, counters in rows}
+
+
+def _count_active_link_local_addresses() -> int:
+    """Counts those of the mesh interfaces in this thread's namespace."""
+    rows = (line.split() for line in Path("/proc/thread-self/net/if_inet6").read_text().splitlines())
+    return sum(
+        name.startswith(INTERFACE_PREFIX) and not int(flags, 16) & _IFA_F_TENTATIVE
+        for *_, flags, name in rows
+    )
 
 
 class Network:
@@ -269,7 +279,7 @@ class Network:
     def _wait_for_link_local_addresses(self, node: int, deadline: float) -> None:
         expected_count = sum(link.is_up for link in self._node_links[node])
         with self.namespaces[node].enter():
-            while Path("/proc/thread-self/net/if_inet6").read_text().count(INTERFACE_PREFIX) < expected_count:
+            while _count_active_link_local_addresses() < expected_count:
                 if time.monotonic() > deadline:
                     raise LabError(f"node {node} lacks link-local addresses after {_LINK_LOCAL_TIMEOUT_S} s")
                 time.sleep(0.01)
