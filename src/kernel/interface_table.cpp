@@ -73,7 +73,8 @@ void KernelInterfaceTable::update_address(const AddressEntry& entry, bool is_pre
   MeshInterface& interface = match->second;
   if (is_present && interface.address_state == AddressState::kAbsent) interface.address = entry.address;
   if (interface.address != entry.address) return;
-  interface.address_state = is_present ? AddressState::kInstalled : AddressState::kAbsent;
+  const AddressState present_state = entry.is_tentative ? AddressState::kRequested : AddressState::kInstalled;
+  interface.address_state = is_present ? present_state : AddressState::kAbsent;
   changed_indexes_.insert(entry.interface_index);
 }
 

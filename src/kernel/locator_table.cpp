@@ -78,8 +78,9 @@ void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& ins
   std::vector<Locator> missing = locators_;
   for (const AddressEntry& entry : installed) {
     if (!is_locator(entry)) continue;
-    // Only adding the address again restores a flushed local route.
-    if (!has_locator(entry.address) || !rtnetlink_.is_local_address(entry.address)) {
+    // Only adding the address again restores a flushed local route. For a tentative address, that would
+    // restart the activation.
+    if (!has_locator(entry.address) || (!entry.is_tentative && !rtnetlink_.is_local_address(entry.address))) {
       pending_removals_.insert(entry.address);
     } else if (entry.valid_seconds != kInfiniteLifetime) {
       std::erase_if(missing, [&](const Locator& locator) {

@@ -47,8 +47,9 @@ std::optional<AddressEntry> AddressEntry::parse_message(const nlmsghdr& message)
   const auto address = attributes.get_value<Ipv6Address>(IFA_ADDRESS);
   const auto lifetimes = attributes.get_value<ifa_cacheinfo>(IFA_CACHEINFO);
   if (!address || !lifetimes) return std::nullopt;
-  return AddressEntry{header.ifa_index, *address, header.ifa_prefixlen, lifetimes->ifa_prefered,
-                      lifetimes->ifa_valid};
+  return AddressEntry{header.ifa_index,     *address,
+                      header.ifa_prefixlen, lifetimes->ifa_prefered,
+                      lifetimes->ifa_valid, (header.ifa_flags & IFA_F_TENTATIVE) != 0};
 }
 
 std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {

@@ -41,6 +41,8 @@ struct AddressEntry {
   std::uint8_t prefix_length = 128;
   std::uint32_t preferred_seconds = kInfiniteLifetime;
   std::uint32_t valid_seconds = kInfiniteLifetime;
+  /// The kernel has not activated the address yet, or has found a duplicate.
+  bool is_tentative = false;
 };
 
 struct RouteEntry {
