@@ -17,6 +17,7 @@ namespace {
 void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.seed = overrides.seed.value_or(settings.seed);
   settings.max_expiry_delay = overrides.max_expiry_delay.value_or(settings.max_expiry_delay);
+  settings.max_activation_delay = overrides.max_activation_delay.value_or(settings.max_activation_delay);
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
   settings.configures_rates = overrides.configures_rates;
   settings.thread_count = overrides.thread_count;

@@ -12,6 +12,7 @@ struct SettingOverrides {
   std::vector<std::uint16_t> group_sizes;
   std::optional<std::int64_t> lease_seconds;
   std::optional<Duration> max_expiry_delay;
+  std::optional<Duration> max_activation_delay;
   std::optional<Duration> settle_timeout;
   bool configures_rates = false;
   std::uint32_t thread_count = 1;

@@ -59,6 +59,8 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                      "Lifetime of a locator without renewal (default 300)");
   add_seconds_option(command, "--max-expiry-delay-s", overrides.max_expiry_delay,
                      "Kernels remove expired addresses up to this late (default 0)");
+  add_seconds_option(command, "--max-activation-delay-s", overrides.max_activation_delay,
+                     "Kernels activate new locators up to this late (default 0)");
   add_seconds_option(command, "--settle-timeout-s", overrides.settle_timeout,
                      "Fail if the cold start takes longer (default 120)");
   command.add_flag("--configure-rates", overrides.configures_rates,

@@ -207,11 +207,10 @@ void Daemon::apply_output(Output output) {
     logger_.log_new_locators(*output.locators);
     locator_table.set_locators(std::move(*output.locators));
   }
-  const bool are_locators_active = !locator_table.is_activation_pending();
-  if (are_locators_active && std::exchange(is_identity_log_stale_, false))
+  if (!locator_table.is_activation_pending() && std::exchange(is_identity_log_stale_, false))
     logger_.log_identities(node_.get_status().connectivity_identities, false);
   kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
-  if (are_locators_active) node_.confirm_activation();
+  node_.set_pending_activations(locator_table.get_pending_activations());
   // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until it is.
   if (!locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
   tunnel_driver_.apply_output(output.directory);

@@ -164,11 +164,44 @@ void GroupSet::poll() {
       update_history(group);
     }
   }
-  if (!own_addresses_.empty() || can_install_first_locator())
-    derive_addresses(own_state_, context_.self, 0, own_addresses_);
-  // A node takes part in a move only once it has a locator that works.
-  if (context_.awaits_first_activation && own_addresses_.size() > 1) own_addresses_.resize(1);
+  if (!own_addresses_.empty() || can_install_first_locator()) update_own_addresses();
   originate_routes();
+}
+
+void GroupSet::update_own_addresses() {
+  const auto previous = own_addresses_.empty() ? std::nullopt : std::optional(own_addresses_.front().prefix);
+  derive_addresses(own_state_, context_.self, 0, own_addresses_);
+  const bool awaits_successor = !std::ranges::all_of(own_addresses_, &GroupAddress::is_removing) &&
+                                std::ranges::all_of(own_addresses_, [&](const GroupAddress& own) {
+                                  return own.is_removing || !is_active(own);
+                                });
+  const bool awaits_first_activation = active_locators_ && active_locators_->empty();
+  // The kernel may activate a first locator at any moment.
+  const auto may_be_active = [&](const GroupAddress& own) {
+    return awaits_first_activation ? own.prefix == previous : is_active(own);
+  };
+  // The barrier of a removal waits for the activation, so the old prefix stays routed meanwhile.
+  std::erase_if(own_addresses_, [&](const GroupAddress& own) {
+    return own.is_removing && !(awaits_successor && may_be_active(own) && context_.now < own.deadline);
+  });
+  const auto working = std::ranges::find_if(own_addresses_, may_be_active);
+  if (working != own_addresses_.end()) std::rotate(own_addresses_.begin(), working, working + 1);
+  // A node takes part in a move only once it has a locator that works.
+  if (awaits_first_activation && own_addresses_.size() > 1) own_addresses_.resize(1);
+}
+
+bool GroupSet::is_active(const GroupAddress& own) const {
+  return !active_locators_ || contains(*active_locators_, own.prefix.to_ipv6().address);
+}
+
+bool GroupSet::is_activation_pending() const {
+  return !std::ranges::all_of(own_addresses_, [&](const GroupAddress& own) { return is_active(own); });
+}
+
+void GroupSet::set_active_locators(std::vector<Ipv6Address> locators) {
+  std::ranges::sort(locators);
+  if (active_locators_ != locators && is_activation_pending()) context_.request_pass();
+  active_locators_ = std::move(locators);
 }
 
 // A sole locator would be preferred at once, so it is not installed while it is only announced, or while the
@@ -203,17 +236,20 @@ bool GroupSet::is_usable(const Binding& binding, int holder_level) const {
 void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int level,
                                 std::vector<GroupAddress>& addresses) {
   addresses.clear();
+  // The locators that a node is removing must not displace those that it keeps.
+  const auto count_uncapped = [&]() -> std::size_t {
+    return level == 0 ? std::ranges::count(addresses, true, &GroupAddress::is_removing) : 0;
+  };
   const auto add_address = [&](const Binding& binding, GroupAddress address) {
     address.deadline = std::min(address.deadline, binding.deadline);
     address.is_removing |= binding.state == BindingState::kRemoving || context_.has_reached(binding.deadline);
-    if (level == 0 && address.is_removing) return;
     if (level > 0) address.group_ids[level - 1] = id;
     // A sealed root binding and position 0 in the new parent give the same prefix.
     const auto same = std::ranges::find(addresses, address.prefix, &GroupAddress::prefix);
     if (same != addresses.end()) {
       if (std::pair(!address.is_removing, address.deadline) > std::pair(!same->is_removing, same->deadline))
         *same = address;
-    } else if (addresses.size() < kMaxAddressesPerGroup) {
+    } else if (addresses.size() < kMaxAddressesPerGroup + count_uncapped()) {
       addresses.push_back(address);
     }
   };

@@ -43,6 +43,9 @@ class GroupSet {
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
   [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
   [[nodiscard]] const std::vector<Prefix>& get_inherited_locators() const { return inherited_locators_; }
+  /// Sets the locators to which the kernel delivers packets. Before the first call, all count as active.
+  void set_active_locators(std::vector<Ipv6Address> locators);
+  [[nodiscard]] bool is_activation_pending() const;
   /// Stores the groups of the previous daemon, unless another neighbor has sent a newer list.
   void accept_former_memberships(FormerMemberships memberships);
   /// Returns no value unless a neighbor remembers the previous daemon.
@@ -98,6 +101,8 @@ class GroupSet {
   void update_history(Membership& group);
   [[nodiscard]] bool is_usable(const Binding& binding, int holder_level) const;
   [[nodiscard]] bool can_install_first_locator() const;
+  [[nodiscard]] bool is_active(const GroupAddress& own) const;
+  void update_own_addresses();
   void leave_outdated_groups();
   void attach_parents(const HolderState& holder, int level, bool is_real);
   /// Returns the network of which `group` is the highest group with a view, or 0.
@@ -123,6 +128,7 @@ class GroupSet {
   std::optional<FormerMemberships> former_memberships_;
   MembershipHistory history_;
   std::vector<GroupAddress> own_addresses_;
+  std::optional<std::vector<Ipv6Address>> active_locators_;
   std::vector<GrantId> revoked_grants_;
   std::uint64_t summary_version_ = 0;
   Instant new_neighbor_time_ = context_.now;

@@ -25,6 +25,17 @@ class GroupSetTest : public testing::Test, public TestLayers {
     groups.poll();
     return groups.get_own_addresses();
   }
+
+  Ipv6Address poll_preferred_locator() { return poll_addresses().at(0).prefix.to_ipv6().address; }
+
+  /// Makes kGroup the root of another network, and changes its binding in kNetwork to `old_state`.
+  void move_group(BindingState old_state) {
+    GroupView view = groups.find_group(kGroup)->view;
+    view.version = {1, 2};
+    view.holder.change_state(BindingState::kActive, old_state);
+    view.holder.add_binding({.network_id = kNetwork + 1, .grant = 5, .deadline = context.now + kLease});
+    groups.accept_view(view, 0);
+  }
 };
 
 TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
@@ -41,10 +52,39 @@ TEST_F(GroupSetTest, SecondLocatorWaitsUntilTheFirstIsActive) {
                                       .grant = 3,
                                       .state = BindingState::kAnnounced,
                                       .deadline = context.now + kLease});
-  context.awaits_first_activation = true;
+  groups.set_active_locators({});
   EXPECT_EQ(poll_addresses().size(), 1U);
-  context.awaits_first_activation = false;
+  groups.set_active_locators({poll_addresses().at(0).prefix.to_ipv6().address});
   EXPECT_EQ(poll_addresses().size(), 2U);
+}
+
+TEST_F(GroupSetTest, MoveDoesNotReplaceAFirstLocatorThatIsBeingActivated) {
+  groups.set_active_locators({});
+  const Ipv6Address first = poll_preferred_locator();
+  move_group(BindingState::kDraining);
+  EXPECT_EQ(poll_preferred_locator(), first);
+}
+
+TEST_F(GroupSetTest, OldLocatorIsRemovedOnlyAfterTheNewOneIsActive) {
+  const Ipv6Address old_locator = poll_preferred_locator();
+  groups.set_active_locators({old_locator});
+  move_group(BindingState::kRemoving);
+  EXPECT_EQ(poll_preferred_locator(), old_locator);
+  EXPECT_TRUE(groups.is_activation_pending());
+
+  const Ipv6Address new_locator = poll_addresses().at(1).prefix.to_ipv6().address;
+  groups.set_active_locators({old_locator, new_locator});
+  EXPECT_EQ(poll_preferred_locator(), new_locator);
+  EXPECT_EQ(poll_addresses().size(), 1U);
+}
+
+TEST_F(GroupSetTest, PendingActivationDoesNotExtendALease) {
+  const Ipv6Address old_locator = poll_preferred_locator();
+  groups.set_active_locators({old_locator});
+  move_group(BindingState::kRemoving);
+  context.now = poll_addresses().at(0).deadline;
+  EXPECT_NE(poll_preferred_locator(), old_locator);
+  EXPECT_EQ(poll_addresses().size(), 1U);
 }
 
 TEST_F(GroupSetTest, RevocationAboveAFormerRootOverridesItsStaleView) {

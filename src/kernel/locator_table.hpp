@@ -29,6 +29,7 @@ class KernelLocatorTable {
   void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
+  [[nodiscard]] const std::set<Ipv6Address>& get_pending_activations() const { return pending_activations_; }
   /// Returns the latest deadline of an active locator, or time zero.
   [[nodiscard]] Instant get_latest_deadline() const;
 

@@ -31,7 +31,7 @@ class Node::Components final : public LinkListener {
         kernel_table(context, links, groups, config.inherited_routes),
         locators(bootstrap.get_inherited_locators()) {
     context.is_restarted = !locators.empty();
-    if (config.confirms_activation) active_locators = locators;
+    if (config.confirms_activation) set_pending_activations({});
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
@@ -85,17 +85,17 @@ class Node::Components final : public LinkListener {
     context.request_pass();
   }
 
-  [[nodiscard]] bool is_activation_pending() const {
-    return active_locators && std::ranges::any_of(groups.get_own_addresses(), [&](const GroupAddress& own) {
-             return std::ranges::find(*active_locators, own.prefix.to_ipv6().address, &Locator::address) ==
-                    active_locators->end();
-           });
+  void set_pending_activations(const std::set<Ipv6Address>& addresses) {
+    std::vector<Ipv6Address> active;
+    for (const Locator& locator : locators) {
+      if (!addresses.contains(locator.address)) active.push_back(locator.address);
+    }
+    groups.set_active_locators(std::move(active));
   }
 
   void run_pass() {
-    context.awaits_first_activation = active_locators && active_locators->empty();
     groups.poll();
-    context.is_activation_pending = is_activation_pending();
+    context.is_activation_pending = groups.is_activation_pending();
     if (directory) directory->observe_groups();
     relay.poll();
     services.waves.poll();
@@ -158,8 +158,6 @@ class Node::Components final : public LinkListener {
   KernelTable kernel_table;
   std::unique_ptr<Directory> directory;
   std::vector<Locator> locators;
-  /// Set if the host confirms activations.
-  std::optional<std::vector<Locator>> active_locators;
   std::vector<IdentityGroups> identity_groups;
 };
 
@@ -193,9 +191,8 @@ Instant Node::get_next_deadline() const {
                    parts.directory ? parts.directory->get_next_deadline() : kNever});
 }
 
-void Node::confirm_activation() {
-  components_->active_locators = components_->locators;
-  if (components_->context.is_activation_pending) components_->context.request_pass();
+void Node::set_pending_activations(const std::set<Ipv6Address>& addresses) {
+  components_->set_pending_activations(addresses);
 }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {

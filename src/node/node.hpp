@@ -6,6 +6,7 @@
 
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "base/event.hpp"
 #include "directory/output.hpp"
@@ -26,7 +27,7 @@ struct NodeConfig {
   std::vector<Locator> inherited_locators;
   /// Routes that a previous daemon left in this kernel. The core replaces or removes each of them.
   std::vector<KernelRoute> inherited_routes;
-  /// The host calls Node::confirm_activation. Otherwise a locator works as soon as it is in an Output.
+  /// The host calls Node::set_pending_activations. Otherwise a locator works once it is in an Output.
   bool confirms_activation = false;
   /// Without it the node has no stable address and stores no directory records.
   std::optional<NodeKey> node_key;
@@ -61,8 +62,8 @@ class Node {
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
 
-  /// Reports that the kernel delivers packets to all locators of the latest Output.
-  void confirm_activation();
+  /// Reports that the kernel delivers packets to all locators of the latest Output, except for `addresses`.
+  void set_pending_activations(const std::set<Ipv6Address>& addresses);
   /// Sets the prefixes outside the mesh that this node is a gateway to.
   void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.

@@ -59,8 +59,6 @@ class Context {
   Instant drain_hold_end{};
   /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
   bool is_activation_pending = false;
-  /// The kernel has activated none of the node's locators.
-  bool awaits_first_activation = false;
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
   /// A previous daemon left a locator in the kernel.

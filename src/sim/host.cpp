@@ -74,6 +74,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
     case OperationKind::kPowerOff:
       exit_daemon();
       kernel_.clear_state();
+      activation_queue_ = {};
       clock_ = ModelClock(random_);
       break;
     case OperationKind::kPause:
@@ -108,6 +109,8 @@ void Host::start_daemon() {
   config.is_node_key_stored = disk_.node_id.has_value();
   if (!disk_.node_id) disk_.node_id = random_.draw_id();
   kernel_.clear_group_ids();
+  // The model discards the locators that the previous daemon left tentative.
+  activation_queue_.set_locators(scheduler_.get_time(), kernel_.get_locators(), {}, random_);
   config.link.mesh_keys = {MeshKey{1}};
   config.link.group_sizes = settings_.group_sizes;
   config.link.idle_interval_scale = settings_.idle_interval_scale;
@@ -116,6 +119,7 @@ void Host::start_daemon() {
   config.node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
   config.restart_hint = disk_.restart_hint;
   config.inherited_locators = kernel_.get_locators();
+  config.confirms_activation = settings_.max_activation_delay > Duration{};
   config.inherited_routes = kernel_.get_routes();
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
@@ -207,6 +211,8 @@ void Host::poll_node() {
   Output output;
   Duration deadline{};
   call_core([&] {
+    if (settings_.max_activation_delay > Duration{})
+      node_->set_pending_activations(activation_queue_.list_pending_addresses());
     output = node_->poll(get_local_time());
     deadline = clock_.to_simulated(node_->get_next_deadline());
   });
@@ -227,14 +233,17 @@ void Host::apply_output(Output output) {
     kernel_.replace_route(route);
   }
   if (output.locators) {
-    kernel_.set_locators(get_local_time(), std::move(*output.locators));
-    schedule_expiry();
+    activation_queue_.set_locators(scheduler_.get_time(), std::move(*output.locators),
+                                   settings_.max_activation_delay, random_);
+    if (activation_queue_.get_next_activation() != Duration::max() && is_running()) record_identities();
+    activate_locators();
   }
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
   if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
   // The `stop` entry has already cleared the identities of a stopping daemon.
-  if (output.identities_changed && is_running()) record_identities();
+  if ((output.identities_changed || (output.locators && !recorded_identities_.empty())) && is_running())
+    record_identities();
 }
 
 void Host::validate_route(const KernelRoute& route) {
@@ -254,9 +263,30 @@ void Host::record_identities() {
   identities.reserve(status.connectivity_identities.size());
   for (IdentityStatus& identity : status.connectivity_identities)
     identities.push_back(std::move(identity.group_ids));
+  // Like ventod, the node is in its old and new groups as a connectivity identity until the activation.
+  if (const std::set<Ipv6Address> pending = activation_queue_.list_pending_addresses(); !pending.empty()) {
+    std::set<std::vector<GroupId>> all(identities.begin(), identities.end());
+    all.insert(recorded_identities_.begin(), recorded_identities_.end());
+    for (const Locator& locator : activation_queue_.get_locators()) {
+      if (pending.contains(locator.address)) all.emplace(locator.group_ids.begin(), locator.group_ids.end());
+    }
+    identities.assign(all.begin(), all.end());
+  }
   if (identities == recorded_identities_) return;
   recorded_identities_ = identities;
   recorder_.record_entry(IdentitiesEntry{index_, std::move(identities)});
+}
+
+void Host::activate_locators() {
+  kernel_.set_locators(get_local_time(), activation_queue_.activate_locators(scheduler_.get_time()));
+  activation_timer_.set_deadline(activation_queue_.get_next_activation());
+  schedule_expiry();
+}
+
+void Host::handle_activation() {
+  activate_locators();
+  if (is_running()) record_identities();
+  if (is_executing()) deliver_input([] {});
 }
 
 void Host::schedule_expiry() {

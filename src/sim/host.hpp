@@ -6,6 +6,7 @@
 #pragma once
 
 #include "node/node.hpp"
+#include "sim/activation_queue.hpp"
 #include "sim/core_guard.hpp"
 #include "sim/model_clock.hpp"
 #include "sim/model_disk.hpp"
@@ -56,6 +57,8 @@ class Host final : public NetworkListener {
   void apply_output(Output output);
   void validate_route(const KernelRoute& route);
   void record_identities();
+  void activate_locators();
+  void handle_activation();
   void schedule_expiry();
   void report_user_traffic();
   void update_interface(InterfaceIndex index);
@@ -79,6 +82,7 @@ class Host final : public NetworkListener {
 
   ModelClock clock_;
   ModelKernel kernel_;
+  ActivationQueue activation_queue_;
   Duration expiry_delay_;
   ModelDisk disk_;
   ModelDisk disk_snapshot_;
@@ -96,6 +100,7 @@ class Host final : public NetworkListener {
   Timer deadline_timer_{scheduler_, [this] { poll_node(); }};
   Timer shutdown_timer_{scheduler_, [this] { exit_daemon(); }};
   Timer traffic_timer_{scheduler_, [this] { report_user_traffic(); }};
+  Timer activation_timer_{scheduler_, [this] { handle_activation(); }};
   Timer expiry_timer_{scheduler_, [this] {
                         kernel_.expire_locators(get_local_time());
                         schedule_expiry();

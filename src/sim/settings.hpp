@@ -17,6 +17,8 @@ struct Settings {
   Duration lease_duration = 300s;
   /// Each kernel removes expired addresses late by its own constant delay, of at most this much.
   Duration max_expiry_delay{};
+  /// A kernel activates each new locator after a random delay of at most this much.
+  Duration max_activation_delay{};
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
