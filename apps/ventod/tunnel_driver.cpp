@@ -12,12 +12,6 @@ namespace {
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
-/// A kernel that takes longer to activate the first interface has a contended RTNL lock.
-constexpr Duration kContentionThreshold = 50ms;
-/// The devices then wait for a random multiple of that time, between this factor and three times it.
-constexpr int kSetupDelayFactor = 5;
-constexpr Duration kSetupRetryInterval = 1s;
-constexpr Duration kMaxSetupDelay = 90s;
 
 }  // namespace
 
@@ -28,19 +22,20 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
       kernel_(kernel),
       event_loop_(event_loop),
       logger_(logger),
-      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),
-      started_at_(read_clock()) {
+      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   set_buffer_sizes(socket_, kSocketBufferSize);
   check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
-  if (config_.has_stable_address && if_nametoindex(kTunnelDeviceName) == 0) first_setup_at_ = started_at_;
+  if (config_.has_stable_address && if_nametoindex(kTunnelDeviceName) == 0)
+    setup_timer_.emplace(read_clock(), randombytes_random(), [this] { return kernel_.is_lock_contended(); });
 }
 
 void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
-  if (is_setup_deferred(now)) return;
+  if (setup_timer_ && !setup_timer_->poll(now, directory_.is_settled())) return;
+  setup_timer_.reset();
   if (is_active() && now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
     needs_setup_ |= !filter_->is_installed();
@@ -62,26 +57,10 @@ void TunnelDriver::poll(Instant now) {
 }
 
 Instant TunnelDriver::get_next_deadline() const {
-  if (first_setup_at_) return *first_setup_at_;
+  if (setup_timer_) return setup_timer_->get_next_deadline();
   if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   return advertiser_ ? advertiser_->get_next_deadline() : kNever;
-}
-
-// Creating a device holds the RTNL lock, which all network namespaces of a host share. While many daemons
-// start on one host, their addresses and routes come first.
-bool TunnelDriver::is_setup_deferred(Instant now) {
-  if (!first_setup_at_ || now < *first_setup_at_) return first_setup_at_.has_value();
-  const bool is_first_poll = std::exchange(first_setup_at_, std::nullopt) == started_at_;
-  const Duration uptime = now - started_at_;
-  if (is_first_poll && uptime > kContentionThreshold) {
-    const Duration delay = std::min(kSetupDelayFactor * uptime, kMaxSetupDelay / 3);
-    first_setup_at_ = started_at_ + delay + Duration(randombytes_uniform(2 * delay.count()));
-  } else if (!is_first_poll && uptime < kMaxSetupDelay && !directory_.is_settled()) {
-    first_setup_at_ = std::min(now + kSetupRetryInterval + Duration(randombytes_uniform(uptime.count() / 2)),
-                               started_at_ + kMaxSetupDelay);
-  }
-  return first_setup_at_.has_value();
 }
 
 void TunnelDriver::configure_kernel() {

@@ -11,6 +11,7 @@
 #include "tunnel/ingress_filter.hpp"
 #include "tunnel/router_advertiser.hpp"
 #include "tunnel/tunnel_table.hpp"
+#include "tunnel_setup_timer.hpp"
 
 namespace vento {
 
@@ -26,13 +27,12 @@ class TunnelDriver {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
-  [[nodiscard]] bool is_postponed() const { return first_setup_at_.has_value(); }
+  [[nodiscard]] bool is_postponed() const { return setup_timer_.has_value(); }
   /// Says why the layer is not active although it is enabled.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Directory& get_directory() const { return directory_; }
 
  private:
-  bool is_setup_deferred(Instant now);
   void configure_kernel();
   void update_interfaces();
   void update_address();
@@ -47,9 +47,8 @@ class TunnelDriver {
   EventLoop& event_loop_;
   Logger& logger_;
   FileDescriptor socket_;
-  Instant started_at_;
   /// Set while the creation of the devices is pending.
-  std::optional<Instant> first_setup_at_;
+  std::optional<TunnelSetupTimer> setup_timer_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
   TunnelTable table_{client_};

@@ -5,12 +5,15 @@
 #include <linux/if.h>
 #include <linux/netconf.h>
 
+#include "linux/clock.hpp"
+
 namespace vento {
 namespace {
 
 /// Shortest paths reach 52 hops and hierarchical routes are longer, so the default of 64 is too small.
 constexpr std::uint32_t kHopLimit = 255;
 constexpr int kMaxDumpAttempts = 16;
+constexpr Duration kMinLockWait = 100us;
 
 std::uint16_t get_flags(Change change) {
   return change == Change::kReplace ? NLM_F_CREATE | NLM_F_REPLACE : 0;
@@ -217,6 +220,18 @@ bool Rtnetlink::is_forwarding_enabled() {
     is_enabled = attributes.get_value<std::int32_t>(NETCONFA_FORWARDING).value_or(0) != 0;
   });
   return is_enabled;
+}
+
+bool Rtnetlink::is_lock_contended() {
+  const auto measure_request = [this](std::uint16_t type) {
+    client_.queue_request(type, 0, ifinfomsg{.ifi_index = kLoopbackIndex});
+    const Instant start_time = read_clock();
+    client_.send_requests();
+    return read_clock() - start_time;
+  };
+  // Neither request changes anything. The first takes no lock, and scales the threshold for a slow processor.
+  const Duration unlocked_time = measure_request(NLMSG_NOOP);
+  return measure_request(RTM_SETLINK) > kMinLockWait + 2 * unlocked_time;
 }
 
 void Rtnetlink::record_failure(int error, const std::string& context) {

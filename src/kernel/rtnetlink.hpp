@@ -118,6 +118,8 @@ class Rtnetlink {
   bool is_local_address(const Ipv6Address& address);
   /// Returns true if the kernel confirms that it forwards IPv6 packets.
   bool is_forwarding_enabled();
+  /// Takes the RTNL lock once, and returns true if that had to wait.
+  bool is_lock_contended();
 
   /// Returns the first failure since the last call.
   std::optional<std::system_error> take_failure() { return std::exchange(failure_, {}); }

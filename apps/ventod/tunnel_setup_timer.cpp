@@ -1,0 +1,39 @@
+#include "tunnel_setup_timer.hpp"
+
+#include <algorithm>
+
+#include "protocol/constants.hpp"
+
+namespace vento {
+namespace {
+
+/// A kernel that takes longer to activate the first interface has a contended RTNL lock.
+constexpr Duration kContentionThreshold = 50ms;
+/// The devices then wait for a random multiple of that time, between this factor and three times it.
+constexpr int kSetupDelayFactor = 5;
+constexpr Duration kMaxSetupDelay = 90s;
+constexpr Duration kSetupRetryInterval = 1s;
+
+}  // namespace
+
+bool TunnelSetupTimer::poll(Instant now, bool are_routes_settled) {
+  if (now < next_check_) return false;
+  const Duration uptime = now - start_time_;
+  if (next_check_ == start_time_) {
+    if (uptime <= kContentionThreshold) return true;
+    const Duration delay = std::min(kSetupDelayFactor * uptime, kMaxSetupDelay / 3);
+    next_check_ = start_time_ + delay + draw_delay(2 * delay);
+    return false;
+  }
+  if (uptime >= kMaxSetupDelay) return true;
+  if (are_routes_settled && !is_lock_contended_()) {
+    next_check_ = now + kLockProbeInterval;
+    return ++uncontended_probe_count_ >= kLockProbeCount;
+  }
+  uncontended_probe_count_ = 0;
+  // The delay is not limited to kMaxSetupDelay, since all daemons would then reach that together.
+  next_check_ = now + kSetupRetryInterval + draw_delay(uptime / 4);
+  return false;
+}
+
+}  // namespace vento

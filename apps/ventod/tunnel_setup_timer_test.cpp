@@ -1,0 +1,40 @@
+#include "tunnel_setup_timer.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vento {
+namespace {
+
+/// Returns the uptime at which the devices are created.
+Duration run_timer(Duration interface_delay, bool are_routes_settled, std::function<bool()> probe) {
+  const Instant start_time{100s};
+  TunnelSetupTimer timer(start_time, 1, std::move(probe));
+  Instant now = start_time + interface_delay;
+  while (!timer.poll(now, are_routes_settled) && now < start_time + 1h) now = timer.get_next_deadline();
+  return now - start_time;
+}
+
+TEST(TunnelSetupTimer, FastKernelCreatesTheDevicesAtOnce) {
+  EXPECT_EQ(run_timer(5ms, false, [] { return true; }), 5ms);
+}
+
+TEST(TunnelSetupTimer, IdleLockEndsTheWaitAfterASlowStart) {
+  const Duration uptime = run_timer(1s, true, [] { return false; });
+  EXPECT_GE(uptime, 5s);
+  EXPECT_LT(uptime, 16s);
+}
+
+TEST(TunnelSetupTimer, IntermittentContentionDelaysTheDevicesUntilTheTimeout) {
+  const auto probe = [probe_count = 0]() mutable { return ++probe_count % 3 == 0; };
+  EXPECT_GE(run_timer(2s, true, probe), 90s);
+  EXPECT_LT(run_timer(2s, true, probe), 114s);
+}
+
+TEST(TunnelSetupTimer, UnsettledRoutesDelayTheDevicesUntilTheTimeout) {
+  const Duration uptime = run_timer(1s, false, [] { return false; });
+  EXPECT_GE(uptime, 90s);
+  EXPECT_LT(uptime, 114s);
+}
+
+}  // namespace
+}  // namespace vento
