@@ -72,6 +72,7 @@ Node Daemon::create_node() {
                          .inherited_locators = std::move(inherited.locators),
                          .inherited_routes = std::move(inherited.routes),
                          .confirms_activation = true,
+                         .probes_lock = true,
                          .node_key = state_store_.get_state().node_key,
                          .is_node_key_stored = state_store_.is_key_loaded()};
   logger_.log_event(
@@ -213,6 +214,7 @@ void Daemon::apply_output(Output output) {
   node_.set_pending_activations(locator_table.get_pending_activations());
   // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until it is.
   if (!locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
+  if (output.requests_lock_probe && kernel_.is_lock_contended()) node_.report_lock_contention(read_clock());
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

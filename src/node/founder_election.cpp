@@ -5,6 +5,7 @@ namespace {
 
 /// A kernel that is slow to activate this node's first interface takes far longer for all those of a hub.
 constexpr int kHubDelayFactor = 100;
+constexpr Duration kLockContentionTimeout = 3 * kStartupPeriod;
 
 }  // namespace
 
@@ -45,7 +46,23 @@ bool FounderElection::poll_election() {
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
   if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;
-  return quiet_timer_.has_lasted(context_, delay);
+  return quiet_timer_.has_lasted(context_, delay) && poll_lock_probes();
+}
+
+// While other daemons on this host are configuring their interfaces, the election covers only a part of the
+// mesh. Each further network would cost several floods and a move of all its nodes.
+bool FounderElection::poll_lock_probes() {
+  if (!context_.lock_contention_time || context_.has_reached(context_.start_time + kLockContentionTimeout))
+    return true;
+  if (!context_.has_reached(*context_.lock_contention_time + kFounderDelay)) {
+    probe_count_ = 0;
+    return false;
+  }
+  if (context_.now >= next_probe_time_ && probe_count_++ < kLockProbeCount) {
+    context_.requests_lock_probe = true;
+    next_probe_time_ = context_.now + kLockProbeInterval;
+  }
+  return context_.has_reached(next_probe_time_);
 }
 
 }  // namespace vento

@@ -21,6 +21,9 @@ class FounderElection {
   [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
 
  private:
+  /// Returns true once the kernel is idle, or the wait for that has timed out.
+  bool poll_lock_probes();
+
   Context& context_;
   const GroupSet& groups_;
   const LinkLayer& links_;
@@ -31,6 +34,8 @@ class FounderElection {
   std::size_t neighbor_count_ = 0;
   /// For how long the node has heard of no network, no new neighbor and no lower founder.
   ConditionTimer quiet_timer_;
+  Instant next_probe_time_{};
+  int probe_count_ = 0;
 };
 
 }  // namespace vento

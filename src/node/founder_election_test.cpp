@@ -46,6 +46,22 @@ TEST_F(FounderElectionTest, SilentInterfaceNearbyDefersFounding) {
   EXPECT_EQ(election.get_boot_state().silence_proximity, kSilenceRadius - 1);
 }
 
+TEST_F(FounderElectionTest, ProbesTheKernelLockBeforeFounding) {
+  context.lock_contention_time = Instant::min();
+  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + kLockProbeCount * 50ms);
+  EXPECT_TRUE(context.requests_lock_probe);
+}
+
+TEST_F(FounderElectionTest, ContendedKernelLockDefersFoundingUntilATimeout) {
+  context.lock_contention_time = Instant::min();
+  const Instant deadline = context.now + 1min;
+  for (; !election.poll_election() && context.now < deadline; context.now += 50ms) {
+    if (std::exchange(context.requests_lock_probe, false)) context.lock_contention_time = context.now;
+  }
+  EXPECT_GE(context.now - context.start_time, 15s);
+  EXPECT_LE(context.now - context.start_time, 15s + 50ms);
+}
+
 TEST_F(FounderElectionTest, DoesNotFoundWhileAWorkingNetworkIsReachable) {
   groups.set_summary(neighbor, {});
   advertise_network(9);

@@ -32,6 +32,7 @@ class Node::Components final : public LinkListener {
         locators(bootstrap.get_inherited_locators()) {
     context.is_restarted = !locators.empty();
     if (config.confirms_activation) set_pending_activations({});
+    if (config.probes_lock) context.lock_contention_time = Instant::min();
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
@@ -181,6 +182,7 @@ Output Node::poll(Instant now) {
   if (pass_count > 0) components_->collect_state(output);
   if (components_->directory) output.directory = components_->directory->poll();
   components_->links.poll(now, output.packets);
+  output.requests_lock_probe = std::exchange(context.requests_lock_probe, false);
   output.events = context.take_events();
   return output;
 }
@@ -194,6 +196,8 @@ Instant Node::get_next_deadline() const {
 void Node::set_pending_activations(const std::set<Ipv6Address>& addresses) {
   components_->set_pending_activations(addresses);
 }
+
+void Node::report_lock_contention(Instant now) { components_->context.lock_contention_time = now; }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
   std::vector<Route> routes(prefixes.size());

@@ -29,6 +29,8 @@ struct NodeConfig {
   std::vector<KernelRoute> inherited_routes;
   /// The host calls Node::set_pending_activations. Otherwise a locator works once it is in an Output.
   bool confirms_activation = false;
+  /// The host acts on Output::requests_lock_probe.
+  bool probes_lock = false;
   /// Without it the node has no stable address and stores no directory records.
   std::optional<NodeKey> node_key;
   /// `node_key` was read from a disk, which may be a copy of another node's.
@@ -49,6 +51,9 @@ struct Output {
   std::optional<Bytes> restart_hint;
   /// NodeStatus::connectivity_identities may have changed.
   bool identities_changed = false;
+  /// The host takes the kernel's configuration lock, and calls Node::report_lock_contention if it had to
+  /// wait.
+  bool requests_lock_probe = false;
 };
 
 class Node {
@@ -64,6 +69,7 @@ class Node {
 
   /// Reports that the kernel delivers packets to all locators of the latest Output, except for `addresses`.
   void set_pending_activations(const std::set<Ipv6Address>& addresses);
+  void report_lock_contention(Instant now);
   /// Sets the prefixes outside the mesh that this node is a gateway to.
   void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.

@@ -59,6 +59,9 @@ class Context {
   Instant drain_hold_end{};
   /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
   bool is_activation_pending = false;
+  /// When a probe last found the kernel's configuration lock contended. No value if the host does not probe.
+  std::optional<Instant> lock_contention_time;
+  bool requests_lock_probe = false;
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
   /// A previous daemon left a locator in the kernel.
