@@ -11,12 +11,16 @@ if(VENTO_STATIC_DAEMON)
   target_link_options(ventod PRIVATE -static-pie)
 elseif(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   target_link_options(ventod PRIVATE -static-libstdc++ -static-libgcc LINKER:-z,pack-relative-relocs)
+  # Link-time optimization generates the code, so the link needs the section flags too.
+  target_link_options(ventod PRIVATE -ffunction-sections -fdata-sections
+    LINKER:-T,${CMAKE_CURRENT_SOURCE_DIR}/cold_text.ld)
+  set_property(TARGET ventod PROPERTY LINK_DEPENDS ${CMAKE_CURRENT_SOURCE_DIR}/cold_text.ld)
 endif()
 
-# Resident memory is mostly mapped code. These modules wait for the kernel and gain nothing from -O3.
+# Resident memory is mostly mapped code. These modules wait for the kernel, or run only on committee members.
 if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
     TARGET vento_config vento_control vento_daemon vento_gateway vento_kernel vento_linux vento_state
-      vento_directory vento_tunnel
+      vento_directory vento_tunnel vento_consensus vento_coordinator vento_placement
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
 endif()

@@ -1,6 +1,7 @@
 #include "state/state_store.hpp"
 
 #include <sodium.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -34,13 +35,14 @@ StateStore::StateStore(Instant now, const std::string& directory)
 }
 
 void StateStore::load_state() {
+  // An exception would make the unwinder and its tables resident, about 250 KiB.
+  if (access(path_.c_str(), F_OK) < 0 && errno == ENOENT) return;
   try {
     const std::string content = read_file(path_, kMaxFileSize);
     saved_state_ = decode_state(Bytes(content.begin(), content.end()));
     if (!saved_state_) error_ = path_ + " is corrupt; using a new node key";
   } catch (const std::system_error& error) {
-    if (error.code().value() != ENOENT)
-      error_ = std::string("cannot read ") + error.what() + "; using a new node key";
+    error_ = std::string("cannot read ") + error.what() + "; using a new node key";
   }
 }
 
