@@ -80,7 +80,12 @@ void CommitteeSeat::send_messages(const RouteScope* routes) {
     const Route* route =
         routes != nullptr ? routes->find_route({DestinationKind::kVoter, receiver}) : nullptr;
     const Path& path = route != nullptr ? route->path : paths_[receiver];
-    if (!path.empty()) relay_.send_message(path, ConsensusMessage{group_, std::move(message)});
+    // Invitations and dismissals carry the whole table, and would delay the rounds that place a crowd.
+    const RelayOptions options{.is_deferrable = message.kind == ReplicaMessage::Kind::kAppend &&
+                                                !contains(replica_.get_voters(), receiver) &&
+                                                (route == nullptr || message.is_dismissal) &&
+                                                !context_.is_shutting_down};
+    if (!path.empty()) relay_.send_message(path, ConsensusMessage{group_, std::move(message)}, options);
   }
   std::erase_if(paths_, [&](const auto& entry) { return !replica_.has_follower(entry.first); });
 }

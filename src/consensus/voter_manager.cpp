@@ -43,11 +43,16 @@ void VoterManager::update_selection(const Membership& group) {
     const Incarnation node = get_node(path);
     const Route* route = group.routes.find_route({DestinationKind::kVoter, node});
     ConditionTimer& absence_timer = absence_timers_[node];
+    const bool is_voter = contains(replica_.get_voters(), node);
+    if (const Duration delay = absence_timer.get_duration(context_);
+        route != nullptr && !is_voter && delay > Duration{})
+      invitation_timeout_.record_answer(delay);
     absence_timer.update(context_, route == nullptr);
-    if (route != nullptr
-            ? VoterState::from_value(route->value).is_departing
-            : absence_timer.has_lasted(
-                  context_, contains(replica_.get_voters(), node) ? kVoterTimeout : kRequestTimeout)) {
+    if (route != nullptr ? VoterState::from_value(route->value).is_departing
+                         : absence_timer.has_lasted(
+                               context_, is_voter ? kVoterTimeout : invitation_timeout_.get_timeout())) {
+      if (route == nullptr && !is_voter && !excluded_nodes_.contains(node))
+        invitation_timeout_.record_timeout();
       excluded_nodes_[node] = context_.schedule_pass(exclusion_time_);
       needs_selection_ = true;
       if (route != nullptr) next_selection_ = {};

@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "consensus/committee_seat.hpp"
+#include "consensus/invitation_timeout.hpp"
 #include "consensus/rebalance_timer.hpp"
 
 namespace vento {
@@ -64,6 +65,7 @@ class VoterManager {
   std::map<Incarnation, ConditionTimer> absence_timers_;
   std::vector<Incarnation> learners_;
   std::uint64_t route_version_ = 0;
+  InvitationTimeout invitation_timeout_;
   RebalanceTimer rebalance_timer_;
   ConditionTimer hand_over_timer_;
   Instant next_selection_{};

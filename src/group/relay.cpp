@@ -3,6 +3,8 @@
 namespace vento {
 namespace {
 
+/// A deferrable message is dropped if it would wait longer for a link.
+constexpr Duration kMaxDeferrableDelay = 250ms;
 /// Two nodes may briefly each take the other for the coordinator.
 constexpr int kMaxRedirects = 6;
 /// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
@@ -54,6 +56,9 @@ void Relay::forward_envelope(Envelope envelope) {
   if (envelope.type != MessageType::kConsensus && envelope.type != MessageType::kSlotReply &&
       links_.get_queue_delay(cheapest->second, Priority::kControl) >
           (envelope.type == MessageType::kProbe ? kProbeTimeout / 2 : kMaxQueueDelay))
+    return;
+  if (envelope.options.is_deferrable &&
+      links_.get_queue_delay(cheapest->second, Priority::kControl) > kMaxDeferrableDelay)
     return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;

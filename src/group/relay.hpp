@@ -40,8 +40,10 @@ struct RelayOptions {
   std::uint8_t attach_level = 0;
   /// A user waits for the message, so it passes the queued ones of its priority.
   bool is_urgent = false;
+  /// No move waits for the message, so a relay drops it instead of queueing it at a congested link.
+  bool is_deferrable = false;
 
-  VENTO_FIELDS(coordinator_of, attach_group, attach_level, is_urgent)
+  VENTO_FIELDS(coordinator_of, attach_group, attach_level, is_urgent, is_deferrable)
 };
 
 struct Envelope {

@@ -70,6 +70,15 @@ TEST_F(RelayTest, RetryReplacesTheQueuedMessageOfTheSameSubject) {
   EXPECT_EQ(envelopes[0].payload, encode_message(retry));
 }
 
+TEST_F(RelayTest, DropsADeferrableMessageOnlyAtACongestedLink) {
+  relay.send_message({peer}, TestMessage{1}, {.is_deferrable = true});
+  std::uint64_t queued_count = 1;
+  while (links.get_queue_delay(neighbor, Priority::kControl) < 500ms && queued_count < 500)
+    relay.send_message({peer}, TestMessage{++queued_count, Bytes(500)});
+  relay.send_message({peer}, TestMessage{1000}, {.is_deferrable = true});
+  EXPECT_EQ(transmit_envelopes().size(), queued_count);
+}
+
 TEST_F(RelayTest, AttachesToTheGroupOfAGrant) {
   receive_envelope({}, {.attach_group = kGroup, .attach_level = 2});
   ASSERT_NE(groups.find_group(kGroup), nullptr);
