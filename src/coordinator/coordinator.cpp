@@ -96,7 +96,8 @@ void Coordinator::poll_holder() {
 }
 
 void Coordinator::poll_closure() {
-  const bool is_busy = !allocator_.is_idle() || (!mover_.is_idle() && table_.slots.empty());
+  const bool is_busy = !allocator_.is_idle() || allocator_.has_arriving_holder(kMoveTimeout) ||
+                       (!mover_.is_idle() && table_.slots.empty());
   unused_timer_.update(context_, split_detector_.count_reachable_children() == 0 && !is_busy);
   // An orphaned slot cannot be reused before it expires, but the children of a closed root move to a new
   // network, in which every slot is free.

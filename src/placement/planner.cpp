@@ -123,10 +123,7 @@ void Planner::poll_divisions() {
         return false;
       case SiblingProgress::kPlaced:
         // A node should not start to move before its first locator is routed.
-        if (group_.level == 1 && std::ranges::any_of(table_.slots, [&](const Slot& slot) {
-              return allocator_.is_arriving(slot, kGrantPinTime);
-            }))
-          return false;
+        if (group_.level == 1 && allocator_.has_arriving_holder(kGrantPinTime)) return false;
         finish_division(division);
         break;
       case SiblingProgress::kRefused:

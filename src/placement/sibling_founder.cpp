@@ -24,7 +24,8 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
   if (request.is_last) {
     if (sibling == siblings_.end()) return;
     if (SlotAllocator* allocator = host_.find_allocator(sibling->reply.sibling)) {
-      allocator->handle_reservation({request.division});
+      // Over a congested link, the beneficiaries get their orders after these reservations have expired.
+      allocator->await_first_holder(request.beneficiaries.empty() ? Duration{} : kSiblingLifetime);
       const Instant expiry = context.schedule_pass(request.reservation_time);
       for (const HolderId holder : request.beneficiaries)
         allocator->add_reservation({.beneficiary = holder, .expiry = expiry});
@@ -64,12 +65,8 @@ void SiblingFounder::poll() {
   for (auto& [reply, return_path, reservation_time, expiry, level, founding_time] : siblings_) {
     if (reply.progress != SiblingProgress::kPending) continue;
     reply.progress = host_.place_sibling(reply.sibling, reply.division.origin);
-    // A reservation keeps the empty sibling open until its beneficiaries are known.
-    if (reply.progress == SiblingProgress::kPlaced) {
-      host_.find_allocator(reply.sibling)
-          ->handle_reservation(
-              {.search = reply.division, .beneficiary = reply.division.origin, .lifetime = reservation_time});
-    }
+    if (reply.progress == SiblingProgress::kPlaced)
+      host_.find_allocator(reply.sibling)->await_first_holder(kSiblingLifetime);
     if (reply.progress != SiblingProgress::kPending) services_.relay.send_message(return_path, reply);
   }
 }

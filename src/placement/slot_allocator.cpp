@@ -119,6 +119,7 @@ void SlotAllocator::grant_slot(const Newcomer& newcomer) {
   table_.slots.push_back(
       {*position, request.holder, request.grant, to_lease_seconds(request.lease_duration)});
   renew_lease(table_.slots.back(), request, newcomer.path, Result::kGranted);
+  first_holder_deadline_ = {};
 
   const auto reservation = std::ranges::find(reservations_, request.holder, &Reservation::beneficiary);
   if (reservation == reservations_.end()) {
@@ -341,6 +342,10 @@ bool SlotAllocator::is_arriving(const Slot& slot, Duration max_age) const {
   const auto lease = leases_.find(slot.grant);
   return slot.counts == NodeCounts{} && lease != leases_.end() && !lease->second.has_left &&
          !lease->second.request_path.empty() && !context_.has_reached(lease->second.renewal_time + max_age);
+}
+
+bool SlotAllocator::has_arriving_holder(Duration max_age) const {
+  return std::ranges::any_of(table_.slots, [&](const Slot& slot) { return is_arriving(slot, max_age); });
 }
 
 Path SlotAllocator::get_request_path(GrantId grant) const {

@@ -53,6 +53,10 @@ class SlotAllocator {
   /// Answers at once, without a quorum round.
   void send_result(const SlotRequest& request, const Path& path, SlotReply::Result result);
   void record_timeout();
+  /// Keeps a group without slots from being idle, and so from closing, until its first grant or `timeout`.
+  void await_first_holder(Duration timeout) {
+    if (table_.slots.empty()) first_holder_deadline_ = context_.schedule_pass(timeout);
+  }
   void poll();
 
   /// Returns when the next quorum round has to begin for the deferred replies.
@@ -70,7 +74,9 @@ class SlotAllocator {
   [[nodiscard]] bool is_reserved(HolderId holder) const;
   /// Returns whether every holder in `table` has confirmed the revocation of `grant`.
   [[nodiscard]] bool is_confirmed(const SlotTable& table, GrantId grant) const;
-  [[nodiscard]] bool is_idle() const { return newcomers_.empty() && reservations_.empty(); }
+  [[nodiscard]] bool is_idle() const {
+    return newcomers_.empty() && reservations_.empty() && context_.has_reached(first_holder_deadline_);
+  }
   /// Returns whether newcomers are being refused while the slot of a lost holder is far from its expiry.
   [[nodiscard]] bool is_blocked_by_orphan() const;
   /// Returns what the timeouts of new divisions and paths are multiplied by. It doubles while they keep
@@ -82,6 +88,7 @@ class SlotAllocator {
   [[nodiscard]] bool has_left(GrantId grant) const;
   /// Returns whether the holder of `slot` got it within `max_age`, and has not been reachable yet.
   [[nodiscard]] bool is_arriving(const Slot& slot, Duration max_age) const;
+  [[nodiscard]] bool has_arriving_holder(Duration max_age) const;
   /// Returns what the holder of `grant` last reported to this coordinator, or one node.
   [[nodiscard]] NodeCounts get_reported_counts(GrantId grant) const;
   /// Returns the path to the sender of the last request under `grant`, or the empty path.
@@ -121,6 +128,7 @@ class SlotAllocator {
   int timeout_factor_ = 1;
   Instant last_timeout_{};
   /// Until this time, a request for a free slot counts as competing with the path that took the last.
+  Instant first_holder_deadline_{};
   Instant contention_end_{};
   /// Times of the latest grants that had no reservation.
   std::deque<Instant> grant_times_;

@@ -65,6 +65,28 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
+TEST_F(SlotAllocatorTest, AwaitsItsFirstHolderUntilTheTimeoutOrAGrant) {
+  allocator->await_first_holder(12s);
+  advance_time(11s);
+  EXPECT_FALSE(allocator->is_idle());
+  EXPECT_EQ(allocator->count_free_slots(), 4U);
+  advance_time(1s);
+  EXPECT_TRUE(allocator->is_idle());
+  allocator->await_first_holder(12s);
+  send_request(kJoin, 1);
+  EXPECT_TRUE(allocator->is_idle());
+}
+
+TEST_F(SlotAllocatorTest, HolderIsArrivingWhileItRepeatsItsRequest) {
+  for (int attempt = 0; attempt < 2; ++attempt) {
+    allocator->handle_request(make_request(kJoin, 1), {41});
+    advance_time(9s);
+    EXPECT_TRUE(allocator->has_arriving_holder(10s));
+  }
+  advance_time(1s);
+  EXPECT_FALSE(allocator->has_arriving_holder(10s));
+}
+
 TEST_F(SlotAllocatorTest, RepeatsAGrantAndReusesAFreedPositionLast) {
   EXPECT_EQ(send_request(kJoin, 1).position, 0);
   EXPECT_EQ(send_request(kJoin, 1).position, 0);
