@@ -104,11 +104,17 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
     lease.retry_timer = {};
     return;
   }
+  const std::uint64_t term = VoterState::from_value(coordinator->value).coordinator_term;
+  // A coordinator replicates the counts of a new child only once it has a route to it.
+  if (std::exchange(lease.coordinator_term, term) != term && holder_.level > 0 &&
+      context_.now < lease.report_time + kMoveTimeout)
+    lease.acknowledged_report.counts = {};
   Report report{counts};
+
   for (const Binding* revoked : list_pending_revocations(binding)) {
     if (!is_confirmed_(revoked->grant)) continue;
     report.confirmed_revocations.push_back(revoked->grant);
-    report.coordinator_term = VoterState::from_value(coordinator->value).coordinator_term;
+    report.coordinator_term = term;
   }
   const bool has_confirmation = !report.confirmed_revocations.empty() && report != lease.acknowledged_report;
   const bool has_new_counts =

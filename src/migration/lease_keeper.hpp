@@ -43,6 +43,7 @@ class LeaseKeeper {
     Duration duration{};
     /// Nodes that were lost before the move to this parent, and so are no part of it.
     std::uint32_t earlier_lost_count = 0;
+    std::uint64_t coordinator_term = 0;
     Report acknowledged_report;
     Report sent_report;
     /// When sent_report was first sent, and when any request was last sent.
