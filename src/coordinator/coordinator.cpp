@@ -70,8 +70,8 @@ void Coordinator::poll(bool is_shutting_down) {
   }
   if (round_ || !replica_.is_committed()) return;
 
-  const bool is_idle =
-      allocator_.is_idle() && planner_.is_idle() && mover_.is_idle() && table_.holder.bindings.size() <= 1;
+  const bool is_idle = allocator_.is_idle() && planner_.is_idle() && evictor_.is_idle() && mover_.is_idle() &&
+                       table_.holder.bindings.size() <= 1;
   const bool is_round_needed = needs_round();
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;

@@ -5,16 +5,15 @@
 
 namespace vento {
 
-PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPart>& parts) {
-  if (parts.empty()) return {};
-  const auto largest = std::ranges::max_element(parts, {}, [&](const CensusPart& part) {
-    return std::tuple(part.former_count, contains(part.entry_nodes, coordinator), part.node_count);
-  });
+PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPart>& parts, Duration age) {
+  const CensusPart* largest = find_largest_part(parts, coordinator, age + kMaxDetectionDelay).part;
   PositionSet positions;
   for (const CensusPart& part : parts) {
-    if (part.former_count == 0) continue;
-    for (const Position position : part.positions)
-      positions[position] = !contains(largest->positions, position);
+    if (part.former_count == 0 || &part == largest) continue;
+    for (const Position position : part.positions) {
+      positions[position] =
+          largest == nullptr || age >= kSpanningChildTimeout || !contains(largest->positions, position);
+    }
   }
   return positions;
 }
@@ -22,40 +21,63 @@ PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPa
 void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path) {
   if (detour_nodes_.size() >= kMaxQueueLength) return;
   DetourNode& node = detour_nodes_[return_path.empty() ? context_.self : return_path.back()];
-  node = {notice.destination, return_path, context_.now - notice.age,
-          context_.now + 2 * kDetourNoticeInterval, node.is_examined};
+  node = {notice.destination,        return_path,
+          context_.now - notice.age, context_.now + 2 * kDetourNoticeInterval,
+          notice.is_precaution,      node.is_examined};
 }
 
 void Evictor::poll() {
-  // A detour retires as soon as another identity bypasses it, which does not end the split.
-  if (!may_be_split_ || group_.is_failed)
+  // In a working group no notice expires. A detour retires as soon as another identity bypasses it or the
+  // larger part has left, and neither ends the split.
+  if (group_.is_failed) {
     std::erase_if(detour_nodes_,
                   [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
-  if (detour_nodes_.empty() || group_.is_failed) {
-    wave_ = 0;
+    state_ = State::kWaiting;
     return;
   }
-  if (wave_ == 0) {
-    split_time_ =
-        std::ranges::min(detour_nodes_ | std::views::values | std::views::transform(&DetourNode::split_time));
-    if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
-    wave_ = waves_.start_census(group_.id, split_time_);
-    may_be_split_ = true;
-    // A later node may connect holders that this census takes for newcomers.
-    for (DetourNode& node : std::views::values(detour_nodes_))
-      node.is_examined = node.split_time <= split_time_ + kFailureDelay;
-  }
-  const auto result = waves_.take_result(wave_);
+  if (state_ == State::kWaiting && !detour_nodes_.empty()) start_census();
+  const auto result = state_ != State::kWaiting ? waves_.take_result(wave_) : std::nullopt;
   if (!result) return;
-  wave_ = 0;
   next_census_ = context_.schedule_pass(result->has_failed ? kRouteHoldTime : kCensusInterval);
-  if (result->has_failed) return;
-  const PositionSet positions = select_evictions(context_.self, result->parts);
-  may_be_split_ = positions.any();
+  if (!result->has_failed && state_ == State::kCounting && has_detour_ && !is_split(result->parts)) {
+    state_ = State::kConfirming;
+    wave_ = waves_.start_census(group_.id, split_time_, true);
+    return;
+  }
+  if (!result->has_failed) apply_census(result->parts);
+  state_ = State::kWaiting;
+}
+
+void Evictor::start_census() {
+  split_time_ =
+      std::ranges::min(detour_nodes_ | std::views::values | std::views::transform(&DetourNode::split_time));
+  if (!context_.has_reached(std::max(split_time_ + kEvictionDelay, next_census_))) return;
+  state_ = State::kCounting;
+  wave_ = waves_.start_census(group_.id, split_time_);
+  has_detour_ = false;
+  for (DetourNode& node : std::views::values(detour_nodes_)) {
+    // A later node may connect holders that this census takes for newcomers.
+    node.is_examined = node.split_time <= split_time_ + kFailureDelay;
+    has_detour_ |= node.is_examined && !node.is_precaution;
+  }
+}
+
+bool Evictor::is_split(const std::vector<CensusPart>& parts) const {
+  const auto part_count = std::ranges::count_if(parts, [&](const CensusPart& part) {
+    return part.former_count > 0 && (state_ == State::kCounting || part.node_count > 0);
+  });
+  // The census also finds the parts of a later split, which has its own notices.
+  return part_count > 1 &&
+         (has_detour_ || has_link_failure(parts, context_.now - split_time_ - kFailureDelay));
+}
+
+void Evictor::apply_census(const std::vector<CensusPart>& parts) {
+  const PositionSet positions =
+      is_split(parts) ? select_evictions(context_.self, parts, context_.now - split_time_) : PositionSet();
   for (const Slot& slot : table_.slots) {
     if (positions[slot.position]) order_eviction(slot);
   }
-  if (!may_be_split_) send_replies(std::ranges::count_if(result->parts, &CensusPart::former_count) > 1);
+  if (positions.none()) send_replies(is_split(parts));
 }
 
 void Evictor::send_replies(bool is_split) {

@@ -10,10 +10,10 @@
 
 namespace vento {
 
-/// Returns the children that have no node in the largest of `parts`. The part of `coordinator` wins a tie.
-/// A child that lies in several parts evicts its own smaller parts first. A part that has only newcomers
-/// stays.
-PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPart>& parts);
+/// Returns the children outside the largest of `parts`, or all if the largest is uncertain. Until the split's
+/// `age` is kSpanningChildTimeout, a child that also lies in the largest part evicts its own smaller parts
+/// instead. A part that has only newcomers stays.
+PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPart>& parts, Duration age);
 
 class Evictor {
  public:
@@ -26,18 +26,30 @@ class Evictor {
 
   void handle_notice(const DetourNotice& notice, const Path& return_path);
   void poll();
+  [[nodiscard]] bool is_idle() const { return detour_nodes_.empty(); }
 
  private:
+  enum class State : std::uint8_t {
+    kWaiting,     ///< For a notice, or for the time of the next census.
+    kCounting,    ///< A census is in progress.
+    kConfirming,  ///< It found one part. A second census shows whether that needs the nodes that have left.
+  };
+
   /// The sender of a DetourNotice.
   struct DetourNode {
     GroupId destination = 0;
     Path path;
     Instant split_time{};
     Instant expiry{};
+    bool is_precaution = false;
+
     /// The node was a member when the latest census began.
     bool is_examined = false;
   };
 
+  void start_census();
+  void apply_census(const std::vector<CensusPart>& parts);
+  [[nodiscard]] bool is_split(const std::vector<CensusPart>& parts) const;
   void order_eviction(const Slot& slot);
   void send_replies(bool is_split);
 
@@ -48,12 +60,13 @@ class Evictor {
   const SlotTable& table_;
   std::map<Incarnation, DetourNode> detour_nodes_;
 
+  State state_ = State::kWaiting;
   /// The time that the latest census refers to.
   Instant split_time_{};
+  /// An examined node knows that the group was split.
+  bool has_detour_ = false;
   WaveId wave_ = 0;
   Instant next_census_{};
-  /// The latest census has not completed, or has found a child to evict.
-  bool may_be_split_ = false;
 };
 
 }  // namespace vento

@@ -10,16 +10,51 @@ void add_missing_values(std::vector<Value>& target, const std::vector<Value>& va
   }
 }
 
+void add_part(CensusPart& total, const CensusPart& part) {
+  std::vector<std::uint32_t> sizes(std::max(total.sizes.size(), part.sizes.size()));
+  for (std::size_t sample = 0; sample < sizes.size(); ++sample)
+    sizes[sample] = total.get_size(sample) + part.get_size(sample);
+  total.sizes = std::move(sizes);
+  add_missing_values(total.entry_nodes, part.entry_nodes);
+  add_missing_values(total.positions, part.positions);
+  total.former_count += part.former_count;
+  total.node_count += part.node_count;
+  total.intact_samples &= part.intact_samples;
+}
+
+bool is_unknown(const CensusPart& part) { return contains(part.entry_nodes, kUnknownEntryNode); }
+
+std::size_t to_sample(Duration age) {
+  return std::min<std::size_t>(std::max(age, Duration{}) / kCensusSampleInterval, kCensusSampleCount - 1);
+}
+
+std::uint64_t get_failure_samples(const std::vector<CensusPart>& parts) {
+  std::uint64_t mask = 0;
+  for (const CensusPart& part : parts) mask |= ~part.intact_samples;
+  return mask;
+}
+
+std::vector<std::size_t> list_compared_samples(const std::vector<CensusPart>& parts, Duration max_age) {
+  const std::uint64_t mask = get_failure_samples(parts);
+  std::vector<std::size_t> samples;
+  for (std::size_t sample = 0; sample <= to_sample(max_age); ++sample) {
+    if ((mask >> sample & 1) != 0) samples.push_back(sample);
+  }
+  if (samples.empty()) samples.push_back(0);
+  return samples;
+}
+
 }  // namespace
+
+std::uint32_t CensusPart::get_size(std::size_t sample) const {
+  return sizes.empty() ? former_count : sizes[std::min(sample, sizes.size() - 1)];
+}
 
 void merge_part(std::vector<CensusPart>& parts, CensusPart part) {
   std::erase_if(parts, [&](const CensusPart& other) {
     if (std::ranges::find_first_of(other.entry_nodes, part.entry_nodes) == other.entry_nodes.end())
       return false;
-    add_missing_values(part.entry_nodes, other.entry_nodes);
-    add_missing_values(part.positions, other.positions);
-    part.former_count += other.former_count;
-    part.node_count += other.node_count;
+    add_part(part, other);
     return true;
   });
   parts.push_back(std::move(part));
@@ -27,29 +62,32 @@ void merge_part(std::vector<CensusPart>& parts, CensusPart part) {
     parts.erase(std::ranges::min_element(parts, {}, &CensusPart::former_count));
 }
 
-void MembershipHistory::set_holder(GroupId group, bool is_holder, Instant time) {
-  Entry& entry = entries_[group];
-  if (is_holder) entry.holder_start = time;
-  entry.holder_end = is_holder ? kNever : time;
+bool has_link_failure(const std::vector<CensusPart>& parts, Duration min_age) {
+  return get_failure_samples(parts) >> to_sample(min_age) != 0;
 }
 
-void MembershipHistory::record_departure(GroupId group, Instant entry_time, Instant now) {
-  Entry& entry = entries_[group];
-  entry.entry_time = std::min(entry.entry_time, entry_time);
-  entry.departure_time = now;
-  std::erase_if(entries_, [&](const auto& item) {
-    return std::max(item.second.holder_end, item.second.departure_time) < now - kMaxCensusAge;
+LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation coordinator,
+                              Duration max_age) {
+  const std::vector<std::size_t> samples = list_compared_samples(parts, max_age);
+  const auto largest = std::ranges::max_element(parts, {}, [&](const CensusPart& part) {
+    std::uint64_t size_sum = 0;
+    for (const std::size_t sample : samples) size_sum += part.get_size(sample);
+    return std::tuple(!is_unknown(part), size_sum, contains(part.entry_nodes, coordinator), part.node_count);
   });
-}
-
-bool MembershipHistory::was_holder_at(GroupId group, Instant time) const {
-  const auto entry = entries_.find(group);
-  return entry != entries_.end() && entry->second.holder_start <= time && time < entry->second.holder_end;
-}
-
-bool MembershipHistory::was_member_at(GroupId group, Instant time) const {
-  const auto entry = entries_.find(group);
-  return entry != entries_.end() && entry->second.entry_time <= time && time <= entry->second.departure_time;
+  if (largest == parts.end() || is_unknown(*largest)) return {};
+  const auto unknown = std::ranges::find_if(parts, is_unknown);
+  LargestPart result{&*largest, largest->get_size(samples.front())};
+  for (const std::size_t sample : samples) {
+    const std::uint32_t size = largest->get_size(sample);
+    const std::uint32_t unknown_size = unknown != parts.end() ? unknown->get_size(sample) : 0;
+    const auto may_be_larger = [&](const CensusPart& other) {
+      return &other != result.part && !is_unknown(other) && other.get_size(sample) > 0 &&
+             other.get_size(sample) + unknown_size > size;
+    };
+    if (std::ranges::any_of(parts, may_be_larger)) return {};
+    result.min_size = std::min(result.min_size, size);
+  }
+  return result;
 }
 
 }  // namespace vento

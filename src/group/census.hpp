@@ -3,13 +3,19 @@
 // It refers to a time in the recent past, and also crosses the nodes that have left the group since. The
 // moves that repair a split therefore do not change its result. A detour, or any other identity that has
 // attached since, carries the wave but connects no parts.
+//
+// That time is when a split was detected. The split itself is earlier, so each part also reports its size at
+// *samples*: sample n is n times kCensusSampleInterval ago.
 #pragma once
 
-#include <map>
-
-#include "group/membership.hpp"
+#include "group/group_view.hpp"
 
 namespace vento {
+
+/// The entry node of the nodes that left the group too early to connect anything. Each may belong to any
+/// part.
+inline constexpr Incarnation kUnknownEntryNode = 0;
+inline constexpr std::uint64_t kAllSamples = ~0ULL;
 
 struct CensusPart {
   /// The nodes at which the wave started or entered the part.
@@ -19,34 +25,34 @@ struct CensusPart {
   std::uint32_t node_count = 0;
   /// The working children that have a node in the part.
   std::vector<Position> positions;
+  /// The nodes that preferred a locator in the group, by sample. The last element stands for all further
+  /// samples, and `former_count` for all if there is none.
+  std::vector<std::uint32_t> sizes;
+  /// Bit n is set if no link of the group failed at about sample n. The last bit covers all earlier times.
+  std::uint64_t intact_samples = 0;
 
+  [[nodiscard]] std::uint32_t get_size(std::size_t sample) const;
   bool operator==(const CensusPart&) const = default;
-  VENTO_FIELDS(entry_nodes, former_count, node_count, positions)
+  [[nodiscard]] bool is_valid() const { return sizes.size() <= kCensusSampleCount; }
+  VENTO_FIELDS(entry_nodes, former_count, node_count, positions, sizes, intact_samples)
 };
 
 /// Adds `part` to `parts`, and unites those that share an entry node. Keeps the kMaxCensusParts largest.
 void merge_part(std::vector<CensusPart>& parts, CensusPart part);
 
-/// When this node was a member of each group and had a slot there, for kMaxCensusAge after it has left.
-class MembershipHistory {
- public:
-  /// Call when the node gains or loses its last slot in or below `group`.
-  void set_holder(GroupId group, bool is_holder, Instant time);
-  void record_departure(GroupId group, Instant entry_time, Instant now);
-
-  [[nodiscard]] bool was_holder_at(GroupId group, Instant time) const;
-  /// Considers only memberships that have ended.
-  [[nodiscard]] bool was_member_at(GroupId group, Instant time) const;
-
- private:
-  struct Entry {
-    Instant holder_start = kNever;
-    Instant holder_end = Instant::min();
-    Instant entry_time = kNever;
-    Instant departure_time = Instant::min();
-  };
-
-  std::map<GroupId, Entry> entries_;
+struct LargestPart {
+  /// Null if no part was certainly the largest at every time at which a link may have failed.
+  const CensusPart* part = nullptr;
+  /// Its lowest size at those times.
+  std::uint32_t min_size = 0;
 };
+
+/// Compares the sizes at the link failures of the last `max_age`, or the current ones if there was none. The
+/// part of `coordinator` wins a tie.
+LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation coordinator,
+                              Duration max_age);
+
+/// Returns whether a link may have failed at least `min_age` ago. Without that, the group was not split then.
+bool has_link_failure(const std::vector<CensusPart>& parts, Duration min_age);
 
 }  // namespace vento

@@ -7,6 +7,8 @@ constexpr std::uint32_t kGlobalHandle = 0;
 constexpr std::size_t kMaxViewsPerMessage = 16;
 /// After this many messages that left routes unsent, the next has up to as many batches of routes.
 constexpr int kMaxPartialMessages = 8;
+/// A node that has renewed its lease beyond a failed link can restart with a locator at any time.
+constexpr Duration kMinNeighborRetention = 1h;
 
 }  // namespace
 
@@ -19,17 +21,15 @@ Instant Gossip::NeighborState::estimate_clock(Instant now) const {
 void Gossip::record_loss(NeighborId neighbor) {
   if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
     history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second,
-                             neighbors_.at(neighbor).remote_time, context_.now, groups_.get_longest_lease());
+                             neighbors_.at(neighbor).remote_time, context_.now,
+                             std::max(groups_.get_longest_lease(), kMinNeighborRetention));
 }
 
 void Gossip::add_neighbor(NeighborId neighbor) {
   // After a reboot the neighbor has another link-local address, so its previous adjacency may still be up.
   const NeighborInfo& info = links_.get_neighbor(neighbor);
-  for (const auto& [other, state] : neighbors_) {
-    const NeighborInfo& previous = links_.get_neighbor(other);
-    if (previous.interface_index == info.interface_index && previous.mac_address == info.mac_address)
-      record_loss(other);
-  }
+  record_loss(std::exchange(neighbors_by_address_[get_link_address(info)], neighbor));
+
   neighbors_[neighbor] = {history_.add_neighbor(info, context_.now)};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
   links_.request_transmission(neighbor);
@@ -37,7 +37,11 @@ void Gossip::add_neighbor(NeighborId neighbor) {
 
 void Gossip::remove_neighbor(NeighborId neighbor) {
   record_loss(neighbor);
+  const auto latest = neighbors_by_address_.find(get_link_address(links_.get_neighbor(neighbor)));
+  if (latest != neighbors_by_address_.end() && latest->second == neighbor)
+    neighbors_by_address_.erase(latest);
   neighbors_.erase(neighbor);
+
   groups_.remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);
 }

@@ -65,6 +65,8 @@ class Gossip {
   NodeSummary summary_;
   Waves waves_;
   NeighborMap<NeighborState> neighbors_;
+  /// The latest neighbor at each address.
+  std::map<LinkAddress, NeighborId> neighbors_by_address_;
   NeighborHistory history_;
 };
 

@@ -41,8 +41,7 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
 }
 
 void GroupSet::detach_group(GroupId id) {
-  if (const Membership* group = find_group(id); group != nullptr && !group->is_detour)
-    history_.record_departure(id, group->get_part_entry_time(), context_.now);
+  if (const Membership* group = find_group(id)) history_.record_departure(*group, context_.now);
   memberships_.erase(id);
   context_.request_pass();
 }
@@ -121,8 +120,10 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
   global_routes_.remove_peer(neighbor);
   for (auto& [id, group] : memberships_) {
     group.peer_versions.erase(neighbor);
+    if (!group.routes.remove_peer(neighbor)) continue;
+    history_.record_link_failure(group, context_.now - links_.get_neighbor(neighbor).silence, context_.now);
     // The neighbor may be restarting, and then needs this node in the group when it returns.
-    if (group.routes.remove_peer(neighbor)) attach_group(id, group.level, kLinkLossPinTime);
+    attach_group(id, group.level, kLinkLossPinTime);
   }
 }
 
@@ -165,6 +166,12 @@ void GroupSet::poll() {
     }
   }
   if (!own_addresses_.empty() || can_install_first_locator()) update_own_addresses();
+  if (!own_addresses_.empty()) {
+    history_.set_preferred_groups(own_addresses_.front().group_ids, context_.now);
+  } else if (inherited_locators_.empty()) {
+    history_.set_preferred_groups({}, context_.now);
+  }
+
   originate_routes();
 }
 
@@ -273,27 +280,13 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
 void GroupSet::update_history(Membership& group) {
   const bool is_inherited = std::ranges::any_of(
       inherited_locators_, [&](const Prefix& locator) { return group.contains_locator(locator); });
+  if (is_inherited && group.level == 1 && !group.was_holder && own_addresses_.empty())
+    history_.set_preferred_groups(group.addresses.front().group_ids, Instant::min());
   const bool is_holder = group.is_real || is_inherited;
   group.was_holder |= is_holder;
   group.is_detour &= !is_holder;
   if (std::exchange(group.is_holder, is_holder) != is_holder)
     history_.set_holder(group.id, is_holder, is_inherited ? Instant::min() : context_.now);
-}
-
-std::optional<CensusPart> GroupSet::count_self(GroupId group, Instant time) const {
-  const Membership* membership = find_group(group);
-  if ((membership == nullptr || membership->get_part_entry_time() > time) &&
-      !history_.was_member_at(group, time))
-    return std::nullopt;
-  CensusPart part{.former_count = history_.was_holder_at(group, time) ? 1U : 0U,
-                  .node_count = membership != nullptr && membership->is_holder ? 1U : 0U};
-  const auto add_position = [&](const HolderState& child) {
-    const Binding* active = child.find_binding(BindingState::kActive);
-    if (active != nullptr && active->parent == group) part.positions.push_back(active->position);
-  };
-  add_position(own_state_);
-  for (const Membership* child : get_ancestry(context_.self).groups) add_position(child->view.holder);
-  return part;
 }
 
 void GroupSet::originate_routes() {

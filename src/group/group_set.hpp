@@ -5,7 +5,7 @@
 // that no binding implies is a connectivity identity; it lasts until detach is called.
 #pragma once
 
-#include "group/census.hpp"
+#include "group/membership_history.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 
@@ -65,6 +65,8 @@ class GroupSet {
   [[nodiscard]] const RouteScope& get_global_routes() const { return global_routes_; }
   NetworkRoutes& get_network_routes() { return network_routes_; }
   HolderState& get_own_state() { return own_state_; }
+  [[nodiscard]] const HolderState& get_own_state() const { return own_state_; }
+
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const { return own_addresses_; }
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
   /// Returns when the latest neighbor appeared, or else when the daemon started.
@@ -94,8 +96,7 @@ class GroupSet {
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
-  /// Returns what this node adds to a census of `group` at `time`, or no value if it connects no part.
-  [[nodiscard]] std::optional<CensusPart> count_self(GroupId group, Instant time) const;
+  [[nodiscard]] const MembershipHistory& get_history() const { return history_; }
 
  private:
   void update_history(Membership& group);

@@ -3,7 +3,7 @@
 namespace vento {
 
 std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInfo& neighbor, Instant now) {
-  const auto found = entries_.find({neighbor.interface_index, neighbor.mac_address});
+  const auto found = entries_.find(get_link_address(neighbor));
   if (found == entries_.end() || found->second.expiry <= now) return std::nullopt;
   Entry& entry = found->second;
   if (entry.incarnation == neighbor.incarnation) {
@@ -21,7 +21,7 @@ void NeighborHistory::remove_neighbor(const NeighborInfo& neighbor, const NodeSu
                                       Instant remote_time, Instant now, Duration lifetime) {
   std::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= now; });
   if (entries_.size() >= kMaxQueueLength) return;
-  Entry& entry = entries_[{neighbor.interface_index, neighbor.mac_address}];
+  Entry& entry = entries_[get_link_address(neighbor)];
   entry.incarnation = neighbor.incarnation;
   entry.loss_time = now;
   entry.expiry = now + lifetime;

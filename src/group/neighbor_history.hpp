@@ -9,6 +9,12 @@
 
 namespace vento {
 
+using LinkAddress = std::pair<InterfaceIndex, MacAddress>;
+
+inline LinkAddress get_link_address(const NeighborInfo& neighbor) {
+  return {neighbor.interface_index, neighbor.mac_address};
+}
+
 struct FormerMemberships {
   std::vector<GroupId> groups;
   /// The clock of that daemon in its last message. A neighbor that was cut off or paused has an older list.
@@ -35,7 +41,7 @@ class NeighborHistory {
   };
 
   /// By MAC address, because a node that has lost its state has another node ID.
-  std::map<std::pair<InterfaceIndex, MacAddress>, Entry> entries_;
+  std::map<LinkAddress, Entry> entries_;
 };
 
 }  // namespace vento

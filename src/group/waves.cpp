@@ -1,5 +1,7 @@
 #include "group/waves.hpp"
 
+#include "group/census_answer.hpp"
+
 namespace vento {
 namespace {
 
@@ -21,9 +23,11 @@ WaveId Waves::start_wave(WaveKind kind, NetworkChange change) {
   return start_wave({.kind = kind, .change = change});
 }
 
-WaveId Waves::start_census(GroupId group, Instant time) {
-  return start_wave(
-      {.group = group, .kind = WaveKind::kCensus, .age = std::min(context_.now - time, kMaxCensusAge)});
+WaveId Waves::start_census(GroupId group, Instant time, bool ignores_former_members) {
+  return start_wave({.group = group,
+                     .kind = WaveKind::kCensus,
+                     .age = std::min(context_.now - time, kMaxCensusAge),
+                     .ignores_former_members = ignores_former_members});
 }
 
 WaveId Waves::start_wave(WaveRequest request) {
@@ -52,7 +56,9 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     const auto wave = waves_.find(request.id);
     if (wave != waves_.end() && request.entry_node != 0 && wave->second.request.entry_node != 0 &&
         request.entry_node != wave->second.request.entry_node)
-      merge_part(wave->second.result.parts, {{request.entry_node, wave->second.request.entry_node}});
+      merge_part(wave->second.result.parts,
+                 {.entry_nodes = {request.entry_node, wave->second.request.entry_node},
+                  .intact_samples = kAllSamples});
     // Two requests that cross on a link answer each other.
     if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
       continue;
@@ -95,6 +101,7 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
 
 void Waves::remove_neighbor(NeighborId neighbor) {
   outboxes_.erase(neighbor);
+
   std::erase_if(waves_, [&](const auto& wave) { return wave.second.parent == neighbor; });
   for (auto& [id, wave] : waves_) {
     if (wave.neighbors.erase(neighbor) > 0 && wave.is_forwarded) wave.result.has_failed = true;
@@ -155,18 +162,16 @@ void Waves::forward_census(Wave& wave) {
   WaveRequest& request = wave.request;
   const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
-  auto part = groups_.count_self(request.group, context_.now - request.age);
-
-  if (part) {
-    if (request.entry_node == 0) request.entry_node = context_.self;
-    part->entry_nodes = {request.entry_node};
-    wave.result.parts = {std::move(*part)};
-  } else {
-    request.entry_node = 0;
-  }
+  auto [role, part] = answer_census(context_, groups_, request.group, context_.now - request.age);
+  using enum CensusAnswer::Role;
+  const bool is_in_part = role == kMember || (role == kFormerMember && !request.ignores_former_members);
+  if (!is_in_part) request.entry_node = kUnknownEntryNode;
+  if (role == kOutside) return;
+  if (is_in_part && request.entry_node == kUnknownEntryNode) request.entry_node = context_.self;
+  part.entry_nodes = {request.entry_node};
+  wave.result.parts = {std::move(part)};
   // Any neighbor may be a former member.
-  if (part || groups_.find_group(request.group) != nullptr)
-    forward_to_peers(wave, groups_.get_global_routes(), senders);
+  forward_to_peers(wave, groups_.get_global_routes(), senders);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

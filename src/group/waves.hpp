@@ -58,9 +58,11 @@ struct WaveRequest {
   /// For kCensus: how long ago its time is, and the entry node of the sender's part, which is 0 on a detour.
   Duration age{};
   Incarnation entry_node = 0;
+  /// For kCensus: the nodes that have left are counted, but connect no parts.
+  bool ignores_former_members = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               entry_node)
+               entry_node, ignores_former_members)
 };
 
 struct WaveResult {
@@ -90,13 +92,14 @@ class Waves {
                     Position position = 0);
   WaveId start_wave(WaveKind kind, NetworkChange change);
   /// A `time` that is more than kMaxCensusAge ago is taken to be that long ago.
-  WaveId start_census(GroupId group, Instant time);
+  WaveId start_census(GroupId group, Instant time, bool ignores_former_members = false);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
 
   void handle_batch(NeighborId neighbor, WaveBatch batch);
   /// Returns at most what fits in one message.
   WaveBatch take_batch(NeighborId neighbor);
+
   void remove_neighbor(NeighborId neighbor);
   void poll();
 

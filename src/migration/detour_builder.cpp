@@ -131,7 +131,7 @@ void DetourBuilder::send_notices() {
     const bool has_destination = ancestry.is_complete() && std::ssize(ancestry.groups) >= group.level;
     relay_.send_message(coordinator->path,
                         DetourNotice{id, has_destination ? ancestry.groups[group.level - 1]->id : 0,
-                                     context_.now - group.split_time},
+                                     context_.now - group.split_time, !group.is_detour},
                         {.coordinator_of = id});
   }
 }

@@ -45,9 +45,11 @@ struct DetourNotice {
   GroupId destination = 0;
   /// How long ago the split was detected.
   Duration age{};
+  /// The sender is a new identity that knows of no split.
+  bool is_precaution = false;
 
   [[nodiscard]] std::uint64_t get_subject() const { return group; }
-  VENTO_FIELDS(group, destination, age)
+  VENTO_FIELDS(group, destination, age, is_precaution)
 };
 
 /// Answers a DetourNotice: a census has found no child to evict.

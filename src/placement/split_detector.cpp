@@ -41,6 +41,7 @@ void SplitDetector::update_counts() {
 
 void SplitDetector::poll() {
   update_counts();
+
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);
   if (!has_large_loss && !is_minority_) {
@@ -55,11 +56,13 @@ void SplitDetector::poll() {
       (group_.view.is_minority || loss_timer_.has_lasted(context_, kMinorityDelay))) {
     // The decision of a previous coordinator stands until the census ends.
     is_minority_ = group_.view.is_minority;
+    has_majority_result_ = false;
     reference_time_ = context_.now;
     reference_count_ = margin_ = std::int64_t{counts_.reachable} + counts_.lost;
     start_census();
   } else if (state_ == State::kDecided && may_have_changed &&
              context_.has_reached(census_time_ + kCensusInterval)) {
+    recent_count_ = std::int64_t{counts_.reachable} + counts_.lost - examined_counts_.lost;
     start_census();
   }
   if (state_ == State::kCounting) poll_census();
@@ -68,7 +71,7 @@ void SplitDetector::poll() {
 void SplitDetector::start_census() {
   if (std::exchange(state_, State::kCounting) != State::kCounting) census_time_ = context_.now;
   examined_counts_ = counts_;
-  wave_ = waves_.start_census(group_.id, reference_time_);
+  wave_ = waves_.start_census(group_.id, reference_time_, has_majority_result_);
 }
 
 void SplitDetector::poll_census() {
@@ -81,25 +84,44 @@ void SplitDetector::poll_census() {
   if (result) start_census();
 }
 
+// The census also finds parts that have left, and those that only former members lead to.
+bool SplitDetector::can_keep_prefix(const CensusPart& part) const {
+  return contains(part.entry_nodes, context_.self)
+             ? part.node_count > 0
+             : std::ranges::any_of(table_.slots, [&](const Slot& slot) {
+                 return contains(part.positions, slot.position) && find_holder_route(group_, slot) != nullptr;
+               });
+}
+
 void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
-  std::int64_t missing_count = reference_count_;
-  std::int64_t largest_count = 0;
+  std::int64_t former_count = 0;
   std::int64_t node_count = 0;
   for (const CensusPart& part : parts) {
-    missing_count -= std::min<std::int64_t>(missing_count, part.former_count);
-    largest_count = std::max<std::int64_t>(largest_count, part.former_count);
+    former_count += part.former_count;
     node_count += part.node_count;
   }
+  // Nodes that move between children count twice for a while.
+  const bool may_be_split = has_link_failure(parts, {});
+  const std::int64_t missing_count =
+      may_be_split ? std::max<std::int64_t>(reference_count_ - former_count, 0) : 0;
+  const Duration max_age = context_.now - reference_time_ + (has_majority_result_ ? 0s : kMaxDetectionDelay);
+  const LargestPart largest = find_largest_part(parts, context_.self, max_age);
+  const std::int64_t largest_count = largest.min_size;
   context_.log_event(
       "census", fmt::format("level {} group {:016x}: the largest part has {} of {} nodes, and {} are missing",
                             group_.level, group_.id, largest_count, reference_count_, missing_count));
   const std::int64_t margin = std::min(margin_, largest_count) - missing_count;
+  const bool may_be_smaller = largest.part == nullptr || !can_keep_prefix(*largest.part) || margin < 0 ||
+                              (has_majority_result_ && recent_count_ - node_count > largest_count);
   // The children of a minority are leaving already, so only a majority that has not renumbered ends it.
-  is_minority_ = margin < 0 || (is_minority_ && 2 * std::min(node_count, largest_count) < reference_count_);
+  is_minority_ = (may_be_split && may_be_smaller) ||
+                 (is_minority_ && 2 * std::min(node_count, largest_count) < reference_count_);
   state_ = State::kDecided;
   context_.request_pass();
   if (is_minority_) return;
+  has_majority_result_ = true;
   margin_ = margin;
+
   reference_time_ = context_.now;
   reference_count_ = node_count;
 }

@@ -42,6 +42,7 @@ class SplitDetector {
   void update_counts();
   void start_census();
   void poll_census();
+  [[nodiscard]] bool can_keep_prefix(const CensusPart& part) const;
   void apply_census(const std::vector<CensusPart>& parts);
 
   Context& context_;
@@ -63,10 +64,14 @@ class SplitDetector {
   /// The next census compares its result with the number of nodes that the group had at this time.
   Instant reference_time_{};
   std::int64_t reference_count_ = 0;
+  /// The children's count just before a further loss. Unlike `reference_count_`, it includes newcomers.
+  std::int64_t recent_count_ = 0;
   /// By how many nodes this part outnumbers those that the censuses have missed.
   std::int64_t margin_ = 0;
   /// The lowest counts since the latest census began.
   NodeCounts examined_counts_;
+  /// A census has let this part keep the prefix, so the next concerns a split after `reference_time_`.
+  bool has_majority_result_ = false;
   bool is_minority_ = false;
 };
 

@@ -50,42 +50,59 @@ TEST_F(SplitDetectorTest, ASmallLossNeedsNoCensus) {
 
 TEST_F(SplitDetectorTest, ConnectedNodesOfAFailedChildCountForThisPart) {
   add_children(20, 40);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 30}}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 30, {0}}}));
 }
 
 TEST_F(SplitDetectorTest, AMinorityEndsWhenTheNodesReturnButNotWhenTheyAreForgotten) {
   add_children(20, 40);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 29, 29}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 29, 29, {0}}}));
   EXPECT_TRUE(is_minority_after(2 * kLostNodeLifetime));
   set_second_cost(0);
   EXPECT_TRUE(is_minority_after({}));
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60}}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
 }
 
 TEST_F(SplitDetectorTest, ADetourToAnotherMinorityDoesNotEndAMinority) {
   add_children(8, 9);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8, {0}}}));
   set_second_cost(0);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8}, {{6}, 8, 8}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8, {0}}, {{6}, 8, 8}}));
 }
 
 TEST_F(SplitDetectorTest, PartsThatADetourConnectsCountSeparately) {
   add_children(18, 15);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 10, 10}, {{6}, 8, 8}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 10, 10, {0}}, {{6}, 8, 8}}));
 }
 
 TEST_F(SplitDetectorTest, NodesThatHaveMovedOutSinceTheSplitAreNotMissing) {
   add_children(30, 70);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 30}}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 30, {0}}}));
   table.slots[0].counts = {25, 5};
-  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 25}}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 25, {0}}}));
 }
 
 TEST_F(SplitDetectorTest, SuccessiveLossesAddUp) {
   add_children(60, 40);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60}}));
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
   table.slots[0].counts = {35, 25};
-  EXPECT_TRUE(is_minority_after_census({{{5}, 35, 35}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 35, 35, {0}}}));
+}
+
+TEST_F(SplitDetectorTest, NodesThatJoinedAfterTheFirstLossCountInTheSecond) {
+  add_children(5, 3);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 5, 5, {0}}}));
+  table.slots[0].counts = {2, 3};
+  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}}, {{kUnknownEntryNode}, 3, 0}}));
+}
+
+TEST_F(SplitDetectorTest, NoNodeIsMissingWithoutALinkFailure) {
+  add_children(21, 49);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, kAllSamples}}));
+}
+
+TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartHasLeft) {
+  add_children(4, 6);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 4, 4, {0}}, {{6}, 6, 0}}));
 }
 
 TEST_F(SplitDetectorTest, TheCountsDecideIfNoCensusCompletes) {
@@ -106,7 +123,7 @@ TEST_F(SplitDetectorTest, TheLossOfAChildCountsAfterItHasReleasedItsSlot) {
 TEST_F(SplitDetectorTest, ANodeThatWasCutOffRightAfterItsGrantCountsAsLost) {
   add_children(1, 1);
   allocator.handle_request({SlotRequest::Operation::kJoin, group.id, 3, 0, 3, context.now, kLease, {1}}, {3});
-  EXPECT_TRUE(is_minority_after_census({{{5}, 1, 1}}));
+  EXPECT_TRUE(is_minority_after_census({{{5}, 1, 1, {0}}}));
 }
 
 }  // namespace

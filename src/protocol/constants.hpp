@@ -159,6 +159,11 @@ inline constexpr Duration kMinorityDelay = 1s;
 inline constexpr Duration kCensusTimeout = 10s;
 inline constexpr Duration kCensusInterval = 1s;
 inline constexpr Duration kMaxCensusAge = 30s;
+inline constexpr Duration kCensusSampleInterval = 500ms;
+inline constexpr std::size_t kCensusSampleCount = 64;
+/// The longest time from a silent link failure until the detection of the split.
+inline constexpr Duration kMaxDetectionDelay = 12s;
+
 inline constexpr std::size_t kMaxCensusParts = 128;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
@@ -178,6 +183,8 @@ inline constexpr Duration kEvictionDelay = 1700ms;
 inline constexpr Duration kNewIdentityDelay = 8s;
 /// An evicted holder that has found no other slot in this time founds a network.
 inline constexpr Duration kEvictionTimeout = 12s;
+/// Age of a split at which a child that still lies in several parts is evicted as a whole.
+inline constexpr Duration kSpanningChildTimeout = 20s;
 
 // Connectivity identities.
 /// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.

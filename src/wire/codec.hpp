@@ -65,6 +65,9 @@ inline void write_field(pbf_writer& writer, Tag tag, Instant field) {
 inline void write_field(pbf_writer& writer, Tag tag, ByteSpan field) {
   if (!field.empty()) writer.add_bytes(tag, reinterpret_cast<const char*>(field.data()), field.size());
 }
+inline void write_field(pbf_writer& writer, Tag tag, const std::vector<std::uint32_t>& field) {
+  writer.add_packed_uint32(tag, field.begin(), field.end());
+}
 inline void write_field(pbf_writer& writer, Tag tag, const std::vector<std::uint64_t>& field) {
   writer.add_packed_fixed64(tag, field.begin(), field.end());
 }
@@ -118,6 +121,10 @@ void read_field(pbf_reader& reader, std::array<std::uint8_t, Size>& field) {
   const auto view = read_view(reader);
   require(view.size() == Size);
   std::copy_n(view.data(), Size, field.begin());
+}
+inline void read_field(pbf_reader& reader, std::vector<std::uint32_t>& field) {
+  require(reader.wire_type() == pbf_wire_type::length_delimited);
+  std::ranges::copy(reader.get_packed_uint32(), std::back_inserter(field));
 }
 inline void read_field(pbf_reader& reader, std::vector<std::uint64_t>& field) {
   require(reader.wire_type() == pbf_wire_type::length_delimited);

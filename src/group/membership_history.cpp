@@ -1,0 +1,88 @@
+#include "group/membership_history.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Duration kRetention = kMaxCensusAge + kMaxDetectionDelay;
+
+}  // namespace
+
+void MembershipHistory::append_interval(std::vector<Interval>& intervals, Interval interval) {
+  for (; !intervals.empty() && intervals.back().end >= interval.start; intervals.pop_back())
+    interval.start = std::min(interval.start, intervals.back().start);
+  std::erase_if(intervals, [&](const Interval& old) { return old.end + kRetention < interval.start; });
+  intervals.push_back(interval);
+}
+
+void MembershipHistory::set_holder(GroupId group, bool is_holder, Instant time) {
+  Interval& holder = entries_[group].holder;
+  holder = is_holder ? Interval{time, kNever} : Interval{holder.start, time};
+}
+
+void MembershipHistory::set_preferred_groups(const GroupIds& groups, Instant time) {
+  for (std::size_t index = 0; index < groups.size(); ++index) {
+    const GroupId previous = std::exchange(preferred_groups_[index], groups[index]);
+    if (previous == groups[index]) continue;
+    if (previous != 0) entries_.at(previous).preferences.back().end = time;
+    if (groups[index] != 0) append_interval(entries_[groups[index]].preferences, {time, kNever});
+  }
+}
+
+void MembershipHistory::record_link_failure(const Membership& group, Instant earliest_time, Instant now) {
+  append_interval(entries_[group.id].link_failures, {earliest_time, now});
+  // The root may get a parent before the split is detected.
+  for (const GroupAddress& address : group.addresses) {
+    for (int level = group.level + 1; level <= kTopLevel; ++level)
+      append_interval(entries_[address.group_ids[level - 1]].link_failures, {earliest_time, now});
+  }
+}
+
+void MembershipHistory::record_departure(const Membership& group, Instant now) {
+  Entry& entry = entries_[group.id];
+  entry.departure_time = now;
+  if (!group.is_detour) entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
+  const auto get_end = [](const std::vector<Interval>& intervals) {
+    return intervals.empty() ? Instant::min() : intervals.back().end;
+  };
+  std::erase_if(entries_, [&](const auto& item) {
+    const Entry& old = item.second;
+    return !contains(preferred_groups_, item.first) &&
+           std::max({old.holder.end, old.departure_time, get_end(old.preferences),
+                     get_end(old.link_failures)}) < now - kRetention;
+  });
+}
+
+bool MembershipHistory::was_member_at(GroupId group, Instant time) const {
+  const auto entry = entries_.find(group);
+  return entry != entries_.end() && entry->second.member.contains(time);
+}
+
+bool MembershipHistory::has_left_since(GroupId group, Instant time) const {
+  const auto entry = entries_.find(group);
+  return entry != entries_.end() && entry->second.departure_time >= time;
+}
+
+CensusPart MembershipHistory::count_self(GroupId group, Instant time, Instant now) const {
+  const auto found = entries_.find(group);
+  if (found == entries_.end()) return {.intact_samples = kAllSamples};
+  const Entry& entry = found->second;
+  CensusPart part{.former_count = entry.holder.contains(time) ? 1U : 0U, .intact_samples = kAllSamples};
+  Instant sample_time = now;
+  for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample, sample_time -= kCensusSampleInterval) {
+    const auto contains_sample = [&](const Interval& interval) { return interval.contains(sample_time); };
+    const std::uint32_t size = std::ranges::any_of(entry.preferences, contains_sample) ? 1 : 0;
+    if (const std::uint32_t later_size = part.get_size(sample); size != later_size) {
+      part.sizes.resize(sample, later_size);
+      part.sizes.push_back(size);
+    }
+    const Instant earlier_time =
+        sample + 1 < kCensusSampleCount ? sample_time - kCensusSampleInterval : now - kRetention;
+    const auto is_near = [&](const Interval& failure) {
+      return failure.start < sample_time + kCensusSampleInterval && earlier_time < failure.end;
+    };
+    if (std::ranges::any_of(entry.link_failures, is_near)) part.intact_samples &= ~(1ULL << sample);
+  }
+  return part;
+}
+
+}  // namespace vento

@@ -1,0 +1,55 @@
+// What this node has recently been in each group, from which it answers a census.
+#pragma once
+
+#include <map>
+
+#include "group/census.hpp"
+#include "group/membership.hpp"
+
+namespace vento {
+
+class MembershipHistory {
+ public:
+  /// Call when the node gains or loses its last slot in or below `group`.
+  void set_holder(GroupId group, bool is_holder, Instant time);
+  /// Sets the groups of the preferred locator. They include those above the root, which may be founded later.
+  void set_preferred_groups(const GroupIds& groups, Instant time);
+  /// The link to a peer in `group` has failed between `earliest_time` and `now`.
+  void record_link_failure(const Membership& group, Instant earliest_time, Instant now);
+  void record_departure(const Membership& group, Instant now);
+
+  /// Returns whether a membership that has ended connected its peers at `time`.
+  [[nodiscard]] bool was_member_at(GroupId group, Instant time) const;
+  [[nodiscard]] bool has_left_since(GroupId group, Instant time) const;
+  /// Returns the fields of a census at `time` that concern the past.
+  [[nodiscard]] CensusPart count_self(GroupId group, Instant time, Instant now) const;
+
+ private:
+  struct Interval {
+    Instant start = kNever;
+    Instant end = Instant::min();
+
+    [[nodiscard]] bool contains(Instant time) const { return start <= time && time < end; }
+  };
+
+  struct Entry {
+    Interval holder;
+
+    /// From the first entry into a part until the last departure from one.
+    Interval member;
+    /// Also of a detour.
+    Instant departure_time = Instant::min();
+    /// Both are disjoint and in ascending order.
+    std::vector<Interval> preferences;
+
+    std::vector<Interval> link_failures;
+  };
+
+  /// Appends or merges `interval`, and removes those that no census refers to any more.
+  static void append_interval(std::vector<Interval>& intervals, Interval interval);
+
+  std::map<GroupId, Entry> entries_;
+  GroupIds preferred_groups_{};
+};
+
+}  // namespace vento
