@@ -197,7 +197,11 @@ TEST_F(ResolverTest, OwnerAnswersOneLookupOncePerRoundTrip) {
 
 TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
   server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
-  EXPECT_EQ(server.poll().datagrams.size(), 2U);
+  const std::vector<DirectDatagram> datagrams = server.poll().datagrams;
+  ASSERT_EQ(datagrams.size(), 1U);
+  const DirectMessage message = decode_message<DirectMessage>(datagrams[0].payload).value_or(DirectMessage{});
+  EXPECT_TRUE(message.answer.has_value());
+  EXPECT_EQ(message.query.value_or(Query{}).target, client.id);
   EXPECT_EQ(server.count_datagrams(1s), 0U);
   EXPECT_TRUE(server.endpoint.searches.empty());
   server.resolver.handle_user_packet(make_packet(client.id));
