@@ -38,15 +38,19 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   const auto message = decode_message<DirectMessage>(payload);
   if (!message) ++endpoint_.counters.refused_message_count;
   if (!message || !endpoint_.signer.has_locator()) return;
+  // An answer may carry the reverse query, whose requester is then already resolved.
+  if (message->answer) handle_answer(*message->answer, message->echoed_timestamp);
   if (message->query && message->query->target == get_id()) resolver_.handle_query(*message->query);
   if (message->update) resolver_.handle_update(*message->update);
   if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
-  if (!message->answer) return;
-  if (message->answer->get_owner() != get_id()) {
-    resolver_.handle_answer(*message->answer, message->echoed_timestamp);
-  } else if (clone_detector_.handle_answer(*message->answer)) {
-    replace_key(message->answer->locator);
+}
+
+void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
+  if (answer.get_owner() != get_id()) {
+    resolver_.handle_answer(answer, echoed_timestamp);
+  } else if (clone_detector_.handle_answer(answer)) {
+    replace_key(answer.locator);
   }
 }
 
@@ -68,8 +72,9 @@ void Directory::observe_groups() {
   const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
     endpoint_.signer.set_locator(locator);
-    clone_search_timer_.set_network_id(groups_.get_own_addresses().front().prefix.network_id);
-    move_notifier_.start_updates();
+    const NetworkId network_id = groups_.get_own_addresses().front().prefix.network_id;
+    clone_search_timer_.set_network_id(network_id);
+    move_notifier_.start_updates(groups_.get_own_addresses().back().prefix.network_id != network_id);
     schedule_placement();
   }
   for (int level = 1; level <= kHomeLevel; ++level) {

@@ -42,6 +42,7 @@ class Directory {
 
  private:
   void handle_search(const Search& search);
+  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp);
   void schedule_placement();
   void update_placement();
   void poll_clone_searches();

@@ -29,12 +29,21 @@ inline constexpr Duration kBackgroundRetryInterval = 2s;
 /// A datagram to a correspondent is repeated after this multiple of the round trip, up to the maximum.
 inline constexpr int kRetryRoundTripCount = 2;
 inline constexpr Duration kMaxRetryTimeout = 6s;
+/// A longer round trip may include a queue that is still growing, so a multiple of the excess is added.
+inline constexpr Duration kMaxUnqueuedRoundTrip = 150ms;
+inline constexpr int kQueueMarginFactor = 6;
+inline constexpr Duration kMaxQueueMargin = 1200ms;
+/// Attempts that arrive closer together were held up by a queue, and share one answer.
+inline constexpr Duration kMinAnswerInterval = 100ms;
 inline constexpr Duration kNegativeCacheLifetime = 250ms;
 /// Until this time after a first lookup, its repetitions keep its nonce, so an answer may arrive after the
 /// timeout.
 inline constexpr Duration kNonceLifetime = 30s;
 /// A record that is in use is confirmed with its owner at this interval.
 inline constexpr Duration kConfirmInterval = 30s;
+/// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
+inline constexpr int kConfirmTimeoutCount = 30;
+inline constexpr Duration kMaxConfirmInterval = 60s;
 inline constexpr Duration kCorrespondentLifetime = 120s;
 /// A kernel route is removed after this time. If it is still in use, the next packet restores it.
 inline constexpr Duration kTunnelRouteLifetime = 120s;
@@ -47,8 +56,8 @@ inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
 /// On a path of any round trip, one repetition leaves within kMaxDrainHold.
 inline constexpr Duration kMaxFirstUpdateTimeout = 1s;
-/// Spaces the later repetitions while the correspondent has answered no query.
-inline constexpr Duration kUnmeasuredUpdateTimeout = 1s;
+/// The same after a change of network, when the old locator drains for longer.
+inline constexpr Duration kMaxFirstMergeUpdateTimeout = 2s;
 /// Longest time for which unacknowledged updates postpone the drain of an old locator.
 inline constexpr Duration kMaxDrainHold = 1500ms;
 

@@ -37,6 +37,7 @@ struct Search {
   std::uint8_t level = 0;
 
   [[nodiscard]] bool is_valid() const { return query.is_valid(); }
+  [[nodiscard]] RequestAttempt get_attempt() const { return {query.nonce, query.attempt}; }
   VENTO_FIELDS(query, group, level)
 };
 

@@ -9,7 +9,8 @@ constexpr Duration kBatchInterval = 5ms;
 
 }  // namespace
 
-void MoveNotifier::start_updates() {
+void MoveNotifier::start_updates(bool has_changed_network) {
+  max_first_timeout_ = has_changed_network ? kMaxFirstMergeUpdateTimeout : kMaxFirstUpdateTimeout;
   pending_.clear();
   for (const StableId id : resolver_.list_correspondents()) pending_.try_emplace(id);
   next_id_ = 0;
@@ -28,10 +29,8 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
 
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
   endpoint_.send_datagram(locator, {.update = endpoint_.signer.get_record()});
-  const std::optional<Duration> timeout = resolver_.find_retry_timeout(id);
-  update.retry_time = context_.now + (std::exchange(update.was_sent, true)
-                                          ? timeout.value_or(kUnmeasuredUpdateTimeout)
-                                          : std::min(timeout.value_or(0s), kMaxFirstUpdateTimeout));
+  const Duration max_timeout = std::exchange(update.was_sent, true) ? kMaxRetryTimeout : max_first_timeout_;
+  update.retry_time = context_.now + std::min(resolver_.get_retry_timeout(id), max_timeout);
   // After a split, the correspondent may have lost its locator too.
   if (retry_interval_ > kMaxDrainHold) resolver_.confirm_locator(id);
 }

@@ -14,7 +14,7 @@ class MoveNotifier {
       : endpoint_(endpoint), context_(endpoint.context), resolver_(resolver) {}
 
   /// Call when the preferred locator has changed.
-  void start_updates();
+  void start_updates(bool has_changed_network = false);
   void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
   void poll();
 
@@ -37,6 +37,7 @@ class MoveNotifier {
   StableId next_id_ = 0;
   Instant next_batch_{};
   Duration retry_interval_{};
+  Duration max_first_timeout_{};
 };
 
 }  // namespace vento

@@ -3,6 +3,15 @@
 #include "directory/user_packet.hpp"
 
 namespace vento {
+namespace {
+
+Duration to_retry_timeout(Duration round_trip) {
+  const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
+                                     Duration::zero(), kMaxQueueMargin);
+  return std::min(kRetryRoundTripCount * round_trip + margin, kMaxRetryTimeout);
+}
+
+}  // namespace
 
 bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
   Entry* entry = find_or_add_entry(id);
@@ -37,23 +46,30 @@ void Resolver::handle_user_packet(ByteSpan packet) {
   }
 }
 
+bool Resolver::is_answered(const Entry& entry, const Query& query) const {
+  const bool is_later_attempt = static_cast<std::int8_t>(query.attempt - entry.answered_attempt) > 0;
+  // The attempt left before the previous answer could arrive.
+  const bool is_early = context_.now < entry.answer_time + std::max(entry.round_trip, kMinAnswerInterval);
+  return query.nonce == entry.answered_nonce && (!is_later_attempt || is_early);
+}
+
 void Resolver::handle_query(const Query& query) {
+  std::optional<Query> reverse_query;
   if (Entry* entry = find_or_add_entry(query.requester)) {
-    const std::uint64_t query_id = query.nonce + query.attempt;
-    if (std::exchange(entry->answered_query, query_id) == query_id) return;
-    // This attempt left before the previous answer could arrive.
-    if (std::exchange(entry->answered_nonce, query.nonce) == query.nonce &&
-        context_.now < entry->answer_time + entry->retry_timeout / kRetryRoundTripCount)
-      return;
+    if (is_answered(*entry, query)) return;
+    entry->answered_nonce = query.nonce;
+    entry->answered_attempt = query.attempt;
     entry->answer_time = context_.now;
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
       start_lookup(*entry, query.requester_locator, entry->locator ? Urgency::kUrgent : Urgency::kBackground);
+      if (context_.now >= entry->lookup->next_attempt) reverse_query = start_attempt(query.requester, *entry);
     }
   }
   endpoint_.send_datagram(query.requester_locator,
-                          {.answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
+                          {.query = reverse_query,
+                           .answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
                            .echoed_timestamp = query.timestamp});
 }
 
@@ -69,11 +85,15 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
-    entry.retry_timeout = std::clamp(kRetryRoundTripCount * round_trip, Duration::zero(), kMaxRetryTimeout);
+    const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
+                                       Duration::zero(), kMaxQueueMargin);
+    entry.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
   }
   entry.lookup.reset();
   entry.failure_delay = {};
-  entry.next_confirmation = context_.now + context_.random.add_jitter(kConfirmInterval);
+  entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
+                                               kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
+                                               kConfirmInterval, kMaxConfirmInterval));
   entry.expiry = context_.now + kCorrespondentLifetime;
   accept_record(id, entry, answer);
 }
@@ -157,10 +177,12 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
     entry.nonce_expiry = context_.now + kNonceLifetime;
     entry.query_count = 0;
   }
-  if (!entry.lookup) entry.lookup = Lookup{.next_attempt = context_.now};
+  if (!entry.lookup) entry.lookup = Lookup{.start_time = context_.now, .next_attempt = context_.now};
   Lookup& lookup = *entry.lookup;
-  const Duration retry_interval = std::max(
-      urgency == Urgency::kUrgent ? kLookupRetryInterval : kBackgroundRetryInterval, entry.retry_timeout);
+  lookup.urgency = std::max(lookup.urgency, urgency);
+  const Duration retry_interval =
+      std::max(urgency == Urgency::kUrgent ? kLookupRetryInterval : kBackgroundRetryInterval,
+               to_retry_timeout(entry.round_trip));
   if (retry_interval < lookup.retry_interval) {
     lookup.retry_interval = retry_interval;
     lookup.deadline = context_.now + retry_interval * (kLookupTimeout / kLookupRetryInterval);
@@ -170,17 +192,26 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
   next_deadline_ = std::min(next_deadline_, lookup.next_attempt);
 }
 
-void Resolver::send_query(StableId id, Entry& entry) {
+std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
   Lookup& lookup = *entry.lookup;
+  std::optional<Query> query;
   if (endpoint_.signer.has_locator()) {
-    const Query query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
+    query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
     ++lookup.attempt_count;
-    if (lookup.hint) endpoint_.send_datagram(*lookup.hint, {.query = query});
-    if ((!lookup.hint || query.attempt > 0) && search_limiter_.take_token(context_.now))
-      endpoint_.searches.push_back(query);
+    // A requester that has left its hint reports its new locator itself.
+    const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
+    if ((!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) &&
+        search_limiter_.take_token(context_.now))
+      endpoint_.searches.push_back(*query);
   }
   lookup.next_attempt = context_.now + lookup.retry_interval * std::max<int>(lookup.attempt_count, 1);
   has_reached(lookup.next_attempt);
+  return query;
+}
+
+void Resolver::send_query(StableId id, Entry& entry) {
+  const std::optional<Query> query = start_attempt(id, entry);
+  if (query && entry.lookup->hint) endpoint_.send_datagram(*entry.lookup->hint, {.query = query});
 }
 
 // A proven locator outlives a failed confirmation: the kernel of a stopped daemon still delivers packets.
@@ -248,10 +279,11 @@ std::vector<StableId> Resolver::list_correspondents() const {
   return ids;
 }
 
-std::optional<Duration> Resolver::find_retry_timeout(StableId id) const {
-  const auto found = entries_.find(id);
-  if (found == entries_.end() || !found->second.locator) return std::nullopt;
-  return found->second.retry_timeout;
+Duration Resolver::get_retry_timeout(StableId id) const {
+  const Entry& entry = entries_.at(id);
+  // The age of an unanswered lookup is the only evidence of the round trip.
+  return !entry.locator && entry.lookup ? to_retry_timeout(context_.now - entry.lookup->start_time)
+                                        : to_retry_timeout(entry.round_trip);
 }
 
 }  // namespace vento

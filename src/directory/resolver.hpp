@@ -39,8 +39,8 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
-  /// Returns the least time between two copies of a datagram to `id`, if its locator is proven.
-  [[nodiscard]] std::optional<Duration> find_retry_timeout(StableId id) const;
+  /// Returns the least time between two copies of a datagram to the correspondent `id`.
+  [[nodiscard]] Duration get_retry_timeout(StableId id) const;
 
  private:
   enum class Urgency : std::uint8_t { kBackground, kUrgent };
@@ -48,6 +48,8 @@ class Resolver {
   struct Lookup {
     /// Where to send the query directly. The first attempt goes nowhere else.
     std::optional<Ipv6Address> hint;
+    Urgency urgency = Urgency::kBackground;
+    Instant start_time;
     Instant deadline;
     Instant next_attempt;
     /// Attempt n + 1 follows attempt n after n times this interval.
@@ -67,11 +69,11 @@ class Resolver {
     Instant nonce_expiry{};
     /// The queries sent with `nonce`.
     std::uint8_t query_count = 0;
-    /// Identifies the latest query from this correspondent, which arrives once per replica.
-    std::uint64_t answered_query = 0;
+    /// Of the latest answered query from this correspondent, which arrives once per replica.
     std::uint64_t answered_nonce = 0;
+    std::uint8_t answered_attempt = 0;
     Instant answer_time{};
-    Duration retry_timeout{};
+    Duration round_trip{};
     std::vector<Bytes> packets;
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
@@ -85,7 +87,10 @@ class Resolver {
   Entry* find_or_add_entry(StableId id);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
   Entry* request_entry(StableId id);
+  [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
   void start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency = Urgency::kUrgent);
+  /// Starts the search of the next attempt, if it has one, and returns the query for the hint.
+  std::optional<Query> start_attempt(StableId id, Entry& entry);
   void send_query(StableId id, Entry& entry);
   void fail_lookup(Entry& entry);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);

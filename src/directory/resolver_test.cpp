@@ -209,6 +209,31 @@ TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
   EXPECT_EQ(server.poll(kLookupTimeout - 1s).packets.size(), 1U);
 }
 
+TEST_F(ResolverTest, ReverseLookupStartsNoSearch) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  EXPECT_EQ(server.count_datagrams(10s), 3U);
+  EXPECT_TRUE(server.endpoint.searches.empty());
+}
+
+TEST_F(ResolverTest, AttemptsThatArriveTogetherOrOutOfOrderShareOneAnswer) {
+  for (const std::uint8_t attempt : {1, 2, 1, 2})
+    server.resolver.handle_query(client.endpoint.make_query(server.id, 1, attempt));
+  EXPECT_EQ(server.count_datagrams(1s), 1U);
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  EXPECT_EQ(server.count_datagrams(0s), 0U);
+}
+
+TEST_F(ResolverTest, UpdateAfterAMergeWaitsForAQueueThatHasGrown) {
+  client.poll(1s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(400ms);
+  client.resolver.handle_answer(answer, 1s);
+  client.endpoint.signer.set_locator(make_locator(4));
+  client.notifier.start_updates(true);
+  EXPECT_EQ(client.count_datagrams(1900ms), 1U);
+  EXPECT_EQ(client.count_datagrams(300ms), 1U);
+}
+
 TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
   const LocatorRecord expired_answer = client.request_answer(server);
   client.poll(kNonceLifetime);

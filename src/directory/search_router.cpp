@@ -24,6 +24,8 @@ void SearchRouter::forward_search(const Search& search) {
   if (search.level == Search::kOwner) return;
   send_to_adjacent_owner(search.query);
   if (search.level == Search::kWholeNetwork) {
+    // A network whose root has level 1 has no home group.
+    if (const Membership* group = find_own_group(groups_, 1)) search_group(search.query, *group, true);
     search_network(search.query);
   } else if (const Membership* group = groups_.find_group(search.group);
              group != nullptr && group->level == search.level) {
