@@ -72,12 +72,14 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
     queued_sample_count_ = 0;
   }
   if (rate > kDefaultCapacity * 3 / 2) {
+    awaits_trial_result_ = false;
     if (rate > capacity_ * 5 / 4) {
       capacity_ = std::min(rate, kMaxCapacity);
     }
     schedule_ = {.next_trial_at =
                      std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate)};
   } else if (size >= kShaperBurstSize + kFullPacketSize) {
+    awaits_trial_result_ = false;
     schedule_.postpone_trials(now, kMinFullTrialBackoff);
   } else if (!was_last_train_fast_) {
     schedule_.postpone_trials(
@@ -90,9 +92,10 @@ int CapacityEstimator::start_trial(Instant now) {
     return 0;
   }
   if (std::exchange(was_last_train_fast_, false)) {
-    // Only a slow result increases the backoff. A train that loss or reordering broke has no result.
+    // Only a slow result increases the backoff. A train that loss or reordering broke has no result,
+    // so the next has a spare packet.
     schedule_.next_trial_at = now + std::max(schedule_.backoff, kMinFullTrialBackoff);
-    return kFullTrialPacketCount;
+    return kFullTrialPacketCount + (std::exchange(awaits_trial_result_, true) ? 1 : 0);
   }
   if (now < schedule_.next_short_trial_at) {
     return 0;

@@ -56,6 +56,7 @@ class CapacityEstimator {
   std::int64_t capacity_ = kDefaultCapacity;
   Instant queue_seen_at_;
   std::uint32_t queued_sample_count_ = 0;
+  bool awaits_trial_result_ = false;
   bool was_last_train_fast_ = false;
 };
 

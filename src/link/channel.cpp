@@ -67,7 +67,7 @@ void Channel::request_probe(Instant now) {
 
 void Channel::request_hello_report(Instant now) {
   is_hello_report_due_ = true;
-  flush_at_ = std::min(flush_at_, now + kAckDelay);
+  flush_at_ = std::min(flush_at_, now + quality_.get_ack_delay());
 }
 
 bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelFields& fields) {
@@ -201,10 +201,13 @@ void Channel::run_probe_timer(Instant now) {
   is_probe_due_ = true;
   // A full queue may admit only a bare probe.
   const bool is_congested = quality_.get_congestion_delay() > 0s;
-  if (liveness_.get_retry_count() <= (is_congested ? 1 : kMaxTailRepeatCount)) {
+  if (liveness_.get_retry_count() <= (is_congested ? 1 : kMaxTailRepeatCount) && !flight_.empty()) {
+    // On a slow link, the packets after the oldest are probably still in transit.
+    const PacketNumber last_number =
+        (quality_.get_queue_margin() > 0s ? flight_.front() : flight_.back()).number;
     for (const Priority priority : kPriorities) {
       if (!is_congested || priority != Priority::kDirectory)
-        get_sender(priority).retransmit_tail(kMaxRepeatedTailSize);
+        get_sender(priority).retransmit_tail(kMaxRepeatedTailSize, last_number);
     }
   }
 }
@@ -253,7 +256,7 @@ void Channel::select_segments(Instant now, bool is_trial, SegmentBatch& batch) {
       fill_batch(now, priority, batch);
       // A sender that is about to stop for an acknowledgment must not also wait for kAckDelay.
       is_probe_due_ |=
-          get_sender(priority).has_sendable_segment() &&
+          get_sender(priority).has_sendable_segment() && get_data_time(priority) <= now &&
           flight_size_ + kFullPacketSize >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip());
     }
   }
@@ -343,7 +346,9 @@ void Channel::repeat_segments() {
 Instant Channel::get_data_time(Priority priority) const {
   const StreamSender& sender = senders_[static_cast<std::size_t>(priority)];
   if (sender.has_sendable_segment()) {
-    return priority == Priority::kDirectory ? directory_throttle_.get_release_time() : Instant::min();
+    return priority == Priority::kDirectory
+               ? directory_throttle_.get_release_time(sender.has_urgent_segment())
+               : Instant::min();
   }
   return priority == Priority::kRouting && sender.is_drained() ? produce_at_ : kNever;
 }

@@ -57,6 +57,23 @@ TEST_P(CongestionTest, DirectoryBacklogYieldsToUserTrafficAndToUrgentMessages) {
   EXPECT_EQ(network.get_down_count(), 0);
 }
 
+TEST_P(CongestionTest, SteadyControlFitsBesideTrafficThatFillsTheLink) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  for (Host& host : network.hosts) {
+    host.send_messages(Priority::kRouting, 10, 400);
+  }
+  run_user_traffic(network, 49, 10);
+  network.left.send_messages(Priority::kDirectory, 1000, 150);
+  network.left.sent_packets.clear();
+  EXPECT_EQ(run_user_traffic(network, 49, 600), 0);
+  std::size_t byte_count = 0;
+  for (const auto& [time, packet] : network.left.sent_packets) {
+    byte_count += packet.payload.size() + kPacketOverhead;
+  }
+  EXPECT_LT(byte_count / 600, 75U);
+}
+
 TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   Network network(GetParam(), kSlowBridge);
   ASSERT_TRUE(network.wait_for_adjacency());

@@ -13,6 +13,9 @@ class DirectoryThrottle {
   /// The bytes per congestion delay. A packet that has this many takes no further segment.
   static constexpr std::size_t kBurstSize = 300;
 
+  /// Messages that are not urgent yield at this fraction of the queueing delay at which urgent ones do.
+  static constexpr int kBackgroundFactor = 24;
+
   /// The host may need this long to report the user traffic of a new link.
   static constexpr Duration kTrafficDetectionTime = 4s;
 
@@ -31,9 +34,11 @@ class DirectoryThrottle {
   }
 
   /// The result follows the current delay, so the limit ends as soon as the queue has drained.
-  [[nodiscard]] Instant get_release_time() const {
+  [[nodiscard]] Instant get_release_time(bool is_urgent) const {
     const Duration delay = quality_.get_congestion_delay();
-    const Duration burst_interval = delay * std::max<Duration>(delay, 1s).count() / Duration(1s).count();
+    const Duration weight =
+        std::max<Duration>({delay, 1s, is_urgent ? 0s : kBackgroundFactor * quality_.get_queueing_delay()});
+    const Duration burst_interval = delay * weight.count() / Duration(1s).count();
     return sent_at_ + burst_interval * sent_size_ / std::int64_t{kBurstSize};
   }
 

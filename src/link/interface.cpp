@@ -7,7 +7,7 @@ constexpr Duration kFirstHelloInterval = 20ms;
 /// The interval grows by the elapsed time over this divisor: 30 hellos in 1 s, 56 in 3 s.
 constexpr int kHelloGrowthDivisor = 32;
 /// Hellos 20 ms apart take 70% of 64 kbit/s, and would delay the report that ends them.
-constexpr int kRoundTripsPerHello = 8;
+constexpr int kRoundTripsPerHello = 40;
 constexpr Duration kMaxIsolatedHelloInterval = 2s;
 constexpr Duration kMaxUnverifiedHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
@@ -44,15 +44,16 @@ void Interface::set_config(const InterfaceConfig& config) {
 }
 
 void Interface::add_neighbor(Duration handshake_round_trip) {
-  min_round_trip_ =
-      neighbor_count_ == 0 ? handshake_round_trip : std::min(min_round_trip_, handshake_round_trip);
+  const Duration interval = std::min(kRoundTripsPerHello * handshake_round_trip, kMaxUnverifiedHelloInterval);
+  min_hello_interval_ = neighbor_count_ == 0 ? interval : std::min(min_hello_interval_, interval);
+  postpone_hello(min_hello_interval_);
   ++neighbor_count_;
   update_policy();
 }
 
 void Interface::remove_neighbor(Instant now) {
   if (--neighbor_count_ == 0) {
-    min_round_trip_ = {};
+    min_hello_interval_ = {};
     restart_discovery(now);
   }
   update_policy();
@@ -80,13 +81,22 @@ Duration Interface::get_interval_for_share(std::int64_t percent) const {
 void Interface::restart_discovery(Instant now) {
   discovery_start_ = now;
   is_multicast_verified_ = false;
-  hello_timer_.set_deadline(now);
+  schedule_hello(now);
+}
+
+void Interface::schedule_hello(Instant time) {
+  next_hello_at_ = time;
+  hello_timer_.set_deadline(time);
+}
+
+void Interface::postpone_hello(Duration min_interval) {
+  schedule_hello(std::max(next_hello_at_, previous_hello_at_ + min_interval));
 }
 
 void Interface::record_hello_report(Instant now, Random& random) {
   if (!is_multicast_verified_) {
     is_multicast_verified_ = true;
-    hello_timer_.set_deadline(now + random.add_jitter(get_hello_interval(now)));
+    schedule_hello(now + random.add_jitter(get_hello_interval(now)));
   }
 }
 
@@ -95,10 +105,11 @@ void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hell
     hello_token_ = random.draw_id();
     hello_token_drawn_at_ = now;
   }
+  previous_hello_at_ = now;
   hello.token = hello_token_;
   hello.hello_index = hello_index_++;
   hello.requests_hello_report = !is_multicast_verified_;
-  hello_timer_.set_deadline(now + random.add_jitter(get_hello_interval(now)));
+  schedule_hello(now + random.add_jitter(get_hello_interval(now)));
 }
 
 Duration Interface::get_hello_interval(Instant now) const {
@@ -107,9 +118,8 @@ Duration Interface::get_hello_interval(Instant now) const {
     return adjust_interval(std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
   }
   const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
-  const Duration min_interval = std::min(kRoundTripsPerHello * min_round_trip_, kMaxCrowdedInterval);
-  return adjust_interval(std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_interval, limit),
-                         elapsed);
+  return adjust_interval(
+      std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_hello_interval_, limit), elapsed);
 }
 
 Duration Interface::adjust_interval(Duration interval, Duration elapsed) const {

@@ -13,6 +13,8 @@ class Interface {
 
   /// `config` must have the same index and addresses as before.
   void set_config(const InterfaceConfig& config);
+  /// Leaves the link to the handshake with a peer that was just heard.
+  void record_new_peer() { postpone_hello(kHandshakeHelloInterval); }
   void add_neighbor(Duration handshake_round_trip);
   void remove_neighbor(Instant now);
 
@@ -38,7 +40,13 @@ class Interface {
   [[nodiscard]] std::uint32_t get_generation() const { return generation_; }
 
  private:
+  /// Longer than a handshake at 64 kbit/s.
+  static constexpr Duration kHandshakeHelloInterval = 200ms;
+
   void update_policy();
+  /// Sends the next hello no earlier than `min_interval` after the previous one.
+  void postpone_hello(Duration min_interval);
+  void schedule_hello(Instant time);
   [[nodiscard]] Duration get_hello_interval(Instant now) const;
   /// Returns the interval at which packets without messages use `percent` of the configured rate, or zero.
   [[nodiscard]] Duration get_interval_for_share(std::int64_t percent) const;
@@ -47,8 +55,10 @@ class Interface {
   ChannelPolicy policy_;
   DeadlineQueue<Interface>::Timer hello_timer_;
   Instant discovery_start_;
-  /// The shortest handshake since the interface last had no neighbor; 0 while it has none.
-  Duration min_round_trip_{};
+  Instant previous_hello_at_ = Instant::min();
+  Instant next_hello_at_;
+  /// Follows the shortest handshake since the interface last had no neighbor; 0 while it has none.
+  Duration min_hello_interval_{};
   Instant hello_token_drawn_at_ = Instant::min();
   std::uint64_t hello_token_ = 0;
   std::optional<std::uint64_t> transmit_counter_;

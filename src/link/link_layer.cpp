@@ -213,6 +213,11 @@ Duration LinkLayer::get_retransmission_timeout(NeighborId neighbor) const {
   return peer != nullptr ? peer->get_channel().get_quality().get_retransmission_timeout() : Duration{};
 }
 
+Duration LinkLayer::get_slow_round_trip(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr ? peer->get_channel().get_quality().get_slow_round_trip() : Duration{};
+}
+
 Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_queue_delay(priority) : Duration{};

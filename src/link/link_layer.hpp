@@ -71,6 +71,9 @@ class LinkLayer {
                     bool is_urgent = false);
   /// Returns the recent round-trip time with a margin. It includes queues and stalls.
   [[nodiscard]] Duration get_retransmission_timeout(NeighborId neighbor) const;
+  /// Returns the round trip that a message sent now can expect, with a margin for a growing queue. 0 on a
+  /// link whose round trip is short. Stalls of either process do not count.
+  [[nodiscard]] Duration get_slow_round_trip(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   void request_transmission(NeighborId neighbor);

@@ -15,8 +15,13 @@ constexpr Duration kMinDeviationMargin = 5ms;
 /// Limits how far one long stall of this process can raise the retransmission and failure timeouts.
 constexpr Duration kMaxResponseTimeStep = 1s;
 constexpr Duration kUncongestedRoundTrip = 100ms;
+/// A longer minimum may be serialization time, and the first messages on such a link then double the round
+/// trip.
+constexpr Duration kMaxFastRoundTrip = 60ms;
+constexpr int kQueueMarginFactor = 4;
 constexpr Duration kMaxCongestionMargin = 500ms;
 constexpr int kCoalescingDivisor = 8;
+constexpr Duration kMaxCongestedAckDelay = 500ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
@@ -25,6 +30,10 @@ constexpr Duration kFreeRoundTrip = 20ms;
 constexpr Duration kRoundTripPerCostUnit = 4ms;
 constexpr std::int64_t kMaxDelayCost = 96;
 constexpr float kMinDeliveryRatio = 1.0F / 64;
+
+Duration to_congestion_delay(Duration round_trip) {
+  return std::clamp(round_trip - kUncongestedRoundTrip, Duration::zero(), kMaxRetransmissionTimeout);
+}
 
 }  // namespace
 
@@ -55,6 +64,7 @@ LinkQuality::LinkQuality(Instant now, Duration handshake_round_trip_time)
       round_trip_deviation_(handshake_round_trip_time / 16),
       current_minimum_(handshake_round_trip_time),
       previous_minimum_(handshake_round_trip_time),
+      min_congestion_delay_(to_congestion_delay(handshake_round_trip_time)),
       minimum_period_start_(now),
       cost_updated_at_(now) {}
 
@@ -71,8 +81,8 @@ void LinkQuality::record_response_time(Duration sample) {
 }
 
 void LinkQuality::record_congestion_sample(Duration sample) {
-  congestion_delay_ = std::clamp(std::min(latest_round_trip_, sample) - kUncongestedRoundTrip,
-                                 Duration::zero(), kMaxRetransmissionTimeout);
+  congestion_delay_ = to_congestion_delay(std::min(latest_round_trip_, sample));
+  min_congestion_delay_ = std::min(min_congestion_delay_, to_congestion_delay(sample));
   latest_round_trip_ = sample;
 }
 
@@ -114,22 +124,35 @@ std::uint32_t LinkQuality::compute_target_cost() const {
          static_cast<std::uint32_t>(std::clamp<std::int64_t>(delay_cost, 0, kMaxDelayCost));
 }
 
+Duration LinkQuality::get_queue_margin() const {
+  const Duration excess =
+      std::max(latest_round_trip_ - kUncongestedRoundTrip, get_min_round_trip() - kMaxFastRoundTrip);
+  return std::clamp(kQueueMarginFactor * excess, Duration::zero(), kMaxCongestionMargin);
+}
+
+Duration LinkQuality::get_slow_round_trip() const {
+  const Duration margin = get_queue_margin();
+  return margin > 0s ? std::max(latest_round_trip_, get_min_round_trip()) + margin : 0s;
+}
+
 Duration LinkQuality::get_retransmission_timeout() const {
   // The margin can be small, because an early timeout costs only one short packet.
-  // A queue that has begun to grow is longer than the latest sample shows.
-  const Duration margin =
-      std::max({std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin,
-                std::min(2 * congestion_delay_, kMaxCongestionMargin)});
+  const Duration margin = std::max({std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
+                                    kMinDeviationMargin, get_queue_margin()});
   return std::clamp(
       (congestion_delay_ > 0s ? std::max(smoothed_round_trip_, latest_round_trip_) : smoothed_round_trip_) +
-          margin + kAckDelay + get_coalescing_delay(),
+          margin + get_congested_ack_delay(),
       kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
 }
 
 Duration LinkQuality::get_coalescing_delay() const { return congestion_delay_ / kCoalescingDivisor; }
 
+Duration LinkQuality::get_congested_ack_delay() const {
+  return kAckDelay + std::min(congestion_delay_ / 2, kMaxCongestedAckDelay);
+}
+
 Duration LinkQuality::get_ack_delay() const {
-  return std::max(kAckDelay + get_coalescing_delay(),
+  return std::max(get_congested_ack_delay(),
                   kMinRetransmissionTimeout - kMinDeviationMargin - smoothed_round_trip_ * 3 / 2);
 }
 

@@ -46,9 +46,16 @@ class LinkQuality {
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
+  /// Returns the part of the congestion delay that this adjacency has not always had.
+  [[nodiscard]] Duration get_queueing_delay() const {
+    return std::max(congestion_delay_ - min_congestion_delay_, Duration::zero());
+  }
+  /// Returns by how much a queue may have grown since the latest sample; 0 on a link with a short round trip.
+  [[nodiscard]] Duration get_queue_margin() const;
+  /// See LinkLayer::get_slow_round_trip.
+  [[nodiscard]] Duration get_slow_round_trip() const;
   [[nodiscard]] Duration get_retransmission_timeout() const;
-  /// Returns how long a message or an acknowledgment may wait on a congested link for others to share its
-  /// packet.
+  /// Returns how long a message may wait on a congested link for others to share its packet.
   [[nodiscard]] Duration get_coalescing_delay() const;
   /// Returns kAckDelay, or more if the neighbor's retransmission timeout allows it.
   [[nodiscard]] Duration get_ack_delay() const;
@@ -58,6 +65,7 @@ class LinkQuality {
   [[nodiscard]] bool has_loss_estimate() const;
 
  private:
+  [[nodiscard]] Duration get_congested_ack_delay() const;
   [[nodiscard]] std::uint32_t compute_target_cost() const;
 
   LossEstimator inbound_loss_;
@@ -68,6 +76,7 @@ class LinkQuality {
   Duration previous_minimum_;
   Duration latest_round_trip_{};
   Duration congestion_delay_{};
+  Duration min_congestion_delay_;
   Instant minimum_period_start_;
   Instant cost_updated_at_;
   std::uint32_t period_sample_count_ = 0;

@@ -24,6 +24,7 @@ constexpr std::uint32_t kSpacedRetryCount = 3;
 constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
 constexpr int kCongestedProbeFactor = 10;
+constexpr Duration kMaxCongestedProbeInterval = 5s;
 
 }  // namespace
 
@@ -78,7 +79,7 @@ Instant Liveness::get_deadline() const {
   }
   const bool is_busy = progress_at_ + policy_.busy_interval < policy_.busy_until;
   const Duration busy_interval = std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                                            policy_.busy_interval, kIdleProbeInterval);
+                                            policy_.busy_interval, kMaxCongestedProbeInterval);
   const Duration interval = is_busy ? busy_interval : policy_.idle_interval;
   const int advance_count = (starts_next_exchange_ ? 2 : 0) + (is_primary_ ? 1 : 0);
   return progress_at_ + interval - advance_count * interval / kAdvanceDivisor;

@@ -25,7 +25,8 @@ bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key,
       is_congested && replacement_key != 0 && is_unacknowledged(replacement_key) ? held_messages_ : queue_;
   const auto position =
       is_urgent && &list == &queue_ ? std::next(queue_.begin(), front_offset_ > 0 ? 1 : 0) : list.end();
-  Bytes& data = is_new ? list.insert(position, QueuedMessage{{}, replacement_key})->data : *replaced->second;
+  Bytes& data =
+      is_new ? list.insert(position, QueuedMessage{{}, replacement_key, is_urgent})->data : *replaced->second;
   data = std::move(message);
   if (replacement_key != 0) {
     replaceable_messages_[replacement_key] = &data;
@@ -34,6 +35,7 @@ bool StreamSender::enqueue_message(Bytes message, std::uint64_t replacement_key,
 }
 
 void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
+  const std::size_t initial_free_size = batch.free_size;
   const std::size_t final_free_size = batch.free_size - std::min(batch.free_size, target_size);
   for (std::size_t index = 0; lost_count_ > 0; ++index) {
     if (!unacknowledged_[index].is_lost) {
@@ -53,6 +55,7 @@ void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
   }
   const std::size_t max_size = batch.is_size_limited ? kFragmentSize : kMaxPacketSize;
   while (has_sendable_segment() && batch.free_size > final_free_size &&
+         (target_size == kMaxPacketSize || batch.free_size == initial_free_size || has_urgent_segment()) &&
          std::min({queue_.front().data.size() - front_offset_, kMinSplitSize, max_size}) +
                  kMaxSegmentOverhead <=
              batch.free_size) {
@@ -79,7 +82,7 @@ void StreamSender::mark_lost(SentSegment& segment) {
 }
 
 StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
-  auto& [message, replacement_key] = queue_.front();
+  auto& [message, replacement_key, is_urgent] = queue_.front();
   if (front_offset_ == 0) {
     replaceable_messages_.erase(replacement_key);
   }
@@ -141,14 +144,19 @@ void StreamSender::release_held_messages() {
   }
 }
 
-void StreamSender::retransmit_tail(std::size_t max_size) {
+void StreamSender::retransmit_tail(std::size_t max_size, PacketNumber last_number) {
+  const auto is_overdue = [last_number](const SentSegment& segment) {
+    return segment.packet_numbers.empty() || segment.packet_numbers.front() <= last_number;
+  };
   std::size_t size = 0;
   for (const SentSegment& segment : unacknowledged_) {
-    size += segment.data.size();
+    size += is_overdue(segment) ? segment.data.size() : 0;
   }
   if (size <= max_size) {
     for (SentSegment& segment : unacknowledged_) {
-      mark_lost(segment);
+      if (is_overdue(segment)) {
+        mark_lost(segment);
+      }
     }
   }
 }

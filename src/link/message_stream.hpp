@@ -35,18 +35,24 @@ class StreamSender {
   /// With `is_congested`, the message is held back while an earlier one with its key is unacknowledged.
   bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested, bool is_urgent);
   /// Adds lost segments, then new ones, while they fit. Their data stays valid until it is acknowledged.
-  /// Stops once it has added `target_size` bytes or more.
+  /// With a `target_size`, it stops once it has added that many bytes, and only the first segment may be
+  /// non-urgent.
   void fill_batch(SegmentBatch& batch, std::size_t target_size = kMaxPacketSize);
   /// Releases the segments that arrived, and marks those in other packets up to `window.largest` as lost.
   void apply_acknowledgment(const PacketWindow& window);
-  /// Marks every unacknowledged segment as lost if together they have at most `max_size` bytes.
-  void retransmit_tail(std::size_t max_size);
+  /// Marks the unacknowledged segments of the packets up to `last_number` as lost if together they have at
+  /// most `max_size` bytes.
+  void retransmit_tail(std::size_t max_size, PacketNumber last_number);
   /// Marks the oldest segment with the fewest copies in flight as lost, if it has fewer than
   /// `max_copy_count`.
   void repeat_segment(std::size_t max_copy_count);
 
   [[nodiscard]] bool has_sendable_segment() const {
     return lost_count_ > 0 || (!queue_.empty() && is_window_open());
+  }
+  /// Whether the next segment is a retransmission, or is urgent or blocks an urgent one.
+  [[nodiscard]] bool has_urgent_segment() const {
+    return lost_count_ > 0 || front_offset_ > 0 || (!queue_.empty() && queue_.front().is_urgent);
   }
   /// Whether a message enqueued now would be the next to be sent.
   [[nodiscard]] bool is_drained() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
@@ -56,6 +62,7 @@ class StreamSender {
   struct QueuedMessage {
     Bytes data;
     std::uint64_t replacement_key = 0;
+    bool is_urgent = false;
   };
 
   struct SentSegment {

@@ -131,6 +131,7 @@ void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
   if (attempt_->tokens.remote == 0) {
     // Earlier challenges had nothing to echo, so they do not delay this one.
     attempt_->challenge_at = now;
+    interface_->record_new_peer();
   }
   attempt_->tokens.record_remote(now, handshake);
   attempt_->uses_multicast = session_ && handshake.mac_address != proven_mac_address_;

@@ -3,8 +3,9 @@
 namespace vento::link_detail {
 namespace {
 
-/// Consecutive losses of large packets on a congested link that start the limit.
-constexpr std::uint32_t kMinLargeLossCount = 3;
+/// Consecutive losses of large packets on a congested link that start the limit. Random loss must not
+/// start it, because the headers of small packets can themselves overload the link.
+constexpr std::uint32_t kMinLargeLossCount = 5;
 /// Above both values one loss suffices, since each further one takes a round trip to show.
 constexpr Duration kSevereCongestionDelay = 1s;
 constexpr float kSevereRoundTripLoss = 0.5F;
