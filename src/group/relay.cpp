@@ -41,6 +41,14 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   return true;
 }
 
+bool Relay::admit_envelope(const Envelope& envelope, NeighborId neighbor) {
+  const auto decoder = attempt_decoders_.find(envelope.type);
+  if (decoder == attempt_decoders_.end()) return true;
+  const Duration timeout = std::min(links_.get_slow_round_trip(neighbor), kMaxRetryInterval);
+  return timeout == 0s ||
+         retry_filter_.admit_attempt(context_.now, neighbor, decoder->second(envelope.payload), timeout);
+}
+
 void Relay::forward_envelope(Envelope envelope) {
   if (envelope.forward_path.empty()) {
     if (inbox_.size() < kMaxQueueLength)
@@ -60,6 +68,7 @@ void Relay::forward_envelope(Envelope envelope) {
   if (envelope.options.is_deferrable &&
       links_.get_queue_delay(cheapest->second, Priority::kControl) > kMaxDeferrableDelay)
     return;
+  if (!admit_envelope(envelope, cheapest->second)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
   }

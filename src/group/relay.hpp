@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "group/group_set.hpp"
+#include "group/retry_filter.hpp"
 
 namespace vento {
 
@@ -82,12 +83,19 @@ class Relay {
     forward_envelope(std::move(envelope));
   }
 
-  /// Registers `handler(message, return_path)`, which is called from poll.
+  /// Registers `handler(message, return_path)`, which is called from poll. A message with get_attempt() then
+  /// also has to pass a RetryFilter at each slow link.
   template <typename Message, typename Handler>
   void set_handler(Handler handler) {
     handlers_[Message::kType] = [handler](const Envelope& envelope) {
       if (auto message = decode_message<Message>(envelope.payload)) handler(*message, envelope.return_path);
     };
+    if constexpr (requires { &Message::get_attempt; }) {
+      attempt_decoders_[Message::kType] = [](ByteSpan payload) {
+        const auto message = decode_message<Message>(payload);
+        return message ? message->get_attempt() : RequestAttempt{};
+      };
+    }
   }
 
   /// Estimates the round-trip time along `path` and on to the coordinator of `group`. Only the first link is
@@ -102,6 +110,8 @@ class Relay {
 
  private:
   void forward_envelope(Envelope envelope);
+  /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
+  bool admit_envelope(const Envelope& envelope, NeighborId neighbor);
   /// Returns false if the envelope has to wait for a coordinator.
   bool deliver_envelope(Envelope& envelope);
 
@@ -111,6 +121,8 @@ class Relay {
   std::multimap<Incarnation, NeighborId> neighbors_;
   std::map<NeighborId, std::uint32_t> search_counts_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
+  std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
+  RetryFilter retry_filter_;
   /// The node stays in a group until the neighbor that it told to attach has done so, or the time given.
   std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;
   /// Envelopes at the end of their path, each with its expiry.

@@ -65,6 +65,12 @@ struct SlotRequest {
            confirmed_revocations.size() <= kMaxBindings * kMaxAddressesPerGroup;
   }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
+  /// Renewals are exempt, because a second one may have new content.
+  [[nodiscard]] RequestAttempt get_attempt() const {
+    if (operation == Operation::kRenew || operation == Operation::kRenewNow) return {};
+    return {grant + group + replaced_grant + static_cast<std::uint64_t>(operation),
+            static_cast<std::uint64_t>(send_time.time_since_epoch().count())};
+  }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
                confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay)
 };
