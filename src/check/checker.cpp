@@ -216,6 +216,7 @@ class Checker::Components {
     if (!entry.present) {
       interruptions_.prepare_locator_removal(entry.node, *address);
       kernel.remove_locator(*address);
+      detours_.record_locator_removal(entry.node);
     }
     reachability_.invalidate_prefix(entry.node, *address);
     if (entry.present) kernel.set_locator(*address, entry.preferred);

@@ -100,6 +100,14 @@ TEST_F(ConvergenceTest, DaemonWithoutRoutesIsJudgedByProbes) {
   EXPECT_EQ(report["reachable_s"], 6);
 }
 
+TEST_F(ConvergenceTest, AProbedDaemonIsNotReachableBeforeItsFirstAnswer) {
+  add_entry(3s, RunEntry{.daemon = "yggdrasil"});
+  apply_to_link(10s, OperationKind::kLinkUp, 5);
+  for (Duration time = 14s; time < 20s; time += 1s) add_entry(time, ProbeEntry{0, 5, true});
+  finish_run(50s);
+  EXPECT_EQ(report["reachable_s"], 4);
+}
+
 TEST_F(ConvergenceTest, FirstReachableTimeIgnoresALaterInterruption) {
   apply_to_link(10s, OperationKind::kLinkUp, 5);
   for (const Duration time : {10s, 20s}) {

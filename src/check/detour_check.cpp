@@ -55,6 +55,17 @@ void DetourCheck::record_node_operation(NodeIndex node) {
   for (const GroupId group_id : membership_.list_groups(node)) failed_members_[group_id].insert(node);
 }
 
+void DetourCheck::record_locator_removal(NodeIndex node) {
+  const auto& locators = context_.mesh.get_kernel(node).get_locators();
+  if (locators.empty() || !context_.mesh.is_running(node)) return;
+  for (auto& [key, detours] : detours_) {
+    const auto is_in_group = [group_id = key.second](const auto& locator) {
+      return std::ranges::count(locator.group_ids, group_id) > 0;
+    };
+    if (std::ranges::none_of(locators, is_in_group)) detours.holders.erase(node);
+  }
+}
+
 void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node) {
   if (former_members_[group_id].contains(node)) return;
   const Duration now = context_.clock.now;

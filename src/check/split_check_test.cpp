@@ -106,6 +106,15 @@ TEST_F(GroupTest, SecondSplitHasItsOwnDeadline) {
   expect_pass();
 }
 
+TEST_F(GroupTest, ThePartsOfASecondSplitAreComparedWithoutTheSmallerPartOfTheFirst) {
+  apply_to_link(5s, OperationKind::kLinkCut, 1);
+  apply_to_link(6s, OperationKind::kLinkCut, 4);
+  for (const Position node : {0, 1}) move_node(25s, node, make_locator(0, node, 2), 0xc);
+  for (const Position node : {2, 3, 4}) move_node(25s, node, make_locator(0, node, 3), 0xd);
+  finish_run(67s);
+  expect_violation(get_promise("group_connectivity"), "split at 6 s, and the part of size 3 left");
+}
+
 class RenumberedLargerPartTest : public RingFixture {
  protected:
   RenumberedLargerPartTest() {
@@ -180,6 +189,18 @@ TEST_F(DetourTest, FailsIfNoPartIsRenumbered) { EXPECT_TRUE(has_detour_violation
 TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumbered) {
   move_node(60s, 0, make_locator(1, 3), kGroupB);
   EXPECT_FALSE(has_detour_violation());
+}
+
+TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumberedAndReturnsAtOnce) {
+  move_node(20s, 0, make_locator(1, 3), kGroupB);
+  add_locator(20020ms, 0, make_locator(0, 7), kGroupA);
+  EXPECT_FALSE(has_detour_violation());
+}
+
+TEST_F(DetourTest, FailsIfTheSmallerPartAbandonsItsMove) {
+  add_locator(20s, 0, make_locator(1, 3), kGroupB, false);
+  remove_locator(21s, 0, make_locator(1, 3));
+  EXPECT_TRUE(has_detour_violation());
 }
 
 TEST_F(DetourTest, FailsAlthoughTheSmallerPartWasPaused) {
