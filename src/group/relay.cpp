@@ -5,6 +5,8 @@ namespace {
 
 /// A deferrable message is dropped if it would wait longer for a link.
 constexpr Duration kMaxDeferrableDelay = 250ms;
+/// A link that user traffic fills admits one deferrable message after dropping them for this long.
+constexpr Duration kMaxDeferralTime = 60s;
 /// Two nodes may briefly each take the other for the coordinator.
 constexpr int kMaxRedirects = 6;
 /// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
@@ -28,6 +30,7 @@ void Relay::add_neighbor(NeighborId neighbor) {
 
 void Relay::remove_neighbor(NeighborId neighbor) {
   search_counts_.erase(neighbor);
+  deferral_ends_.erase(neighbor);
   std::erase_if(neighbors_, [&](const auto& entry) { return entry.second == neighbor; });
 }
 
@@ -41,7 +44,16 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   return true;
 }
 
-bool Relay::admit_envelope(const Envelope& envelope, NeighborId neighbor) {
+bool Relay::admit_deferrable_message(NeighborId neighbor) {
+  if (links_.get_queue_delay(neighbor, Priority::kControl) > kMaxDeferrableDelay) return false;
+  if (links_.is_filled(neighbor) &&
+      context_.now < deferral_ends_.try_emplace(neighbor, context_.now + kMaxDeferralTime).first->second)
+    return false;
+  deferral_ends_.erase(neighbor);
+  return true;
+}
+
+bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   const auto decoder = attempt_decoders_.find(envelope.type);
   if (decoder == attempt_decoders_.end()) return true;
   const Duration timeout = std::min(links_.get_slow_round_trip(neighbor), kMaxRetryInterval);
@@ -65,10 +77,8 @@ void Relay::forward_envelope(Envelope envelope) {
       links_.get_queue_delay(cheapest->second, Priority::kControl) >
           (envelope.type == MessageType::kProbe ? kProbeTimeout / 2 : kMaxQueueDelay))
     return;
-  if (envelope.options.is_deferrable &&
-      links_.get_queue_delay(cheapest->second, Priority::kControl) > kMaxDeferrableDelay)
-    return;
-  if (!admit_envelope(envelope, cheapest->second)) return;
+  if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
+  if (!admit_attempt(envelope, cheapest->second)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
   }

@@ -110,8 +110,9 @@ class Relay {
 
  private:
   void forward_envelope(Envelope envelope);
+  bool admit_deferrable_message(NeighborId neighbor);
   /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
-  bool admit_envelope(const Envelope& envelope, NeighborId neighbor);
+  bool admit_attempt(const Envelope& envelope, NeighborId neighbor);
   /// Returns false if the envelope has to wait for a coordinator.
   bool deliver_envelope(Envelope& envelope);
 
@@ -120,6 +121,7 @@ class Relay {
   GroupSet& groups_;
   std::multimap<Incarnation, NeighborId> neighbors_;
   std::map<NeighborId, std::uint32_t> search_counts_;
+  std::map<NeighborId, Instant> deferral_ends_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
   RetryFilter retry_filter_;

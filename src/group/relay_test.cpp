@@ -18,6 +18,14 @@ struct TestMessage {
   VENTO_FIELDS(subject, content)
 };
 
+struct RetriedMessage {
+  static constexpr MessageType kType = MessageType::kMoveOrder;
+  std::uint64_t attempt_id = 0;
+
+  [[nodiscard]] RequestAttempt get_attempt() const { return {1, attempt_id}; }
+  VENTO_FIELDS(attempt_id)
+};
+
 class RelayTest : public testing::Test, public TestLayers {
  public:
   RelayTest() {
@@ -30,6 +38,11 @@ class RelayTest : public testing::Test, public TestLayers {
     const Envelope envelope{TestMessage::kType, encode_message(TestMessage{1}), {}, return_path, options};
     ASSERT_TRUE(relay.handle_message(neighbor, encode_message(envelope)));
     relay.poll();
+  }
+
+  void fill_link() {
+    network.left.conditions.delay = 500ms;
+    network.run_busy_for(20s);
   }
 
   /// Runs the link until its queue is empty, and returns what the neighbor received.
@@ -104,6 +117,30 @@ TEST_F(RelayTest, RedirectsToARemoteCoordinator) {
   relay.send_message({}, TestMessage{1}, {.coordinator_of = kGroup});
   EXPECT_EQ(transmit_envelopes().at(0).forward_path, Path{42});
   EXPECT_TRUE(return_paths.empty());
+}
+
+TEST_F(RelayTest, FilledLinkAdmitsOneDeferrableMessagePerMinute) {
+  fill_link();
+  std::uint64_t subject = 0;
+  for (const Duration elapsed : {0s, 59s, 1s, 1s}) {
+    context.now += elapsed;
+    relay.send_message({peer}, TestMessage{++subject}, {.is_deferrable = true});
+  }
+  const auto envelopes = transmit_envelopes();
+  ASSERT_EQ(envelopes.size(), 1U);
+  EXPECT_EQ(envelopes[0].payload, encode_message(TestMessage{3}));
+  relay.send_message({peer}, TestMessage{5}, {.is_deferrable = true});
+  EXPECT_EQ(transmit_envelopes().size(), 2U);
+}
+
+TEST_F(RelayTest, DropsAnEarlyRetryOnlyAtASlowLink) {
+  relay.set_handler<RetriedMessage>([](const RetriedMessage&, const Path&) {});
+  relay.send_message({peer}, RetriedMessage{1});
+  relay.send_message({peer}, RetriedMessage{2});
+  fill_link();
+  relay.send_message({peer}, RetriedMessage{3});
+  relay.send_message({peer}, RetriedMessage{4});
+  EXPECT_EQ(transmit_envelopes().size(), 3U);
 }
 
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }

@@ -13,6 +13,7 @@ constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
+constexpr Duration kMinFilledQueueingDelay = 200ms;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -372,6 +373,11 @@ Instant Channel::get_deadline() const {
     deadline = std::min(deadline, get_send_time(priority));
   }
   return deadline;
+}
+
+bool Channel::is_filled(Instant now) const {
+  return quality_.get_queueing_delay() > kMinFilledQueueingDelay &&
+         directory_throttle_.is_active(now, policy_.probing.busy_until);
 }
 
 void Channel::fill_status(Instant now, NeighborStatus& status) const {

@@ -56,6 +56,7 @@ class Channel {
   [[nodiscard]] Instant get_deadline() const;
   /// Whether the neighbor stopped answering or violated the protocol.
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
+  [[nodiscard]] bool is_filled(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
   Liveness& get_liveness() { return liveness_; }
   [[nodiscard]] const LinkQuality& get_quality() const { return quality_; }

@@ -218,6 +218,11 @@ Duration LinkLayer::get_slow_round_trip(NeighborId neighbor) const {
   return peer != nullptr ? peer->get_channel().get_quality().get_slow_round_trip() : Duration{};
 }
 
+bool LinkLayer::is_filled(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().is_filled(state_->now);
+}
+
 Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_queue_delay(priority) : Duration{};
