@@ -24,11 +24,14 @@ inline constexpr std::size_t kMaxRecordsPerOwner = 6;
 // Lookups.
 inline constexpr Duration kLookupTimeout = 3s;
 inline constexpr Duration kLookupRetryInterval = 250ms;
-/// Replaces kLookupRetryInterval if nothing waits for the lookup, whose timeout grows in proportion.
-inline constexpr Duration kBackgroundRetryInterval = 2s;
+/// These replace kLookupRetryInterval if nothing waits for the lookup, whose timeout grows in proportion.
+inline constexpr Duration kConfirmRetryInterval = 2s;
+inline constexpr Duration kReverseRetryInterval = 5s;
 /// A datagram to a correspondent is repeated after this multiple of the round trip, up to the maximum.
 inline constexpr int kRetryRoundTripCount = 2;
 inline constexpr Duration kMaxRetryTimeout = 6s;
+/// Until the first answer, the round trip counts as this multiple of the age of the lookup.
+inline constexpr int kLookupAgeFactor = 2;
 /// A longer round trip may include a queue that is still growing, so a multiple of the excess is added.
 inline constexpr Duration kMaxUnqueuedRoundTrip = 150ms;
 inline constexpr int kQueueMarginFactor = 6;

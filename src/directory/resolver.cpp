@@ -180,8 +180,9 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
   if (!entry.lookup) entry.lookup = Lookup{.start_time = context_.now, .next_attempt = context_.now};
   Lookup& lookup = *entry.lookup;
   lookup.urgency = std::max(lookup.urgency, urgency);
+  const Duration background_interval = entry.locator ? kConfirmRetryInterval : kReverseRetryInterval;
   const Duration retry_interval =
-      std::max(urgency == Urgency::kUrgent ? kLookupRetryInterval : kBackgroundRetryInterval,
+      std::max(urgency == Urgency::kUrgent ? kLookupRetryInterval : background_interval,
                to_retry_timeout(entry.round_trip));
   if (retry_interval < lookup.retry_interval) {
     lookup.retry_interval = retry_interval;
@@ -281,9 +282,9 @@ std::vector<StableId> Resolver::list_correspondents() const {
 
 Duration Resolver::get_retry_timeout(StableId id) const {
   const Entry& entry = entries_.at(id);
-  // The age of an unanswered lookup is the only evidence of the round trip.
-  return !entry.locator && entry.lookup ? to_retry_timeout(context_.now - entry.lookup->start_time)
-                                        : to_retry_timeout(entry.round_trip);
+  return !entry.locator && entry.lookup
+             ? to_retry_timeout(kLookupAgeFactor * (context_.now - entry.lookup->start_time))
+             : to_retry_timeout(entry.round_trip);
 }
 
 }  // namespace vento

@@ -211,7 +211,7 @@ TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
 
 TEST_F(ResolverTest, ReverseLookupStartsNoSearch) {
   server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
-  EXPECT_EQ(server.count_datagrams(10s), 3U);
+  EXPECT_EQ(server.count_datagrams(5 * kReverseRetryInterval), 3U);
   EXPECT_TRUE(server.endpoint.searches.empty());
 }
 
