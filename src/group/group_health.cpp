@@ -3,14 +3,30 @@
 namespace vento {
 namespace {
 
-/// Returns whether the parent works and has no route to a working part of `group`.
-bool has_only_failed_parts(const GroupSet& groups, const Membership& group) {
+/// Returns the parent's route to the best part of `group`, or null unless the parent works.
+const Route* find_parent_route(const GroupSet& groups, const Membership& group) {
   const Binding* active = group.view.holder.find_binding(BindingState::kActive);
   const Membership* parent = active != nullptr ? groups.find_parent(*active, group.level) : nullptr;
-  const Route* route = parent != nullptr && parent->routes.has_quorum()
-                           ? parent->routes.find_route({DestinationKind::kChild, active->position})
-                           : nullptr;
+  return parent != nullptr && parent->routes.has_quorum()
+             ? parent->routes.find_route({DestinationKind::kChild, active->position})
+             : nullptr;
+}
+
+bool has_only_failed_parts(const GroupSet& groups, const Membership& group) {
+  const Route* route = find_parent_route(groups, group);
   return route != nullptr && route->cost >= kFailedGroupCost;
+}
+
+bool has_outside_route(const GroupSet& groups, const Membership& group) {
+  const Route* route = find_parent_route(groups, group);
+  return route != nullptr && route->next_hop != 0;
+}
+
+/// The routes to the voters may cross a link that has returned before those to the children.
+bool has_usable_quorum(const Membership& group) {
+  if (!group.routes.has_quorum()) return false;
+  const NeighborId next_hop = group.routes.find_highest_voter()->next_hop;
+  return !group.is_failed || next_hop == 0 || group.routes.get_peers().at(next_hop).is_synchronized;
 }
 
 }  // namespace
@@ -43,11 +59,12 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
         const MembershipSummary* other = groups.get_summaries().at(peer.first).find_membership(group.id);
         return other->is_ready && !other->is_failed;
       });
-  group.failure_timer.update(context, !is_synchronizing && !group.routes.has_quorum());
+  const bool has_quorum = has_usable_quorum(group);
+  group.failure_timer.update(context, !is_synchronizing && !has_quorum);
   group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
   // Without peers there is no route or election to wait for.
-  const bool is_isolated = group.is_ready && !group.routes.has_quorum() && group.routes.get_peers().empty();
-  group.was_isolated = is_isolated || (group.was_isolated && !group.routes.has_quorum());
+  const bool is_isolated = group.is_ready && !has_quorum && group.routes.get_peers().empty();
+  group.was_isolated = is_isolated || (group.was_isolated && !has_quorum);
   group.is_failed =
       group.was_isolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context, kFailureDelay) ||
@@ -57,7 +74,8 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
       group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
   const bool is_old_failure =
       group.view.is_minority || group.failure_timer.get_duration(context) >= kRejoinDelay;
-  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure));
+  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure) ||
+                                          has_outside_route(groups, group));
 }
 
 }  // namespace vento

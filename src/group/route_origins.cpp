@@ -12,8 +12,14 @@ std::uint32_t get_failed_part_cost(const RouteScope& routes) {
   return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
 }
 
+bool is_cut_off_from_holders(const RouteScope& routes) {
+  return !routes.has_quorum() &&
+         std::ranges::all_of(routes.list_routes(DestinationKind::kChild),
+                             [](const Route* route) { return route->cost >= kFailedGroupCost; });
+}
+
 std::uint32_t get_origin_cost(const Membership& group) {
-  if (group.is_failed) return get_failed_part_cost(group.routes);
+  if (group.is_failed || is_cut_off_from_holders(group.routes)) return get_failed_part_cost(group.routes);
   return group.is_draining ? kDrainPenalty : 0;
 }
 
