@@ -239,7 +239,10 @@ class Checker::Components {
 
   void apply_entry(const IdentitiesEntry& entry) {
     // A daemon may still log while it shuts down.
-    if (mesh_.get_daemon_state(entry.node) < DaemonState::kPaused) return;
+    if (mesh_.get_daemon_state(entry.node) < DaemonState::kPaused) {
+      detours_.add_final_identities(entry);
+      return;
+    }
     if (!membership_.set_identities(entry.node, entry.identities)) return;
     detours_.add_identities(entry);
     traffic_.record_migration_activity();

@@ -55,6 +55,11 @@ void DetourCheck::record_node_operation(NodeIndex node) {
   for (const GroupId group_id : membership_.list_groups(node)) failed_members_[group_id].insert(node);
 }
 
+void DetourCheck::add_final_identities(const IdentitiesEntry& entry) {
+  for (const GroupId group_id : std::views::join(entry.identities))
+    failed_members_[group_id].insert(entry.node);
+}
+
 void DetourCheck::record_locator_removal(NodeIndex node) {
   const auto& locators = context_.mesh.get_kernel(node).get_locators();
   if (locators.empty() || !context_.mesh.is_running(node)) return;

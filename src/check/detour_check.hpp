@@ -21,6 +21,8 @@ class DetourCheck {
   /// These two must precede GroupMembership::apply_changes.
   void add_identities(const IdentitiesEntry& entry);
   void record_node_operation(NodeIndex node);
+  /// Records the identities of a daemon that is shutting down.
+  void add_final_identities(const IdentitiesEntry& entry);
   /// A holder that has moved out is renumbered, even if it joins the group again before the next check.
   void record_locator_removal(NodeIndex node);
   void check_deadlines();

@@ -11,6 +11,8 @@ namespace {
 /// A node may leave a group on evidence that a fault has invalidated since. The record cannot tell this from
 /// a wrong decision, so a disconnection this soon after a fault in the group is inconclusive.
 constexpr Duration kFaultRaceInterval = 10s;
+/// No daemon knows that a link has returned before its handshake.
+constexpr Duration kHealRaceInterval = 200ms;
 constexpr std::size_t kMaxRepairSampleCount = 100'000;
 constexpr std::size_t kMaxDescribedPartCount = 4;
 constexpr std::size_t kMaxDescribedHolderCount = 8;
@@ -100,7 +102,10 @@ SplitCheck::Disconnection SplitCheck::classify_disconnection(GroupId group_id, c
   const bool may_race_with_fault =
       has_joined ? fault_age <= kConvergenceLimit
                  : fault_age <= kFaultRaceInterval && clock.now - group.last_operation <= kFaultRaceInterval;
-  if (!may_race_with_fault) {
+  const auto healed = healed_splits_.find(group_id);
+  const bool may_race_with_heal =
+      healed != healed_splits_.end() && clock.now - healed->second.heal_time <= kHealRaceInterval;
+  if (!may_race_with_fault && !may_race_with_heal) {
     return {.start = clock.now,
             .deadline = clock.now + clock.tolerance + clock.identity_uncertainty,
             .voluntary_cause = std::move(cause),

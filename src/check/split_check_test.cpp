@@ -28,6 +28,27 @@ TEST_F(GroupTest, IdentityMayBeReportedLateWithinItsUncertainty) {
   expect_pass();
 }
 
+class HealedSplitTest : public RingFixture {
+ protected:
+  const Report& retire_identity(Duration delay) {
+    move_node(5s, 1, make_locator(2, 0), 0xc);
+    add_entry(5s, IdentitiesEntry{1, {{kGroupA}}});
+    apply_to_link(6s, OperationKind::kLinkCut, 0);
+    apply_to_link(20s, OperationKind::kLinkUp, 0);
+    add_entry(20s + delay, IdentitiesEntry{1, {}});
+    finish_run(25s);
+    return get_promise("group_connectivity");
+  }
+};
+
+TEST_F(HealedSplitTest, ADepartureBeforeTheHandshakeIsInconclusive) {
+  EXPECT_EQ(retire_identity(1ms)["violation_count"], 0);
+}
+
+TEST_F(HealedSplitTest, ALaterDepartureFails) {
+  expect_violation(retire_identity(1s), "when node 1 left it");
+}
+
 TEST_F(GroupTest, RedundantIdentityFails) {
   add_entry(5s, IdentitiesEntry{3, {{kGroupA}}});
   finish_run(121s);
@@ -256,6 +277,16 @@ TEST_F(UnannouncedDetourTest, FailsIfAFormerMemberReturnedFromAFailureLongBefore
 TEST_F(UnannouncedDetourTest, PassesIfAFormerMemberReturnsFromAFailure) {
   add_identities(4s);
   apply_to_node(5s, OperationKind::kKill, 5);
+  apply_to_link(6s, OperationKind::kLinkCut, 0);
+  apply_to_node(7s, OperationKind::kStart, 5);
+  add_identities(8s);
+  EXPECT_FALSE(has_detour_violation());
+}
+
+TEST_F(UnannouncedDetourTest, PassesIfANodeReturnsThatEnteredTheGroupWhileItShutDown) {
+  for (const NodeIndex node : {3, 4}) add_entry(4s, IdentitiesEntry{node, {{kGroupA}}});
+  apply_to_node(5s, OperationKind::kStop, 5);
+  add_entry(5100ms, IdentitiesEntry{5, {{kGroupA}}});
   apply_to_link(6s, OperationKind::kLinkCut, 0);
   apply_to_node(7s, OperationKind::kStart, 5);
   add_identities(8s);

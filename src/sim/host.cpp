@@ -241,9 +241,7 @@ void Host::apply_output(Output output) {
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
   if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
-  // The `stop` entry has already cleared the identities of a stopping daemon.
-  if ((output.identities_changed || (output.locators && !recorded_identities_.empty())) && is_running())
-    record_identities();
+  if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
 }
 
 void Host::validate_route(const KernelRoute& route) {
