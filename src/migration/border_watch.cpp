@@ -42,6 +42,9 @@ void BorderWatch::poll() {
   const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
   if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, rejoin_delay))) return;
 
+  // A group that moved through this node would be split by its exit.
+  if (context_.is_shutting_down) return;
+
   // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
   auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
   bool is_slow = target && is_bottleneck(groups_, links_, *target);

@@ -60,6 +60,12 @@ TEST_F(BorderWatchTest, RepeatsAnOrderAfterTheRetryInterval) {
   EXPECT_EQ(orders.size(), 2U);
 }
 
+TEST_F(BorderWatchTest, GivesNoOrderDuringAShutdown) {
+  context.is_shutting_down = true;
+  set_adjacent_network(kGreaterNetwork);
+  EXPECT_TRUE(orders.empty());
+}
+
 TEST_F(BorderWatchTest, NodeOfASparseGroupMovesAlone) {
   group.view.is_sparse = true;
   set_adjacent_network(kGreaterNetwork);
