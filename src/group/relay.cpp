@@ -11,6 +11,26 @@ constexpr Duration kMaxDeferralTime = 60s;
 constexpr int kMaxRedirects = 6;
 /// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
 constexpr std::uint32_t kMaxQueuedSearches = 64;
+/// The estimate of a queue delay ignores the other priorities and retransmissions.
+constexpr int kQueueDelayMargin = 4;
+
+/// Returns the queue delay above which a relay drops `envelope`.
+Duration get_max_queue_delay(const Envelope& envelope) {
+  switch (envelope.type) {
+    case MessageType::kConsensus:
+    case MessageType::kSlotReply:
+    case MessageType::kMoveOrder:
+      return Duration::max();
+    case MessageType::kSlotRequest:
+      // The types above can keep a queue at its limit for longer than a short lease.
+      return envelope.options.is_urgent ? Duration::max() : kMaxQueueDelay;
+    case MessageType::kProbe:
+      // A retirement can always wait, so its probes yield first.
+      return kProbeTimeout / 2;
+    default:
+      return kMaxQueueDelay;
+  }
+}
 
 }  // namespace
 
@@ -72,15 +92,13 @@ void Relay::forward_envelope(Envelope envelope) {
   const auto cheapest = std::ranges::min_element(
       first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
   if (cheapest == last) return;
-  // A retirement can always wait, so its probes yield first.
-  if (envelope.type != MessageType::kConsensus && envelope.type != MessageType::kSlotReply &&
-      links_.get_queue_delay(cheapest->second, Priority::kControl) >
-          (envelope.type == MessageType::kProbe ? kProbeTimeout / 2 : kMaxQueueDelay))
-    return;
+  const Duration queue_delay = links_.get_queue_delay(cheapest->second, Priority::kControl);
+  if (queue_delay > get_max_queue_delay(envelope)) return;
   if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
   if (!admit_attempt(envelope, cheapest->second)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
-    attachments_[{envelope.options.attach_group, cheapest->second}] = context_.now + 2 * kRequestTimeout;
+    attachments_[{envelope.options.attach_group, cheapest->second}] =
+        context_.now + 2 * kRequestTimeout + kQueueDelayMargin * queue_delay;
   }
   envelope.forward_path.erase(envelope.forward_path.begin());
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;

@@ -39,7 +39,7 @@ struct RelayOptions {
   /// If set, every node of the path attaches to this group, which connects the receiver to it.
   GroupId attach_group = 0;
   std::uint8_t attach_level = 0;
-  /// A user waits for the message, so it passes the queued ones of its priority.
+  /// A user or an overdue lease waits for the message, so it passes the queued ones of its priority.
   bool is_urgent = false;
   /// No move waits for the message, so a relay drops it instead of queueing it at a congested link.
   bool is_deferrable = false;

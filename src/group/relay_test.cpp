@@ -92,6 +92,24 @@ TEST_F(RelayTest, DropsADeferrableMessageOnlyAtACongestedLink) {
   EXPECT_EQ(transmit_envelopes().size(), queued_count);
 }
 
+TEST_F(RelayTest, FullQueueDropsARequestButSendsAnUrgentOneFirst) {
+  for (std::uint64_t subject = 1; subject <= 500; ++subject)
+    relay.send_message({peer}, TestMessage{subject, Bytes(500)});
+  relay.send_message({peer}, TestMessage{1000}, {.is_urgent = true});
+  const auto envelopes = transmit_envelopes();
+  EXPECT_LT(envelopes.size(), 500U);
+  EXPECT_EQ(envelopes.at(0).payload, encode_message(TestMessage{1000}));
+}
+
+TEST_F(RelayTest, StaysAttachedLongerForAGrantThatIsQueued) {
+  const Membership& group = *groups.found_group(kGroup, 1);
+  for (std::uint64_t subject = 1; subject <= 500; ++subject)
+    relay.send_message({peer}, TestMessage{subject, Bytes(500)}, {.attach_group = kGroup, .attach_level = 1});
+  context.now += 4 * kRequestTimeout;
+  relay.poll();
+  EXPECT_GT(group.pinned_until, context.now);
+}
+
 TEST_F(RelayTest, AttachesToTheGroupOfAGrant) {
   receive_envelope({}, {.attach_group = kGroup, .attach_level = 2});
   ASSERT_NE(groups.find_group(kGroup), nullptr);

@@ -152,6 +152,9 @@ bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
 
 void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation operation) {
   lease.send_time = context_.now;
+  const Duration lease_age = context_.now - (binding.deadline - lease.duration);
+  const bool is_overdue =
+      operation == Operation::kRenewNow && lease_age >= 2 * (lease.duration / kRenewalsPerLease);
   const Membership* parent = groups_.find_group(binding.parent);
   const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
   relay_.send_message(coordinator != nullptr ? coordinator->path : Path(),
@@ -164,7 +167,7 @@ void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation o
                                   {},
                                   lease.sent_report.counts,
                                   lease.sent_report.confirmed_revocations},
-                      {.coordinator_of = binding.parent});
+                      {.coordinator_of = binding.parent, .is_urgent = is_overdue});
 }
 
 }  // namespace vento
