@@ -126,6 +126,20 @@ std::vector<NetworkChange> NetworkRoutes::take_due_changes() {
   return due_changes;
 }
 
+std::vector<NetworkChange> NetworkRoutes::list_recent_changes() const {
+  std::vector<NetworkChange> recent_changes;
+  for (const auto& [change, record] : changes_) {
+    const auto admission = admissions_.find(change.new_network);
+    if (record.state != ChangeState::kPending && admission != admissions_.end() &&
+        admission->second.large_time == kNever && has_route(change.new_network))
+      recent_changes.push_back(change);
+  }
+  std::ranges::stable_sort(recent_changes, std::greater(),
+                           [&](NetworkChange change) { return changes_.at(change).expiry; });
+  recent_changes.resize(std::min<std::size_t>(recent_changes.size(), kNetworkAdmissionBurst));
+  return recent_changes;
+}
+
 void NetworkRoutes::remove_confirmations(NetworkId old_network) {
   for (auto entry = changes_.lower_bound({old_network});
        entry != changes_.end() && entry->first.old_network == old_network; ++entry)

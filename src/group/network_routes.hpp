@@ -57,6 +57,8 @@ class NetworkRoutes {
   void record_change(NetworkChange change, ChangeState state);
   /// Returns the pending changes whose old network has been admitted meanwhile, and admits the new ones.
   std::vector<NetworkChange> take_due_changes();
+  /// Returns the latest kNetworkAdmissionBurst forwarded changes to small networks that still have a route.
+  [[nodiscard]] std::vector<NetworkChange> list_recent_changes() const;
   /// Discards the confirmations for `old_network`, which further nodes are about to admit.
   void remove_confirmations(NetworkId old_network);
 

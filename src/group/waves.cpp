@@ -99,6 +99,13 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   return batch;
 }
 
+void Waves::add_neighbor(NeighborId neighbor) {
+  for (const NetworkChange change : groups_.get_network_routes().list_recent_changes()) {
+    get_outbox(neighbor).requests.push_back(
+        {.id = context_.random.draw_id(), .kind = WaveKind::kNetworkNotice, .change = change});
+  }
+}
+
 void Waves::remove_neighbor(NeighborId neighbor) {
   outboxes_.erase(neighbor);
 

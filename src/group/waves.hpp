@@ -100,6 +100,8 @@ class Waves {
   /// Returns at most what fits in one message.
   WaveBatch take_batch(NeighborId neighbor);
 
+  /// Repeats the recent changes of network to `neighbor`, which may have been cut off or not running.
+  void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   void poll();
 

@@ -31,6 +31,29 @@ TEST_F(WavesTest, CompletesOnceThePeerAnswers) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, RepeatsRecentChangesToSmallNetworksToANewNeighbor) {
+  constexpr NetworkChange kToSmallNetwork{20, 21};
+  constexpr NetworkChange kToLargeNetwork{20, 22};
+  constexpr NetworkChange kToUnroutedNetwork{20, 23};
+  groups.get_global_routes().apply_update(
+      neighbor, {.routes = {{{DestinationKind::kNetwork, kToSmallNetwork.new_network}, 0, kSmallNetwork}}});
+  advertise_network(kToLargeNetwork.new_network);
+  for (const NetworkChange change : {kToSmallNetwork, kToLargeNetwork, kToUnroutedNetwork})
+    groups.get_network_routes().record_change(change, NetworkRoutes::ChangeState::kConfirmed);
+  waves.take_batch(neighbor);
+
+  waves.add_neighbor(neighbor);
+  const WaveBatch batch = waves.take_batch(neighbor);
+  ASSERT_EQ(batch.requests.size(), 1U);
+  EXPECT_EQ(batch.requests[0].kind, WaveKind::kNetworkNotice);
+  EXPECT_EQ(batch.requests[0].change, kToSmallNetwork);
+
+  context.now += kMoveTimeout;
+  groups.poll();
+  waves.add_neighbor(neighbor);
+  EXPECT_TRUE(waves.take_batch(neighbor).requests.empty());
+}
+
 TEST_F(WavesTest, WaitsForTheKernelToActivateALocator) {
   context.is_activation_pending = true;
   acknowledge_wave();

@@ -21,7 +21,6 @@ const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int l
 
 void BorderWatch::poll() {
   announce_urgency();
-  announce_missed_move();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   // Each level that fails gets the time to build a detour.
@@ -129,21 +128,6 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
   // A merge that is only slow would get slower still, so it has as long as route convergence allows.
   if (mover_.was_refused() || border_timer_.has_lasted(context_, kPublicationDelay))
     groups_.get_network_routes().publish_network(ancestry.network.id);
-}
-
-// A member that was cut off while its group changed networks prefers the new locator as soon as it gets the
-// view. The Notify wave of that move has not reached the nodes on its side of the cut.
-void BorderWatch::announce_missed_move() {
-  const auto& addresses = groups_.get_own_addresses();
-  const NetworkId preferred_network = addresses.empty() ? 0 : addresses.front().prefix.network_id;
-  if (preferred_network != 0 && !locator_networks_.empty() &&
-      !contains(locator_networks_, preferred_network)) {
-    groups_.get_network_routes().record_change({locator_networks_.front(), preferred_network},
-                                               NetworkRoutes::ChangeState::kPending);
-    context_.request_pass();
-  }
-  locator_networks_.clear();
-  for (const GroupAddress& address : addresses) locator_networks_.push_back(address.prefix.network_id);
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.

@@ -25,7 +25,6 @@ class BorderWatch {
 
  private:
   void announce_urgency();
-  void announce_missed_move();
   void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const NodeSummary& neighbor,
@@ -47,8 +46,6 @@ class BorderWatch {
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;
   Instant growth_end_{};
-  /// The networks of the node's locators in the previous poll, preferred first.
-  std::vector<NetworkId> locator_networks_;
   std::map<GroupId, ConditionTimer> urgency_timers_;
   /// The holder and the network of the last order.
   std::pair<HolderId, NetworkId> last_order_;

@@ -92,26 +92,6 @@ TEST_F(BorderWatchTest, PublishesItsNetworkOnlyAfterThePublicationDelay) {
   EXPECT_EQ(get_class_after(1ms), kSmallNetwork);
 }
 
-TEST_F(BorderWatchTest, AnnouncesAChangeOfNetworkOnlyIfItMissedTheAnnouncement) {
-  NetworkRoutes& networks = groups.get_network_routes();
-  const auto move_group = [&](NetworkId destination, bool is_announced) {
-    networks.require_network(groups.get_ancestry(context.self).network.id);
-    HolderState& state = group.view.holder;
-    advance_time({});
-    state.add_binding({.network_id = destination,
-                       .grant = destination,
-                       .state = BindingState::kAnnounced,
-                       .deadline = context.now + kLease});
-    if (is_announced) advance_time({});
-    state.change_state(BindingState::kActive, BindingState::kDropped);
-    state.change_state(BindingState::kAnnounced, BindingState::kActive);
-    advance_time({});
-    return networks.take_due_changes();
-  };
-  EXPECT_TRUE(move_group(20, true).empty());
-  EXPECT_EQ(move_group(21, false), (std::vector<NetworkChange>{{20, 21}}));
-}
-
 TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
   group.view.is_minority = true;
   set_adjacent_network(kLesserNetwork);
