@@ -53,7 +53,7 @@ Exact parts allow detours at every level. With an outside path, the slowest renu
 - Newcomers behind a detour were evicted too. A leaf of a hub that was on two detours then alternated between both groups
   (campaign seed 1800). A node that returns to a group now counts as a newcomer, and newcomers stay.
 
-## Open
+## The time of a split
 
 A census refers to the time at which a split was detected, which for a silent cut is up to 6 s after the split. Lower levels may have
 begun their repairs by then. `bench/run-acceptance --cases silent-splits --nodes 32 --quick --stable-seconds 31` shows this in seeds 1 to 300:
@@ -65,4 +65,41 @@ begun their repairs by then. `bench/run-acceptance --cases silent-splits --nodes
 | Also count the nodes that left in the 6 s before (rejected) | 9 |
 
 The first change came from a failure of that case with real daemons. In seeds 16 and 195, nodes had left the larger part before the census.
-Six others leave a lasting detour, five of them within 8 s of the cold start; we did not trace them. Dating a split from the last packet on a lost link would probably be the general fix.
+Six others leave a lasting detour, five of them within 8 s of the cold start.
+
+We guessed that dating a split from the last packet on a lost link would fix all of them. It explained 4. Adding `splits` to the same
+seeds, and tracing each failure, gave these causes:
+
+| Change, cumulative | Failed runs of 600 |
+|---|--:|
+| None | 20 |
+| Sizes at the possible failure times; a former member connects nothing over a link that returned; notices do not expire | 6 |
+| Children report again to a new coordinator; newcomers count in a second loss; no split without a link failure; sizes at later failures too | 5, all new |
+| A second census without former members replaces the rule for returned links; the link failure rule exempts real detours; a spanning child is evicted after 20 s | 0 |
+| The same, fresh seeds 301 to 900 | 4 of 1,200, none with a smaller part that stayed |
+
+- Most failures came from a link that returned while the eviction was blocked. The identity behind it had retired, so the parts
+  still needed the detour, but the census crossed that former member and found one part.
+- A rule per link was not enough: a current member on the returned link led to a former member behind an old one.
+- A coordinator acknowledged a new child's count without storing it, and its successor counted 7 nodes as 1 until the next renewal.
+- Nodes that move between children count twice. A mesh of 32 nodes counted 70, and renumbered as a minority without any fault.
+- A new identity's census about 9 s ago ran over the links of a later split, and evicted that split's larger part.
+- Requiring a link failure also from real detours was wrong. A division had stretched a new child over the detour, and that child had no failure.
+- A root that was founded after a silent cut had no record of it. Failures are now also recorded for the groups above the root.
+
+We considered fixed bounds over the last 7 s instead of samples, but any split within 7 s of a cold start would then have renumbered all parts.
+The samples cost more renumbering where the largest part is uncertain: over 420 schedules with bursts of faults, the largest part renumbered
+in 11,451 of 31,067 group splits instead of 11,186 of 31,129.
+
+## Fragments without holders
+
+Three of those four fresh failures, and none of the causes above, involved identities that had lost all their holders.
+
+| Failure | Cause | Change |
+|---|---|---|
+| 7 packets lost | The fragment advertised its group at cost 0 for the 0.7 s until it failed | It uses the cost of a failed part at once |
+| A loop for over 1 s | One node had dropped its routes, and its neighbor kept a stale route to it | A failed fragment drops them once the parent has another route |
+| 1 packet lost | A returned link delivered the voters' routes 50 ms before the children's | The failure lasts until the routes are complete |
+
+The fourth was a false alarm: an identity left 1 ms after a link had returned. Seeds 501 to 1,100 then failed in 2 of 1,200 runs,
+both through a loop in the first 60 ms after the links had returned.

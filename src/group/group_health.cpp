@@ -24,9 +24,12 @@ bool has_outside_route(const GroupSet& groups, const Membership& group) {
 
 /// The routes to the voters may cross a link that has returned before those to the children.
 bool has_usable_quorum(const Membership& group) {
-  if (!group.routes.has_quorum()) return false;
-  const NeighborId next_hop = group.routes.find_highest_voter()->next_hop;
-  return !group.is_failed || next_hop == 0 || group.routes.get_peers().at(next_hop).is_synchronized;
+  const auto is_synchronized = [&](const Route* voter) {
+    return voter->next_hop == 0 || group.routes.get_peers().at(voter->next_hop).is_synchronized;
+  };
+  return group.routes.has_quorum() &&
+         (!group.is_failed ||
+          std::ranges::all_of(group.routes.list_routes(DestinationKind::kVoter), is_synchronized));
 }
 
 }  // namespace
