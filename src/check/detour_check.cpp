@@ -56,8 +56,11 @@ void DetourCheck::record_node_operation(NodeIndex node) {
 }
 
 void DetourCheck::add_final_identities(const IdentitiesEntry& entry) {
-  for (const GroupId group_id : std::views::join(entry.identities))
-    failed_members_[group_id].insert(entry.node);
+  for (const GroupId group_id : std::views::join(entry.identities)) {
+    // A node that enters a group after its split is no former member of it.
+    const GroupMembership::Group* const group = membership_.find_group(group_id);
+    if (group == nullptr || group->holder_counts.size() <= 1) failed_members_[group_id].insert(entry.node);
+  }
 }
 
 void DetourCheck::record_locator_removal(NodeIndex node) {

@@ -66,7 +66,8 @@ void SplitCheck::update_group(GroupId group_id) {
   const auto previous = disconnections_.find(group_id);
   const bool has_fewer_parts = group != nullptr && previous != disconnections_.end() &&
                                group->holder_counts.size() < previous->second.part_count;
-  if (has_fewer_parts && is_operation) healed_splits_[group_id] = {previous->second.first_split_time, now};
+  if (has_fewer_parts && is_operation)
+    healed_splits_[group_id] = {previous->second.first_split_time, now, previous->second.holder_parts};
   if (group == nullptr || is_operation || has_fewer_parts) {
     for (LargerPart& part : larger_parts_) {
       if (part.group_id == group_id) update_smaller_parts(part);
@@ -81,6 +82,10 @@ void SplitCheck::update_group(GroupId group_id) {
     return;
   }
   Disconnection& disconnection = disconnections_[group_id];
+  // A node that has renumbered into the largest part is no longer separated from it.
+  if (const NodeIndex node = group->last_changed_node;
+      !is_operation && group->members.get_label(node) == find_largest_part(*group))
+    disconnection.separation_times.erase(node);
   if (is_operation && group->holder_counts.size() > disconnection.part_count) {
     disconnection = record_split(group_id, *group, disconnection);
   } else if (disconnection.part_count == 0) {
@@ -89,7 +94,19 @@ void SplitCheck::update_group(GroupId group_id) {
     update_deadline(disconnection, *group);
   }
   disconnection.part_count = group->holder_counts.size();
+  disconnection.holder_parts.clear();
+  for (const NodeIndex node : group->holders)
+    disconnection.holder_parts.emplace_back(node, group->members.get_label(node));
   next_deadline_ = std::min(next_deadline_, disconnection.deadline.value_or(Duration::max()));
+}
+
+bool SplitCheck::has_divided_part(const HolderParts& previous, const Group& group) {
+  std::map<PartLabel, PartLabel> current_labels;
+  return std::ranges::any_of(previous, [&](const auto& entry) {
+    const PartLabel label = group.members.get_label(entry.first);
+    return group.holders.contains(entry.first) &&
+           current_labels.try_emplace(entry.second, label).first->second != label;
+  });
 }
 
 SplitCheck::Disconnection SplitCheck::classify_disconnection(GroupId group_id, const Group& group) {
@@ -103,8 +120,9 @@ SplitCheck::Disconnection SplitCheck::classify_disconnection(GroupId group_id, c
       has_joined ? fault_age <= kConvergenceLimit
                  : fault_age <= kFaultRaceInterval && clock.now - group.last_operation <= kFaultRaceInterval;
   const auto healed = healed_splits_.find(group_id);
-  const bool may_race_with_heal =
-      healed != healed_splits_.end() && clock.now - healed->second.heal_time <= kHealRaceInterval;
+  const bool may_race_with_heal = healed != healed_splits_.end() &&
+                                  clock.now - healed->second.heal_time <= kHealRaceInterval && !has_joined &&
+                                  !has_divided_part(healed->second.holder_parts, group);
   if (!may_race_with_fault && !may_race_with_heal) {
     return {.start = clock.now,
             .deadline = clock.now + clock.tolerance + clock.identity_uncertainty,

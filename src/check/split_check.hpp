@@ -26,6 +26,7 @@ class SplitCheck {
 
  private:
   using Group = GroupMembership::Group;
+  using HolderParts = std::vector<std::pair<NodeIndex, PartLabel>>;
 
   /// A group whose holders are in several parts now.
   struct Disconnection {
@@ -39,6 +40,7 @@ class SplitCheck {
     Duration last_split_time{};
     /// Since when each holder outside the largest part has been separated from it.
     std::map<NodeIndex, Duration> separation_times;
+    HolderParts holder_parts;
   };
 
   /// The holders in the strictly largest part of a split, kept until the repair is due.
@@ -56,6 +58,8 @@ class SplitCheck {
   struct HealedSplit {
     Duration first_split_time{};
     Duration heal_time{};
+    /// As of just before `heal_time`.
+    HolderParts holder_parts;
   };
 
   template <typename Split>
@@ -63,6 +67,8 @@ class SplitCheck {
   void update_group(GroupId group_id);
   /// A split affects its largest part from when an operation connects that to another part outside the group.
   void record_new_outside_paths();
+  /// Returns whether `group` separates two holders that shared a part in `previous`.
+  static bool has_divided_part(const HolderParts& previous, const Group& group);
   Disconnection classify_disconnection(GroupId group_id, const Group& group);
   Disconnection record_split(GroupId group_id, const Group& group, Disconnection previous);
   void record_larger_part(GroupId group_id, const Group& group, const Disconnection& previous);
