@@ -65,3 +65,14 @@ the node had the routes of the upper levels. It now waits for those, which needs
 A holder that has only just started drains for 50 ms instead of 0.5 s. That was decided by the uptime of the
 coordinator, so a restarted coordinator shortened the drain of a whole group. The Switch wave now reports whether any
 member is established.
+
+## Nodes that miss the Notify wave
+
+In bursts of faults, a flow lost a few packets just after a link returned. With 4 flows, 1,000 simulated schedules showed no such loss.
+With 60 flows and one burst each, 2 of 1,060 did. In both, the source had not admitted the small network of the target's new locator:
+
+- A group founded a network while it was split. When the link returned, its other members preferred the new locator at once.
+- The source was not running during the first mover's wave. After its restart, a later mover relied on the flooded result.
+
+We first let a member announce a move that it had missed, which fixed only the first case. Repeating the changes of the last 15 s
+to each new neighbor addresses both, and replaced that rule.

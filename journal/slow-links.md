@@ -132,5 +132,20 @@ divided the levels above. Simulated `settled_s`; the median stayed at 12 to 15 s
 | The same on fresh seeds | 480 | 65, 68, 80 | 1 |
 | The same without the longer repeat interval | 480 | 86, 91, 105 | 1 |
 
-Seed 427 still has two networks after 120 s. The failure in the last row, seed 393, was a node that installed a locator in a group
-to which it was not connected. We did not trace it.
+Seed 427 still had two networks after 120 s. The failure in the last row, seed 393, was a node that installed a locator in a group
+to which it was not connected.
+
+Counting the bytes by message type in seed 427 showed that consensus was 43-74% of what the coordinators offered to the link. An invitation
+to a committee timed out after 3 s, and each timeout sent a dismissal and another invitation, both with the whole table. Siblings also
+closed too early: 3 to 6 s after their orders were sent, or 5 s after a grant, while those messages were still queued.
+
+| Change, cumulative | Seeds | 90th percentile, s | Slowest runs, s |
+|---|--:|--:|--:|
+| None | 1,000 | 34.5 | 95, 107, unsettled |
+| The invitation timeout backs off | 300 | 32.8 | 61, 65, 78 |
+| Siblings wait for their holders | 300 | 32.8 | 55, 58, 62 |
+| A congested link drops invitations and dismissals | 300 | 22.8 | 32, 47, 50 |
+| Orders are never dropped; with the new census and retry filter | 1,000 | 22.4 | 37, 38, 39 |
+
+The failure of seed 393 recurred in neither set of 1,000, so its cause is not proven. One mechanism fits: a relay stayed in a group for
+at most 7 s after it had forwarded a grant, however long that grant was queued. The time now grows with the queue delay.
