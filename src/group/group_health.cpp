@@ -3,6 +3,9 @@
 namespace vento {
 namespace {
 
+/// Long enough for the routes and the default hop of a part that has regained its quorum.
+constexpr Duration kRecoveryTime = 1s;
+
 /// Returns the parent's route to the best part of `group`, or null unless the parent works.
 const Route* find_parent_route(const GroupSet& groups, const Membership& group) {
   const Binding* active = group.view.holder.find_binding(BindingState::kActive);
@@ -20,16 +23,6 @@ bool has_only_failed_parts(const GroupSet& groups, const Membership& group) {
 bool has_outside_route(const GroupSet& groups, const Membership& group) {
   const Route* route = find_parent_route(groups, group);
   return route != nullptr && route->next_hop != 0;
-}
-
-/// The routes to the voters may cross a link that has returned before those to the children.
-bool has_usable_quorum(const Membership& group) {
-  const auto is_synchronized = [&](const Route* voter) {
-    return voter->next_hop == 0 || group.routes.get_peers().at(voter->next_hop).is_synchronized;
-  };
-  return group.routes.has_quorum() &&
-         (!group.is_failed ||
-          std::ranges::all_of(group.routes.list_routes(DestinationKind::kVoter), is_synchronized));
 }
 
 }  // namespace
@@ -62,7 +55,7 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
         const MembershipSummary* other = groups.get_summaries().at(peer.first).find_membership(group.id);
         return other->is_ready && !other->is_failed;
       });
-  const bool has_quorum = has_usable_quorum(group);
+  const bool has_quorum = group.routes.has_quorum();
   group.failure_timer.update(context, !is_synchronizing && !has_quorum);
   group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
   // Without peers there is no route or election to wait for.
@@ -72,6 +65,9 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
       group.was_isolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
+  if (group.is_failed) group.recovery_end = kNever;
+  if (!group.is_failed && group.recovery_end == kNever) group.recovery_end = context.now + kRecoveryTime;
+  group.is_recovering = !context.has_reached(group.recovery_end);
   // Children that disappear together with the quorum may only be restarting.
   const bool was_empty = std::exchange(
       group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());

@@ -35,6 +35,9 @@ struct Membership {
   bool is_implied = false;
   /// No quorum is reachable, or the coordinator has given up the prefix.
   bool is_failed = false;
+  /// The group has failed, or did until just now, so other members have better routes.
+  bool is_recovering = false;
+  Instant recovery_end{};
   /// The node has had no quorum since it last had no peers.
   bool was_isolated = false;
   /// The group failed while this part had holders, and they have moved away since. Its stale routes would

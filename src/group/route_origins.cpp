@@ -20,7 +20,7 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 
 std::uint32_t get_origin_cost(const Membership& group) {
   if (group.is_failed || is_cut_off_from_holders(group.routes)) return get_failed_part_cost(group.routes);
-  return group.is_draining ? kDrainPenalty : 0;
+  return group.is_draining || group.is_recovering ? kDrainPenalty : 0;
 }
 
 // A failed part without holders would only attract the traffic of the other parts.
