@@ -109,12 +109,69 @@ An island of 16 nodes is sparse, so its nodes moved one by one, and those moves 
 more nodes now crosses a slow link as a block, at the cost of a slot in level 2. In 24 simulated merges of 34 + 16, the median run had lost
 14% and not settled; now none loses a packet, and they settle in 1.2 s (worst 3.3 s). Two runs of real daemons lost nothing and took 1.4 and 1.5 s.
 
-## Not solved
+## Below 20%
 
-- The peak share is above 20%. Without a configured rate the pacer assumes 256 kbit/s, and four lookups, the handshake and the merge all fall
-  into the first 5 s. The merge also still fills most of the queue.
-- The run that lost 53% did not recur in about 50 real runs, or in 700 simulated ones of the old code, whose worst was 4.6%. Stopping every
-  daemon for up to 8 s in mid-merge gave 26% and 2% with the old code, and 8% and 0 with the new. A stalled host is therefore a plausible cause, but not a proven one.
+At 2,500 + 1,200 real daemons the flows still lost 0.3-1.6%. To get hundreds of seeds, an uncommitted patch made the simulator forward
+directory datagrams, and add the lab's four lookups and the kernel's listener reports. Its byte counts were close to the captures.
+
+| Bytes from the smaller island in the first 5 s | Real 680 + 320, before, 1 run | Simulated 340 + 160, before, mean of 48 | Simulated 2,500 + 1,200, after, mean of 16 |
+|---|--:|--:|--:|
+| Hellos and handshake | 1,638 | 1,585 | 913 |
+| Listener reports | 340 | 340 | 340 |
+| Packet headers, acknowledgments and probes | 2,085 | 2,170 | 1,648 |
+| Retransmitted segments | 205 | 596 | 181 |
+| Routes, slots and consensus | 1,276 | 1,155 | 951 |
+| Searches | 301 | 325 | 621 |
+| Queries and answers | 1,223 | 1,406 | 1,065 |
+| Updates | 1,746 | 868 | 800 |
+| Total; the target is 8,000 | 8,814 | 8,445 | 6,519 |
+
+No item dominates, so each needed its own change. The rows below are cumulative, simulated, and have the same 120 seeds of 68 + 32 nodes.
+*Queue* is the highest sum of bytes beyond the unused 62 B/s; packets are lost above 16.4 kB. *Steady* is the busier direction from 15 to 60 s.
+
+| Change; median / worst | Peak, % | Queue, kB | Steady, B/s |
+|---|--:|--:|--:|
+| None | 25.6 / 30.2 | 16.2 / 41.6 | 145 / 638 |
+| Hellos pause during the handshake, then are 20 round trips apart | 24.0 / 27.6 | 15.5 / 22.2 | 145 / 251 |
+| The retransmission timeout allows for a queue from the first sample | 22.9 / 27.8 | 15.3 / 21.5 | 147 / 296 |
+| Acknowledgments and messages wait C / 2 | 22.2 / 28.4 | 15.3 / 35.6 | 151 / 563 |
+| Fragments after five losses instead of three; searches enter a foreign level-1 root | 21.8 / 28.4 | 15.3 / 20.8 | 153 / 214 |
+| A slow link drops early retries of a search | 21.2 / 25.5 | 15.1 / 20.5 | 149 / 215 |
+| Longer datagram timeouts and confirmation intervals; the answer carries the reverse query | 21.6 / 25.2 | 14.5 / 19.9 | 139 / 246 |
+| Publications and clone searches yield to a much shorter queue | 19.1 / 24.5 | 10.9 / 17.0 | 89 / 196 |
+| The answer is handled before that query, which had caused a third lookup | 17.9 / 23.4 | 9.9 / 15.2 | 87 / 171 |
+| A timeout repeats only the oldest packet; hellos 40 round trips apart | 17.5 / 22.3 | 9.7 / 15.4 | 88 / 166 |
+| Bunched attempts share an answer; reverse lookups start no search | 17.0 / 20.9 | 9.8 / 15.7 | 88 / 176 |
+| Early retries of slot requests are dropped too; probes up to 5 s apart | 16.9 / 20.9 | 9.5 / 15.7 | 82 / 176 |
+| Messages wait C / 8 again, which cut the median `settled_s` from 1.4 to 0.9 | 17.1 / 21.9 | 9.1 / 15.0 | 74 / 174 |
+| A filled link admits one voter invitation a minute; other protocol changes | 16.1 / 21.4 | 7.3 / 10.0 | 66 / 98 |
+
+On 300 further seeds, 4 peaks exceeded 20%. Delaying the first acknowledgments too left 2 and was dropped. Slower retries of
+reverse lookups left 1, at 20.1%. The remaining high peaks are runs that lose several directory datagrams.
+
+The outliers above 500 B/s had mostly packet headers, and ended with the higher threshold for fragments. Three random losses in a row
+had been enough to start them. That may also explain the real run that lost 53%, which never recurred.
+
+| Final code, fresh seeds | Runs | Loss | Peak, % | Longest queue, kB | Steady, B/s | `settled_s` |
+|---|--:|--:|--:|--:|--:|--:|
+| Real, 68 + 32 | 8 | 0 | 14.2-16.9 | 6.9 | 52-89 | 0.8-2.3 |
+| Real, 68 + 32, a random half with the previous code | 3 | 0 | 18.5-21.9 | 13.1 | 107-158 | 1.4-1.6 |
+| Real, 680 + 320, without the changes to invitations and reverse retries | 1 | 0 | 16.8 | 6.8 | 40 | 2.5 |
+| Simulated, 2,500 + 1,200; median / worst | 16 | 0 | 16.7 / 19.3 | 9.1 | 61 / 80 | 2.0 / 6.1 |
+
+One attempt with 2,500 + 1,200 real daemons on one shared host gave no result: its simultaneous cold start had not settled after 120 s.
+
+The costs, all simulated:
+
+- A lost tail behind a burst is repaired later. A 4 kB transfer over 256 kbit/s has the same median, but a p99 of 560 ms instead of 413.
+- The slowest of the four lookups at 340 + 160 takes a median of 1.8 to 2.6 s, depending on the seeds, instead of 1.6 s.
+- At 149% load, the slowest of 120 merges took 83 s instead of 54 s. Of the last 80 seeds, 7 took over 30 s instead of 3. Fragments after
+  three losses if 35% of the round trips fail made that 5, and were dropped.
+
+The merge over 256 kbit/s (204 + 96 nodes, 120 seeds) went from 10.0 to 8.6 kB, and its median `settled_s` from 0.39 to 0.35. Its median
+lookup went from 0.39 to 0.44 s.
+
+A unit test of capacity trials at 20% loss demanded 90% success and had passed by chance: 600 seeds gave 87%. A trial after a broken one now has a spare packet.
 
 ## A crowd whose coordinators are behind the link
 
