@@ -156,6 +156,7 @@ had been enough to start them. That may also explain the real run that lost 53%,
 |---|--:|--:|--:|--:|--:|--:|
 | Real, 68 + 32 | 8 | 0 | 14.2-16.9 | 6.9 | 52-89 | 0.8-2.3 |
 | Real, 68 + 32, a random half with the previous code | 3 | 0 | 18.5-21.9 | 13.1 | 107-158 | 1.4-1.6 |
+| Real, 680 + 320 | 1 | 0 | 13.1 | 7.0 | 60 | 7.9 |
 | Real, 680 + 320, without the changes to invitations and reverse retries | 1 | 0 | 16.8 | 6.8 | 40 | 2.5 |
 | Simulated, 2,500 + 1,200; median / worst | 16 | 0 | 16.7 / 19.3 | 9.1 | 61 / 80 | 2.0 / 6.1 |
 
