@@ -11,8 +11,11 @@ namespace {
 constexpr Duration kContentionThreshold = 50ms;
 /// The devices then wait for a random multiple of that time, between this factor and three times it.
 constexpr int kSetupDelayFactor = 5;
-constexpr Duration kMaxSetupDelay = 90s;
+/// After this time, one idle probe is enough.
+constexpr Duration kSettleTimeout = 90s;
+constexpr Duration kMaxSetupDelay = 240s;
 constexpr Duration kSetupRetryInterval = 1s;
+constexpr Duration kMaxTimerDelay = 5ms;
 
 }  // namespace
 
@@ -21,14 +24,16 @@ bool TunnelSetupTimer::poll(Instant now, bool are_routes_settled) {
   const Duration uptime = now - start_time_;
   if (next_check_ == start_time_) {
     if (uptime <= kContentionThreshold) return true;
-    const Duration delay = std::min(kSetupDelayFactor * uptime, kMaxSetupDelay / 3);
+    const Duration delay = std::min(kSetupDelayFactor * uptime, kSettleTimeout / 3);
     next_check_ = start_time_ + delay + draw_delay(2 * delay);
     return false;
   }
   if (uptime >= kMaxSetupDelay) return true;
-  if (are_routes_settled && !is_lock_contended_()) {
+  // On a saturated host the lock is often free, because the process that it was released to waits for a CPU.
+  const bool is_cpu_idle = now - next_check_ <= kMaxTimerDelay;
+  if (((are_routes_settled && is_cpu_idle) || uptime >= kSettleTimeout) && !is_lock_contended_()) {
     next_check_ = now + kLockProbeInterval;
-    return ++uncontended_probe_count_ >= kLockProbeCount;
+    return ++uncontended_probe_count_ >= kLockProbeCount || uptime >= kSettleTimeout;
   }
   uncontended_probe_count_ = 0;
   // The delay is not limited to kMaxSetupDelay, since all daemons would then reach that together.

@@ -5,7 +5,11 @@ namespace {
 
 /// A kernel that is slow to activate this node's first interface takes far longer for all those of a hub.
 constexpr int kHubDelayFactor = 100;
-constexpr Duration kLockContentionTimeout = 3 * kStartupPeriod;
+constexpr Duration kLockContentionTimeout = 4 * kStartupPeriod;
+constexpr Duration kWinnerContentionTimeout = 2s;
+/// The lock must be idle for long enough that the lowest rank crosses the links that came up last.
+constexpr int kIdleProbeCount = 40;
+constexpr int kContendedProbePenalty = 3;
 
 }  // namespace
 
@@ -46,23 +50,29 @@ bool FounderElection::poll_election() {
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
   if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;
-  return quiet_timer_.has_lasted(context_, delay) && poll_lock_probes();
+  // A network that another part of the mesh has founded on this host keeps the lock busy too.
+  const auto has_timed_out = [&] {
+    return context_.has_reached(context_.start_time + kLockContentionTimeout) ||
+           (delay == kFounderDelay && quiet_timer_.has_lasted(context_, kWinnerContentionTimeout));
+  };
+  if (context_.probes_lock && !has_timed_out() &&
+      !(quiet_timer_.has_lasted(context_, delay - kIdleProbeCount * kLockProbeInterval) &&
+        poll_lock_probes()))
+    return false;
+  return quiet_timer_.has_lasted(context_, delay);
 }
 
 // While other daemons on this host are configuring their interfaces, the election covers only a part of the
 // mesh. Each further network would cost several floods and a move of all its nodes.
 bool FounderElection::poll_lock_probes() {
-  if (!context_.lock_contention_time || context_.has_reached(context_.start_time + kLockContentionTimeout))
-    return true;
-  if (!context_.has_reached(*context_.lock_contention_time + kFounderDelay)) {
-    probe_count_ = 0;
-    return false;
-  }
-  if (context_.now >= next_probe_time_ && probe_count_++ < kLockProbeCount) {
-    context_.requests_lock_probe = true;
-    next_probe_time_ = context_.now + kLockProbeInterval;
-  }
-  return context_.has_reached(next_probe_time_);
+  if (!context_.has_reached(next_probe_time_)) return false;
+  if (std::exchange(context_.was_lock_contended, false))
+    probe_score_ = std::max(0, probe_score_ - 1 - kContendedProbePenalty);
+  if (probe_score_ == kIdleProbeCount) return true;
+  ++probe_score_;
+  context_.requests_lock_probe = true;
+  next_probe_time_ = context_.schedule_pass(kLockProbeInterval);
+  return false;
 }
 
 }  // namespace vento

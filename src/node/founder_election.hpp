@@ -21,7 +21,7 @@ class FounderElection {
   [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
 
  private:
-  /// Returns true once the kernel is idle, or the wait for that has timed out.
+  /// Returns true once the kernel's configuration lock is idle.
   bool poll_lock_probes();
 
   Context& context_;
@@ -35,7 +35,8 @@ class FounderElection {
   /// For how long the node has heard of no network, no new neighbor and no lower founder.
   ConditionTimer quiet_timer_;
   Instant next_probe_time_{};
-  int probe_count_ = 0;
+  /// The number of idle probes, less a penalty for each contended one.
+  int probe_score_ = 0;
 };
 
 }  // namespace vento

@@ -20,6 +20,16 @@ class FounderElectionTest : public testing::Test, public TestLayers {
     return std::nullopt;
   }
 
+  /// Returns the uptime at which the node founds a network, if the lock is contended for `contention_time`.
+  Duration measure_delay_with_contention(Duration contention_time) {
+    context.probes_lock = true;
+    for (; !election.poll_election() && context.now < context.start_time + 1min; context.now += 10ms) {
+      if (std::exchange(context.requests_lock_probe, false))
+        context.was_lock_contended = context.now < context.start_time + contention_time;
+    }
+    return context.now - context.start_time;
+  }
+
   FounderElection election{context, groups, links};
 };
 
@@ -46,20 +56,21 @@ TEST_F(FounderElectionTest, SilentInterfaceNearbyDefersFounding) {
   EXPECT_EQ(election.get_boot_state().silence_proximity, kSilenceRadius - 1);
 }
 
-TEST_F(FounderElectionTest, ProbesTheKernelLockBeforeFounding) {
-  context.lock_contention_time = Instant::min();
-  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + kLockProbeCount * 50ms);
-  EXPECT_TRUE(context.requests_lock_probe);
+TEST_F(FounderElectionTest, IdleKernelLockDoesNotDeferFounding) {
+  EXPECT_EQ(measure_delay_with_contention(0s), kLoneFounderDelay);
+}
+
+TEST_F(FounderElectionTest, FoundsSoonAfterTheKernelLockBecomesIdle) {
+  EXPECT_EQ(measure_delay_with_contention(8s), 8400ms);
 }
 
 TEST_F(FounderElectionTest, ContendedKernelLockDefersFoundingUntilATimeout) {
-  context.lock_contention_time = Instant::min();
-  const Instant deadline = context.now + 1min;
-  for (; !election.poll_election() && context.now < deadline; context.now += 50ms) {
-    if (std::exchange(context.requests_lock_probe, false)) context.lock_contention_time = context.now;
-  }
-  EXPECT_GE(context.now - context.start_time, 15s);
-  EXPECT_LE(context.now - context.start_time, 15s + 50ms);
+  EXPECT_EQ(measure_delay_with_contention(1h), 20s);
+}
+
+TEST_F(FounderElectionTest, WinnerWithoutSilentInterfacesNearbyHasAShorterContentionTimeout) {
+  groups.set_summary(neighbor, {.boot = {UINT64_MAX}});
+  EXPECT_EQ(measure_delay_with_contention(1h), 2s);
 }
 
 TEST_F(FounderElectionTest, DoesNotFoundWhileAWorkingNetworkIsReachable) {

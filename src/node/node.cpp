@@ -32,7 +32,7 @@ class Node::Components final : public LinkListener {
         locators(bootstrap.get_inherited_locators()) {
     context.is_restarted = !locators.empty();
     if (config.confirms_activation) set_pending_activations({});
-    if (config.probes_lock) context.lock_contention_time = Instant::min();
+    context.probes_lock = config.probes_lock;
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
@@ -197,7 +197,9 @@ void Node::set_pending_activations(const std::set<Ipv6Address>& addresses) {
   components_->set_pending_activations(addresses);
 }
 
-void Node::report_lock_contention(Instant now) { components_->context.lock_contention_time = now; }
+void Node::report_lock_contention() { components_->context.was_lock_contended = true; }
+
+void Node::report_overload(Instant end_time) { components_->context.overload_end = end_time; }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
   std::vector<Route> routes(prefixes.size());

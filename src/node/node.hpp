@@ -69,7 +69,9 @@ class Node {
 
   /// Reports that the kernel delivers packets to all locators of the latest Output, except for `addresses`.
   void set_pending_activations(const std::set<Ipv6Address>& addresses);
-  void report_lock_contention(Instant now);
+  void report_lock_contention();
+  /// Postpones the work that no join or repair depends on until `end_time`.
+  void report_overload(Instant end_time);
   /// Sets the prefixes outside the mesh that this node is a gateway to.
   void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.

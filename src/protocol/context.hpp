@@ -59,9 +59,12 @@ class Context {
   Instant drain_hold_end{};
   /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
   bool is_activation_pending = false;
-  /// When a probe last found the kernel's configuration lock contended. No value if the host does not probe.
-  std::optional<Instant> lock_contention_time;
+  /// The host probes the kernel's configuration lock on request, and reports a contended one.
+  bool probes_lock = false;
+  bool was_lock_contended = false;
   bool requests_lock_probe = false;
+  /// The host lacks CPU time until then. A retirement reroutes a whole group, so none starts earlier.
+  Instant overload_end = Instant::min();
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
   /// A previous daemon left a locator in the kernel.
