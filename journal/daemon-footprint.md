@@ -66,7 +66,22 @@ A later `std::pow` in the link layer had loaded libm again; a test now checks th
 | Also `MADV_DONTNEED` on all read-only segments after start-up, through a preloaded library | 3,260 | 2,990 | 300 | 284 |
 
 The last row is under 3 MiB in steady state, but PSS does not change: it only unmaps clean, shared pages that the kernel can
-reclaim anyway. It was not adopted, and the target is still missed. Function ordering and removing iostreams were not tried.
+reclaim anyway. It was not adopted.
+
+## Fourth attempt
+
+Callgrind and the link map showed that about 430 kB of text never ran, mostly the methods of locale facets that CLI11 and toml++ link.
+The kernel maps the pages around a fault, so they were resident. `cold_text.ld` moves them to a segment of their own.
+A first start also threw an exception for the missing state file, which mapped the unwind tables. Median peak RSS in KiB, one run for each figure:
+
+| Build | 100 daemons | 1,000 | 3,700 |
+|---|--:|--:|--:|
+| Before | | 3,804, 3,816 | 3,892 |
+| Cold segment, no exception | 3,090 | | |
+| Also `-Os` for consensus, coordinator and placement (chosen) | 3,030 | 3,056, 3,056 | 3,112 |
+
+The margin to 3 MiB is 16 KiB at 1,000 nodes, and libc and the loader are half of the rest. A reorder by profile could move up to 250 kB
+more, but needs a list of symbols that is regenerated with the code.
 
 ## What a neighbor costs
 

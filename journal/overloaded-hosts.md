@@ -104,13 +104,69 @@ One run on 32 cores (seed 77004) settled, after a cold start of 56 s in which 11
 then had a `reachable_s` of 0.23 and a `settled_s` of 3.8, and lost no packet.
 
 The cold start violated two promises. 1,333 nodes had no locator after 30 s. The kernel's host-wide work queue took up to 15.5 s to
-activate a locator while a third or more of the CPU time was idle, and 352 moves were abandoned. We did not trace what delayed that queue.
-There were also 3 violations of `group_connectivity`, which are not fixed. In each, a node had entered a moving group, and removed
+activate a locator while a third or more of the CPU time was idle, and 352 moves were abandoned.
+There were also 3 violations of `group_connectivity`. In each, a node had entered a moving group, and removed
 its locator under the old prefix before the kernel had activated the one under the new prefix. One node then had no locator. The other
 still had one in a small network, but the large network had no route to that, probably because of the new admission rule.
 
+### What delays an activation
+
+We read `net/ipv6/addrconf.c` of Linux 6.12; the host ran 7.3. Every new address is tentative until `addrconf_dad_work` runs, on any
+device and with `IFA_F_NODAD`. That work item also inserts the local route of an optimistic address. One worker serves the whole host
+and takes the RTNL lock for each item, so a queue of daemons at that lock starves it. A lifetime refresh only rearms a timer, and
+the tunnel devices have no link-local address.
+
+Most of the time under the lock goes to notifications, because each walks the list of all netlink subscribers on the host.
+
+| Under the lock, 3,700 daemons, from `perf` | Total, s |
+|---|--:|
+| Tunnel devices | 25 to 38 |
+| Adding, deprecating and removing locators | 6 to 10 |
+| Activating 9,754 link-local addresses | 4.5 to 8 |
+| 9,754 neighbor entries | 2.4 to 6 |
+
+### Defects
+
+- **A first locator was replaced while it was tentative.** A node has one locator until that is active, and it took the preferred one.
+  When its group switched, it exchanged them, and the kernel activated the old one while the daemon waited for the lock to remove it.
+  A node now keeps the locator that may be active until a successor is, unless it expires or is revoked. The simulator's new
+  `--max-activation-delay-s` did not reproduce this, because it applies an output in one instant. Unit tests cover it.
+- **A reconciliation restarted an activation.** It took the missing local route of a tentative locator for a flushed one, and the
+  notification of its own removal scheduled the next reconciliation. No test covers this, because a test cannot hold an address on `lo` tentative.
+- **The lab started the daemons** without checking that the kernel's own link-local addresses were active.
+
+### Runs
+
+Seed 77004, 32 cores, one run each, all but the last under `perf`. Other jobs used 5 to 24 cores except where stated, and a walk of
+the subscribers took up to twice as long beside them. The rows therefore show which phase changed, and not each change's gain.
+
+| Change, cumulative | Interfaces up, s | Networks founded | Moves abandoned | Cold start, s |
+|---|--:|--:|--:|--:|
+| None | 20 | 100 | 914 | over 70 |
+| The three defects | 8 | 14 | 37 | 54 |
+| Tunnel devices wait for 5 idle probes of the lock, for up to 200 times the delay of the first interface | 8 | 11 | 222 | 55 |
+| The same for up to 90 s | 12 | 20 | 96 | over 50 |
+| A founder waits for an idle lock, for up to 15 s | 15, 16 | 2, 21 | 0, 1 | over 50, twice |
+| The same on an idle host | 10 | 2 | 0 | 31.2 |
+| Neighbor entries wait for the first locator; a founder probes continuously, for up to 20 s | 6 | 2 | 387 | over 45 |
+| Retirements and tunnel devices wait while wakeups are late | 8 | 3 | 0 | 36.3 |
+| The winner of an election waits only 2 s, and a retirement 9 s; the whole case on an idle host | | | | 29.5 |
+
+Only the last run held every promise, and it has no margin. Only the first violated `group_connectivity`. In the runs of 31.2 and 36.3 s,
+the small island's joins kept the lock busy, so the large island founded its network only at the timeout. It then needed 16 s.
+In the run with 387 abandoned moves, 974 level-2 identities retired within 22 s, in which routes were written 115,000 times.
+
+| Failed | Result |
+|---|---|
+| Using the kernel's link-local address | Each daemon saw a fast first interface and created its tunnel devices at once, and all 3,700 founded networks. We did not repeat it with another trigger; it also needs a fallback for equal MAC addresses |
+| Route batches of 4 times the neighbor's scheduling delay | 1,000 daemons on 8 cores of a busy host: 13.7 and 13.1 s, against 11.0 and 14.3 s. 11% fewer packets |
+| Sending an improvement that keeps its next hop only every 500 ms | 15.4 and 12.1 s |
+| `SCHED_BATCH` for the lab | 7.9 and 13.2 s |
+
 ## Open
 
+- 3,700 daemons saturate 32 cores while they join, and a node still goes through about two locators.
+- Their tunnel devices take minutes to create at the rate that leaves the lock free.
 - The nearly full cases settle in 18 to 25 s on 8 cores, which is close to the 30 s of route convergence. More siblings compete
   than there are free level-2 slots. Each parent surveys the mesh until the last slot is taken, and only then do the waiting nodes get paths.
   A search that follows the `full_levels` of the slot tables down from the root would need no surveys. It was not built.
