@@ -85,8 +85,6 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
-    const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
-                                       Duration::zero(), kMaxQueueMargin);
     entry.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
   }
   entry.lookup.reset();
