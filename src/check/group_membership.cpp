@@ -29,9 +29,23 @@ void GroupMembership::update_link(LinkIndex link) {
   for (const auto& [group_id, role] : nodes_[ends.source].roles) {
     if (!nodes_[ends.target].roles.contains(group_id)) continue;
     Group& group = groups_.at(group_id);
+    const std::size_t part_count = group.members.get_part_count();
     group.members.update_link(ends.source, ends.target, mesh_.get_graph().is_two_way(link));
+    if (group.members.get_part_count() > part_count) record_separations(group, {ends.source, ends.target});
     group.last_operation = clock_.now;
+
     changed_groups_.insert(group_id);
+  }
+}
+
+void GroupMembership::record_separations(Group& group, const std::vector<NodeIndex>& ends) const {
+  std::set<PartLabel> parts;
+  for (const NodeIndex node : ends) parts.insert(group.members.get_label(node));
+  parts.erase(std::ranges::max_element(parts, {}, [&](PartLabel part) {
+    return group.holder_counts.contains(part) ? group.holder_counts.at(part) : 0;
+  }));
+  for (NodeIndex node = 0; node < mesh_.get_node_count(); ++node) {
+    if (parts.contains(group.members.get_label(node))) group.separation_times[node] = clock_.now;
   }
 }
 
@@ -51,7 +65,17 @@ std::map<GroupId, GroupMembership::Role> GroupMembership::compute_roles(NodeInde
 void GroupMembership::set_role(NodeIndex node, GroupId group_id, Role role) {
   Group& group = groups_.try_emplace(group_id, mesh_.get_graph()).first->second;
   if (group.holders.erase(node) > 0) decrement_count(group.holder_counts, group.members.get_label(node));
+  const std::size_t part_count = group.members.get_part_count();
   group.members.set_membership(node, role != Role::kNone);
+  if (!mesh_.is_running(node) && group.members.get_part_count() > part_count) {
+    std::vector<NodeIndex> peers;
+    for (const auto& [peer, link] : mesh_.get_graph().get_edges(node)) {
+      if (mesh_.get_graph().is_two_way(link) && group.members.get_label(peer) != kNoPart)
+        peers.push_back(peer);
+    }
+    record_separations(group, peers);
+  }
+
   if (role == Role::kHolder) {
     group.holders.insert(node);
     ++group.holder_counts[group.members.get_label(node)];

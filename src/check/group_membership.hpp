@@ -25,6 +25,8 @@ class GroupMembership {
     std::map<PartLabel, std::size_t> holder_counts;
     /// The last operation on a member or on a link between members.
     Duration last_operation = kDistantPast;
+    /// When an operation last separated a member from a part that has more holders.
+    std::map<NodeIndex, Duration> separation_times;
     NodeIndex last_changed_node = 0;
   };
 
@@ -55,6 +57,8 @@ class GroupMembership {
   };
 
   [[nodiscard]] std::map<GroupId, Role> compute_roles(NodeIndex node) const;
+  /// `ends` were in one part of `group` before the current operation.
+  void record_separations(Group& group, const std::vector<NodeIndex>& ends) const;
   void set_role(NodeIndex node, GroupId group_id, Role role);
 
   const MeshState& mesh_;

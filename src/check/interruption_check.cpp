@@ -26,6 +26,7 @@ bool InterruptionCheck::is_affected_by_fault(const Sample& sample) const {
   return fault_age <= kRecoveryInterval + clock.tolerance ||
          splits_.is_in_unrepaired_split(sample.source, sample.target) ||
          splits_.is_in_healed_split(sample.source, sample.target) ||
+         splits_.ends_at_separated_member(sample.source, sample.target) ||
          mesh.has_fault_on_path(sample.source, sample.target);
 }
 

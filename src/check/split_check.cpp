@@ -216,6 +216,24 @@ bool SplitCheck::is_in_healed_split(NodeIndex first, NodeIndex second) const {
   return is_in_split(first, healed_splits_) || is_in_split(second, healed_splits_);
 }
 
+bool SplitCheck::ends_at_separated_member(NodeIndex source, NodeIndex target) const {
+  const Duration min_time = context_.clock.now - kFaultRaceInterval;
+  for (const auto& locator : context_.mesh.get_kernel(target).get_locators()) {
+    for (const GroupId group_id : locator.group_ids) {
+      const Group* const group = membership_.find_group(group_id);
+      if (group == nullptr || group->members.get_part_count() <= 1 || group->last_operation < min_time)
+        continue;
+      const NodeIndex node = context_.mesh.walk_routes(source, locator.address).last_node;
+      const auto separation = group->separation_times.find(node);
+      const PartLabel part = group->members.get_label(node);
+      if (separation != group->separation_times.end() && separation->second >= min_time && part != kNoPart &&
+          part != group->members.get_label(target))
+        return true;
+    }
+  }
+  return false;
+}
+
 void SplitCheck::update_smaller_parts(LargerPart& part) const {
   const Group* const group = membership_.find_group(part.group_id);
   if (group == nullptr) {

@@ -24,6 +24,10 @@ class SplitCheck {
   [[nodiscard]] bool is_in_healed_split(NodeIndex first, NodeIndex second) const;
   void finish_run(Report& report);
 
+  /// Returns whether a walk to `target` ends at a member of one of its groups that a fault has separated from
+  /// it, so recently that the member may not know.
+  [[nodiscard]] bool ends_at_separated_member(NodeIndex source, NodeIndex target) const;
+
  private:
   using Group = GroupMembership::Group;
   using HolderParts = std::vector<std::pair<NodeIndex, PartLabel>>;

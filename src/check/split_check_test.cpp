@@ -103,6 +103,29 @@ TEST_F(GroupTest, FaultOffThePathDoesNotSuspendTheWalkCheck) {
   expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
 }
 
+/// Node 3 has an identity in group A, from which link 2 is cut. Node 4 reaches node 1 around the ring.
+class CutOffIdentityTest : public RingFixture {
+ protected:
+  const Report& route_to_identity(Duration time) {
+    apply_to_link(4s, OperationKind::kLinkUp, 5);
+    add_entry(4s, IdentitiesEntry{3, {{kGroupA}}});
+    for (const NodeIndex node : {5, 4}) set_route(4s, node, get_initial_locator(1), kToNext);
+    apply_to_link(5s, OperationKind::kLinkCut, 2);
+    set_route(5s, 3, get_initial_locator(1), 0);
+    set_route(time, 4, get_initial_locator(1), kToPrevious);
+    finish_run(time + 2s);
+    return get_promise("group_connectivity");
+  }
+};
+
+TEST_F(CutOffIdentityTest, MayAttractTrafficUntilItHasDetectedTheFault) {
+  EXPECT_EQ(route_to_identity(9s)["violation_count"], 0);
+}
+
+TEST_F(CutOffIdentityTest, MustNotAttractTrafficLater) {
+  expect_violation(route_to_identity(16s), "node 4 lost its route to node 1");
+}
+
 TEST_F(GroupTest, RouteThroughAKilledNodeMayBeWithdrawn) {
   apply_to_link(4s, OperationKind::kLinkUp, 5);
   apply_to_node(4s, OperationKind::kKill, 2);

@@ -71,7 +71,8 @@ void TrafficCheck::record_migration_activity() {
 }
 
 bool TrafficCheck::is_path_affected(NodeIndex source, NodeIndex target) const {
-  return splits_.is_in_unrepaired_split(source, target) || context_.mesh.has_fault_on_path(source, target);
+  return splits_.is_in_unrepaired_split(source, target) || splits_.ends_at_separated_member(source, target) ||
+         context_.mesh.has_fault_on_path(source, target);
 }
 
 Duration TrafficCheck::get_last_disruption_time(std::size_t flow) const {
