@@ -131,11 +131,13 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
 }
 
 // A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.
+// It also blocks the join of a member that has no slot, such as a restarted node.
 void BorderWatch::announce_urgency() {
+  const bool is_joining = groups_.get_own_state().find_binding(BindingState::kActive) == nullptr;
   std::map<GroupId, ConditionTimer> timers;
   for (auto& [id, group] : groups_.get_memberships()) {
     bool is_urgent = false;
-    if (group.is_failed && group.routes.get_peers().size() < groups_.get_summaries().size()) {
+    if (group.is_failed && (is_joining || group.routes.get_peers().size() < groups_.get_summaries().size())) {
       ConditionTimer& timer = timers[id] = urgency_timers_[id];
       timer.update(context_, true);
       is_urgent = timer.has_lasted(context_, kRejoinDelay);

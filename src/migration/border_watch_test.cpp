@@ -101,6 +101,14 @@ TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
   EXPECT_EQ(orders.at(0).holder, context.self);
 }
 
+TEST_F(BorderWatchTest, FailureIsUrgentForAMemberWithoutASlot) {
+  group.view.is_minority = true;
+  groups.get_own_state().bindings.clear();
+  advance_time({});
+  advance_time(kRejoinDelay);
+  EXPECT_NE(group.routes.find_route(kUrgentDestination), nullptr);
+}
+
 TEST_F(BorderWatchTest, FailureIsUrgentOnlyWithANeighborOutsideTheGroup) {
   group.view.is_minority = true;
   advance_time({});
