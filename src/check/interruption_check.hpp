@@ -35,6 +35,14 @@ class InterruptionCheck {
   };
 
   void add_sample(const Sample& sample);
+  struct Removal {
+    Duration time{};
+    NodeIndex node = 0;
+    PrefixKey address;
+  };
+
+  /// The route to a locator that a node has just released may lead to a newcomer before that has been routed.
+  [[nodiscard]] bool is_route_to_predecessor(PrefixKey prefix, NodeIndex holder) const;
   [[nodiscard]] bool is_affected_by_fault(const Sample& sample) const;
 
   CheckContext context_;
@@ -42,6 +50,7 @@ class InterruptionCheck {
   const SplitCheck& splits_;
   std::vector<Sample> step_samples_;
   std::deque<Sample> interruptions_;
+  std::deque<Removal> recent_removals_;
   std::size_t interruption_count_ = 0;
 };
 

@@ -88,6 +88,26 @@ TEST_F(GroupTest, RouteLostInsideAGroupWithoutAFaultFails) {
   expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
 }
 
+/// Node 2 joins again, at the locator that node 0 has just released.
+class ReusedLocatorTest : public RingFixture {
+ protected:
+  bool has_interruption_at(Duration time) {
+    remove_locator(4s, 2, get_initial_locator(2));
+    move_node(5s, 0, make_locator(0, 9), kGroupA);
+    set_route(5s, 1, get_initial_locator(0), kToNext);
+    add_locator(5s, 2, get_initial_locator(0), kGroupA);
+    set_route(time, 1, get_initial_locator(0), 0);
+    finish_run(10s);
+    return get_promise("group_connectivity").dump().find("node 1 changed its route") != std::string::npos;
+  }
+};
+
+TEST_F(ReusedLocatorTest, TheRouteToThePredecessorMayBeWithdrawn) {
+  EXPECT_FALSE(has_interruption_at(5020ms));
+}
+
+TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_interruption_at(7s)); }
+
 TEST_F(GroupTest, BreakBeforeMakeFails) {
   add_locator(5s, 2, make_locator(1, 9), kGroupB);
   remove_locator(6s, 2, get_initial_locator(2));
