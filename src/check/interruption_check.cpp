@@ -43,22 +43,21 @@ void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, L
   const LinkIndex previous_link = context_.mesh.get_kernel(node).find_link(prefix);
   if (previous_link == kNoLink || previous_link == link) return;
   if (const auto* const target = reachability_.find_target(context_.mesh.get_component(node), prefix)) {
-    if (context_.mesh.get_kernel(target->holder).get_preferred_locator() == prefix &&
-        is_route_to_predecessor(prefix, target->holder))
-      return;
-    add_sample({context_.clock.now, node, target->holder, node, prefix});
+    if (!has_reused_locator(target->holder))
+      add_sample({context_.clock.now, node, target->holder, node, prefix});
   }
 }
 
-bool InterruptionCheck::is_route_to_predecessor(PrefixKey prefix, NodeIndex holder) const {
-  return context_.mesh.get_kernel(holder).get_locators().size() == 1 &&
-         std::ranges::count(recent_removals_, holder, &Removal::node) == 0 &&
-         std::ranges::count(recent_removals_, prefix, &Removal::address) > 0;
+bool InterruptionCheck::has_reused_locator(NodeIndex node) const {
+  const auto& locators = context_.mesh.get_kernel(node).get_locators();
+  return locators.size() == 1 && recent_addresses_.contains(locators.front().address) &&
+         !recent_nodes_.contains(node);
 }
 
 void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey address) {
   recent_removals_.push_back({context_.clock.now, node, address});
-
+  recent_nodes_.insert(node);
+  recent_addresses_.insert(address);
   // The sources are a neighbor and one node of each enclosing group.
   std::set<NodeIndex> sources;
   if (const auto& edges = context_.mesh.get_graph().get_edges(node); !edges.empty())
@@ -83,8 +82,11 @@ void InterruptionCheck::finish_step() {
 
 void InterruptionCheck::check_deadlines() {
   const auto& [mesh, clock, verdicts] = context_;
-  while (!recent_removals_.empty() && clock.now > recent_removals_.front().time + kMaxInterruption)
+  while (!recent_removals_.empty() && clock.now > recent_removals_.front().time + kMaxInterruption) {
+    recent_nodes_.extract(recent_removals_.front().node);
+    recent_addresses_.extract(recent_removals_.front().address);
     recent_removals_.pop_front();
+  }
   for (; !interruptions_.empty(); interruptions_.pop_front()) {
     const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
     if (clock.now <= time + kMaxInterruption + clock.tolerance) return;

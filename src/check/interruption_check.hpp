@@ -42,7 +42,7 @@ class InterruptionCheck {
   };
 
   /// The route to a locator that a node has just released may lead to a newcomer before that has been routed.
-  [[nodiscard]] bool is_route_to_predecessor(PrefixKey prefix, NodeIndex holder) const;
+  [[nodiscard]] bool has_reused_locator(NodeIndex node) const;
   [[nodiscard]] bool is_affected_by_fault(const Sample& sample) const;
 
   CheckContext context_;
@@ -51,6 +51,8 @@ class InterruptionCheck {
   std::vector<Sample> step_samples_;
   std::deque<Sample> interruptions_;
   std::deque<Removal> recent_removals_;
+  std::multiset<NodeIndex> recent_nodes_;
+  std::multiset<PrefixKey> recent_addresses_;
   std::size_t interruption_count_ = 0;
 };
 
