@@ -66,7 +66,10 @@ CensusPart MembershipHistory::count_self(GroupId group, Instant time, Instant no
   const auto found = entries_.find(group);
   if (found == entries_.end()) return {.intact_samples = kAllSamples};
   const Entry& entry = found->second;
-  CensusPart part{.former_count = entry.holder.contains(time) ? 1U : 0U, .intact_samples = kAllSamples};
+  // `time` is not exact, and a node that joined just before a split is no newcomer.
+  const bool was_holder =
+      entry.holder.contains(time) || entry.holder.contains(std::min(time + kRouteHoldTime, now));
+  CensusPart part{.former_count = was_holder ? 1U : 0U, .intact_samples = kAllSamples};
   Instant sample_time = now;
   for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample, sample_time -= kCensusSampleInterval) {
     const auto contains_sample = [&](const Interval& interval) { return interval.contains(sample_time); };

@@ -316,6 +316,8 @@ void Mover::poll_switch() {
 }
 
 Duration Mover::get_drain_time() const {
+  // A neighbor that appeared during the drain would route the old locator, but not the new network.
+  if (groups_.get_global_routes().get_peers().empty()) return {};
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (!has_established_member_) return kStartupDrainTime + transit_time;

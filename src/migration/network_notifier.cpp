@@ -9,7 +9,7 @@ void NetworkNotifier::reset() {
 
 bool NetworkNotifier::poll(const HolderState& state, int holder_level) {
   // An isolated node has no neighbor to notify, and its network stays unannounced when its hub returns.
-  if (groups_.get_summaries().empty()) return true;
+  if (groups_.get_global_routes().get_peers().empty()) return true;
   const Binding* active = state.find_binding(BindingState::kActive);
   const bool has_followers = active != nullptr && !active->is_root();
   const std::set<NetworkId> new_networks = list_networks(*state.find_binding(BindingState::kAnnounced));

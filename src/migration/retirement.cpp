@@ -53,11 +53,13 @@ void Retirement::handle_reply(const ProbeReply& reply) {
 
 void Retirement::poll() {
   std::vector<GroupId> retired;
+  const std::uint32_t stall_penalty = context_.has_reached(context_.stall_recovery_end) ? 0 : kDetourPenalty;
+
   for (auto& [id, group] : groups_.get_memberships()) {
     if (group.is_implied) {
       identities_.erase(id);
       set_draining(group, false);
-      group.routes.set_penalties(0, 0);
+      group.routes.set_penalties(0, stall_penalty);
       continue;
     }
     Identity& identity = identities_[id];
@@ -71,7 +73,7 @@ void Retirement::poll() {
       retired.push_back(id);
     } else {
       set_draining(group, identity.state == State::kDraining);
-      const std::uint32_t transit_penalty = group.is_detour ? kDetourPenalty : 0;
+      const std::uint32_t transit_penalty = group.is_detour ? kDetourPenalty : stall_penalty;
       group.routes.set_penalties(get_anchor_penalty(group, identity),
                                  group.is_draining ? kDrainPenalty : transit_penalty);
     }

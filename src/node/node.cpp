@@ -15,6 +15,9 @@ namespace {
 
 /// Bounds the work of one poll. Remaining passes run in the next, which is due at once.
 constexpr int kMaxPassesPerPoll = 200;
+/// After a poll that is this late, neighbors may have closed their adjacencies.
+constexpr Duration kMinStallTime = 6s;
+constexpr Duration kStallRecoveryTime = 1s;
 
 }  // namespace
 
@@ -160,6 +163,7 @@ class Node::Components final : public LinkListener {
   std::unique_ptr<Directory> directory;
   std::vector<Locator> locators;
   std::vector<IdentityGroups> identity_groups;
+  Instant expected_poll_time = kNever;
 };
 
 Node::Node(Instant now, NodeConfig config, const Random::Seed& seed)
@@ -174,6 +178,10 @@ Directory& Node::get_directory() { return *components_->directory; }
 Output Node::poll(Instant now) {
   Context& context = components_->context;
   context.now = now;
+  if (now - kMinStallTime > components_->expected_poll_time) {
+    context.stall_recovery_end = now + kStallRecoveryTime;
+    context.request_pass();
+  }
   Output output;
   int pass_count = 0;
   for (; pass_count < kMaxPassesPerPoll && context.begin_pass(); ++pass_count) components_->run_pass();
@@ -184,6 +192,8 @@ Output Node::poll(Instant now) {
   components_->links.poll(now, output.packets);
   output.requests_lock_probe = std::exchange(context.requests_lock_probe, false);
   output.events = context.take_events();
+  components_->expected_poll_time = get_next_deadline();
+
   return output;
 }
 

@@ -65,6 +65,8 @@ class Context {
   bool requests_lock_probe = false;
   /// The host lacks CPU time until then. A retirement reroutes a whole group, so none starts earlier.
   Instant overload_end = Instant::min();
+  /// Until then, the routes from before a stall of the daemon may be stale, and must not attract traffic.
+  Instant stall_recovery_end = Instant::min();
   /// The daemon is about to exit, so nothing new may depend on it.
   bool is_shutting_down = false;
   /// A previous daemon left a locator in the kernel.

@@ -1,0 +1,65 @@
+#include "group/group_health.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+/// This node coordinates a group at position 1 of a working root, and has no locator in it.
+class GroupHealthTest : public testing::Test, public TestLayers {
+ public:
+  static constexpr Destination kGroupDestination{DestinationKind::kChild, 1};
+
+  GroupHealthTest() { groups.set_summary(neighbor, {{{group.id, 1}, {root.id, 2}}}); }
+
+  void set_quorum(bool has_quorum) {
+    group.routes.set_origin(
+        {{DestinationKind::kVoter, context.self}, 0, VoterState{1, false, true}.to_value()}, has_quorum);
+    groups.poll();
+  }
+
+  std::uint32_t get_cost_after(Duration duration) {
+    context.now += duration;
+    groups.poll();
+    return root.routes.find_route(kGroupDestination)->cost;
+  }
+
+  void add_holder() {
+    group.routes.apply_update(neighbor,
+                              {.routes = {{{DestinationKind::kChild, 0}, 0, 5}}, .is_complete = true});
+  }
+
+  Membership& root = add_working_group(8, 2, {.network_id = 9});
+  Membership& group = add_working_group(7, 1, {.parent = 8, .position = 1});
+};
+
+TEST_F(GroupHealthTest, APartWithoutQuorumAndHoldersYieldsAtOnce) {
+  EXPECT_EQ(get_cost_after({}), 0);
+  set_quorum(false);
+  EXPECT_GE(get_cost_after({}), kFailedGroupCost);
+}
+
+TEST_F(GroupHealthTest, AFailedPartWithoutHoldersKeepsItsRoutesUntilTheParentHasAnother) {
+  set_quorum(false);
+  context.now += kFailureDelay;
+  groups.poll();
+  EXPECT_TRUE(group.is_forwarding());
+  root.routes.apply_update(neighbor, {.routes = {{kGroupDestination, 0, group.id}}, .is_complete = true});
+  groups.poll();
+  EXPECT_FALSE(group.is_forwarding());
+}
+
+TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
+  add_holder();
+  set_quorum(false);
+  EXPECT_EQ(get_cost_after({}), 0);
+  EXPECT_GE(get_cost_after(kFailureDelay), kFailedGroupCost);
+  set_quorum(true);
+  EXPECT_EQ(get_cost_after(900ms), kDrainPenalty);
+  EXPECT_EQ(get_cost_after(100ms), 0);
+}
+
+}  // namespace
+}  // namespace vento
