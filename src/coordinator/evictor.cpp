@@ -39,13 +39,8 @@ void Evictor::poll() {
   const auto result = state_ != State::kWaiting ? waves_.take_result(wave_) : std::nullopt;
   if (!result) return;
   next_census_ = context_.schedule_pass(result->has_failed ? kRouteHoldTime : kCensusInterval);
-  if (!result->has_failed && state_ == State::kCounting && has_detour_ && !is_split(result->parts)) {
-    state_ = State::kConfirming;
-    wave_ = waves_.start_census(group_.id, split_time_, true);
-    return;
-  }
-  if (!result->has_failed) apply_census(result->parts);
-  state_ = State::kWaiting;
+  const State state = std::exchange(state_, State::kWaiting);
+  if (!result->has_failed) apply_census(state, result->parts);
 }
 
 void Evictor::start_census() {
@@ -62,22 +57,28 @@ void Evictor::start_census() {
   }
 }
 
-bool Evictor::is_split(const std::vector<CensusPart>& parts) const {
-  const auto part_count = std::ranges::count_if(parts, [&](const CensusPart& part) {
-    return part.former_count > 0 && (state_ == State::kCounting || part.node_count > 0);
-  });
+void Evictor::apply_census(State state, const std::vector<CensusPart>& parts) {
+  const Duration age = context_.now - split_time_;
   // The census also finds the parts of a later split, which has its own notices.
-  return part_count > 1 &&
-         (has_detour_ || has_link_failure(parts, context_.now - split_time_ - kFailureDelay));
-}
-
-void Evictor::apply_census(const std::vector<CensusPart>& parts) {
-  const PositionSet positions =
-      is_split(parts) ? select_evictions(context_.self, parts, context_.now - split_time_) : PositionSet();
+  const bool was_split = std::ranges::count_if(parts, &CensusPart::former_count) > 1 &&
+                         (has_detour_ || has_link_failure(parts, age - kFailureDelay));
+  const auto has_holders = [](const CensusPart& part) {
+    return part.former_count > 0 && part.node_count > 0;
+  };
+  const bool is_split = was_split && std::ranges::count_if(parts, has_holders) > 1;
+  const PositionSet positions = (state == State::kCounting ? was_split : is_split)
+                                    ? select_evictions(context_.self, parts, age)
+                                    : PositionSet();
   for (const Slot& slot : table_.slots) {
     if (positions[slot.position]) order_eviction(slot);
   }
-  if (positions.none()) send_replies(is_split(parts));
+  if (positions.any()) return;
+  if (state == State::kCounting && has_detour_ && !is_split) {
+    state_ = State::kConfirming;
+    wave_ = waves_.start_census(group_.id, split_time_, true);
+  } else {
+    send_replies(is_split);
+  }
 }
 
 void Evictor::send_replies(bool is_split) {

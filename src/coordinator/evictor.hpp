@@ -32,7 +32,7 @@ class Evictor {
   enum class State : std::uint8_t {
     kWaiting,     ///< For a notice, or for the time of the next census.
     kCounting,    ///< A census is in progress.
-    kConfirming,  ///< It found one part. A second census shows whether that needs the nodes that have left.
+    kConfirming,  ///< One part remains. A second census shows whether that needs the nodes that have left.
   };
 
   /// The sender of a DetourNotice.
@@ -48,8 +48,7 @@ class Evictor {
   };
 
   void start_census();
-  void apply_census(const std::vector<CensusPart>& parts);
-  [[nodiscard]] bool is_split(const std::vector<CensusPart>& parts) const;
+  void apply_census(State state, const std::vector<CensusPart>& parts);
   void order_eviction(const Slot& slot);
   void send_replies(bool is_split);
 

@@ -95,7 +95,7 @@ TEST_F(EvictorTest, TakesTheCensusAfterTheDetourHasRetired) {
 
 TEST_F(EvictorTest, ASplitThatOnlyAFormerMemberWouldHealStillEndsInAnEviction) {
   evictor.handle_notice({group.id, 8, kEvictionDelay}, {});
-  EXPECT_FALSE(answer_census({{{5}, 4, 4, {0, 1}}}).ignores_former_members);
+  EXPECT_FALSE(answer_census({{{5}, 4, 4, {0, 1}}, {{7}, 2, 0}}).ignores_former_members);
   EXPECT_TRUE(answer_census(build_two_parts(0)).ignores_former_members);
   EXPECT_EQ(orders.size(), 1);
   EXPECT_TRUE(replies.empty());

@@ -51,6 +51,14 @@ TEST_F(GroupHealthTest, AFailedPartWithoutHoldersKeepsItsRoutesUntilTheParentHas
   EXPECT_FALSE(group.is_forwarding());
 }
 
+TEST_F(GroupHealthTest, ADrainingIdentityYieldsToTheOtherMembersOfAFailedPart) {
+  add_holder();
+  set_quorum(false);
+  const std::uint32_t failed_cost = get_cost_after(kFailureDelay);
+  group.is_draining = true;
+  EXPECT_GT(get_cost_after({}), failed_cost + kFailedGroupCost / 2);
+}
+
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);

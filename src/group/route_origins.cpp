@@ -19,7 +19,8 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 }
 
 std::uint32_t get_origin_cost(const Membership& group) {
-  if (group.is_failed || is_cut_off_from_holders(group.routes)) return get_failed_part_cost(group.routes);
+  if (group.is_failed || is_cut_off_from_holders(group.routes))
+    return get_failed_part_cost(group.routes) + (group.is_draining ? kFailedGroupCost : 0);
   return group.is_draining || group.is_recovering ? kDrainPenalty : 0;
 }
 

@@ -109,6 +109,11 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   if (std::exchange(lease.coordinator_term, term) != term && holder_.level > 0 &&
       context_.now < lease.report_time + kMoveTimeout)
     lease.acknowledged_report.counts = {};
+  // An earlier report may have arrived last, for example one from the holder's previous coordinator.
+  if (context_.has_reached(lease.repeat_time)) {
+    lease.repeat_time = kNever;
+    lease.acknowledged_report.counts = {};
+  }
   Report report{counts};
 
   for (const Binding* revoked : list_pending_revocations(binding)) {
@@ -126,7 +131,10 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
       (has_confirmation || !has_new_counts || counts.full_levels != lease.sent_report.counts.full_levels ||
        context_.has_reached(lease.report_time +
                             (holder_.level > 1 ? kLazyPublishDelay / 2 : kReportInterval)))) {
+    if (holder_.level > 0 && counts != lease.sent_report.counts)
+      lease.repeat_time = context_.schedule_pass(kMaxRetryInterval);
     lease.sent_report = report;
+
     lease.report_time = context_.now;
     lease.retry_timer = {};
   }

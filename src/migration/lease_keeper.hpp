@@ -49,6 +49,8 @@ class LeaseKeeper {
     /// When sent_report was first sent, and when any request was last sent.
     Instant report_time{};
     Instant send_time{};
+    /// When the counts are reported once more.
+    Instant repeat_time = kNever;
     RetryTimer retry_timer;
     Instant release_deadline = kNever;
     bool is_release_sent = false;

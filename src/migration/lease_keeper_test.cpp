@@ -26,10 +26,11 @@ class LeaseKeeperTest : public testing::Test, public TestLayers {
 
   void advance_time(Duration duration) {
     context.now += duration;
-    keeper.poll({});
+    keeper.poll(counts);
     relay.poll();
   }
 
+  NodeCounts counts;
   HolderState state;
   bool is_confirmed = false;
   LeaseKeeper keeper{services, {7, 1, state}, [this](GrantId) { return is_confirmed; }};
@@ -44,6 +45,21 @@ TEST_F(LeaseKeeperTest, LeaseCountsFromTheRequestAndThenExpires) {
   EXPECT_EQ(state.bindings.at(0).deadline, deadline);
   advance_time(deadline + kExpiredRouteLifetime - context.now);
   EXPECT_TRUE(state.bindings.empty());
+}
+
+TEST_F(LeaseKeeperTest, RepeatsNewCountsOnceAndToANewCoordinator) {
+  const auto is_reported_after = [&](Duration duration) {
+    advance_time(duration);
+    keeper.handle_reply({kRenewed, request.holder, kGrant, request.send_time, kLease, 2});
+    return request.send_time == context.now && request.counts == counts;
+  };
+  counts = {4};
+  EXPECT_TRUE(is_reported_after(1s));
+  EXPECT_TRUE(is_reported_after(kMaxRetryInterval));
+  EXPECT_FALSE(is_reported_after(kMaxRetryInterval));
+  groups.find_group(8)->routes.set_origin(
+      {{DestinationKind::kVoter, context.self}, 0, VoterState{2}.to_value()}, true);
+  EXPECT_TRUE(is_reported_after(1s));
 }
 
 TEST_F(LeaseKeeperTest, RenewalOfAnotherPositionEndsTheBinding) {
