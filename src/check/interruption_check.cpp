@@ -26,7 +26,6 @@ bool InterruptionCheck::is_affected_by_fault(const Sample& sample) const {
   return fault_age <= kRecoveryInterval + clock.tolerance ||
          splits_.is_in_unrepaired_split(sample.source, sample.target) ||
          splits_.is_in_healed_split(sample.source, sample.target) ||
-         splits_.ends_at_separated_member(sample.source, sample.target) ||
          mesh.has_fault_on_path(sample.source, sample.target);
 }
 
@@ -42,10 +41,10 @@ void InterruptionCheck::add_sample(const Sample& sample) {
 void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link) {
   const LinkIndex previous_link = context_.mesh.get_kernel(node).find_link(prefix);
   if (previous_link == kNoLink || previous_link == link) return;
-  if (const auto* const target = reachability_.find_target(context_.mesh.get_component(node), prefix)) {
-    if (!has_reused_locator(target->holder))
-      add_sample({context_.clock.now, node, target->holder, node, prefix});
-  }
+  const auto* target = reachability_.find_target(context_.mesh.get_component(node), prefix);
+  while (target != nullptr && has_reused_locator(target->holder))
+    target = reachability_.find_next_target(*target, prefix);
+  if (target != nullptr) add_sample({context_.clock.now, node, target->holder, node, prefix});
 }
 
 bool InterruptionCheck::has_reused_locator(NodeIndex node) const {
@@ -91,6 +90,11 @@ void InterruptionCheck::check_deadlines() {
     const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
     if (clock.now <= time + kMaxInterruption + clock.tolerance) return;
     if (mesh.can_reach(source, target) || is_affected_by_fault(interruptions_.front())) continue;
+    // The walk must work again once the separated member has had time to detect the fault.
+    if (splits_.ends_at_separated_member(source, target)) {
+      interruptions_.push_back({clock.now, source, target, changed_node, prefix});
+      continue;
+    }
     verdicts.group_connectivity.add_violation(
         time, {source, target},
         fmt::format("without a fault on the path, node {} lost its route to node {} when node {} {} {}; {} s "

@@ -25,6 +25,13 @@ const Reachability::Target* Reachability::find_target(PartLabel component, Prefi
   return is_found ? &*target : nullptr;
 }
 
+const Reachability::Target* Reachability::find_next_target(const Target& previous, PrefixKey prefix) const {
+  const auto target = targets_.upper_bound(previous);
+  const bool is_found =
+      target != targets_.end() && target->component == previous.component && prefix.contains(target->address);
+  return is_found ? &*target : nullptr;
+}
+
 void Reachability::add_target(const Target& target) {
   PrefixKey prefix = target.address;
   while (prefix.get_level() < kTopLevel && find_target(target.component, prefix.get_parent()) == nullptr) {

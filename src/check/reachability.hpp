@@ -37,6 +37,7 @@ class Reachability {
   void remove_target(const Target& target) { targets_.erase(target); }
   /// Returns the lowest target of `component` in `prefix`, or null.
   [[nodiscard]] const Target* find_target(PartLabel component, PrefixKey prefix) const;
+  [[nodiscard]] const Target* find_next_target(const Target& previous, PrefixKey prefix) const;
 
   /// Must be called before `node` adds or replaces its route or locator `prefix`, and after it removes it.
   void invalidate_prefix(NodeIndex node, PrefixKey prefix);

@@ -223,6 +223,10 @@ bool SplitCheck::ends_at_separated_member(NodeIndex source, NodeIndex target) co
       const Group* const group = membership_.find_group(group_id);
       if (group == nullptr || group->members.get_part_count() <= 1 || group->last_operation < min_time)
         continue;
+      // Holders in one part must reach each other inside it.
+      if (group->holders.contains(source) &&
+          group->members.get_label(source) == group->members.get_label(target))
+        continue;
       const NodeIndex node = context_.mesh.walk_routes(source, locator.address).last_node;
       const auto separation = group->separation_times.find(node);
       const PartLabel part = group->members.get_label(node);
