@@ -101,7 +101,11 @@ void DetourCheck::check_deadlines() {
     });
   }
   std::erase_if(failed_members_, [&](const auto& entry) {
-    return entry.second.empty() || membership_.find_group(entry.first) == nullptr;
+    // A group whose members have all failed may return with them.
+    return std::ranges::none_of(entry.second, [&](NodeIndex node) {
+      return membership_.find_group(entry.first) != nullptr ||
+             now <= context_.mesh.get_state_change_time(node) + kConvergenceLimit;
+    });
   });
   for (auto entry = detours_.begin(); entry != detours_.end();)
     entry = check_detours(entry->first.first, entry->first.second, entry->second) ? std::next(entry)
