@@ -103,3 +103,26 @@ Three of those four fresh failures, and none of the causes above, involved ident
 
 The fourth was a false alarm: an identity left 1 ms after a link had returned. Seeds 501 to 1,100 then failed in 2 of 1,200 runs,
 both through a loop in the first 60 ms after the links had returned.
+
+Requiring complete routes on the link to every voter still left 6 failures in 1,000 runs of `silent-splits`. Routes in their hold time and the
+default hop follow later than the neighbor's table. We replaced that rule: a part yields to the other members for 1 s after its failure, and
+those seeds then had 2 failures.
+
+Both were walks into a part that had not yet detected a silent cut, which the checker now attributes to the fault. Reviews rejected
+our first two versions of that exemption with records of real violations that they passed. They also found gaps in four other checker changes.
+
+## The last races
+
+Seeds 1 to 10,000 of the campaign and 1,200 further split runs found these, each once:
+
+| Seed | Cause | Change |
+|---|---|---|
+| 6422 | A node that joined at the instant of the split counted as a newcomer | The census allows 150 ms |
+| 5932 | A resumed daemon advertised routes over an adjacency that its neighbor had closed | Higher costs for 1 s after a stall |
+| 7812 | A neighbor returned while an isolated node drained its old locator | An isolated node does not drain |
+| 9989 | The route to a released locator reached its next holder by coincidence, 2 s before that node's own route | None in the daemon; the checker exempts the newcomer |
+| 4714 | A draining identity stayed the cheapest origin of a failed network | It advertises a higher cost |
+| `splits` 2303 | Two reports of a child's count arrived in the wrong order | A child repeats its last report once |
+
+One failure remains that no daemon can see. A silent cut lasted 1.5 s, too short to be detected, and during it a new identity replaced
+an old one. The checker takes the new one for a lasting detour (1 of 420 schedules with bursts of faults).

@@ -163,7 +163,15 @@ In the run with 387 abandoned moves, 974 level-2 identities retired within 22 s,
 | Sending an improvement that keeps its next hop only every 500 ms | 15.4 and 12.1 s |
 | `SCHED_BATCH` for the lab | 7.9 and 13.2 s |
 
+The fixed limits of 90 and 240 s for the tunnel devices broke the audit's stable address rule (seed 62303). One node restarted beside
+2,400 running daemons, needed 53 ms for its first interface, and had no stable address 61 s later. The limits are now proportional to that
+delay, and unchanged from 1 s on. The start of 3,700 was not measured again.
+
+Six labs of 1,000 that set up their namespaces at the same time all ended within 16 s of each other, 10 minutes after the first began. In each,
+a daemon had received SIGKILL, as from its guard against a stalled address installation. Two labs that started one after the other passed.
+
 ## Open
+
 
 - 3,700 daemons saturate 32 cores while they join, and a node still goes through about two locators.
 - Their tunnel devices take minutes to create at the rate that leaves the lock free.

@@ -29,6 +29,7 @@ class TunnelSetupTimer {
   Random random_;
   std::function<bool()> is_lock_contended_;
   Instant next_check_ = start_time_;
+  Duration interface_delay_{};
   int uncontended_probe_count_ = 0;
 };
 

@@ -38,6 +38,13 @@ TEST(TunnelSetupTimer, PermanentContentionDoesNotPreventTheDevices) {
   EXPECT_LT(uptime, 302s);
 }
 
+TEST(TunnelSetupTimer, SlightlySlowStartDelaysTheDevicesOnlyBriefly) {
+  EXPECT_LT(run_timer(
+                53ms, false, [] { return false; }, 20ms),
+            8s);
+  EXPECT_LT(run_timer(53ms, false, [] { return true; }), 18s);
+}
+
 TEST(TunnelSetupTimer, SaturatedHostDelaysTheDevices) {
   const auto probe = [] { return false; };
   EXPECT_GE(run_timer(1s, true, probe, 20ms), 90s);
