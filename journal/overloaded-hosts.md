@@ -181,3 +181,5 @@ a daemon had received SIGKILL, as from its guard against a stalled address insta
 - In one such run, a few fast links were paced at 25 kbit/s, with 4 to 8 kB queued.
 - The cold start is no faster. The profile of a mass merge is flat: 55% of the daemons' time is in the kernel, and 11% goes to the
   host-wide list of netlink subscribers, which each route write walks.
+- The benchmark's cold start of 1,000 took 3.8 s after these changes, and 2.0 s before them on another seed. The merge of 680 + 320 settled in 0.75 s
+  instead of 0.45 s. We did not run old and new alternately, so either may be a regression; the founder's wait for the lock can add 2 s.
