@@ -158,10 +158,10 @@ class Judge:
         self.stable_addresses[node] = address
 
     def handle_sent(self, entry):
-        self.traffic.judge_round(entry, self.now - self.last_operation, self.last_fault, self.cloned_nodes)
+        self.traffic.judge_round(entry, self.now - self.last_operation, self.last_fault)
 
     def handle_request(self, entry):
-        self.traffic.judge_reception(entry)
+        self.traffic.judge_reception(entry, self.cloned_nodes)
 
     handle_reply = handle_request
 

@@ -10,15 +10,19 @@ from audit_verdicts import CONVERGENCE_LIMIT_S, SPLIT_LIMIT_S
 MAX_ROUND_TRIP_S = 0.5
 MIGRATION_TAIL_S = 1
 LOSS_LIMIT = 0.01
+ADDRESS_EVENT_DELAY_S = 0.1  # The observer reads pending packets before pending address events.
 
 
 class TrafficJudge:
     def __init__(self, mesh, verdicts, entries):
         self.mesh, self.verdicts = mesh, verdicts
         self.receivers = {"request": defaultdict(list), "reply": defaultdict(list)}
+        self.stable_address_entries = defaultdict(list)
         for entry in entries:
             if entry["type"] in self.receivers:
                 self.receivers[entry["type"]][entry["number"]].append(entry["node"])
+            elif entry["type"] == "stable_address":
+                self.stable_address_entries[entry["node"]].append(entry)
         self.operation_times = [entry["t"] for entry in entries if entry["type"] in ("operation", "end")]
         self.misdeliveries = {}
         self.last_migration_step = self.last_idle_time = -math.inf
@@ -53,20 +57,22 @@ class TrafficJudge:
     def is_migrating(self, time, node):
         return len(self.mesh.locators[node]) > 1 or time - self.locator_change_times[node] < MIGRATION_TAIL_S
 
-    def judge_round(self, entry, stable_s, last_fault, cloned_nodes):
+    def list_stable_addresses(self, node, start, end):
+        """Returns the stable addresses that node had between the times start and end."""
+        entries = self.stable_address_entries[node]
+        earlier = [entry["address"] for entry in entries if entry["t"] <= start]
+        return {*earlier[-1:], *(entry["address"] for entry in entries if start < entry["t"] <= end)}
+
+    def judge_round(self, entry, stable_s, last_fault):
         time, kind, source, target = entry["t"], entry["kind"], entry["source"], entry["target"]
         pair, check_rule = (source, target), self.verdicts.check_rule
         servers, clients = (self.receivers[name].get(entry["number"], []) for name in ("request", "reply"))
         message = f"{kind} round {entry['number']} from {source} to {target} reached {servers} and {clients}"
         self.verdicts.check_counts["unique_addresses.delivery"] += 1
         for name, expected, receivers in ("request", target, servers), ("reply", source, clients):
-            for node in receivers:
-                # An undetected clone has its origin's key, and thus its stable address.
-                if node != expected and not {node, expected} <= cloned_nodes:
-                    self.misdeliveries[name, entry["number"], node] = (
-                        set(self.mesh.locators[expected]),
-                        message,
-                    )
+            for node in set(receivers) - {expected}:
+                locators = set(self.mesh.locators[expected])
+                self.misdeliveries[name, entry["number"], node] = entry, expected, locators, message
         next_operation = self.operation_times[bisect.bisect_left(self.operation_times, time)]
         if not self.mesh.are_connected(*pair):
             self.outage_starts.pop((kind, pair), None)
@@ -109,14 +115,19 @@ class TrafficJudge:
         elif stable_s >= CONVERGENCE_LIMIT_S:
             check_rule("route_convergence.packets", is_answered, time, message, next_operation)
 
-    def judge_reception(self, entry):
-        """A delayed packet may reach the next holder of its destination locator, and no other node."""
-        if misdelivery := self.misdeliveries.get((entry["type"], entry["number"], entry["node"])):
-            addresses, message = misdelivery
-            is_holder = bool(addresses & self.mesh.locators[entry["node"]])
-            self.verdicts.check_rule(
-                "unique_addresses.delivery", is_holder, entry["t"], message, entry["node"]
-            )
+    def judge_reception(self, entry, cloned_nodes):
+        """Only the next holder of a locator, or a clone that has the stable address, replaces a receiver."""
+        time, node = entry["t"], entry["node"]
+        if not (misdelivery := self.misdeliveries.get((entry["type"], entry["number"], node))):
+            return
+        sent, expected, locators, message = misdelivery
+        if sent["kind"] == "stable":
+            destinations = self.list_stable_addresses(expected, sent["t"], sent["t"])
+            addresses = self.list_stable_addresses(node, sent["t"], time + ADDRESS_EVENT_DELAY_S)
+            is_holder = {node, expected} <= cloned_nodes and bool(destinations & addresses)
+        else:
+            is_holder = bool(locators & self.mesh.locators[node])
+        self.verdicts.check_rule("unique_addresses.delivery", is_holder, time, message, node)
 
     def count_round(self, key, time, is_answered, message):
         self.sent_counts[key] += 1

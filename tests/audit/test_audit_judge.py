@@ -73,6 +73,13 @@ def set_stable_address(time, node, address):
     return make_entry(time, "stable_address", node=node, address=address)
 
 
+def deliver_to_clone(time, kind="stable", state="cloned", address="fc01"):
+    """Node 4 restarts at 11 s with state and address, and receives a request that is sent to node 1."""
+    entries = set_stable_address(1, 1, "fc01") + restart_node(4, state) + add_locator(11, 4, 1)
+    entries += set_stable_address(11, 4, address) + send_round(time, kind, [])
+    return entries + make_entry(time + 1, "request", number=time, node=4)
+
+
 def judge_entries(planted_entries, plan=PLAN):
     entries = make_operation(0, "start", nodes=range(len(GROUPS)))
     entries += make_entry(1, "identities", node=3, identities=[[1]])
@@ -101,6 +108,7 @@ CORRECT_RECORDS = {
     "identity_returns_after_pause": make_operation(10, "pause", nodes=[3])
     + make_operation(15, "resume", nodes=[3]),
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
+    "lookup_finds_a_later_clone": deliver_to_clone(10.5) + set_stable_address(20, 4, "fc04"),
 }
 DETOUR_FAULTS = {
     "none": [],
@@ -115,6 +123,11 @@ PLANTED_ERRORS = [
     ("unique_addresses.overlap", ISOLATE_NODE_0 + add_locator(20, 0, 2, group_id=7)),
     ("unique_addresses.overlap", DUPLICATE[:1] + remove_locator(11, 1) + add_locator(12, 0, 1, position=1)),
     ("unique_addresses.delivery", send_round(10, "flow", servers=[1, 2])),
+    ("unique_addresses.delivery", deliver_to_clone(9)),
+    ("unique_addresses.delivery", deliver_to_clone(12, kind="flow")),
+    ("unique_addresses.delivery", deliver_to_clone(12, state="empty")),
+    ("unique_addresses.delivery", deliver_to_clone(12, address="fc04")),
+    ("unique_addresses.delivery", deliver_to_clone(21) + set_stable_address(20, 4, "fc04")),
     ("group_connectivity.voluntary_split", make_entry(10, "identities", node=3, identities=[])),
     ("group_connectivity.split_repair", ISOLATE_NODE_0 + move_nodes(71, [0], 3)),
     (
