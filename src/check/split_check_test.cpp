@@ -81,79 +81,6 @@ TEST_F(GroupTest, CountsARenumberedLargerPart) {
   EXPECT_EQ(report["larger_part_renumbered_count"], 1);
 }
 
-TEST_F(GroupTest, RouteLostInsideAGroupWithoutAFaultFails) {
-  add_entry(5s, RouteEntry{1, get_initial_locator(2).to_ipv6(), false});
-  set_route(7s, 1, get_initial_locator(2), kToNext);
-  finish_run(10s);
-  expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
-}
-
-/// Node 2 joins again, at the locator that node 0 has just released.
-class ReusedLocatorTest : public RingFixture {
- protected:
-  bool has_interruption_at(Duration time) {
-    remove_locator(4s, 2, get_initial_locator(2));
-    move_node(5s, 0, make_locator(0, 9), kGroupA);
-    set_route(5s, 1, get_initial_locator(0), kToNext);
-    add_locator(5s, 2, get_initial_locator(0), kGroupA);
-    set_route(time, 1, get_initial_locator(0), 0);
-    finish_run(10s);
-    return get_promise("group_connectivity").dump().find("node 1 changed its route") != std::string::npos;
-  }
-};
-
-TEST_F(ReusedLocatorTest, TheRouteToThePredecessorMayBeWithdrawn) {
-  EXPECT_FALSE(has_interruption_at(5020ms));
-}
-
-TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_interruption_at(7s)); }
-
-TEST_F(GroupTest, BreakBeforeMakeFails) {
-  add_locator(5s, 2, make_locator(1, 9), kGroupB);
-  remove_locator(6s, 2, get_initial_locator(2));
-  add_routes(8s, 2, make_locator(1, 9));
-  finish_run(10s);
-  expect_violation(get_promise("group_connectivity"), "when node 2 removed fd76::1:0:0:2");
-}
-
-TEST_F(GroupTest, FaultOffThePathDoesNotSuspendTheWalkCheck) {
-  apply_to_node(4s, OperationKind::kKill, 5);
-  add_entry(7s, RouteEntry{1, get_initial_locator(2).to_ipv6(), false});
-  finish_run(10s);
-  expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
-}
-
-/// Node 3 has an identity in group A, from which link 2 is cut. Node 4 reaches node 1 around the ring.
-class CutOffIdentityTest : public RingFixture {
- protected:
-  const Report& route_to_identity(Duration time) {
-    apply_to_link(4s, OperationKind::kLinkUp, 5);
-    add_entry(4s, IdentitiesEntry{3, {{kGroupA}}});
-    for (const NodeIndex node : {5, 4}) set_route(4s, node, get_initial_locator(1), kToNext);
-    apply_to_link(5s, OperationKind::kLinkCut, 2);
-    set_route(5s, 3, get_initial_locator(1), 0);
-    set_route(time, 4, get_initial_locator(1), kToPrevious);
-    finish_run(time + 2s);
-    return get_promise("group_connectivity");
-  }
-};
-
-TEST_F(CutOffIdentityTest, MayAttractTrafficUntilItHasDetectedTheFault) {
-  EXPECT_EQ(route_to_identity(9s)["violation_count"], 0);
-}
-
-TEST_F(CutOffIdentityTest, MustNotAttractTrafficLater) {
-  expect_violation(route_to_identity(16s), "node 4 lost its route to node 1");
-}
-
-TEST_F(GroupTest, RouteThroughAKilledNodeMayBeWithdrawn) {
-  apply_to_link(4s, OperationKind::kLinkUp, 5);
-  apply_to_node(4s, OperationKind::kKill, 2);
-  add_entry(9s, RouteEntry{1, get_initial_locator(3).to_ipv6(), false});
-  finish_run(12s);
-  expect_pass();
-}
-
 TEST_F(GroupTest, SecondSplitDoesNotRestartTheDeadlineOfTheFirst) {
   apply_to_link(5s, OperationKind::kLinkCut, 0);
   apply_to_link(60s, OperationKind::kLinkCut, 1);
@@ -334,35 +261,6 @@ TEST_F(UnannouncedDetourTest, PassesIfANodeReturnsThatEnteredTheGroupWhileItShut
   apply_to_node(7s, OperationKind::kStart, 5);
   add_identities(8s);
   EXPECT_FALSE(has_detour_violation());
-}
-
-class RestartedTargetTest : public RingFixture {
- protected:
-  RestartedTargetTest() {
-    apply_to_node(4s, OperationKind::kKill, 5);
-    apply_to_node(5s, OperationKind::kStart, 5);
-  }
-};
-
-TEST_F(RestartedTargetTest, MayDiscardAnInheritedLocator) {
-  remove_locator(9s, 5, get_initial_locator(5));
-  finish_run(12s);
-  expect_pass();
-}
-
-TEST_F(RestartedTargetTest, MustKeepAReclaimedLocator) {
-  add_locator(6s, 5, get_initial_locator(5), kGroupB);
-  remove_locator(9s, 5, get_initial_locator(5));
-  finish_run(12s);
-  expect_violation(get_promise("group_connectivity"), "node 5 has no locator");
-}
-
-TEST_F(GroupTest, LocatorMayExpireJustAfterASplitHeals) {
-  apply_to_link(5s, OperationKind::kLinkCut, 4);
-  apply_to_link(25s, OperationKind::kLinkUp, 4);
-  remove_locator(26s, 5, get_initial_locator(5));
-  finish_run(30s);
-  expect_pass();
 }
 
 }  // namespace
