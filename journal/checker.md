@@ -45,6 +45,16 @@ cuts. 4,000 seeds of 2,000 steps agreed; the test keeps 40. Of six mutants, each
 - A wrong guess: `moved_as_block` first compared the locators at time 0 and at the end. It reported false for a correct
   block move, because the block coalesced with its sibling 13 s later. It now compares across the change of network ID.
 
+## The route to a reused locator
+
+In campaign seed 9989, the route to a released locator reached its next holder by coincidence for 19 ms. The newcomer's own route
+came 2 s later, so the withdrawal counted as an interruption.
+
+| Option | Result |
+|---|---|
+| Exempt a newcomer for 1 s after the release | The first choice. A route that was lost in that second was never checked again, except by the 30 s limit of `route_convergence` |
+| Sample the newcomer like any other node, and also the next holder in the prefix | Chosen. The walk must work again within 1 s. Such a violation needs a look at the trace: a newcomer at an unused locator has 30 s for its first route |
+
 ## A false duplicate after a recorder stall
 
 In one run of `nearly-full-surge` the recorder stalled for 7.3 s. During the stall 16 nodes dropped their locators, and one of

@@ -41,22 +41,16 @@ void InterruptionCheck::add_sample(const Sample& sample) {
 void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, LinkIndex link) {
   const LinkIndex previous_link = context_.mesh.get_kernel(node).find_link(prefix);
   if (previous_link == kNoLink || previous_link == link) return;
-  const auto* target = reachability_.find_target(context_.mesh.get_component(node), prefix);
-  while (target != nullptr && has_reused_locator(target->holder))
-    target = reachability_.find_next_target(*target, prefix);
-  if (target != nullptr) add_sample({context_.clock.now, node, target->holder, node, prefix});
-}
-
-bool InterruptionCheck::has_reused_locator(NodeIndex node) const {
-  const auto& locators = context_.mesh.get_kernel(node).get_locators();
-  return locators.size() == 1 && recent_addresses_.contains(locators.front().address) &&
-         !recent_nodes_.contains(node);
+  for (const auto* target = reachability_.find_target(context_.mesh.get_component(node), prefix);
+       target != nullptr; target = reachability_.find_next_target(*target, prefix)) {
+    add_sample({context_.clock.now, node, target->holder, node, prefix});
+    // A reused locator may still have the routes of its previous holder, so it does not represent `prefix`.
+    if (std::ranges::count(recent_removals_, target->address, &Removal::address) == 0) break;
+  }
 }
 
 void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey address) {
-  recent_removals_.push_back({context_.clock.now, node, address});
-  recent_nodes_.insert(node);
-  recent_addresses_.insert(address);
+  recent_removals_.push_back({context_.clock.now, address});
   // The sources are a neighbor and one node of each enclosing group.
   std::set<NodeIndex> sources;
   if (const auto& edges = context_.mesh.get_graph().get_edges(node); !edges.empty())
@@ -81,11 +75,8 @@ void InterruptionCheck::finish_step() {
 
 void InterruptionCheck::check_deadlines() {
   const auto& [mesh, clock, verdicts] = context_;
-  while (!recent_removals_.empty() && clock.now > recent_removals_.front().time + kMaxInterruption) {
-    recent_nodes_.extract(recent_removals_.front().node);
-    recent_addresses_.extract(recent_removals_.front().address);
+  while (!recent_removals_.empty() && clock.now > recent_removals_.front().time + kMaxInterruption)
     recent_removals_.pop_front();
-  }
   for (; !interruptions_.empty(); interruptions_.pop_front()) {
     const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
     if (clock.now <= time + kMaxInterruption + clock.tolerance) return;

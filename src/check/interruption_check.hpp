@@ -34,15 +34,12 @@ class InterruptionCheck {
     PrefixKey prefix;
   };
 
-  void add_sample(const Sample& sample);
   struct Removal {
     Duration time{};
-    NodeIndex node = 0;
     PrefixKey address;
   };
 
-  /// The route to a locator that a node has just released may lead to a newcomer before that has been routed.
-  [[nodiscard]] bool has_reused_locator(NodeIndex node) const;
+  void add_sample(const Sample& sample);
   [[nodiscard]] bool is_affected_by_fault(const Sample& sample) const;
 
   CheckContext context_;
@@ -51,8 +48,6 @@ class InterruptionCheck {
   std::vector<Sample> step_samples_;
   std::deque<Sample> interruptions_;
   std::deque<Removal> recent_removals_;
-  std::multiset<NodeIndex> recent_nodes_;
-  std::multiset<PrefixKey> recent_addresses_;
   std::size_t interruption_count_ = 0;
 };
 

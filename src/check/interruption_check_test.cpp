@@ -15,22 +15,45 @@ TEST_F(InterruptionTest, RouteLostInsideAGroupWithoutAFaultFails) {
 /// Node 2 joins again, at the locator that node 0 has just released.
 class ReusedLocatorTest : public RingFixture {
  protected:
-  bool has_interruption_at(Duration time) {
+  ReusedLocatorTest() {
     remove_locator(4s, 2, get_initial_locator(2));
     move_node(5s, 0, make_locator(0, 9), kGroupA);
     set_route(5s, 1, get_initial_locator(0), kToNext);
     add_locator(5s, 2, get_initial_locator(0), kGroupA);
-    set_route(time, 1, get_initial_locator(0), 0);
+  }
+
+  bool has_violation_without_route(Duration start_time, Duration end_time) {
+    set_route(start_time, 1, get_initial_locator(0), 0);
+    set_route(end_time, 1, get_initial_locator(0), kToNext);
     finish_run(10s);
     return get_promise("group_connectivity").dump().find("node 1 changed its route") != std::string::npos;
   }
 };
 
-TEST_F(ReusedLocatorTest, TheRouteToThePredecessorMayBeWithdrawn) {
-  EXPECT_FALSE(has_interruption_at(5020ms));
+TEST_F(ReusedLocatorTest, TheRouteToThePredecessorMayBeWithdrawnBeforeTheNewOneArrives) {
+  EXPECT_FALSE(has_violation_without_route(5020ms, 6s));
 }
 
-TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_interruption_at(7s)); }
+TEST_F(ReusedLocatorTest, ARouteThatStaysWithdrawnFails) {
+  EXPECT_TRUE(has_violation_without_route(5020ms, 6100ms));
+}
+
+TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_violation_without_route(7s, 9s)); }
+
+TEST_F(InterruptionTest, ANewcomerDoesNotHideTheLossOfTheRouteToItsGroup) {
+  const Prefix group = get_initial_locator(3).get_ancestor(1);
+  remove_locator(3s, 4, get_initial_locator(4));
+  set_route(4s, 2, group, kToNext);
+  add_entry(4s, RouteEntry{2, get_initial_locator(5).to_ipv6(), false});
+  // Node 4 takes the lowest locator of group B, to which node 2 still has a host route.
+  move_node(5s, 3, make_locator(1, 9), kGroupB);
+  set_route(5s, 3, get_initial_locator(3), kToNext);
+  add_locator(5s, 4, get_initial_locator(3), kGroupB);
+  add_entry(5020ms, RouteEntry{2, group.to_ipv6(), false});
+  finish_run(10s);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "node 2 lost its route to node 5",
+                      get_promise("group_connectivity").dump());
+}
 
 TEST_F(InterruptionTest, BreakBeforeMakeFails) {
   add_locator(5s, 2, make_locator(1, 9), kGroupB);
@@ -50,14 +73,18 @@ TEST_F(InterruptionTest, FaultOffThePathDoesNotSuspendTheWalkCheck) {
 /// Node 3 has an identity in group A, from which link 2 is cut. Node 4 reaches node 1 around the ring.
 class CutOffIdentityTest : public RingFixture {
  protected:
-  const Report& route_to_identity(Duration time) {
+  CutOffIdentityTest() {
     apply_to_link(4s, OperationKind::kLinkUp, 5);
     add_entry(4s, IdentitiesEntry{3, {{kGroupA}}});
     for (const NodeIndex node : {5, 4}) set_route(4s, node, get_initial_locator(1), kToNext);
     apply_to_link(5s, OperationKind::kLinkCut, 2);
     set_route(5s, 3, get_initial_locator(1), 0);
+  }
+
+  const Report& route_to_identity(Duration time, Duration duration = 2s) {
     set_route(time, 4, get_initial_locator(1), kToPrevious);
-    finish_run(time + 2s);
+    advance_time(time + 2s);
+    finish_run(time + duration);
     return get_promise("group_connectivity");
   }
 };
@@ -68,6 +95,28 @@ TEST_F(CutOffIdentityTest, MayAttractTrafficUntilItHasDetectedTheFault) {
 
 TEST_F(CutOffIdentityTest, MustNotAttractTrafficLater) {
   expect_violation(route_to_identity(16s), "node 4 lost its route to node 1");
+}
+
+TEST_F(CutOffIdentityTest, MustNotKeepTheTrafficThatItAttractedEarly) {
+  expect_violation(route_to_identity(9s, 7s), "node 4 lost its route to node 1");
+}
+
+TEST_F(CutOffIdentityTest, MustNotAttractTrafficBetweenHoldersOfOnePart) {
+  for (const NodeIndex node : {0, 5}) set_route(9s, node, get_initial_locator(1), kToPrevious);
+  expect_violation(route_to_identity(9s), "node 0 lost its route to node 1");
+}
+
+TEST_F(CutOffIdentityTest, ExcusesAMoverProbeOnlyUntilItHasDetectedTheFault) {
+  for (const NodeIndex node : {1, 0}) set_route(5s, node, get_initial_locator(4), kToPrevious);
+  add_entry(8s, MoverProbeEntry{4, 1, true});
+  set_route(9s, 4, get_initial_locator(1), kToPrevious);
+  add_entry(10s, MoverProbeEntry{4, 1, false});
+  set_route(16s, 4, get_initial_locator(1), kToNext);
+  add_entry(17s, MoverProbeEntry{4, 1, true});
+  set_route(18s, 4, get_initial_locator(1), kToPrevious);
+  add_entry(19s, MoverProbeEntry{4, 1, false});
+  finish_run(25s);
+  EXPECT_EQ(report["mover_probe_failure_count"], 1);
 }
 
 TEST_F(InterruptionTest, RouteThroughAKilledNodeMayBeWithdrawn) {

@@ -55,6 +55,9 @@ class RingFixture : public testing::Test {
 
   void add_entry(Duration time, EntryBody body) { checker.add_entry({time, std::move(body)}); }
 
+  /// Makes the checker evaluate its deadlines at `time`.
+  void advance_time(Duration time) { add_entry(time, EventEntry{}); }
+
   void add_locator(Duration time, NodeIndex node, const Prefix& locator, GroupId group_id,
                    bool preferred = true) {
     add_entry(time,
