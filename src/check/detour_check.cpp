@@ -122,20 +122,24 @@ bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& 
   std::erase_if(detours.holders,
                 [&](const auto& entry) { return !is_holder(entry.first, group_id) && !is_absent(entry); });
   const GroupMembership::Group* const group = membership_.find_group(group_id);
-  if (group == nullptr || detours.nodes.empty()) return false;
-  ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
-  for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
-    if (group->members.get_label(node) != kNoPart && !detours.nodes.contains(node))
-      parts.set_membership(node, true);
+  if (detours.nodes.empty()) return false;
+  // A group whose members are all absent may return with the same detours.
+  std::optional<std::pair<NodeIndex, NodeIndex>> pair;
+  if (group != nullptr) {
+    ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
+    for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
+      if (group->members.get_label(node) != kNoPart && !detours.nodes.contains(node))
+        parts.set_membership(node, true);
+    }
+    unite_healed_parts(parts, detours);
+    pair = find_dependent_pair(*group, detours);
   }
-  unite_healed_parts(parts, detours);
-  const auto pair = find_dependent_pair(*group, detours);
   const bool has_absent_holder = std::ranges::any_of(detours.holders, is_absent);
   if (!pair && has_absent_holder)
     detours.suspended_time = std::min(detours.suspended_time + kCheckInterval, kSplitRepairLimit);
   if (context_.clock.now <=
       split_time + kSplitRepairLimit + detours.suspended_time + context_.clock.tolerance)
-    return pair || has_absent_holder || group->holder_counts.size() > 1;
+    return pair || has_absent_holder || (group != nullptr && group->holder_counts.size() > 1);
   if (!pair) return false;
   context_.verdicts.group_connectivity.add_violation(
       split_time + kSplitRepairLimit, {pair->first, pair->second},

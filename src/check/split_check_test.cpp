@@ -263,24 +263,5 @@ TEST_F(UnannouncedDetourTest, PassesIfANodeReturnsThatEnteredTheGroupWhileItShut
   EXPECT_FALSE(has_detour_violation());
 }
 
-/// Every member of group A fails, and link 0 is cut before its holders restart.
-class FailedGroupTest : public UnannouncedDetourTest {
- protected:
-  bool has_detour_after_restart(Duration time) {
-    add_identities(4s);
-    for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(5s, OperationKind::kKill, node);
-    apply_to_link(time - 1s, OperationKind::kLinkCut, 0);
-    for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(time, OperationKind::kStart, node);
-    add_identities(time + 1s);
-    return has_detour_violation(time + 65s);
-  }
-};
-
-TEST_F(FailedGroupTest, MembersThatReturnTogetherAreNoDetour) { EXPECT_FALSE(has_detour_after_restart(7s)); }
-
-TEST_F(FailedGroupTest, MembersThatReturnAfterTheConvergenceLimitAreADetour) {
-  EXPECT_TRUE(has_detour_after_restart(40s));
-}
-
 }  // namespace
 }  // namespace vento

@@ -29,5 +29,41 @@ TEST_F(SplitExemptionTest, ANodeThatEntersASplitGroupDuringItsShutdownIsADetour)
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "only a detour", get_promise("group_connectivity").dump());
 }
 
+/// Link 0 splits group A at 6 s. Identities on nodes 3 to 5 connect its parts.
+class GroupRestartTest : public RingFixture {
+ protected:
+  GroupRestartTest() { apply_to_link(4s, OperationKind::kLinkUp, 5); }
+
+  void add_identities(Duration time) {
+    for (const NodeIndex node : {3, 4, 5}) add_entry(time, IdentitiesEntry{node, {{kGroupA}}});
+  }
+
+  bool has_detour_violation_after_restart(Duration start_time = 21s, Duration end_time = 70s) {
+    for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(20s, OperationKind::kKill, node);
+    for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(start_time, OperationKind::kStart, node);
+    add_identities(start_time + 1s);
+    finish_run(end_time);
+    return get_promise("group_connectivity").dump().find("only a detour") != std::string::npos;
+  }
+};
+
+TEST_F(GroupRestartTest, IdentitiesFromBeforeTheSplitAreNoDetour) {
+  add_identities(5s);
+  apply_to_link(6s, OperationKind::kLinkCut, 0);
+  EXPECT_FALSE(has_detour_violation_after_restart());
+}
+
+TEST_F(GroupRestartTest, IdentitiesThatReturnAfterTheConvergenceLimitAreADetour) {
+  add_identities(5s);
+  apply_to_link(6s, OperationKind::kLinkCut, 0);
+  EXPECT_TRUE(has_detour_violation_after_restart(55s, 120s));
+}
+
+TEST_F(GroupRestartTest, ADetourKeepsItsDeadline) {
+  apply_to_link(6s, OperationKind::kLinkCut, 0);
+  add_identities(7s);
+  EXPECT_TRUE(has_detour_violation_after_restart());
+}
+
 }  // namespace
 }  // namespace vento
