@@ -20,6 +20,8 @@ void add_part(CensusPart& total, const CensusPart& part) {
   total.former_count += part.former_count;
   total.node_count += part.node_count;
   total.intact_samples &= part.intact_samples;
+  total.link_end_count += part.link_end_count;
+  total.link_end_sum += part.link_end_sum;
 }
 
 bool is_unknown(const CensusPart& part) { return contains(part.entry_nodes, kUnknownEntryNode); }
@@ -64,6 +66,12 @@ void merge_part(std::vector<CensusPart>& parts, CensusPart part) {
 
 bool has_link_failure(const std::vector<CensusPart>& parts, Duration min_age) {
   return get_failure_samples(parts) >> to_sample(min_age) != 0;
+}
+
+bool has_all_link_ends(const std::vector<CensusPart>& parts) {
+  std::uint64_t sum = 0;
+  for (const CensusPart& part : parts) sum += part.link_end_sum;
+  return sum == 0 && std::ranges::any_of(parts, &CensusPart::link_end_count);
 }
 
 LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation coordinator,

@@ -30,11 +30,15 @@ struct CensusPart {
   std::vector<std::uint32_t> sizes;
   /// Bit n is set if no link of the group failed at about sample n. The last bit covers all earlier times.
   std::uint64_t intact_samples = 0;
+  /// The ends of failed links in the part, and the sum of their incarnations minus those of the other ends.
+  std::uint32_t link_end_count = 0;
+  std::uint64_t link_end_sum = 0;
 
   [[nodiscard]] std::uint32_t get_size(std::size_t sample) const;
   bool operator==(const CensusPart&) const = default;
   [[nodiscard]] bool is_valid() const { return sizes.size() <= kCensusSampleCount; }
-  VENTO_FIELDS(entry_nodes, former_count, node_count, positions, sizes, intact_samples)
+  VENTO_FIELDS(entry_nodes, former_count, node_count, positions, sizes, intact_samples, link_end_count,
+               link_end_sum)
 };
 
 /// Adds `part` to `parts`, and unites those that share an entry node. Keeps the kMaxCensusParts largest.
@@ -54,5 +58,9 @@ LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation 
 
 /// Returns whether a link may have failed at least `min_age` ago. Without that, the group was not split then.
 bool has_link_failure(const std::vector<CensusPart>& parts, Duration min_age);
+
+/// Returns whether links have failed, and the census has reached both ends of each. It has then missed no
+/// part.
+bool has_all_link_ends(const std::vector<CensusPart>& parts);
 
 }  // namespace vento

@@ -104,6 +104,17 @@ TEST_F(CensusWaveTest, ReportsALinkFailureAlsoToARootThatIsFoundedLater) {
   EXPECT_EQ(answer_census({}).intact_samples, kAllSamples);
 }
 
+TEST_F(CensusWaveTest, TheEndsOfAFailedLinkCancelEachOther) {
+  groups.set_summary(neighbor, {{{kGroup, 1}}});
+  groups.remove_neighbor(neighbor);
+  const CensusPart other_end{.link_end_count = 1,
+                             .link_end_sum = links.get_neighbor(neighbor).incarnation - context.self};
+  EXPECT_FALSE(has_all_link_ends({answer_census({})}));
+  EXPECT_TRUE(has_all_link_ends({answer_census({}), other_end}));
+  groups.set_summary(neighbor, {});
+  EXPECT_EQ(answer_census({}).link_end_count, 0);
+}
+
 TEST_F(CensusWaveTest, ADetourIsInNoPart) {
   EXPECT_TRUE(is_in_part({}));
   group.is_detour = true;

@@ -25,6 +25,12 @@ bool has_outside_route(const GroupSet& groups, const Membership& group) {
   return route != nullptr && route->next_hop != 0;
 }
 
+bool has_failed_peer(const GroupSet& groups, const Membership& group) {
+  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+    return groups.get_summaries().at(peer.first).find_membership(group.id)->is_failed;
+  });
+}
+
 }  // namespace
 
 // A node that forwards in a group must know every prefix that its peers route by.
@@ -65,8 +71,10 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
       group.was_isolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
-  if (group.is_failed) group.recovery_end = kNever;
-  if (!group.is_failed && group.recovery_end == kNever) group.recovery_end = context.now + kRecoveryTime;
+  // A new member of a failed part has that part's routes before its own timer has expired.
+  const bool is_in_failed_part = group.is_failed || (!has_quorum && has_failed_peer(groups, group));
+  if (is_in_failed_part) group.recovery_end = kNever;
+  if (!is_in_failed_part && group.recovery_end == kNever) group.recovery_end = context.now + kRecoveryTime;
   group.is_recovering = !context.has_reached(group.recovery_end);
   // Children that disappear together with the quorum may only be restarting.
   const bool was_empty = std::exchange(

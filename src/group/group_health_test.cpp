@@ -59,6 +59,14 @@ TEST_F(GroupHealthTest, ADrainingIdentityYieldsToTheOtherMembersOfAFailedPart) {
   EXPECT_GT(get_cost_after({}), failed_cost + kFailedGroupCost / 2);
 }
 
+TEST_F(GroupHealthTest, AMemberWithoutQuorumYieldsAtOnceNextToAFailedPeer) {
+  add_holder();
+  groups.set_summary(neighbor, {{{.id = group.id, .level = 1, .is_failed = true}, {root.id, 2}}});
+  EXPECT_EQ(get_cost_after({}), 0);
+  set_quorum(false);
+  EXPECT_EQ(get_cost_after({}), kDrainPenalty);
+}
+
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);

@@ -72,7 +72,11 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
       group.peer_versions.erase(neighbor);
     }
   }
-  if (!summaries_.contains(neighbor)) new_neighbor_time_ = context_.now;
+  if (!summaries_.contains(neighbor)) {
+    new_neighbor_time_ = context_.now;
+    history_.record_new_neighbor(links_.get_neighbor(neighbor).incarnation);
+  }
+
   attach_new_roots(summaries_[neighbor] = std::move(summary));
   ++summary_version_;
 }
@@ -121,7 +125,7 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
   for (auto& [id, group] : memberships_) {
     group.peer_versions.erase(neighbor);
     if (!group.routes.remove_peer(neighbor)) continue;
-    history_.record_link_failure(group, context_.now - links_.get_neighbor(neighbor).silence, context_.now);
+    history_.record_link_failure(group, links_.get_neighbor(neighbor), context_.now);
     // The neighbor may be restarting, and then needs this node in the group when it returns.
     attach_group(id, group.level, kLinkLossPinTime);
   }
@@ -134,7 +138,7 @@ void GroupSet::leave_outdated_groups() {
   if (active == nullptr || context_.now <= active->deadline + kStaleRouteLifetime) return;
   own_state_.bindings.clear();
   memberships_.clear();
-  history_ = {};
+  history_ = MembershipHistory(context_.self);
   context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
 }
 

@@ -127,7 +127,7 @@ class GroupSet {
   HolderState own_state_;
   std::vector<Prefix> inherited_locators_;
   std::optional<FormerMemberships> former_memberships_;
-  MembershipHistory history_;
+  MembershipHistory history_{context_.self};
   std::vector<GroupAddress> own_addresses_;
   std::optional<std::vector<Ipv6Address>> active_locators_;
   std::vector<GrantId> revoked_grants_;

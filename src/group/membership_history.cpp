@@ -28,13 +28,23 @@ void MembershipHistory::set_preferred_groups(const GroupIds& groups, Instant tim
   }
 }
 
-void MembershipHistory::record_link_failure(const Membership& group, Instant earliest_time, Instant now) {
-  append_interval(entries_[group.id].link_failures, {earliest_time, now});
+void MembershipHistory::record_link_failure(const Membership& group, const NeighborInfo& peer, Instant now) {
+  const auto add_failure = [&](GroupId id) {
+    Entry& entry = entries_[id];
+    append_interval(entry.link_failures, {now - peer.silence, now});
+    std::erase_if(entry.lost_peers, [&](const auto& lost) { return lost.second < now - kRetention; });
+    entry.lost_peers[peer.incarnation] = now;
+  };
+  add_failure(group.id);
+
   // The root may get a parent before the split is detected.
   for (const GroupAddress& address : group.addresses) {
-    for (int level = group.level + 1; level <= kTopLevel; ++level)
-      append_interval(entries_[address.group_ids[level - 1]].link_failures, {earliest_time, now});
+    for (int level = group.level + 1; level <= kTopLevel; ++level) add_failure(address.group_ids[level - 1]);
   }
+}
+
+void MembershipHistory::record_new_neighbor(Incarnation neighbor) {
+  for (auto& [id, entry] : entries_) entry.lost_peers.erase(neighbor);
 }
 
 void MembershipHistory::record_departure(const Membership& group, Instant now) {
@@ -84,6 +94,11 @@ CensusPart MembershipHistory::count_self(GroupId group, Instant time, Instant no
       return failure.start < sample_time + kCensusSampleInterval && earlier_time < failure.end;
     };
     if (std::ranges::any_of(entry.link_failures, is_near)) part.intact_samples &= ~(1ULL << sample);
+  }
+  for (const auto& [peer, loss_time] : entry.lost_peers) {
+    if (loss_time < now - kRetention) continue;
+    ++part.link_end_count;
+    part.link_end_sum += self_ - peer;
   }
   return part;
 }

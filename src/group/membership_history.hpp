@@ -10,12 +10,16 @@ namespace vento {
 
 class MembershipHistory {
  public:
+  explicit MembershipHistory(Incarnation self) : self_(self) {}
+
   /// Call when the node gains or loses its last slot in or below `group`.
   void set_holder(GroupId group, bool is_holder, Instant time);
   /// Sets the groups of the preferred locator. They include those above the root, which may be founded later.
   void set_preferred_groups(const GroupIds& groups, Instant time);
-  /// The link to a peer in `group` has failed between `earliest_time` and `now`.
-  void record_link_failure(const Membership& group, Instant earliest_time, Instant now);
+  /// The link to `peer` in `group` has been found to be down at `now`.
+  void record_link_failure(const Membership& group, const NeighborInfo& peer, Instant now);
+  void record_new_neighbor(Incarnation neighbor);
+
   void record_departure(const Membership& group, Instant now);
 
   /// Returns whether a membership that has ended connected its peers at `time`.
@@ -41,13 +45,15 @@ class MembershipHistory {
     Instant departure_time = Instant::min();
     /// Both are disjoint and in ascending order.
     std::vector<Interval> preferences;
-
     std::vector<Interval> link_failures;
+    /// When each peer was lost that has not been a neighbor since.
+    std::map<Incarnation, Instant> lost_peers;
   };
 
   /// Appends or merges `interval`, and removes those that no census refers to any more.
   static void append_interval(std::vector<Interval>& intervals, Interval interval);
 
+  Incarnation self_;
   std::map<GroupId, Entry> entries_;
   GroupIds preferred_groups_{};
 };

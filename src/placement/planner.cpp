@@ -47,7 +47,13 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
   for (int level = group_.level + 1; level <= root.level; ++level)
     can_divide |= (root.view.full_levels & to_level_mask(level)) == 0;
 
-  const bool is_crowd = newcomers.size() >= kCrowdSize || allocator_.is_filling_fast() || !divisions_.empty();
+  // More holders follow one that leaves a split group, and an adjacent group may be split too.
+  const SlotRequest& first = newcomers.front()->request;
+  const bool is_split_repair =
+      first.source != 0 && (first.network.id == 0 || first.network.id == ancestry.network.id);
+  const bool is_crowd = newcomers.size() >= kCrowdSize || allocator_.is_filling_fast() ||
+                        !divisions_.empty() || is_split_repair;
+
   if (!is_crowd && !is_level_full && group_.level == 1 && context_.now >= short_search_retry_) {
     if (find_paths(newcomers, PathSearch::Range::kShort)) return;
     short_search_retry_ = context_.now + kRefusalLifetime;

@@ -102,6 +102,20 @@ TEST_F(PlannerTest, TakesAnotherFreeSlotAfterAConflict) {
   EXPECT_NE(orders[0].destination, contended_group);
 }
 
+TEST_F(PlannerTest, ASplitRepairGetsADivisionInsteadOfAShortPath) {
+  Membership& leaf_group = add_working_group(30, 1, {.network_id = 6});
+  for (const GroupId source : {GroupId{0}, kAdjacentGroup}) {
+    SlotAllocator leaf_allocator(services, leaf_group, table);
+    Planner leaf_planner(services, leaf_group, table, leaf_allocator);
+    leaf_allocator.handle_request({.group = leaf_group.id, .holder = 11, .grant = 11, .source = source}, {});
+    leaf_planner.poll();
+    leaf_planner.poll();
+    relay.poll();
+    EXPECT_EQ(std::exchange(surveys, {}).empty(), source != 0);
+    EXPECT_EQ(sibling_requests.empty(), source == 0);
+  }
+}
+
 TEST_F(PlannerTest, RefusesWithoutASearchIfEveryLevelIsFull) {
   root.view.full_levels = to_level_mask(kTopLevel) | to_level_mask(kTopLevel - 1);
   add_newcomers(1);

@@ -100,6 +100,11 @@ TEST_F(SplitDetectorTest, NoNodeIsMissingWithoutALinkFailure) {
   EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, kAllSamples}}));
 }
 
+TEST_F(SplitDetectorTest, NoNodeIsMissingIfTheCensusReachesBothEndsOfEachFailedLink) {
+  add_children(21, 49);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, 0, 2, 0}}));
+}
+
 TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartHasLeft) {
   add_children(4, 6);
   EXPECT_TRUE(is_minority_after_census({{{5}, 4, 4, {0}}, {{6}, 6, 0}}));
