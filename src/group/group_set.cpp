@@ -72,10 +72,7 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
       group.peer_versions.erase(neighbor);
     }
   }
-  if (!summaries_.contains(neighbor)) {
-    new_neighbor_time_ = context_.now;
-    history_.record_new_neighbor(links_.get_neighbor(neighbor).incarnation);
-  }
+  if (!summaries_.contains(neighbor)) new_neighbor_time_ = context_.now;
 
   attach_new_roots(summaries_[neighbor] = std::move(summary));
   ++summary_version_;
