@@ -26,8 +26,9 @@ bool has_outside_route(const GroupSet& groups, const Membership& group) {
 }
 
 bool has_failed_peer(const GroupSet& groups, const Membership& group) {
-  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
-    return groups.get_summaries().at(peer.first).find_membership(group.id)->is_failed;
+  return std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
+    const MembershipSummary* peer = neighbor.second.find_membership(group.id);
+    return peer != nullptr && peer->is_failed;
   });
 }
 
