@@ -45,6 +45,9 @@ class KernelTest : public testing::Test {
     while (kernel->get_locator_table().is_activation_pending() && read_clock() < deadline) {
       std::this_thread::sleep_for(1ms);
       kernel->receive_notifications(read_clock());
+      // The kernel announces a route before lookups can find it, but holds the table's lock until they can.
+      // A dump waits for that lock, and not for an activation that has yet to start.
+      rtnetlink->dump_entries<RouteEntry>();
     }
   }
   std::map<Ipv6Address, AddressEntry> dump_locators() {
