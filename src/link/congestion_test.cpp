@@ -92,21 +92,33 @@ TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 10s));
 }
 
-// Each trial succeeds only by chance.
-TEST(CongestionScenarioTest, MostLossyFastLinksLeaveTheDefaultRate) {
-  int success_count = 0;
-  for (int seed = 0; seed < 100; ++seed) {
-    Network network(seed, {.delay = 25ms, .loss_percent = 20, .rate_kbit = 2000});
-    ASSERT_TRUE(network.wait_for_adjacency());
-    const auto get_rate = [&] { return network.left.link->get_neighbors().at(0).pacing_rate_kbit; };
-    const std::uint32_t default_rate = get_rate();
-    for (Duration elapsed{}; elapsed < 75s; elapsed += 20ms) {
-      network.left.send_messages(Priority::kRouting, 1, 80);
-      network.run_for(20ms);
-    }
-    success_count += get_rate() > default_rate ? 1 : 0;
+/// Loads a lossy 2 Mbit/s link for `min_duration`, and then until its pacing rate exceeds the default.
+/// Returns false if it does not after 75 s.
+bool wait_for_higher_rate(int seed, Duration min_duration) {
+  Network network(seed, {.delay = 25ms, .loss_percent = 20, .rate_kbit = 2000});
+  EXPECT_TRUE(network.wait_for_adjacency());
+  const auto get_rate = [&] { return network.left.link->get_neighbors().at(0).pacing_rate_kbit; };
+  const std::uint32_t default_rate = get_rate();
+  for (Duration elapsed = 20ms; elapsed <= 75s; elapsed += 20ms) {
+    network.left.send_messages(Priority::kRouting, 1, 80);
+    network.run_for(20ms);
+    if (elapsed >= min_duration && get_rate() > default_rate) return true;
   }
-  EXPECT_GE(success_count, 90);
+  return false;
+}
+
+// Each trial succeeds only by chance, and about 91% of the links do. With 100 seeds, three in ten changes to
+// the packet sequence would fail this test by sampling error.
+TEST(CongestionScenarioTest, MostLossyFastLinksLeaveTheDefaultRate) {
+  constexpr int kSeedCount = 4000;
+  int success_count = 0;
+  for (int seed = 0; seed < kSeedCount; ++seed) success_count += wait_for_higher_rate(seed, 0s) ? 1 : 0;
+  EXPECT_GE(success_count, kSeedCount * 90 / 100);
+}
+
+TEST(CongestionScenarioTest, LossyFastLinksDoNotReturnToTheDefaultRate) {
+  for (int seed = 0; seed < 100; ++seed)
+    EXPECT_EQ(wait_for_higher_rate(seed, 75s), wait_for_higher_rate(seed, 0s)) << "seed " << seed;
 }
 
 TEST_P(CongestionTest, DetectsASilentCutOfAnOverloadedLink) {
