@@ -38,7 +38,7 @@ class GroupRestartTest : public RingFixture {
     for (const NodeIndex node : {3, 4, 5}) add_entry(time, IdentitiesEntry{node, {{kGroupA}}});
   }
 
-  bool has_detour_violation_after_restart(Duration start_time = 21s, Duration end_time = 70s) {
+  bool has_detour_violation_after_restart(Duration start_time, Duration end_time) {
     for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(20s, OperationKind::kKill, node);
     for (NodeIndex node = 0; node < kRingSize; ++node) apply_to_node(start_time, OperationKind::kStart, node);
     add_identities(start_time + 1s);
@@ -50,7 +50,7 @@ class GroupRestartTest : public RingFixture {
 TEST_F(GroupRestartTest, IdentitiesFromBeforeTheSplitAreNoDetour) {
   add_identities(5s);
   apply_to_link(6s, OperationKind::kLinkCut, 0);
-  EXPECT_FALSE(has_detour_violation_after_restart());
+  EXPECT_FALSE(has_detour_violation_after_restart(21s, 90s));
 }
 
 TEST_F(GroupRestartTest, IdentitiesThatReturnAfterTheConvergenceLimitAreADetour) {
@@ -62,7 +62,7 @@ TEST_F(GroupRestartTest, IdentitiesThatReturnAfterTheConvergenceLimitAreADetour)
 TEST_F(GroupRestartTest, ADetourKeepsItsDeadline) {
   apply_to_link(6s, OperationKind::kLinkCut, 0);
   add_identities(7s);
-  EXPECT_TRUE(has_detour_violation_after_restart());
+  EXPECT_TRUE(has_detour_violation_after_restart(21s, 70s));
 }
 
 }  // namespace

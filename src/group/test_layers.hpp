@@ -1,4 +1,4 @@
-// For tests: the lower layers of one node that has one neighbor. The test moves time and messages itself.
+// For tests: the lower layers of one node and its neighbors. The test moves time and messages itself.
 #pragma once
 
 #include "group/gossip.hpp"
@@ -10,10 +10,11 @@ namespace vento {
 struct TestLayers {
   static constexpr Duration kLease = 300s;
 
-  TestLayers() {
+  explicit TestLayers(std::size_t neighbor_count = 1) : network(1, {}, neighbor_count + 1) {
     network.wait_for_adjacency();
+    network.run_until(10s, [&] { return links.get_neighbors().size() == neighbor_count; });
     neighbor = network.left.neighbor;
-    gossip.add_neighbor(neighbor);
+    for (const NeighborStatus& status : links.get_neighbors()) gossip.add_neighbor(status.id);
   }
 
   /// Appends each `Message` that the relay delivers to `messages`.
@@ -39,7 +40,7 @@ struct TestLayers {
     groups.poll();
   }
 
-  link_test::Network network{1};
+  link_test::Network network;
   LinkLayer& links = *network.left.link;
   NeighborId neighbor = 0;
   Context context{Instant(1h), {4, 4, 4, 4, 4, 4}, kLease, {1}};

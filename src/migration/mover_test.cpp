@@ -135,6 +135,15 @@ TEST_F(MoverTest, DropsTheOldBindingAfterTheDrainTime) {
   EXPECT_EQ(get_parent(kDropped), kSource);
 }
 
+TEST_F(MoverTest, IsolatedNodeDoesNotDrain) {
+  advance_time(kStartupPeriod);
+  gossip.remove_neighbor(neighbor);
+  order_move();
+  answer_request(Result::kGranted);
+  EXPECT_EQ(get_parent(kActive), kDestination);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
 TEST_F(MoverTest, StallBeforeTheKernelUpdateIsNoDrainTime) {
   advance_time(kStartupPeriod);
   order_move();

@@ -7,8 +7,9 @@
 namespace vento {
 namespace {
 
+constexpr GroupId kGroup = 7;
+
 TEST(Retirement, RelayOfAGrantWaitsForASlowReceiverButNotForever) {
-  constexpr GroupId kGroup = 7;
   TestLayers node;
   Retirement retirement(node.services, [](GroupId) { return false; });
   const auto is_member_after = [&](Duration duration) {
@@ -26,6 +27,72 @@ TEST(Retirement, RelayOfAGrantWaitsForASlowReceiverButNotForever) {
 
   EXPECT_TRUE(is_member_after(kRequestTimeout));
   EXPECT_FALSE(is_member_after(1h));
+}
+
+/// The parameter is whether the node is a holder of the group, or has only an identity in it.
+class StallPenaltyTest : public testing::TestWithParam<bool>, public TestLayers {
+ public:
+  StallPenaltyTest() {
+    group.is_implied = GetParam();
+    groups.set_summary(neighbor, {{{kGroup, 1, 1}}});
+  }
+
+  /// Returns the cost of the only route that the next update for the neighbor has, if there is an update.
+  std::optional<std::uint32_t> poll_advertised_cost() {
+    retirement.poll();
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    group.routes.collect_updates(neighbor, updates, size);
+    return updates.empty() ? std::nullopt : std::optional(updates.front().routes.at(0).cost);
+  }
+
+  Membership& group = add_working_group(kGroup, 1, {.network_id = 9});
+  Retirement retirement{services, [](GroupId) { return true; }};
+};
+
+TEST_P(StallPenaltyTest, LastsUntilTheEndOfTheRecovery) {
+  ASSERT_EQ(poll_advertised_cost(), 0U);
+  context.stall_recovery_end = context.now + 1s;
+  EXPECT_EQ(poll_advertised_cost(), kDetourPenalty);
+  context.now += 999ms;
+  EXPECT_EQ(poll_advertised_cost(), std::nullopt);
+  context.now += 1ms;
+  EXPECT_EQ(poll_advertised_cost(), 0U);
+}
+
+INSTANTIATE_TEST_SUITE_P(IsHolder, StallPenaltyTest, testing::Bool());
+
+/// An identity whose two peers reach the anchor without it.
+class RedundantIdentityTest : public testing::Test, public TestLayers {
+ public:
+  RedundantIdentityTest() : TestLayers(2) {
+    constexpr Incarnation kAnchor = 5;
+    RouteScope& routes = groups.attach_group(kGroup, 1, {})->routes;
+    for (const NeighborStatus& peer : links.get_neighbors()) {
+      groups.set_summary(peer.id, {{{kGroup, 1, 1}}});
+      routes.apply_update(peer.id, {.routes = {{kAnchorDestination, 1, 0, {kAnchor}}}, .is_complete = true});
+    }
+  }
+
+  /// Returns the time until the identity starts to retire, up to one minute.
+  Duration measure_delay_with_overload(Duration overload_time) {
+    context.overload_end = context.now + overload_time;
+    for (; context.now < context.start_time + 1min; context.now += 100ms) {
+      retirement.poll();
+      if (retirement.get_state(kGroup) == Retirement::State::kRetiring) break;
+    }
+    return context.now - context.start_time;
+  }
+
+  Retirement retirement{services, [](GroupId) { return false; }};
+};
+
+TEST_F(RedundantIdentityTest, RetiresAtOnceOnAnIdleHost) { EXPECT_EQ(measure_delay_with_overload(0s), 0s); }
+
+TEST_F(RedundantIdentityTest, WaitsUntilAnOverloadEnds) { EXPECT_EQ(measure_delay_with_overload(4s), 4s); }
+
+TEST_F(RedundantIdentityTest, WaitsForAPermanentOverloadOnlyUntilATimeout) {
+  EXPECT_EQ(measure_delay_with_overload(1h), 9s);
 }
 
 }  // namespace

@@ -56,6 +56,29 @@ TEST_F(FounderElectionTest, SilentInterfaceNearbyDefersFounding) {
   EXPECT_EQ(election.get_boot_state().silence_proximity, kSilenceRadius - 1);
 }
 
+TEST_F(FounderElectionTest, SlowFirstInterfaceDefersFoundingByAHundredTimesItsDelay) {
+  context.now += 30ms;
+  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + 3s);
+}
+
+TEST_F(FounderElectionTest, DelayForASlowFirstInterfaceIsLimited) {
+  context.now += 1s;
+  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + 2 * kStartupPeriod);
+}
+
+TEST_F(FounderElectionTest, LateNeighborExtendsTheWaitForSilentInterfacesByTheUptime) {
+  ASSERT_FALSE(election.poll_election());
+  context.now += 1s;
+  groups.set_summary(neighbor, {.boot = {UINT64_MAX, kSilenceRadius}});
+  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + 1s);
+}
+
+TEST_F(FounderElectionTest, ElectionLongAfterTheStartHasNoDelayForASlowHost) {
+  context.now += 1min;
+  election.leave_election();
+  EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay);
+}
+
 TEST_F(FounderElectionTest, IdleKernelLockDoesNotDeferFounding) {
   EXPECT_EQ(measure_delay_with_contention(0s), kLoneFounderDelay);
 }
