@@ -55,6 +55,13 @@ came 2 s later, so the withdrawal counted as an interruption.
 | Exempt a newcomer for 1 s after the release | The first choice. A route that was lost in that second was never checked again, except by the 30 s limit of `route_convergence` |
 | Sample the newcomer like any other node, and also the next holder in the prefix | Chosen. The walk must work again within 1 s. Such a violation needs a look at the trace: a newcomer at an unused locator has 30 s for its first route |
 
+## A cut that no daemon detects
+
+During a silent cut of 1.5 s, a new identity entered a group and an old one retired. The check reported a lasting detour 60 s later,
+because the old identity was gone when the link returned. With the retirement 1 s later, the same run passes as a healed split.
+The group was routable whenever it was connected, so this breaks no promise. For 3 s after a split, the check therefore also counts
+the running nodes that were members before the detour. An idle link needs at least 2.4 s to detect a cut.
+
 ## A false duplicate after a recorder stall
 
 In one run of `nearly-full-surge` the recorder stalled for 7.3 s. During the stall 16 nodes dropped their locators, and one of

@@ -9,6 +9,8 @@ namespace vento {
 namespace {
 
 constexpr Duration kCheckInterval = 200ms;
+/// No daemon has to detect a cut this short, so a member may leave during it as if it were not needed.
+constexpr Duration kMaxUndetectedCut = 3s;
 
 }  // namespace
 
@@ -84,6 +86,9 @@ void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group
   if (!is_new) return;
   for (const NodeIndex holder : group.holders)
     entry->second.holders[holder] = group.members.get_label(holder);
+  for (NodeIndex member = 0; member < context_.mesh.get_node_count(); ++member) {
+    if (group.members.get_label(member) != kNoPart) entry->second.initial_members.insert(member);
+  }
 }
 
 void DetourCheck::check_deadlines() {
@@ -127,8 +132,11 @@ bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& 
   std::optional<std::pair<NodeIndex, NodeIndex>> pair;
   if (group != nullptr) {
     ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
+    const bool may_be_undetected = context_.clock.now <= split_time + kMaxUndetectedCut;
     for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
-      if (group->members.get_label(node) != kNoPart && !detours.nodes.contains(node))
+      const bool was_member =
+          may_be_undetected && detours.initial_members.contains(node) && context_.mesh.is_running(node);
+      if ((was_member || group->members.get_label(node) != kNoPart) && !detours.nodes.contains(node))
         parts.set_membership(node, true);
     }
     unite_healed_parts(parts, detours);

@@ -30,6 +30,8 @@ class DetourCheck {
  private:
   struct Detours {
     std::set<NodeIndex> nodes;
+    /// The members of the group before the first of `nodes` entered it.
+    std::set<NodeIndex> initial_members;
     /// The part of each holder when the first detour was built.
     std::map<NodeIndex, PartLabel> holders;
     /// For how long only holders that could not renumber were left to do so.

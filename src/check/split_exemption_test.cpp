@@ -65,5 +65,29 @@ TEST_F(GroupRestartTest, ADetourKeepsItsDeadline) {
   EXPECT_TRUE(has_detour_violation_after_restart(21s, 70s));
 }
 
+/// Group A has holders 0 and 2. While link 0 is cut, identities on nodes 3 to 5 replace that on node 1.
+class ReplacedIdentityTest : public GroupRestartTest {
+ protected:
+  bool has_detour_violation_after_cut(Duration duration) {
+    move_node(4s, 1, make_locator(2, 0), 0xc);
+    add_entry(4s, IdentitiesEntry{1, {{kGroupA}}});
+    apply_to_link(5s, OperationKind::kLinkCut, 0);
+    add_identities(5500ms);
+    add_entry(6s, IdentitiesEntry{1, {}});
+    apply_to_link(5s + duration, OperationKind::kLinkUp, 0);
+    advance_time(5200ms + duration);
+    finish_run(70s);
+    return get_promise("group_connectivity").dump().find("only a detour") != std::string::npos;
+  }
+};
+
+TEST_F(ReplacedIdentityTest, IsNoDetourAfterAShortCut) {
+  EXPECT_FALSE(has_detour_violation_after_cut(1500ms));
+}
+
+TEST_F(ReplacedIdentityTest, IsADetourAfterALongerCut) {
+  EXPECT_TRUE(has_detour_violation_after_cut(3100ms));
+}
+
 }  // namespace
 }  // namespace vento
