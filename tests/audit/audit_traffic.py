@@ -123,7 +123,8 @@ class TrafficJudge:
         sent, expected, locators, message = misdelivery
         if sent["kind"] == "stable":
             destinations = self.list_stable_addresses(expected, sent["t"], sent["t"])
-            addresses = self.list_stable_addresses(node, sent["t"], time + ADDRESS_EVENT_DELAY_S)
+            arrival = time - ADDRESS_EVENT_DELAY_S, time + ADDRESS_EVENT_DELAY_S
+            addresses = self.list_stable_addresses(node, *arrival)
             is_holder = {node, expected} <= cloned_nodes and bool(destinations & addresses)
         else:
             is_holder = bool(locators & self.mesh.locators[node])

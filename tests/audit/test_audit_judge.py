@@ -124,6 +124,7 @@ PLANTED_ERRORS = [
     ("unique_addresses.overlap", DUPLICATE[:1] + remove_locator(11, 1) + add_locator(12, 0, 1, position=1)),
     ("unique_addresses.delivery", send_round(10, "flow", servers=[1, 2])),
     ("unique_addresses.delivery", deliver_to_clone(9)),
+    ("unique_addresses.delivery", deliver_to_clone(10.5) + set_stable_address(11.2, 4, "fc04")),
     ("unique_addresses.delivery", deliver_to_clone(12, kind="flow")),
     ("unique_addresses.delivery", deliver_to_clone(12, state="empty")),
     ("unique_addresses.delivery", deliver_to_clone(12, address="fc04")),
