@@ -4,6 +4,7 @@ import math
 import signal
 from collections import Counter, defaultdict
 
+from audit_continuity import ConnectionJudge, RestartJudge
 from audit_model import NETWORK_DIGITS, PREFIX_DIGITS, MeshModel
 from audit_traffic import TrafficJudge
 from audit_verdicts import CONVERGENCE_LIMIT_S, END_CONDITION_LIMIT_S, SPLIT_LIMIT_S, Verdicts
@@ -46,6 +47,8 @@ class Judge:
         self.join_times = {}  # locator -> time, for those that a node without a locator installed
         self.smaller_parts, self.restarts, self.stable_addresses, self.expected_keys = {}, {}, {}, {}
         self.cloned_nodes, self.preferred_locators = set(), {}
+        self.restart_judge = RestartJudge(self.traffic, entries, self.lease_s)
+        self.connection_judge = ConnectionJudge(self.traffic, self.cloned_nodes)
 
     def check_rule(self, rule, has_held, message, key=None, since=None):
         self.verdicts.check_rule(rule, has_held, self.now, message, key, since)
@@ -56,6 +59,9 @@ class Judge:
         self.expire_failed_members()
         for group_id, members in self.mesh.get_groups()[1].items():
             self.failed_members[group_id] |= members.intersection(entry.get("nodes", []))
+        self.restart_judge.prepare_operation(entry, is_fault)
+        if entry["op"] == "power_off":
+            self.connection_judge.abandon_connections(*entry["nodes"])
         self.mesh.apply_operation(entry)
         self.last_operation = self.now + entry["duration_s"]
         self.operation_times.update(dict.fromkeys(entry.get("nodes", []), self.last_operation))
@@ -155,13 +161,22 @@ class Judge:
             previous = self.stable_addresses[node]
             message = f"node {node} had {previous}, and {address} with {self.restarts.get(node)} state"
             self.check_rule("stable_address.follows_key", (address == previous) == expects_same, message)
+        if self.stable_addresses.get(node, address) != address:
+            self.connection_judge.abandon_connections(node)
         self.stable_addresses[node] = address
 
     def handle_sent(self, entry):
         self.traffic.judge_round(entry, self.now - self.last_operation, self.last_fault)
+        self.restart_judge.judge_round(entry)
+        self.connection_judge.judge_round(entry)
+
+    def handle_stream(self, entry):
+        self.connection_judge.judge_stream(entry)
 
     def handle_request(self, entry):
         self.traffic.judge_reception(entry, self.cloned_nodes)
+        if "source_prefix" in entry:  # Older records lack it.
+            self.traffic.judge_source_address(entry)
 
     handle_reply = handle_request
 
@@ -298,6 +313,7 @@ class Judge:
     def check_deadlines(self):
         self.check_groups()
         self.check_pending_locators()
+        self.restart_judge.check_locators(self.now, self.refresh_times, self.splits)
         if self.now - self.last_operation >= CONVERGENCE_LIMIT_S and self.has_route_changes:
             self.check_routes()
         if self.now - self.last_operation >= SPLIT_LIMIT_S and self.smaller_parts:

@@ -1,4 +1,4 @@
-"""Records kernel addresses and routes, and runs one UDP echo client and server on every node."""
+"""Records kernel addresses and routes, and runs a UDP echo client and server on every node, and TCP flows."""
 
 import errno
 import json
@@ -9,6 +9,7 @@ import struct
 import time
 
 from audit_network import INTERFACE_INDEX_BASE
+from audit_streams import Stream
 
 RTM_NEWADDR, RTM_DELADDR, RTM_NEWROUTE, RTM_DELROUTE, RTM_NEWNSID = 20, 21, 24, 25, 88
 RTMGRP_IPV6_IFADDR, RTMGRP_IPV6_ROUTE = 0x100, 0x400
@@ -55,7 +56,8 @@ def open_monitor(namespaces):
 
 class Observer:
     def __init__(self, network, output):
-        self.flows, self.output = network.plan["flows"], output
+        self.network, self.flows, self.output = network, network.plan["flows"], output
+        self.streams = {}  # (source, target) -> Stream
         self.generator = random.Random(network.plan["name"])
         self.monitor = open_monitor(network.namespaces)
         self.nodes = range(len(network.namespaces))
@@ -132,11 +134,29 @@ class Observer:
             except BlockingIOError:
                 return
             number, is_reply = PACKET.unpack(payload)
-            write_entry(self.output, "reply" if is_reply else "request", number=number, node=node)
+            entry_type = "reply" if is_reply else "request"
+            write_entry(self.output, entry_type, number=number, node=node, source_prefix=sender[0][:4])
             if not is_reply:
                 self.send_packet(node, PACKET.pack(number, True), sender)
 
+    def poll_stream(self, source, target):
+        """Records the progress or the error of an established connection, and replaces a failed one."""
+        pair = source, target
+        if not {source, target} <= self.stable_addresses.keys():
+            return
+        if pair not in self.streams:
+            self.streams[pair] = Stream(self.network, source, target, self.stable_addresses[target])
+        stream, fields = self.streams[pair], {"source": source, "target": target}
+        try:
+            if stream.transfer_chunk():
+                write_entry(self.output, "stream", error=None, **fields)
+        except OSError as error:
+            if stream.server is not None:
+                write_entry(self.output, "stream", error=str(error), **fields)
+            self.streams.pop(pair).sockets.close()
+
     def send_rounds(self, tick):
+        self.poll_stream(*self.flows[tick % len(self.flows)])
         rounds = [("flow", *flow) for flow in self.flows]
         rounds.append(("sample", *self.generator.sample(self.nodes, 2)))
         rounds.append(("stable", *self.flows[tick % len(self.flows)]))

@@ -9,6 +9,9 @@ FIRST_FAULT_TIME_S = 48
 STATE_KINDS = ["intact", "empty", "stale", "corrupt", "cloned"]
 NODE_FAULTS = ["kill", "power_off", "pause", "stop"]
 LINK_FAULTS = ["link_down", "link_cut", "link_cut_one_way"]
+# The operation, its duration, and the seconds until the next one.
+INTERRUPTIONS = [(name, duration_s, 10) for name in ("kill", "stop", "pause") for duration_s in (0.1, 1, 3)]
+LAST_INTERRUPTION = "kill", 25, 60
 
 
 class Profile(NamedTuple):
@@ -16,6 +19,7 @@ class Profile(NamedTuple):
     group_sizes: str | None  # None selects the daemon's default, as for lease_s.
     lease_s: int | None
     phases: list[tuple[int, int]]  # Seconds with faults, then seconds without.
+    interruption_count: int = 0  # Restarts and pauses of one daemon at a time, after the phases.
 
 
 # 64 stable seconds cover the 30 s and 60 s limits, and 123 s the end conditions.
@@ -28,6 +32,8 @@ PROFILES = {
     "small-churn": Profile(30, "4,4,4,4,4,4", 10, CONTINUOUS_FAULTS),
     "default-expiry": Profile(80, None, None, [(6, 345), (6, 123)]),
     "short": Profile(16, "4,4,4,4,4,4", 10, [(14, 34)]),
+    "default-restarts": Profile(72, None, None, [], 16),
+    "small-restarts": Profile(24, "4,4,4,4,4,4", None, [], 16),
 }
 
 
@@ -110,6 +116,16 @@ def build_plan(profile_name, seed):
             add_operation(begin, generator.choice(LINK_FAULTS), links=[link])
             add_operation(end, "link_up", links=[link])
         start += fault_s + stable_s
+
+    for index in range(profile.interruption_count):
+        is_last, node = index == profile.interruption_count - 1, generator.choice(initial_nodes)
+        name, duration_s, interval_s = LAST_INTERRUPTION if is_last else generator.choice(INTERRUPTIONS)
+        add_operation(start, name, nodes=[node])
+        if name == "pause":
+            add_operation(start + duration_s, "resume", nodes=[node])
+        else:
+            add_operation(start + duration_s, "restart", nodes=[node], state="intact", clone_origin=None)
+        start += interval_s
 
     return {
         **profile._asdict(),

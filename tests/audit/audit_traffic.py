@@ -24,6 +24,9 @@ class TrafficJudge:
             elif entry["type"] == "stable_address":
                 self.stable_address_entries[entry["node"]].append(entry)
         self.operation_times = [entry["t"] for entry in entries if entry["type"] in ("operation", "end")]
+        self.stable_rounds = {
+            entry["number"] for entry in entries if entry["type"] == "sent" and entry["kind"] == "stable"
+        }
         self.misdeliveries = {}
         self.last_migration_step = self.last_idle_time = -math.inf
         self.locator_change_times = defaultdict(lambda: -math.inf)
@@ -63,6 +66,13 @@ class TrafficJudge:
         earlier = [entry["address"] for entry in entries if entry["t"] <= start]
         return {*earlier[-1:], *(entry["address"] for entry in entries if start < entry["t"] <= end)}
 
+    def find_next_operation(self, time):
+        return self.operation_times[bisect.bisect_left(self.operation_times, time)]
+
+    def is_answered(self, entry):
+        servers, clients = (self.receivers[name].get(entry["number"], []) for name in ("request", "reply"))
+        return entry["target"] in servers and entry["source"] in clients
+
     def judge_round(self, entry, stable_s, last_fault):
         time, kind, source, target = entry["t"], entry["kind"], entry["source"], entry["target"]
         pair, check_rule = (source, target), self.verdicts.check_rule
@@ -73,13 +83,13 @@ class TrafficJudge:
             for node in set(receivers) - {expected}:
                 locators = set(self.mesh.locators[expected])
                 self.misdeliveries[name, entry["number"], node] = entry, expected, locators, message
-        next_operation = self.operation_times[bisect.bisect_left(self.operation_times, time)]
+        next_operation = self.find_next_operation(time)
         if not self.mesh.are_connected(*pair):
             self.outage_starts.pop((kind, pair), None)
             return
         if next_operation - time < MAX_ROUND_TRIP_S:
             return
-        is_answered = target in servers and source in clients
+        is_answered = self.is_answered(entry)
         if is_answered:
             self.outage_starts.pop((kind, pair), None)
         elif kind in ("flow", "stable"):
@@ -114,6 +124,12 @@ class TrafficJudge:
             self.count_round(key, time, is_answered, message)
         elif stable_s >= CONVERGENCE_LIMIT_S:
             check_rule("route_convergence.packets", is_answered, time, message, next_operation)
+
+    def judge_source_address(self, entry):
+        expected, prefix = "fc" if entry["number"] in self.stable_rounds else "fd76", entry["source_prefix"]
+        message = f"{entry['type']} {entry['number']} had a source address in {prefix}, not in {expected}"
+        has_held = prefix.startswith(expected)
+        self.verdicts.check_rule("stable_address.source", has_held, entry["t"], message, entry["t"] // 5)
 
     def judge_reception(self, entry, cloned_nodes):
         """Only the next holder of a locator, or a clone that has the stable address, replaces a receiver."""

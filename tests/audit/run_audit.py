@@ -19,6 +19,7 @@ from audit_plan import PROFILES, build_plan
 from audit_recorder import read_record, record_run
 
 DEFAULT_PROFILES = ["default-bursts", "default-churn", *["small-bursts", "small-churn"] * 2]
+DEFAULT_PROFILES += ["default-restarts", "small-restarts"]
 MAX_PRINTED_FINDINGS = 12
 
 

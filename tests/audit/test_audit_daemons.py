@@ -43,6 +43,7 @@ def test_promises_hold_under_random_faults(tmp_path):
         "route_convergence",
         "restart_safety",
     }
+    assert "stable_address.tcp_progress" in report["check_counts"]
 
 
 def test_recorder_detects_duplicate_address_and_dropped_packets(tmp_path):

@@ -80,6 +80,23 @@ def deliver_to_clone(time, kind="stable", state="cloned", address="fc01"):
     return entries + make_entry(time + 1, "request", number=time, node=4)
 
 
+def restart_daemon(duration_s, node=0):
+    restart = make_operation(10 + duration_s, "restart", nodes=[node], state="intact")
+    return make_operation(10, "kill", nodes=[node]) + restart
+
+
+def replace_locator(time, node=0):
+    return move_nodes(time, [node], 1, position=9)
+
+
+def transfer_data(time, error=None):
+    return make_entry(time, "stream", source=0, target=1, error=error)
+
+
+def set_source_prefix(entries, prefix):
+    return [entry | {"source_prefix": prefix} for entry in entries]
+
+
 def judge_entries(planted_entries, plan=PLAN):
     entries = make_operation(0, "start", nodes=range(len(GROUPS)))
     entries += make_entry(1, "identities", node=3, identities=[[1]])
@@ -95,6 +112,8 @@ ROUTING_LOOP = set_route(40, 1, format_address(1, 2), 0) + set_route(40.3, 1, fo
 GROUP_PREFIX = format_address(1, 0)[:-2]
 REMOVE_ROUTE_FROM_1_TO_2 = set_route(40, 1, format_address(1, 2), 2, present=False)
 DUPLICATE = add_locator(10, 0, 1, position=1)
+TCP_OUTAGE = transfer_data(9) + ISOLATE_NODE_0 + send_round(19, "stable", [])
+TCP_OUTAGE += make_operation(20, "link_up", links=[(0, 1)])
 CORRECT_RECORDS = {
     "idle": [],
     "aggregated_route": set_route(39, 1, GROUP_PREFIX, 2) + REMOVE_ROUTE_FROM_1_TO_2,
@@ -109,6 +128,19 @@ CORRECT_RECORDS = {
     + make_operation(15, "resume", nodes=[3]),
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
     "lookup_finds_a_later_clone": deliver_to_clone(10.5) + set_stable_address(20, 4, "fc04"),
+    "reclaim": restart_daemon(1) + send_flow(0) + add_locator(100, 0, 1) + add_locator(170, 0, 1),
+    "new_locator_after_a_split": restart_daemon(20, node=1) + replace_locator(31, node=1),
+    "new_locator_after_another_fault": restart_daemon(1)
+    + make_operation(12, "kill", nodes=[4])
+    + make_entry(13, "identities", node=3, identities=[])
+    + replace_locator(13),
+    "tcp_backoff": TCP_OUTAGE + send_round(38, "stable"),
+    "tcp_reset_after_power_loss": transfer_data(9)
+    + restart_node(0, "intact")
+    + add_locator(12, 0, 1, position=9)
+    + transfer_data(13, "reset"),
+    "source_addresses": set_source_prefix(send_round(10, "flow"), "fd76")
+    + set_source_prefix(send_round(11, "stable"), "fc01"),
 }
 DETOUR_FAULTS = {
     "none": [],
@@ -171,6 +203,19 @@ PLANTED_ERRORS = [
     ("route_convergence.packets", send_round(40, "sample", [])),
     ("restart_safety.overlap", restart_node(0, "cloned") + add_locator(12, 0, 1, position=1)),
     ("restart_safety.corrupt", restart_node(0, "corrupt")),
+    ("restart_safety.reclaim", restart_daemon(3, node=1) + replace_locator(14, node=1)),
+    ("restart_safety.reclaim", restart_daemon(20) + replace_locator(31)),
+    ("restart_safety.reclaim", pause_node(10, 0) + replace_locator(11)),
+    ("restart_safety.renewal", restart_daemon(1) + add_locator(170, 0, 1)),
+    ("restart_safety.lossless", restart_daemon(0.1) + send_flow(1, time=10.01)),
+    ("restart_safety.lossless", pause_node(10, 0) + send_flow(1, time=10.01)),
+    ("restart_safety.lossless", send_round(9, "stable") + restart_daemon(3) + send_round(14, "stable", [])),
+    ("stable_address.tcp_reset", transfer_data(9) + replace_locator(10) + transfer_data(11, "reset")),
+    ("stable_address.tcp_reset", transfer_data(9) + restart_daemon(20) + transfer_data(31, "reset")),
+    ("stable_address.tcp_progress", transfer_data(9) + replace_locator(10) + send_round(20, "stable")),
+    ("stable_address.tcp_progress", TCP_OUTAGE + send_round(40, "stable")),
+    ("stable_address.source", set_source_prefix(send_round(10, "flow"), "fc01")),
+    ("stable_address.source", set_source_prefix(send_round(10, "stable"), "fd76")),
     ("end_conditions.one_network", move_nodes(10, [0], 3, network=2)),
     ("end_conditions.one_locator", add_locator(10, 0, 3)),
     ("end_conditions.needed_identity", make_entry(10, "identities", node=2, identities=[[2]])),
