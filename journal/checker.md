@@ -53,14 +53,16 @@ came 2 s later, so the withdrawal counted as an interruption.
 | Option | Result |
 |---|---|
 | Exempt a newcomer for 1 s after the release | The first choice. A route that was lost in that second was never checked again, except by the 30 s limit of `route_convergence` |
-| Sample the newcomer like any other node, and also the next holder in the prefix | Chosen. The walk must work again within 1 s. Such a violation needs a look at the trace: a newcomer at an unused locator has 30 s for its first route |
+| Require the walk to work again within 1 s, like any other | Seed 9989 fails. A neighbor of the previous holder keeps an `unreachable` route until the new one arrives, for up to 4 s. A newcomer at an unused locator has 30 s for its first route |
+| Require it within 5 s, and also sample the next holder in the prefix with 1 s | Chosen |
 
 ## A cut that no daemon detects
 
 During a silent cut of 1.5 s, a new identity entered a group and an old one retired. The check reported a lasting detour 60 s later,
 because the old identity was gone when the link returned. With the retirement 1 s later, the same run passes as a healed split.
-The group was routable whenever it was connected, so this breaks no promise. For 3 s after a split, the check therefore also counts
-the running nodes that were members before the detour. An idle link needs at least 2.4 s to detect a cut.
+The group was routable whenever it was connected, so this breaks no promise. For 3 s after a split, the check therefore also tests whether
+the running nodes that were members before the detour are connected. Testing them together with the current members let a permanent cut pass.
+An idle link needs at least 2.4 s to detect a cut.
 
 ## A false duplicate after a recorder stall
 

@@ -9,8 +9,8 @@ namespace vento {
 namespace {
 
 constexpr Duration kCheckInterval = 200ms;
-/// No daemon has to detect a cut this short, so a member may leave during it as if it were not needed.
-constexpr Duration kMaxUndetectedCut = 3s;
+/// A daemon may miss a cut this short, so a member may leave during it as if it were not needed.
+constexpr Duration kMaxShortCut = 3s;
 
 }  // namespace
 
@@ -131,15 +131,12 @@ bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& 
   // A group whose members are all absent may return with the same detours.
   std::optional<std::pair<NodeIndex, NodeIndex>> pair;
   if (group != nullptr) {
-    ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
-    const bool may_be_undetected = context_.clock.now <= split_time + kMaxUndetectedCut;
-    for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
-      const bool was_member =
-          may_be_undetected && detours.initial_members.contains(node) && context_.mesh.is_running(node);
-      if ((was_member || group->members.get_label(node) != kNoPart) && !detours.nodes.contains(node))
-        parts.set_membership(node, true);
+    unite_healed_parts(detours, [&](NodeIndex node) { return group->members.get_label(node) != kNoPart; });
+    if (context_.clock.now <= split_time + kMaxShortCut) {
+      unite_healed_parts(detours, [&](NodeIndex node) {
+        return detours.initial_members.contains(node) && context_.mesh.is_running(node);
+      });
     }
-    unite_healed_parts(parts, detours);
     pair = find_dependent_pair(*group, detours);
   }
   const bool has_absent_holder = std::ranges::any_of(detours.holders, is_absent);
@@ -157,7 +154,12 @@ bool DetourCheck::check_detours(Duration split_time, GroupId group_id, Detours& 
   return false;
 }
 
-void DetourCheck::unite_healed_parts(const ConnectedParts& parts, Detours& detours) {
+void DetourCheck::unite_healed_parts(Detours& detours,
+                                     const std::function<bool(NodeIndex)>& is_member) const {
+  ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
+  for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node) {
+    if (is_member(node) && !detours.nodes.contains(node)) parts.set_membership(node, true);
+  }
   std::map<PartLabel, NodeIndex> first_holders;
   for (const NodeIndex node : std::views::keys(detours.holders)) {
     if (parts.get_label(node) == kNoPart) continue;

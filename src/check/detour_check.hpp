@@ -43,9 +43,9 @@ class DetourCheck {
   void add_detour_node(GroupId group_id, const GroupMembership::Group& group, NodeIndex node);
   /// Returns whether the split still has to be followed.
   bool check_detours(Duration split_time, GroupId group_id, Detours& detours);
-  /// Two parts of a split are one from when they are connected without detours, that is in the same of
-  /// `parts`. Later moves may need the detours again.
-  static void unite_healed_parts(const ConnectedParts& parts, Detours& detours);
+  /// Two parts of a split are one from when members that are on no detour connect them. Later moves may need
+  /// the detours again.
+  void unite_healed_parts(Detours& detours, const std::function<bool(NodeIndex)>& is_member) const;
   /// Returns holders of two parts of the split that only `detours` connect.
   [[nodiscard]] static std::optional<std::pair<NodeIndex, NodeIndex>> find_dependent_pair(
       const GroupMembership::Group& group, const Detours& detours);

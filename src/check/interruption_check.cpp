@@ -8,6 +8,12 @@ namespace {
 /// Kernels change their routes one by one, so a walk may fail while an update is in flight. Shorter
 /// interruptions are counted, and `traffic_continuity` limits the loss that they cause.
 constexpr Duration kMaxInterruption = 1s;
+/// A newcomer's first route may be late, and a withdrawn route to its predecessor stays for up to 4 s.
+constexpr Duration kMaxNewcomerInterruption = 5s;
+
+Duration get_max_interruption(bool is_newcomer) {
+  return is_newcomer ? kMaxNewcomerInterruption : kMaxInterruption;
+}
 
 bool share_group(const KernelModel& first, const KernelModel& second) {
   const auto has_same_network = [](const auto& left, const auto& right) {
@@ -43,14 +49,23 @@ void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, L
   if (previous_link == kNoLink || previous_link == link) return;
   for (const auto* target = reachability_.find_target(context_.mesh.get_component(node), prefix);
        target != nullptr; target = reachability_.find_next_target(*target, prefix)) {
-    add_sample({context_.clock.now, node, target->holder, node, prefix});
-    // A reused locator may still have the routes of its previous holder, so it does not represent `prefix`.
-    if (std::ranges::count(recent_removals_, target->address, &Removal::address) == 0) break;
+    // A newcomer may have only the routes of its locator's previous holder, so it does not represent
+    // `prefix`.
+    const bool is_newcomer = has_reused_locator(target->holder);
+    add_sample({context_.clock.now, node, target->holder, node, prefix, is_newcomer});
+    if (!is_newcomer) break;
   }
 }
 
+bool InterruptionCheck::has_reused_locator(NodeIndex node) const {
+  const auto& locators = context_.mesh.get_kernel(node).get_locators();
+  return locators.size() == 1 &&
+         std::ranges::count(recent_removals_, locators.front().address, &Removal::address) > 0 &&
+         std::ranges::count(recent_removals_, node, &Removal::node) == 0;
+}
+
 void InterruptionCheck::prepare_locator_removal(NodeIndex node, PrefixKey address) {
-  recent_removals_.push_back({context_.clock.now, address});
+  recent_removals_.push_back({context_.clock.now, node, address});
   // The sources are a neighbor and one node of each enclosing group.
   std::set<NodeIndex> sources;
   if (const auto& edges = context_.mesh.get_graph().get_edges(node); !edges.empty())
@@ -68,7 +83,7 @@ void InterruptionCheck::finish_step() {
     context_.verdicts.group_connectivity.add_checks();
     if (context_.mesh.can_reach(sample.source, sample.target) || is_affected_by_fault(sample)) continue;
     ++interruption_count_;
-    interruptions_.push_back(sample);
+    interruptions_.emplace(sample.time + get_max_interruption(sample.is_newcomer), sample);
   }
   step_samples_.clear();
 }
@@ -77,13 +92,15 @@ void InterruptionCheck::check_deadlines() {
   const auto& [mesh, clock, verdicts] = context_;
   while (!recent_removals_.empty() && clock.now > recent_removals_.front().time + kMaxInterruption)
     recent_removals_.pop_front();
-  for (; !interruptions_.empty(); interruptions_.pop_front()) {
-    const auto& [time, source, target, changed_node, prefix] = interruptions_.front();
-    if (clock.now <= time + kMaxInterruption + clock.tolerance) return;
-    if (mesh.can_reach(source, target) || is_affected_by_fault(interruptions_.front())) continue;
+  for (; !interruptions_.empty(); interruptions_.erase(interruptions_.begin())) {
+    const auto& [deadline, sample] = *interruptions_.begin();
+    const auto& [time, source, target, changed_node, prefix, is_newcomer] = sample;
+    if (clock.now <= deadline + clock.tolerance) return;
+    if (mesh.can_reach(source, target) || is_affected_by_fault(sample)) continue;
     // The walk must work again once the separated member has had time to detect the fault.
     if (splits_.ends_at_separated_member(source, target)) {
-      interruptions_.push_back({clock.now, source, target, changed_node, prefix});
+      interruptions_.emplace(clock.now + kMaxInterruption,
+                             Sample{clock.now, source, target, changed_node, prefix});
       continue;
     }
     verdicts.group_connectivity.add_violation(
@@ -92,7 +109,7 @@ void InterruptionCheck::check_deadlines() {
                     "later, {}",
                     mesh.get_id(source), mesh.get_id(target), mesh.get_id(changed_node),
                     changed_node == source ? "changed its route to" : "removed", prefix.to_string(),
-                    to_seconds(kMaxInterruption), mesh.describe_walks(source, target)));
+                    to_seconds(deadline - time), mesh.describe_walks(source, target)));
   }
 }
 

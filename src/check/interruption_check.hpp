@@ -4,6 +4,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 
 #include "check/check_context.hpp"
 #include "check/reachability.hpp"
@@ -32,21 +33,26 @@ class InterruptionCheck {
     NodeIndex target = 0;
     NodeIndex changed_node = 0;
     PrefixKey prefix;
+    /// `target` has just taken a released locator, so the route may have worked only by coincidence.
+    bool is_newcomer = false;
   };
 
   struct Removal {
     Duration time{};
+    NodeIndex node = 0;
     PrefixKey address;
   };
 
   void add_sample(const Sample& sample);
+  [[nodiscard]] bool has_reused_locator(NodeIndex node) const;
   [[nodiscard]] bool is_affected_by_fault(const Sample& sample) const;
 
   CheckContext context_;
   const Reachability& reachability_;
   const SplitCheck& splits_;
   std::vector<Sample> step_samples_;
-  std::deque<Sample> interruptions_;
+  /// By deadline.
+  std::multimap<Duration, Sample> interruptions_;
   std::deque<Removal> recent_removals_;
   std::size_t interruption_count_ = 0;
 };

@@ -25,20 +25,28 @@ class ReusedLocatorTest : public RingFixture {
   bool has_violation_without_route(Duration start_time, Duration end_time) {
     set_route(start_time, 1, get_initial_locator(0), 0);
     set_route(end_time, 1, get_initial_locator(0), kToNext);
-    finish_run(10s);
+    finish_run(15s);
     return get_promise("group_connectivity").dump().find("node 1 changed its route") != std::string::npos;
   }
 };
 
 TEST_F(ReusedLocatorTest, TheRouteToThePredecessorMayBeWithdrawnBeforeTheNewOneArrives) {
-  EXPECT_FALSE(has_violation_without_route(5020ms, 6s));
+  EXPECT_FALSE(has_violation_without_route(5020ms, 10s));
 }
 
 TEST_F(ReusedLocatorTest, ARouteThatStaysWithdrawnFails) {
-  EXPECT_TRUE(has_violation_without_route(5020ms, 6100ms));
+  EXPECT_TRUE(has_violation_without_route(5020ms, 10100ms));
 }
 
 TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_violation_without_route(7s, 9s)); }
+
+TEST_F(InterruptionTest, ANodeThatMovesToAReusedLocatorIsNoNewcomer) {
+  move_node(5s, 0, make_locator(0, 9), kGroupA);
+  move_node(5100ms, 2, get_initial_locator(0), kGroupA);
+  set_route(5200ms, 1, get_initial_locator(0), 0);
+  finish_run(7s);
+  expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
+}
 
 TEST_F(InterruptionTest, ANewcomerDoesNotHideTheLossOfTheRouteToItsGroup) {
   const Prefix group = get_initial_locator(3).get_ancestor(1);
@@ -50,7 +58,7 @@ TEST_F(InterruptionTest, ANewcomerDoesNotHideTheLossOfTheRouteToItsGroup) {
   set_route(5s, 3, get_initial_locator(3), kToNext);
   add_locator(5s, 4, get_initial_locator(3), kGroupB);
   add_entry(5020ms, RouteEntry{2, group.to_ipv6(), false});
-  finish_run(10s);
+  finish_run(7s);
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "node 2 lost its route to node 5",
                       get_promise("group_connectivity").dump());
 }

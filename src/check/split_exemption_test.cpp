@@ -89,5 +89,19 @@ TEST_F(ReplacedIdentityTest, IsADetourAfterALongerCut) {
   EXPECT_TRUE(has_detour_violation_after_cut(3100ms));
 }
 
+TEST_F(ReplacedIdentityTest, FormerAndLaterMembersDoNotHealASplitTogether) {
+  apply_to_node(4s, OperationKind::kStart, kRingSize);
+  add_entry(4s, IdentitiesEntry{3, {{kGroupA}}});
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  // The first detour is off the ring, so that nodes 3 to 5 alone decide whether the parts are connected.
+  add_entry(5500ms, IdentitiesEntry{kRingSize, {{kGroupA}}});
+  add_entry(6s, IdentitiesEntry{3, {}});
+  for (const Position node : {4, 5}) move_node(7s, node, make_locator(0, node), kGroupA);
+  advance_time(7500ms);
+  add_entry(9s, IdentitiesEntry{3, {{kGroupA}}});
+  finish_run(70s);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "only a detour", get_promise("group_connectivity").dump());
+}
+
 }  // namespace
 }  // namespace vento
