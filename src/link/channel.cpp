@@ -9,6 +9,9 @@ namespace {
 constexpr std::array kPriorities{Priority::kControl, Priority::kRouting, Priority::kDirectory};
 /// Below PacketWindow::kSize, so that one acknowledgment covers the whole flight.
 constexpr std::size_t kMaxFlightPacketCount = 48;
+/// Small packets have to cover a round trip of seconds. They are spaced, so each gets several
+/// acknowledgments.
+constexpr std::size_t kSmallPacketFlightFactor = 3;
 constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
@@ -47,6 +50,13 @@ bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t re
       std::move(message), replacement_key, quality_.get_congestion_delay() > 0s, is_urgent);
   counters_.refused_message_count += is_accepted ? 0 : 1;
   return is_accepted;
+}
+
+Duration Channel::get_queue_delay(Priority priority) {
+  const std::int64_t rate = size_limiter_.is_limited(largest_received_at_)
+                                ? std::min(SizeLimiter::kDataRate, pacer_.get_rate())
+                                : pacer_.get_rate();
+  return Duration(1s) * static_cast<std::int64_t>(get_sender(priority).get_queued_byte_count()) / rate;
 }
 
 bool Channel::request_transmission(Instant time) {
@@ -356,8 +366,9 @@ Instant Channel::get_data_time(Priority priority) const {
 
 Instant Channel::get_send_time(Priority priority) const {
   const Instant data_time = get_data_time(priority);
-  if (data_time == kNever || flight_.size() >= kMaxFlightPacketCount ||
-      flight_size_ >= pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
+  const std::size_t factor = size_limiter_.is_limited(largest_received_at_) ? kSmallPacketFlightFactor : 1;
+  if (data_time == kNever || flight_.size() >= factor * kMaxFlightPacketCount ||
+      flight_size_ >= factor * pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
     return kNever;
   }
   const Instant borrow_time =

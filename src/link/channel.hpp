@@ -33,10 +33,7 @@ class Channel {
 
   bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key = 0,
                        bool is_urgent = false);
-  [[nodiscard]] Duration get_queue_delay(Priority priority) {
-    return Duration(1s) * static_cast<std::int64_t>(get_sender(priority).get_queued_byte_count()) /
-           pacer_.get_rate();
-  }
+  [[nodiscard]] Duration get_queue_delay(Priority priority);
   /// Both return whether the time at which the listener is asked for a message became earlier.
   bool request_transmission(Instant time);
   bool request_batched_transmission(Instant now);

@@ -92,6 +92,21 @@ TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 10s));
 }
 
+TEST_P(CongestionTest, SmallPacketsCoverTheRoundTripOfAFullQueue) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 52, 45);
+  network.left.send_messages(Priority::kControl, 400, 200);
+  run_user_traffic(network, 49, 40);
+  const auto& messages = network.right.messages[Priority::kControl];
+  const std::size_t initial_count = messages.size();
+  run_user_traffic(network, 49, 60);
+  // With 48 packets per round trip, about 60 messages would arrive.
+  EXPECT_GT(messages.size() - initial_count, 90U);
+  // At the pacer's rate, the remaining messages would need less than 20 s.
+  EXPECT_GT(network.left.link->get_queue_delay(network.left.neighbor, Priority::kControl), 30s);
+}
+
 /// Loads a lossy 2 Mbit/s link for `min_duration`, and then until its pacing rate exceeds the default.
 /// Returns false if it does not after 75 s.
 bool wait_for_higher_rate(int seed, Duration min_duration) {

@@ -6,6 +6,9 @@ namespace {
 /// Consecutive losses of large packets on a congested link that start the limit. Random loss must not
 /// start it, because the headers of small packets can themselves overload the link.
 constexpr std::uint32_t kMinLargeLossCount = 5;
+/// Above this delay the queue is probably full, so fewer losses suffice.
+constexpr Duration kLongCongestionDelay = 3s;
+constexpr std::uint32_t kMinLongQueueLossCount = 2;
 /// Above both values one loss suffices, since each further one takes a round trip to show.
 constexpr Duration kSevereCongestionDelay = 1s;
 constexpr float kSevereRoundTripLoss = 0.5F;
@@ -15,7 +18,7 @@ constexpr int kLimitDurationFactor = 8;
 constexpr float kOverloadLossRatio = 0.25F;
 constexpr float kSmallLossGain = 1.0F / 8;
 /// Copies reduce the probability that a segment needs another round trip to this value.
-constexpr float kResidualLossRatio = 0.1F;
+constexpr float kResidualLossRatio = 0.02F;
 constexpr std::size_t kMaxCopyCount = 8;
 constexpr Duration kMinSmallPacketInterval = 36ms;
 constexpr PacketNumber kJitterRangeMilliseconds = 29;
@@ -30,7 +33,9 @@ void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
   }
   const bool is_severe = quality_.get_congestion_delay() > kSevereCongestionDelay &&
                          quality_.get_round_trip_loss() > kSevereRoundTripLoss;
-  const std::uint32_t min_loss_count = is_severe ? 1 : kMinLargeLossCount;
+  std::uint32_t min_loss_count =
+      quality_.get_congestion_delay() > kLongCongestionDelay ? kMinLongQueueLossCount : kMinLargeLossCount;
+  if (is_severe) min_loss_count = 1;
   if (is_large ? large_loss_count_ >= min_loss_count
                : is_limited(now) && small_loss_ratio_ >= kOverloadLossRatio) {
     limited_until_ = now + kLimitDurationFactor * quality_.get_congestion_delay();

@@ -12,6 +12,8 @@ class SizeLimiter {
  public:
   /// The capacity for segments in a packet while the limit applies.
   static constexpr std::size_t kSegmentCapacity = kFragmentSize + kMaxFragmentOverhead;
+  /// The bytes of messages per second that small packets deliver at best.
+  static constexpr std::int64_t kDataRate = 600;
 
   explicit SizeLimiter(const LinkQuality& quality) : quality_(quality) {}
 
