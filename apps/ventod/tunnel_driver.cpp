@@ -76,8 +76,9 @@ void TunnelDriver::configure_kernel() {
   lookup_device_ = open_lookup_device(client_);
   event_loop_.set_watch(lookup_device_.get(), POLLIN, [this] { receive_user_packets(); });
   create_tunnel_device(client_);
-  table_.capture_stable_space();
+  table_.check_tunnel_device();
   update_address();
+  table_.capture_stable_space();
   for (const auto& [prefix, locator] : table_.read_routes()) directory_.adopt_route(prefix, locator);
   has_failed_ = false;
   error_.clear();

@@ -18,13 +18,15 @@ constexpr std::array<std::uint8_t, 8> kTunnelId{0, 0, 0, 0, 0, 0, 0, 1};
 
 }  // namespace
 
-void TunnelTable::capture_stable_space() {
+void TunnelTable::check_tunnel_device() {
   tunnel_index_ = find_device(client_, kTunnelDeviceName);
   // A kernel without encapsulating routes must fail now, and not at the first packet.
   const Ipv6Prefix test_prefix{kStableSpace.address, 128};
   change_routes({{test_prefix, kLocatorSpace.address}});
   change_routes({{test_prefix, std::nullopt}});
+}
 
+void TunnelTable::capture_stable_space() {
   queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName));
   // With this label, the stable address and not a locator is the source of packets through a gateway.
   nlmsghdr& label = client_.queue_request(
@@ -46,13 +48,14 @@ void TunnelTable::set_address(const Ipv6Address& address, InterfaceIndex lan_ind
       return entry.interface_index == index && entry.address == candidate;
     });
   };
+  // Without any stable address, the kernel would choose a locator as the source.
+  if (!is_installed(tunnel_index_, address)) queue_address(RTM_NEWADDR, {tunnel_index_, address});
   // An address that is on the tunnel device belongs to this daemon on every other interface too.
   for (const AddressEntry& entry : installed) {
     const bool is_expected = entry.address == address &&
                              (entry.interface_index == tunnel_index_ || entry.interface_index == lan_index);
     if (!is_expected && is_installed(tunnel_index_, entry.address)) queue_address(RTM_DELADDR, entry);
   }
-  if (!is_installed(tunnel_index_, address)) queue_address(RTM_NEWADDR, {tunnel_index_, address});
   if (lan_index != 0 && !is_installed(lan_index, address))
     queue_address(RTM_NEWADDR, {lan_index, address, 64});
   // EACCES: IPv6 is disabled on the LAN interface.

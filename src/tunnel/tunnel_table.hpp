@@ -14,7 +14,9 @@ class TunnelTable {
  public:
   explicit TunnelTable(NetlinkClient& client) : client_(client) {}
 
-  /// Finds the devices and routes the stable space to the lookup device. Call it before the other members.
+  /// Finds the tunnel device and tests a route through it. Call it before the other members.
+  void check_tunnel_device();
+  /// Routes the stable space to the lookup device. Call it after `set_address`.
   void capture_stable_space();
   /// Makes `address` the stable address, and routes its /64 to `lan_index` unless that is 0.
   void set_address(const Ipv6Address& address, InterfaceIndex lan_index);
