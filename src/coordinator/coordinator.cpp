@@ -199,14 +199,14 @@ GroupView Coordinator::build_view() const {
                  .is_sparse = is_sparse(),
                  .is_minority = split_detector_.is_minority(),
                  .is_closed = committed_table_.is_closed,
-                 .lease_duration = services_.groups.get_longest_lease()};
+                 .lease_duration = services_.groups.get_longest_lease(),
+                 .was_refused = mover_.was_refused_within(2 * kMoveTimeout)};
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;
 }
 
 bool Coordinator::is_sparse() const {
-  if (mover_.was_refused_within(2 * kMoveTimeout)) return true;
   const std::uint64_t node_count = split_detector_.get_counts().reachable;
   if (group_.level == 1) return 3 * node_count < context_.get_capacity(1) || node_count < 2;
   // Division leaves each level about half full, so this many nodes would have needed a group of this level.

@@ -89,9 +89,11 @@ struct GroupView {
   Duration lease_duration{};
   /// In the view of a root, the levels at which the network has no free slot. Level 1 is the lowest bit.
   std::uint8_t full_levels = 0;
+  /// Another network has recently had no slot for the group.
+  bool was_refused = false;
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
-               is_closed, lease_duration, full_levels)
+               is_closed, lease_duration, full_levels, was_refused)
 };
 
 struct MembershipSummary {

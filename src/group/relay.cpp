@@ -1,5 +1,7 @@
 #include "group/relay.hpp"
 
+#include <boost/container_hash/hash.hpp>
+
 namespace vento {
 namespace {
 
@@ -74,11 +76,18 @@ bool Relay::admit_deferrable_message(NeighborId neighbor) {
 }
 
 bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
-  const auto decoder = attempt_decoders_.find(envelope.type);
-  if (decoder == attempt_decoders_.end()) return true;
-  const Duration timeout = std::min(links_.get_slow_round_trip(neighbor), kMaxRetryInterval);
-  return timeout == 0s ||
-         retry_filter_.admit_attempt(context_.now, neighbor, decoder->second(envelope.payload), timeout);
+  Duration timeout = links_.get_slow_round_trip(neighbor);
+  if (timeout == 0s) return true;
+  RequestAttempt attempt;
+  if (links_.is_filled(neighbor)) {
+    timeout = 2 * timeout + links_.get_queue_delay(neighbor, Priority::kControl);
+    // Every repetition of the same bytes for the same receiver is a further attempt.
+    attempt = {boost::hash_value(envelope.payload) + envelope.forward_path.back() + envelope.replacement_key,
+               context_.random.draw_id()};
+  }
+  if (const auto decoder = attempt_decoders_.find(envelope.type); decoder != attempt_decoders_.end())
+    attempt = decoder->second(envelope.payload);
+  return retry_filter_.admit_attempt(context_.now, neighbor, attempt, timeout);
 }
 
 void Relay::forward_envelope(Envelope envelope) {

@@ -161,6 +161,16 @@ TEST_F(RelayTest, DropsAnEarlyRetryOnlyAtASlowLink) {
   EXPECT_EQ(transmit_envelopes().size(), 3U);
 }
 
+TEST_F(RelayTest, FilledLinkDropsARepeatedMessageForTwoRoundTrips) {
+  fill_link();
+  for (const auto& [elapsed, expected_count] : {std::pair(0s, 1U), std::pair(2s, 1U), std::pair(2s, 2U)}) {
+    context.now += elapsed;
+    relay.send_message({peer}, TestMessage{1});
+    network.run_busy_for(5s);
+    EXPECT_EQ(network.right.messages[Priority::kControl].size(), expected_count);
+  }
+}
+
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }
 
 }  // namespace

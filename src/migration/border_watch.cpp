@@ -46,7 +46,7 @@ void BorderWatch::poll() {
 
   // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
   auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
-  bool is_slow = target && is_bottleneck(groups_, links_, *target);
+  bool is_slow = target && (target->is_filled || is_bottleneck(groups_, links_, *target));
   if (is_slow) {
     const auto nearby = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination(),
                                            target->round_trip_time / 4);
@@ -74,8 +74,10 @@ void BorderWatch::poll() {
   if (!is_moving && (shared == nullptr || !shared->is_preferred)) order_move(ancestry, *target, is_slow);
 }
 
-const Membership* BorderWatch::select_block(const Ancestry& ancestry, const NodeSummary& neighbor,
+const Membership* BorderWatch::select_block(const Ancestry& ancestry, const JoinTarget& target,
                                             bool is_slow) const {
+  const NodeSummary& neighbor = *target.summary;
+
   // A merge may make a network one level taller than its size requires, but no more.
   const std::uint64_t node_count = std::uint64_t{ancestry.network.node_count} + neighbor.network.node_count;
   int max_root_level = 2;
@@ -90,22 +92,24 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Node
             is_slow &&
             (group->level == 1 ? ancestry.is_complete() && group->view.node_count >= kMinSlowLinkBlockSize
                                : group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize);
-        return (!group->view.is_sparse || avoids_slow_link) && group->level < max_root_level &&
-               context_.has_parent_level(group->level);
+        return (!group->view.is_sparse || avoids_slow_link || target.is_filled) && !group->view.was_refused &&
+               group->level < max_root_level && context_.has_parent_level(group->level);
       });
   return block == ancestry.groups.rend() ? nullptr : *block;
 }
 
 void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow) {
-  const Membership* block = select_block(ancestry, *target.summary, is_slow);
+  const Membership* block = select_block(ancestry, target, is_slow);
   const HolderId holder = block != nullptr ? block->id : context_.self;
   const int level = block != nullptr ? block->level : 0;
   const MembershipSummary* destination =
       block != nullptr ? find_preferred_group(*target.summary, level + 1) : target.group;
   const std::pair order(holder, target.summary->network.id);
   if (std::exchange(last_order_, order) != order) retry_timer_ = {};
-  if (destination == nullptr || (block == nullptr && !mover_.is_idle()) ||
-      !retry_timer_.take_attempt(context_))
+  const bool was_refused = !ancestry.groups.empty() && ancestry.groups.front()->view.was_refused;
+  const bool may_move_alone =
+      mover_.is_idle() && (!target.is_filled || was_refused || !context_.has_parent_level(1));
+  if (destination == nullptr || (block == nullptr && !may_move_alone) || !retry_timer_.take_attempt(context_))
     return;
   // The grant would attach this node a round trip later. Now the routes cross a slow link together with it.
   if (is_slow && ancestry.is_complete() && block != nullptr && destination->level == level + 1)

@@ -73,6 +73,20 @@ TEST_F(BorderWatchTest, NodeOfASparseGroupMovesAlone) {
   EXPECT_EQ(orders.at(0).destination, kAdjacentGroup);
 }
 
+TEST_F(BorderWatchTest, ASparseGroupCrossesAFilledLinkAsABlockUnlessItWasRefused) {
+  network.left.conditions.delay = 30ms;
+  network.run_busy_for(90s);
+  network.left.conditions.delay = 500ms;
+  network.run_busy_for(20s);
+  group.view.is_sparse = true;
+  set_adjacent_network(kGreaterNetwork);
+  advance_time(kGrowthTimeout);
+  EXPECT_EQ(orders.at(0).holder, kGroup);
+  group.view.was_refused = true;
+  advance_time({});
+  EXPECT_EQ(orders.at(1).holder, context.self);
+}
+
 TEST_F(BorderWatchTest, StaysBesideALesserNetworkAndAnnouncesItsOwnIfTheMergeStalls) {
   set_adjacent_network(kLesserNetwork);
   EXPECT_FALSE(groups.get_network_routes().is_admitted(kNetwork));

@@ -1,6 +1,19 @@
 #include "migration/join_target.hpp"
 
 namespace vento {
+namespace {
+
+bool is_filled_link(const GroupSet& groups, const LinkLayer& links, NeighborId neighbor) {
+  const NeighborInfo& info = links.get_neighbor(neighbor);
+  // On a shared segment, a group per node would cost more than it saves.
+  const auto shares_interface = [&](const auto& other) {
+    return other.first != neighbor && links.get_neighbor(other.first).interface_index == info.interface_index;
+  };
+  return links.is_filled(neighbor) && info.round_trip_time >= kSlowRoundTrip &&
+         std::ranges::none_of(groups.get_summaries(), shares_interface);
+}
+
+}  // namespace
 
 std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
                                              NetworkId excluded_network, GroupId preferred_group,
@@ -23,7 +36,12 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                      group.is_preferred,
                                      group.free_slot_count};
       if (best && rank <= best_rank) continue;
-      best = {info.incarnation, &summary, &group, info.round_trip_time, info.interface_index};
+      best = {info.incarnation,
+              &summary,
+              &group,
+              info.round_trip_time,
+              info.interface_index,
+              is_filled_link(groups, links, neighbor)};
       best_rank = rank;
     }
   }

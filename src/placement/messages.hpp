@@ -65,10 +65,16 @@ struct SlotRequest {
            confirmed_revocations.size() <= kMaxBindings * kMaxAddressesPerGroup;
   }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
-  /// Renewals are exempt, because a second one may have new content.
+  /// A renewal with another report is another request.
   [[nodiscard]] RequestAttempt get_attempt() const {
-    if (operation == Operation::kRenew || operation == Operation::kRenewNow) return {};
-    return {grant + group + replaced_grant + static_cast<std::uint64_t>(operation),
+    std::uint64_t report = 0;
+    if (!is_join()) {
+      report = (std::uint64_t{counts.reachable} << 40) + (std::uint64_t{counts.lost} << 16) +
+               (counts.full_levels << 8);
+      for (const GrantId revoked : confirmed_revocations) report += revoked;
+    }
+    return {grant + group + replaced_grant + report + static_cast<std::uint64_t>(operation),
+
             static_cast<std::uint64_t>(send_time.time_since_epoch().count())};
   }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
