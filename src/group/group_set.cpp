@@ -13,8 +13,7 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     group->attach_time = context_.now;
-    group->is_restored = context_.now < context_.start_time + kLostNodeLifetime && former_memberships_ &&
-                         contains(former_memberships_->groups, id);
+    if (context_.now < context_.start_time + kLostNodeLifetime) update_restored_flag(*group, false);
     group->split_time = context_.now - kFailureDelay;
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
@@ -38,6 +37,10 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
   };
   if (!former_memberships_ || get_rank(*former_memberships_) < get_rank(memberships))
     former_memberships_ = std::move(memberships);
+}
+
+void GroupSet::update_restored_flag(Membership& group, bool default_value) const {
+  group.is_restored = former_memberships_ ? contains(former_memberships_->groups, group.id) : default_value;
 }
 
 void GroupSet::detach_group(GroupId id) {

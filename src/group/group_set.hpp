@@ -54,6 +54,8 @@ class GroupSet {
   [[nodiscard]] const std::optional<FormerMemberships>& get_former_memberships() const {
     return former_memberships_;
   }
+  /// Sets `group.is_restored`. `default_value` applies if no neighbor remembers the previous daemon.
+  void update_restored_flag(Membership& group, bool default_value) const;
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 

@@ -101,7 +101,7 @@ void Bootstrap::restore_memberships() {
       if ((was_peer || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
-      if (group != nullptr) group->is_restored = !former || was_member;
+      if (group != nullptr) groups_.update_restored_flag(*group, true);
     }
   }
 }
