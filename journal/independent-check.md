@@ -268,3 +268,49 @@ took 35.3 s. It does not cover 960b1cd, a later change to the split detector.
 
 The audit of 960b1cd with `--seed 20801` also ended with exit status 0 and no finding. The next commit to the checker excludes
 earlier-separated parts instead of skipping the split, and the 4|3|2 record fails again.
+
+## Deliveries to a later clone
+
+In `small-churn-62306`, node 21 was paused from 56.0 s. Node 9 started with its state and stable address at 100.48 s. At 101.29 s it
+received five packets that had been sent before its start, and had waited in a lookup for up to 1.6 s. A lookup may take 3 s, and a stable
+address belongs to a key, so this was a false alarm. `delivery` now asks whether the clone held that address on arrival.
+The old rule missed three of the new planted errors. The first replacement accepted any time since the packet was sent, which its
+reviewer showed to be weaker in one record (70ae597).
+
+## Review of changes to tests from ba9033e to 0d5a381
+
+The reviewer, a model, wrote none of these changes. It wrote the correction 11a6d9f, which another model reviewed.
+
+| Change | Judgement |
+|---|---|
+| ba9033e, members of a wholly restarted group are no detour (seed 70384) | Too wide. A split with a detour and no renumbering passed if all members then restarted. 11a6d9f keeps the deadline, also across a pause of all members, which had passed before |
+| e50f544 and 0d5a381, a newcomer's lost route | Stricter than the former exemption. The first limit of 1 s failed seed 9989; it is now 5 s |
+| 4795bf9, a cut of under 3 s counts as healed | Too wide: a permanent cut passed if one member left and another joined within 3 s. It fails since 0d5a381 |
+| 4c1f5c8 and d7cd2cb, two unit tests | As strict: the same assertion after a wait for a kernel lock, and the same limits on 40 times as many seeds |
+
+One tolerance remains. For 30 s after its restart, a former member is no detour, even in a split that begins after that restart.
+
+## Rules for restarts, TCP and source addresses
+
+In the six runs of seed 62301, every restart was near another fault, so none could be required to reclaim its locator.
+The two `restarts` profiles therefore interrupt one daemon at a time. Their rules follow the operator's guide: a restart of under 4 s
+keeps the locator and loses no traffic. That is more than `restart_safety` promises.
+
+This is every audit that ran with these rules, on one shared host with 32 cores. None had a duplicate, a misdelivery, a crash, or a reset
+or stalled TCP connection.
+
+| Daemon | `--seed` | Profiles | Longest kernel stall | Findings |
+|---|--:|---|--:|---|
+| f142fa0 | 81001 | Both `restarts`, with an earlier schedule | 1.6 s | None |
+| f142fa0 | 81101 | `small-churn` twice, `small-restarts`, `short` | 1.2 s | 2 violations of `source` |
+| 4795bf9 with the fix in 6b9e8df | 81201 | `small-restarts` four times | 6.3 s | 3 violations of `reclaim`, 1 of `lossless`, 1 of `source`; 4 `starved` |
+| f142fa0 | 83101 | All eight | 0.8 s | 1 `starved`: a link-local source |
+| f142fa0 | 83201 | All eight | 0.7 s | 1 `starved`: a link-local source |
+
+| Run | Finding | State at the audit's end |
+|---|---|---|
+| 81101, 81102 | For about 1 ms at a start or a change of key, packets to a stable address had a locator as their source | Fixed in 6b9e8df: from 12 of 12 restarts to 0 of 12 |
+| 81203 | While a cut vertex was stopped for 3 s, two nodes of a detour routed its locator to each other for 0.5 s. 27 rounds were lost | Open |
+| 81201, 81204 | A restart of a cut vertex that took 3 s started an eviction, which moved the restarted node's group. Once the split had already healed | Open |
+| 81204 | After SIGKILL and a restart within 0.1 s, both nodes of a group of two renumbered, presumably because it had lost its quorum | Open |
+| 81201, 81202, 83105, 83205 | A node without a locator reached a locator from its link-local address. The manual says that such packets are dropped | Open |
