@@ -27,7 +27,7 @@ class RestartJudge:
             if second["op"] == "resume" or second.get("state") == "intact"
         }
         self.repair_deadline, self.return_operation = -math.inf, None
-        self.lossless_nodes, self.has_split_groups = frozenset(), False
+        self.lossless_nodes, self.has_failed_groups = frozenset(), False
         self.kept_locators = set()  # (node, locator), required until the next operation
         self.return_times = {}  # (node, locator) -> time, until the locator is renewed
 
@@ -40,7 +40,7 @@ class RestartJudge:
                 self.kept_locators = {(node, address) for address in self.mesh.locators[node]}
             self.return_times = dict.fromkeys(self.kept_locators, time) | self.return_times
             return
-        self.lossless_nodes, self.kept_locators, self.has_split_groups = frozenset(), set(), False
+        self.lossless_nodes, self.kept_locators, self.has_failed_groups = frozenset(), set(), False
         self.return_operation = self.return_operations.get(time) if time > self.repair_deadline else None
         if self.return_operation and self.traffic.is_migrating(time, entry["nodes"][0]):
             self.return_operation = None
@@ -54,10 +54,23 @@ class RestartJudge:
         elif is_fault or self.repair_deadline > -math.inf:
             self.repair_deadline, self.return_times = time + SPLIT_LIMIT_S, {}
 
+    def finish_operation(self, entry):
+        """Call this after the mesh model applies entry. An absence that makes a group fail is not judged."""
+        if self.return_operation is None or entry is self.return_operation:
+            return
+        if entry["op"] == "pause" and self.lossless_nodes:
+            return  # The daemon keeps its adjacencies.
+        mesh, (node,), (_, members) = self.mesh, entry["nodes"], self.mesh.get_groups()
+        group_ids = {
+            group_id for address in mesh.locators[node] for group_id in mesh.group_ids[node, address]
+        }
+        if mesh.find_split_groups() or any(len(members[group_id]) <= 1 for group_id in group_ids):
+            self.lossless_nodes, self.kept_locators, self.has_failed_groups = frozenset(), set(), True
+
     def has_intact_groups(self, node):
         """Returns whether the absence of node split no group, and each of its groups has kept its prefix."""
         mesh, (holders, _) = self.mesh, self.mesh.get_groups()
-        return not self.has_split_groups and all(
+        return not self.has_failed_groups and all(
             mesh.neighbors[node] & holders[group_id]
             and mesh.list_prefixes(group_id, holders[group_id]) == mesh.list_prefixes(group_id, [node])
             for address in mesh.locators[node]
@@ -65,7 +78,7 @@ class RestartJudge:
         )
 
     def check_locators(self, time, refresh_times, splits):
-        self.has_split_groups |= bool(splits)
+        self.has_failed_groups |= bool(splits)
         for key in self.kept_locators:
             message = "node {} did not keep {} across its restart or pause".format(*key)
             since = self.return_operation["t"] - MAX_INTERRUPTION_S

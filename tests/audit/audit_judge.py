@@ -63,6 +63,7 @@ class Judge:
         if entry["op"] == "power_off":
             self.connection_judge.abandon_connections(*entry["nodes"])
         self.mesh.apply_operation(entry)
+        self.restart_judge.finish_operation(entry)
         self.last_operation = self.now + entry["duration_s"]
         self.operation_times.update(dict.fromkeys(entry.get("nodes", []), self.last_operation))
         self.traffic.mark_affected_pairs(self.last_operation, is_fault)

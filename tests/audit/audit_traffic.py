@@ -24,10 +24,8 @@ class TrafficJudge:
             elif entry["type"] == "stable_address":
                 self.stable_address_entries[entry["node"]].append(entry)
         self.operation_times = [entry["t"] for entry in entries if entry["type"] in ("operation", "end")]
-        self.stable_rounds = {
-            entry["number"] for entry in entries if entry["type"] == "sent" and entry["kind"] == "stable"
-        }
-        self.misdeliveries = {}
+        self.rounds = {entry["number"]: entry for entry in entries if entry["type"] == "sent"}
+        self.misdeliveries, self.link_local_rounds = {}, set()
         self.last_migration_step = self.last_idle_time = -math.inf
         self.locator_change_times = defaultdict(lambda: -math.inf)
         self.fault_times = defaultdict(lambda: -math.inf)  # Keyed by a node or by a (source, target) pair.
@@ -83,6 +81,8 @@ class TrafficJudge:
             for node in set(receivers) - {expected}:
                 locators = set(self.mesh.locators[expected])
                 self.misdeliveries[name, entry["number"], node] = entry, expected, locators, message
+        if kind != "stable" and not self.mesh.locators[source] and target in self.mesh.neighbors[source]:
+            self.link_local_rounds.add(entry["number"])
         next_operation = self.find_next_operation(time)
         if not self.mesh.are_connected(*pair):
             self.outage_starts.pop((kind, pair), None)
@@ -126,7 +126,10 @@ class TrafficJudge:
             check_rule("route_convergence.packets", is_answered, time, message, next_operation)
 
     def judge_source_address(self, entry):
-        expected, prefix = "fc" if entry["number"] in self.stable_rounds else "fd76", entry["source_prefix"]
+        sent, prefix = self.rounds[entry["number"]], entry["source_prefix"]
+        expected = ("fc",) if sent["kind"] == "stable" else ("fd76",)
+        if entry["number"] in self.link_local_rounds:
+            expected += ("fe80",)
         message = f"{entry['type']} {entry['number']} had a source address in {prefix}, not in {expected}"
         has_held = prefix.startswith(expected)
         self.verdicts.check_rule("stable_address.source", has_held, entry["t"], message, entry["t"] // 5)

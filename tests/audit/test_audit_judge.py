@@ -129,11 +129,14 @@ CORRECT_RECORDS = {
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
     "lookup_finds_a_later_clone": deliver_to_clone(10.5) + set_stable_address(20, 4, "fc04"),
     "reclaim": restart_daemon(1) + send_flow(0) + add_locator(100, 0, 1) + add_locator(170, 0, 1),
-    "new_locator_after_a_split": restart_daemon(20, node=1) + replace_locator(31, node=1),
+    "new_locator_after_a_split": restart_daemon(3, node=1) + replace_locator(14, node=1),
     "new_locator_after_another_fault": restart_daemon(1)
     + make_operation(12, "kill", nodes=[4])
     + make_entry(13, "identities", node=3, identities=[])
     + replace_locator(13),
+    "link_local_source": remove_locator(9, 0)
+    + set_source_prefix(send_round(10, "flow"), "fe80")
+    + add_locator(11, 0, 1),
     "tcp_backoff": TCP_OUTAGE + send_round(38, "stable"),
     "tcp_reset_after_power_loss": transfer_data(9)
     + restart_node(0, "intact")
@@ -203,9 +206,9 @@ PLANTED_ERRORS = [
     ("route_convergence.packets", send_round(40, "sample", [])),
     ("restart_safety.overlap", restart_node(0, "cloned") + add_locator(12, 0, 1, position=1)),
     ("restart_safety.corrupt", restart_node(0, "corrupt")),
-    ("restart_safety.reclaim", restart_daemon(3, node=1) + replace_locator(14, node=1)),
+    ("restart_safety.reclaim", restart_daemon(3) + replace_locator(14)),
     ("restart_safety.reclaim", restart_daemon(20) + replace_locator(31)),
-    ("restart_safety.reclaim", pause_node(10, 0) + replace_locator(11)),
+    ("restart_safety.reclaim", pause_node(10, 1) + replace_locator(11, node=1)),
     ("restart_safety.renewal", restart_daemon(1) + add_locator(170, 0, 1)),
     ("restart_safety.lossless", restart_daemon(0.1) + send_flow(1, time=10.01)),
     ("restart_safety.lossless", pause_node(10, 0) + send_flow(1, time=10.01)),
@@ -216,6 +219,7 @@ PLANTED_ERRORS = [
     ("stable_address.tcp_progress", TCP_OUTAGE + send_round(40, "stable")),
     ("stable_address.source", set_source_prefix(send_round(10, "flow"), "fc01")),
     ("stable_address.source", set_source_prefix(send_round(10, "stable"), "fd76")),
+    ("stable_address.source", set_source_prefix(send_round(10, "flow"), "fe80")),
     ("end_conditions.one_network", move_nodes(10, [0], 3, network=2)),
     ("end_conditions.one_locator", add_locator(10, 0, 3)),
     ("end_conditions.needed_identity", make_entry(10, "identities", node=2, identities=[[2]])),
