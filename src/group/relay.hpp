@@ -102,6 +102,10 @@ class Relay {
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
 
+  [[nodiscard]] bool can_send(const Path& path) const {
+    return path.empty() || neighbors_.contains(path.front());
+  }
+
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   /// Returns false if `bytes` is malformed.

@@ -133,7 +133,10 @@ void Mover::poll_commit(NodeCounts counts) {
   // A withdrawal voids a grant that is only delayed.
   const Duration transit_time = std::min(
       kRequestRoundTrips * relay_.estimate_round_trip(order_.path, request_.group), 2 * kRequestTimeout);
-  if (context_.has_reached(deadline_ + transit_time)) {
+  if (!relay_.can_send(order_.path)) {
+    cancel_request();
+    next_request_ = context_.now + kRetryInterval / 4;
+  } else if (context_.has_reached(deadline_ + transit_time)) {
     withdraw_request();
     request_timeout_ = std::min(2 * request_timeout_, kMoveTimeout);
     enter_state(State::kIdle);

@@ -68,6 +68,22 @@ class MoverTest : public testing::Test, public TestLayers {
   std::vector<SlotRequest> requests;
 };
 
+TEST_F(MoverTest, ARequestEndsWhenItsFirstHopIsLost) {
+  relay.add_neighbor(neighbor);
+  mover.handle_order({MoveReason::kDivision,
+                      context.self,
+                      kSource,
+                      kDestination,
+                      {links.get_neighbor(neighbor).incarnation}},
+                     {});
+  advance_time({});
+  EXPECT_FALSE(mover.is_idle());
+  relay.remove_neighbor(neighbor);
+  context.request_pass();
+  advance_time({});
+  EXPECT_TRUE(mover.is_idle());
+}
+
 TEST_F(MoverTest, DiscardingAnOrderSchedulesAPass) {
   mover.handle_order({MoveReason::kDivision, context.self, kRoot, kDestination}, {});
   ASSERT_TRUE(context.begin_pass());

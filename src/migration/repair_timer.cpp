@@ -24,11 +24,13 @@ bool RepairTimer::poll() {
     return false;
   }
 
-  // A holder waits for a link to return only if its address lasts until then.
+  // A holder waits for a link to return only if its address lasts until then. A group that never became ready
+  // exchanges no routes, and so cannot announce urgency.
+
   const Membership* parent = ancestry.failed_group;
-  const bool is_urgent = parent == nullptr || parent->view.is_closed ||
-                         parent->routes.find_route(kUrgentDestination) != nullptr ||
-                         groups_.is_address_expiring(holder_.id);
+  const bool is_urgent =
+      parent == nullptr || parent->view.is_closed || (parent->is_failed && !parent->is_ready) ||
+      parent->routes.find_route(kUrgentDestination) != nullptr || groups_.is_address_expiring(holder_.id);
   if (founding_time_ == kNever &&
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
     founding_time_ = context_.now + get_rank_delay(parent);

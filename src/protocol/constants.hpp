@@ -25,6 +25,10 @@ inline constexpr Duration kReleaseTimeout = 4s;
 // Routing.
 /// How long a worsened route ignores alternatives that may depend on the same failure.
 inline constexpr Duration kRouteHoldTime = 150ms;
+/// The hold time grows to this limit while each loss of a route follows the previous within the lifetime.
+inline constexpr Duration kMaxRouteHoldTime = 5s;
+inline constexpr Duration kRouteLossLifetime = 8s;
+
 /// How long the kernel keeps a route without a replacement, so that a daemon restart loses no traffic.
 inline constexpr Duration kStaleRouteLifetime = 4s;
 inline constexpr std::uint32_t kDrainPenalty = 1U << 16;

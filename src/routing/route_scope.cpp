@@ -183,7 +183,9 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   }
 
   if (selected_cost > previous_cost) {
-    entry.hold_end = context_.now + kRouteHoldTime;
+    const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(destination);
+    entry.hold_end = context_.now + hold_time;
+
     entry.query = ++last_query_;
   }
   // Most alternatives are withdrawn early in the hold, and then need no query.
@@ -200,6 +202,19 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.feasible_value = selected->value;
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
+}
+
+Duration RouteScope::record_loss(Destination destination) {
+  std::erase_if(losses_, [&](const Loss& loss) { return loss.expiry <= context_.now; });
+  auto loss = std::ranges::find(losses_, destination, &Loss::destination);
+  if (loss == losses_.end()) {
+    if (losses_.size() == kMaxDestinationsPerScope) return kRouteHoldTime;
+    loss = losses_.insert(loss, {destination});
+  }
+  loss->expiry = context_.now + kRouteLossLifetime;
+  // One failure often takes a route and then its first alternative.
+  if (++loss->count > 2) loss->hold_time = std::min(4 * loss->hold_time, kMaxRouteHoldTime);
+  return loss->hold_time;
 }
 
 void RouteScope::query_peers(const Entry& entry, std::uint32_t max_cost) {

@@ -8,6 +8,7 @@
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
 // Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
 // has answered a query, and never to a path that a peer on that path contradicts.
+// Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
 #pragma once
 
 #include <bitset>
@@ -169,12 +170,22 @@ class RouteScope {
     bool is_admitted = false;
   };
 
+  /// Outlives the entry of a destination that has become unreachable.
+  struct Loss {
+    Destination destination;
+    int count = 0;
+    Duration hold_time = kRouteHoldTime;
+    Instant expiry{};
+  };
+
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
   /// Returns whether the path of `candidate` leads through another peer that advertises a different one or
   /// none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
+  /// Returns the hold time after a loss of the route to `destination`.
+  Duration record_loss(Destination destination);
   /// Queries the peers whose paths cost less than `max_cost`.
   void query_peers(const Entry& entry, std::uint32_t max_cost);
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
@@ -194,7 +205,9 @@ class RouteScope {
   bool has_quorum_ = false;
   /// Destinations to select again when their queries are due or their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
+  std::vector<Loss> losses_;
   NeighborMap<Peer> peers_;
+
   std::uint32_t last_query_ = 0;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;

@@ -59,6 +59,24 @@ class RouteScopeTest : public testing::Test {
   std::vector<NeighborStatus> peers;
 };
 
+TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
+  const auto is_longer_path_accepted = [&] {
+    advertise_path(0, {kOrigin});
+    EXPECT_NE(scope.find_route(kDestination), nullptr);
+    withdraw_path(0);
+    advertise_path(1, {41, 42, kOrigin});
+    const bool is_accepted = get_next_hop_after_hold_time() != 0;
+    advertise_path(0, {kOrigin});
+    withdraw_path(1);
+    return is_accepted;
+  };
+  EXPECT_TRUE(is_longer_path_accepted());
+  EXPECT_TRUE(is_longer_path_accepted());
+  EXPECT_FALSE(is_longer_path_accepted());
+  context.now += kRouteLossLifetime;
+  EXPECT_TRUE(is_longer_path_accepted());
+}
+
 TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {kOrigin + 1, kOrigin});
