@@ -143,10 +143,13 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
 // A node that has no neighbor founds a network. That timer starts with the core's first poll, which therefore
 // waits while a busy kernel has yet to activate the first link-local address.
 void Daemon::wait_for_first_interface() {
-  const KernelInterfaceTable& table = kernel_.get_interface_table();
+  const auto has_interface = [this](std::string_view state) {
+    return std::ranges::any_of(kernel_.get_interface_table().get_interfaces(),
+                               [state](const auto& entry) { return entry.second.get_state() == state; });
+  };
   const Instant deadline = read_clock() + kFirstInterfaceTimeout;
-  while (poll_kernel() && table.count_interfaces("no_address") > 0 && table.count_interfaces("up") == 0 &&
-         read_clock() < deadline && shutdown_deadline_ == kNever) {
+  while (poll_kernel() && has_interface("no_address") && !has_interface("up") && read_clock() < deadline &&
+         shutdown_deadline_ == kNever) {
     event_loop_.dispatch_events(std::min(deadline, kernel_.get_next_deadline()));
   }
 }
@@ -198,7 +201,6 @@ void Daemon::poll_components() {
   tunnel_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();
-  node_.set_pending_activations(kernel_.get_locator_table().get_pending_activations());
   const Instant now = read_clock();
   service_notifier_.poll(now);
   state_store_.poll(now);

@@ -44,7 +44,7 @@ class Daemon {
   ControlServer control_server_;
   Logger logger_;
   StateStore state_store_;
-  Kernel kernel_{/*may_defer_subscription=*/true};
+  Kernel kernel_;
   Node node_;
   LinkDriver link_driver_;
   StallProber stall_prober_{node_.get_link_layer()};

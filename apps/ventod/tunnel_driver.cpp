@@ -29,7 +29,7 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
   if (config_.has_stable_address && if_nametoindex(kTunnelDeviceName) == 0)
-    setup_timer_.emplace(kernel_.get_start_time(), randombytes_random(), [this] { return kernel_.is_lock_contended(); });
+    setup_timer_.emplace(read_clock(), randombytes_random(), [this] { return kernel_.is_lock_contended(); });
 }
 
 void TunnelDriver::poll(Instant now) {
@@ -76,8 +76,6 @@ void TunnelDriver::configure_kernel() {
   lookup_device_ = open_lookup_device(client_);
   event_loop_.set_watch(lookup_device_.get(), POLLIN, [this] { receive_user_packets(); });
   create_tunnel_device(client_);
-  // Only a notification reports that another program has removed the following routes or address.
-  kernel_.start_subscription();
   table_.check_tunnel_device();
   update_address();
   table_.capture_stable_space();

@@ -39,11 +39,6 @@ std::string_view MeshInterface::get_state() const {
   return address_state == AddressState::kInstalled ? "up" : "no_address";
 }
 
-std::size_t KernelInterfaceTable::count_interfaces(std::string_view state) const {
-  return std::ranges::count_if(interfaces_,
-                               [state](const auto& entry) { return entry.second.get_state() == state; });
-}
-
 const MeshInterface* KernelInterfaceTable::find_interface(InterfaceIndex index) const {
   const auto entry = interfaces_.find(index);
   return entry == interfaces_.end() ? nullptr : &entry->second;

@@ -48,8 +48,6 @@ class KernelInterfaceTable {
                             const std::vector<RouteEntry>& routes);
 
   [[nodiscard]] const InterfaceMap& get_interfaces() const { return interfaces_; }
-  /// Returns the number of interfaces whose get_state() is `state`.
-  [[nodiscard]] std::size_t count_interfaces(std::string_view state) const;
   /// Returns null if `index` is not a mesh interface.
   [[nodiscard]] const MeshInterface* find_interface(InterfaceIndex index) const;
   /// Returns the interfaces that may have been added, changed or removed since the last call.

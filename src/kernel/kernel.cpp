@@ -17,8 +17,6 @@ constexpr Duration kMaxReconcileDelay = 5s;
 constexpr Duration kPeriodicReconcileInterval = 10min;
 /// Inherited routes use the neighbor entries of the previous daemon until the adjacencies are up again.
 constexpr Duration kInheritedNeighborLifetime = 60s;
-constexpr std::uint32_t kNotificationGroups =
-    RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE;
 
 void enable_forwarding(Rtnetlink& rtnetlink, const std::vector<LinkEntry>& links,
                        const std::vector<RouteEntry>& routes) {
@@ -36,22 +34,12 @@ void enable_forwarding(Rtnetlink& rtnetlink, const std::vector<LinkEntry>& links
   write_ipv6_setting("all", "forwarding", 1);
 }
 
-/// Returns the IPv6 interfaces that have a carrier. Unlike a link dump, a route dump needs no RTNL lock.
-std::set<InterfaceIndex> list_running_links(const std::vector<RouteEntry>& routes) {
-  std::set<InterfaceIndex> indexes;
-  for (const RouteEntry& route : routes) {
-    if (route.prefix == kMulticastSpace && route.has_carrier) indexes.insert(route.interface_index);
-  }
-  return indexes;
-}
-
 }  // namespace
 
-Kernel::Kernel(bool may_defer_subscription)
-    : subscription_(may_defer_subscription ? 0 : kNotificationGroups, rtnetlink_.get_port_id(), RTM_NEWNEIGH),
-      started_at_(read_clock()) {
-  if (may_defer_subscription) subscription_timer_.emplace(started_at_);
-}
+Kernel::Kernel()
+    : subscription_(RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE,
+                    rtnetlink_.get_port_id(), RTM_NEWNEIGH),
+      started_at_(read_clock()) {}
 
 InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs) {
   interface_table_.set_globs(std::move(interface_globs));
@@ -65,66 +53,12 @@ InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs) {
                             "cannot configure the network (ventod needs CAP_NET_ADMIN)");
   }
   enable_forwarding(rtnetlink_, snapshot->links, snapshot->routes);
-  initial_links_ = list_running_links(snapshot->routes);
-  // A restarted daemon already forwards traffic, so it must see a link failure at once.
-  if (!state.locators.empty() || !state.routes.empty()) start_subscription();
   return state;
 }
 
 void Kernel::set_interface_globs(Instant now, std::vector<std::string> globs) {
   interface_table_.set_globs(std::move(globs));
   reconcile_at_ = now;
-}
-
-void Kernel::start_subscription() {
-  if (!subscription_timer_) return;
-  subscription_.join_groups(kNotificationGroups);
-  subscription_timer_.reset();
-  synchronize_tables();
-}
-
-void Kernel::poll_subscription_timer(Instant now) {
-  const std::size_t interface_count = interface_table_.get_interfaces().size();
-  const std::size_t pending_count = interface_table_.count_interfaces("no_address");
-  const SubscriptionTimer::Inputs inputs{
-      .is_interface_pending = pending_count > 0,
-      .is_locator_pending = locator_table_.is_activation_pending(),
-      .has_active_locator = locator_table_.get_latest_deadline() > now,
-      .expects_link_change =
-          interface_count == 0 || pending_count + interface_table_.count_interfaces("up") < interface_count};
-  switch (subscription_timer_->poll(now, inputs)) {
-    case SubscriptionTimer::Action::kNone:
-      break;
-    case SubscriptionTimer::Action::kQueryActivations:
-      query_activations();
-      break;
-    case SubscriptionTimer::Action::kCheckLinks:
-      if (const auto routes = rtnetlink_.dump_entries<RouteEntry>();
-          !routes || list_running_links(*routes) != initial_links_)
-        start_subscription();
-      break;
-    case SubscriptionTimer::Action::kSubscribe:
-      start_subscription();
-      break;
-  }
-}
-
-void Kernel::query_activations() {
-  locator_table_.query_activations();
-  if (interface_table_.count_interfaces("no_address") == 0) return;
-  for (const AddressEntry& entry :
-       rtnetlink_.dump_entries<AddressEntry>().value_or(std::vector<AddressEntry>()))
-    interface_table_.update_address(entry, true);
-}
-
-void Kernel::synchronize_tables() {
-  const std::optional<Snapshot> snapshot = dump_tables();
-  if (!snapshot) return;
-  ++counters_.link_change_count;
-  have_links_changed_ = true;
-  interface_table_.reconcile_interfaces(snapshot->links, snapshot->addresses, snapshot->routes);
-  route_table_.reconcile_routes(snapshot->routes);
-  locator_table_.reconcile_locators(snapshot->addresses);
 }
 
 void Kernel::receive_notifications(Instant now) {
@@ -191,7 +125,6 @@ void Kernel::schedule_reconciliation(Instant now) {
 
 std::optional<std::string> Kernel::poll(Instant now) {
   std::optional<std::string> failure;
-  if (subscription_timer_) poll_subscription_timer(now);
   if (now >= reconcile_at_) {
     reconcile_at_ = kNever;
     try {
@@ -214,10 +147,6 @@ std::optional<std::string> Kernel::poll(Instant now) {
   }
   if (failure) schedule_reconciliation(now);
   return failure;
-}
-
-Instant Kernel::get_next_deadline() const {
-  return std::min(reconcile_at_, subscription_timer_ ? subscription_timer_->get_next_deadline() : kNever);
 }
 
 std::optional<Kernel::Snapshot> Kernel::dump_tables() {

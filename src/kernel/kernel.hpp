@@ -8,7 +8,6 @@
 #include "kernel/locator_table.hpp"
 #include "kernel/neighbor_cache.hpp"
 #include "kernel/route_table.hpp"
-#include "kernel/subscription_timer.hpp"
 
 namespace vento {
 
@@ -27,22 +26,18 @@ struct KernelCounters {
 
 class Kernel {
  public:
-  /// With `may_defer_subscription`, a SubscriptionTimer decides when notifications replace polling.
-  explicit Kernel(bool may_defer_subscription = false);
+  Kernel();
 
   /// Enables forwarding, prepares the interfaces and takes over what a previous daemon left.
   /// Throws std::system_error if the process lacks the privilege.
   InheritedState adopt_state(std::vector<std::string> interface_globs);
   void set_interface_globs(Instant now, std::vector<std::string> globs);
 
-  /// Ends a deferral of the subscription, if there is one.
-  void start_subscription();
   [[nodiscard]] int get_descriptor() const { return subscription_.get_descriptor(); }
   void receive_notifications(Instant now);
   /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
   std::optional<std::string> poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const;
-  [[nodiscard]] Instant get_start_time() const { return started_at_; }
+  [[nodiscard]] Instant get_next_deadline() const { return reconcile_at_; }
   bool is_lock_contended() { return rtnetlink_.is_lock_contended(); }
 
   KernelInterfaceTable& get_interface_table() { return interface_table_; }
@@ -61,11 +56,6 @@ class Kernel {
   /// Returns true if the notification shows a difference that only a reconciliation corrects.
   bool apply_notification(const nlmsghdr& message);
   void schedule_reconciliation(Instant now);
-  void poll_subscription_timer(Instant now);
-  void query_activations();
-  /// Applies what notifications would have reported. Unlike a reconciliation, it skips the neighbor entries,
-  /// whose dump is slow on a host with many namespaces, and does not make the tunnel set itself up again.
-  void synchronize_tables();
   std::optional<Snapshot> dump_tables();
   void reconcile_tables(Instant now, const Snapshot& snapshot);
   void update_transit_rules();
@@ -80,10 +70,6 @@ class Kernel {
   bool has_transit_rules_ = false;
   bool have_links_changed_ = false;
   Instant started_at_;
-  /// Has a value while the subscription is deferred.
-  std::optional<SubscriptionTimer> subscription_timer_;
-  /// The links that had a carrier at the start. Any change ends the deferral.
-  std::set<InterfaceIndex> initial_links_;
   Instant reconciled_at_;
   Instant reconcile_at_ = kNever;
   Duration reconcile_delay_{};

@@ -27,8 +27,6 @@ class KernelLocatorTable {
   [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
   /// Call when the kernel has added the local route of `address`.
   void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
-  /// Asks the kernel which of the pending activations are complete.
-  void query_activations();
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
   [[nodiscard]] const std::set<Ipv6Address>& get_pending_activations() const { return pending_activations_; }
@@ -37,6 +35,8 @@ class KernelLocatorTable {
 
  private:
   void install_locator(const Locator& locator);
+
+  void query_activations();
   void remove_pending_locators();
 
   Rtnetlink& rtnetlink_;

@@ -17,13 +17,11 @@ constexpr std::size_t kMaxBatchSize = 4096;
 constexpr std::size_t kReceiveSize = 16384;
 constexpr int kSubscriptionBufferSize = 512 << 10;
 
-FileDescriptor open_netlink_socket(int protocol) {
-  return open_socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK, protocol);
-}
-
-void bind_netlink_socket(const FileDescriptor& socket, std::uint32_t groups) {
+FileDescriptor open_netlink_socket(int protocol, std::uint32_t groups) {
+  FileDescriptor socket = open_socket(AF_NETLINK, SOCK_RAW | SOCK_NONBLOCK, protocol);
   check_system_call(bind_socket(socket, sockaddr_nl{.nl_family = AF_NETLINK, .nl_groups = groups}),
                     "cannot bind a netlink socket");
+  return socket;
 }
 
 /// Reads until the queue is empty; each read also continues a dump. Returns false after an overrun.
@@ -63,9 +61,7 @@ std::string NetlinkAttributes::get_string(std::uint16_t type) const {
   return {bytes.begin(), std::find(bytes.begin(), bytes.end(), 0)};
 }
 
-NetlinkClient::NetlinkClient(int protocol) : socket_(open_netlink_socket(protocol)) {
-  bind_netlink_socket(socket_, 0);
-}
+NetlinkClient::NetlinkClient(int protocol) : socket_(open_netlink_socket(protocol, 0)) {}
 
 std::uint32_t NetlinkClient::get_port_id() const {
   sockaddr_nl address{};
@@ -126,7 +122,7 @@ int NetlinkClient::send_query(const NetlinkHandler& handler) {
 
 NetlinkSubscription::NetlinkSubscription(std::uint32_t groups, std::uint32_t ignored_port_id,
                                          std::uint16_t ignored_type)
-    : socket_(open_netlink_socket(NETLINK_ROUTE)) {
+    : socket_(open_netlink_socket(NETLINK_ROUTE, groups)) {
   set_buffer_sizes(socket_, kSubscriptionBufferSize);
   // Classic BPF loads big-endian values, and netlink headers are in host byte order.
   auto instructions = std::to_array<sock_filter>({
@@ -139,10 +135,7 @@ NetlinkSubscription::NetlinkSubscription(std::uint32_t groups, std::uint32_t ign
   });
   set_socket_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER,
                     sock_fprog{instructions.size(), instructions.data()});
-  if (groups != 0) join_groups(groups);
 }
-
-void NetlinkSubscription::join_groups(std::uint32_t groups) { bind_netlink_socket(socket_, groups); }
 
 bool NetlinkSubscription::receive_notifications(const NetlinkHandler& handler) {
   return receive_messages(socket_, handler);

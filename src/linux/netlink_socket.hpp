@@ -84,8 +84,6 @@ class NetlinkSubscription {
   /// A socket filter drops the notifications that `ignored_port_id` causes, and those of `ignored_type`.
   NetlinkSubscription(std::uint32_t groups, std::uint32_t ignored_port_id, std::uint16_t ignored_type);
 
-  /// Starts the notifications of a subscription that was constructed with `groups` 0.
-  void join_groups(std::uint32_t groups);
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   /// Passes each queued notification to `handler`. Returns false if the kernel dropped some (ENOBUFS).
   bool receive_notifications(const NetlinkHandler& handler);
