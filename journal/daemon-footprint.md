@@ -83,6 +83,13 @@ A first start also threw an exception for the missing state file, which mapped t
 The margin to 3 MiB is 16 KiB at 1,000 nodes, and libc and the loader are half of the rest. A reorder by profile could move up to 250 kB
 more, but needs a list of symbols that is regenerated with the code.
 
+## Fifth attempt
+
+New code raised the median of 1,000 daemons to 3,088 KiB. `-Os` for `migration` and `node` cut the resident text from 1,060 to about 1,013 kB.
+The median was then 2,960 and 2,968 KiB for 1,000 daemons just after a cold start, and 3,004 KiB for 3,700 after a merge. These runs were
+shorter than the one of 3,088 KiB and on another machine, so only about 46 KiB of the difference is this change's own gain.
+Its cost in CPU time was not measured alone.
+
 ## What a neighbor costs
 
 Heaptrack on the hub with 600 neighbors showed a peak of 5.9 MB, and 2.6 MB at the end of the run, or 4.3 kB per neighbor.

@@ -170,8 +170,44 @@ delay, and unchanged from 1 s on. The start of 3,700 was not measured again.
 Six labs of 1,000 that set up their namespaces at the same time all ended within 16 s of each other, 10 minutes after the first began. In each,
 a daemon had received SIGKILL, as from its guard against a stalled address installation. Two labs that started one after the other passed.
 
-## Open
+## Two suspected regressions
 
+After these changes, one cold start of 1,000 took 3.8 s instead of 2.0 s, and one merge of 680 + 320 settled in 0.75 s instead of 0.45 s.
+We suspected the founder's wait for the lock. Neither difference appeared when old and new ran alternately on an idle 32-core machine.
+The new build was the first version of the experiment below, with the experiment switched off.
+
+| 680 + 320, seeds 9101 to 9103 | Old (`ece7dd2`) | New |
+|---|---|---|
+| `cold_start_s` | 2.11, 4.70, 2.17 | 2.00, 2.06, 1.92 |
+| Second network founded, s | 1.5, 1.3, 1.4 | 1.6, 1.6, 1.4 |
+| `settled_s` | 0.54, 0.46, 0.43 | 0.43, 1.01, 0.42 |
+| Of that, after Attach | 0.29, 0.18, 0.18 | 0.18, 0.15, 0.18 |
+
+In the merge of 1.01 s, the two slot requests took 0.47 and 0.29 s instead of 0.07 s each. That fits retransmissions over the bridge, which
+loses 5%, but we took no capture. Three seeds cannot show whether such runs have become more frequent.
+Two cold starts of a single mesh of 1,000 took 3.35 and 3.10 s at `c3332ed`, with 90% of the nodes addressed after 2.1 s.
+
+## A deferred subscription, which failed
+
+Every notification walks all subscribers of the host, so a mass start is quadratic. In the commit "Defer the rtnetlink subscription during a mass start",
+a daemon with a slow start polled for activations instead. It subscribed when it created its tunnel devices, or 5 s after its first locator. The next commit reverts it.
+
+| Idle 32-core machine | Cold start of 1,000, s | Of 2,500 + 1,200, s | Networks that those founded |
+|---|---|---|--:|
+| Subscribed at once, 680 + 320 | 2.0, 2.1, 1.9 | | |
+| Deferred, with a dump of all tables each second | 6.2, 8.5, 4.1 | Over 70, three times | 3,700 |
+| Subscribed at once (`c3332ed`), one mesh | 3.4, 3.1 | 23.2 | 2 |
+| Deferred, with a route dump only | 2.8, 10.8 | Over 50 | 3,674 |
+
+In the last row, half of all interfaces were up after 0.7 s instead of 3.3 s, so the saving is real. The last came up after 53 s instead of 5.6 s,
+with two thirds of the CPU time idle for the first 20 s. The likely cause is the one that defeated the kernel's link-local addresses: the tunnel timer takes a fast
+first interface for an idle host, and the devices then hold the lock. We did not profile it. Any faster start needs another trigger for the tunnel devices first.
+
+The run of 23.2 s (seed 9204) is the only one with the proportional tunnel limits. Half of its nodes had a locator after 9.8 s. It installed 6,894 locators and
+wrote 219,000 routes. Its islands then merged over a filled bridge of 64 kbit/s with 10% loss, in 3.3 s and without a lost flow packet in the 30 s of the scenario.
+Control traffic peaked at 25.8% of the bridge, above the target of 20%.
+
+## Open
 
 - 3,700 daemons saturate 32 cores while they join, and a node still goes through about two locators.
 - Their tunnel devices take minutes to create at the rate that leaves the lock free.
@@ -181,5 +217,4 @@ a daemon had received SIGKILL, as from its guard against a stalled address insta
 - In one such run, a few fast links were paced at 25 kbit/s, with 4 to 8 kB queued.
 - The cold start is no faster. The profile of a mass merge is flat: 55% of the daemons' time is in the kernel, and 11% goes to the
   host-wide list of netlink subscribers, which each route write walks.
-- The benchmark's cold start of 1,000 took 3.8 s after these changes, and 2.0 s before them on another seed. The merge of 680 + 320 settled in 0.75 s
-  instead of 0.45 s. We did not run old and new alternately, so either may be a regression; the founder's wait for the lock can add 2 s.
+- In 3 of the 8 cold starts of 1,000 above without the deferred subscription, the last tenth of the nodes got a locator 1 to 3 s after the rest. The cause is unknown.
