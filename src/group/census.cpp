@@ -74,6 +74,16 @@ bool has_all_link_ends(const std::vector<CensusPart>& parts) {
   return sum == 0 && std::ranges::any_of(parts, &CensusPart::link_end_count);
 }
 
+std::int64_t get_peak_size(const std::vector<CensusPart>& parts) {
+  std::int64_t peak_size = 0;
+  for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample) {
+    std::int64_t size = 0;
+    for (const CensusPart& part : parts) size += part.get_size(sample);
+    peak_size = std::max(peak_size, size);
+  }
+  return peak_size;
+}
+
 LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation coordinator,
                               Duration max_age) {
   const std::vector<std::size_t> samples = list_compared_samples(parts, max_age);

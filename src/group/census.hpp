@@ -62,5 +62,7 @@ bool has_link_failure(const std::vector<CensusPart>& parts, Duration min_age);
 /// Returns whether links have failed, and the census has reached both ends of each. It has then missed no
 /// part.
 bool has_all_link_ends(const std::vector<CensusPart>& parts);
+/// Returns the highest total size of `parts` at any sample.
+std::int64_t get_peak_size(const std::vector<CensusPart>& parts);
 
 }  // namespace vento

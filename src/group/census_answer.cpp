@@ -18,6 +18,8 @@ CensusAnswer::Role get_role(const GroupSet& groups, GroupId group, Instant time)
 CensusAnswer answer_census(const Context& context, const GroupSet& groups, GroupId group, Instant time) {
   CensusAnswer answer{get_role(groups, group, time),
                       groups.get_history().count_self(group, time, context.now)};
+  // The census may not reach the nodes behind one that left before `time`.
+  if (answer.role == CensusAnswer::Role::kRelay) answer.part.link_end_sum = answer.part.link_end_count = 0;
   const Membership* membership = groups.find_group(group);
   answer.part.node_count = membership != nullptr && membership->is_holder ? 1 : 0;
   const auto add_position = [&](const HolderState& child) {

@@ -111,7 +111,8 @@ TEST_F(CensusWaveTest, TheEndsOfAFailedLinkCancelEachOther) {
                              .link_end_sum = links.get_neighbor(neighbor).incarnation - context.self};
   EXPECT_FALSE(has_all_link_ends({answer_census({})}));
   EXPECT_TRUE(has_all_link_ends({answer_census({}), other_end}));
-  groups.record_new_neighbor(links.get_neighbor(neighbor).incarnation);
+  groups.detach_group(kGroup);
+  context.now += 1s;
 
   EXPECT_EQ(answer_census({}).link_end_count, 0);
 }

@@ -32,7 +32,7 @@ void Gossip::add_neighbor(NeighborId neighbor) {
 
   neighbors_[neighbor] = {history_.add_neighbor(info, context_.now)};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
-  groups_.record_new_neighbor(info.incarnation);
+
   waves_.add_neighbor(neighbor);
   links_.request_transmission(neighbor);
 }

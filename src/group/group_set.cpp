@@ -286,6 +286,7 @@ void GroupSet::update_history(Membership& group) {
       inherited_locators_, [&](const Prefix& locator) { return group.contains_locator(locator); });
   if (is_inherited && group.level == 1 && !group.was_holder && own_addresses_.empty())
     history_.set_preferred_groups(group.addresses.front().group_ids, Instant::min());
+  if (is_inherited && !group.was_holder) history_.record_restart(group.id, context_.start_time);
   const bool is_holder = group.is_real || is_inherited;
   group.was_holder |= is_holder;
   group.is_detour &= !is_holder;

@@ -39,7 +39,6 @@ class GroupSet {
   void accept_view(GroupView view, NeighborId source);
   void set_summary(NeighborId neighbor, NodeSummary summary);
   void remove_neighbor(NeighborId neighbor);
-  void record_new_neighbor(Incarnation neighbor) { history_.record_new_neighbor(neighbor); }
 
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }

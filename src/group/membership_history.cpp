@@ -43,8 +43,9 @@ void MembershipHistory::record_link_failure(const Membership& group, const Neigh
   }
 }
 
-void MembershipHistory::record_new_neighbor(Incarnation neighbor) {
-  for (auto& [id, entry] : entries_) entry.lost_peers.erase(neighbor);
+void MembershipHistory::record_restart(GroupId group, Instant start_time) {
+  std::vector<Interval>& failures = entries_[group].link_failures;
+  if (failures.empty()) failures.push_back({start_time - kFailureDelay, start_time});
 }
 
 void MembershipHistory::record_departure(const Membership& group, Instant now) {

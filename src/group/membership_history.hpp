@@ -18,8 +18,9 @@ class MembershipHistory {
   void set_preferred_groups(const GroupIds& groups, Instant time);
   /// The link to `peer` in `group` has been found to be down at `now`.
   void record_link_failure(const Membership& group, const NeighborInfo& peer, Instant now);
-  void record_new_neighbor(Incarnation neighbor);
 
+  /// A restart interrupts the node's links in `group`, and the peers that noticed it may have left since.
+  void record_restart(GroupId group, Instant start_time);
   void record_departure(const Membership& group, Instant now);
 
   /// Returns whether a membership that has ended connected its peers at `time`.
@@ -46,7 +47,7 @@ class MembershipHistory {
     /// Both are disjoint and in ascending order.
     std::vector<Interval> preferences;
     std::vector<Interval> link_failures;
-    /// When each peer was lost that has not been a neighbor since.
+    /// When each peer was last lost.
     std::map<Incarnation, Instant> lost_peers;
   };
 

@@ -102,9 +102,10 @@ void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
   }
   // Nodes that move between children count twice for a while.
   const bool may_be_split = has_link_failure(parts, {});
-  const std::int64_t missing_count = may_be_split && !has_all_link_ends(parts)
-                                         ? std::max<std::int64_t>(reference_count_ - former_count, 0)
-                                         : 0;
+  const std::int64_t expected_count =
+      has_all_link_ends(parts) ? std::min(reference_count_, get_peak_size(parts)) : reference_count_;
+  const std::int64_t missing_count =
+      may_be_split ? std::max<std::int64_t>(expected_count - former_count, 0) : 0;
   const Duration max_age = context_.now - reference_time_ + (has_majority_result_ ? 0s : kMaxDetectionDelay);
   const LargestPart largest = find_largest_part(parts, context_.self, max_age);
   const std::int64_t largest_count = largest.min_size;

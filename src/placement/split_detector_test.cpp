@@ -105,6 +105,11 @@ TEST_F(SplitDetectorTest, NoNodeIsMissingIfTheCensusReachesBothEndsOfEachFailedL
   EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, 0, 2, 0}}));
 }
 
+TEST_F(SplitDetectorTest, NodesThatLeftWhileALinkWasDownAreMissing) {
+  add_children(2, 5);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}, {2, 7}, 0, 2, 0}}));
+}
+
 TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartHasLeft) {
   add_children(4, 6);
   EXPECT_TRUE(is_minority_after_census({{{5}, 4, 4, {0}}, {{6}, 6, 0}}));
