@@ -86,9 +86,8 @@ more, but needs a list of symbols that is regenerated with the code.
 ## Fifth attempt
 
 New code raised the median of 1,000 daemons to 3,088 KiB. `-Os` for `migration` and `node` cut the resident text from 1,060 to about 1,013 kB.
-The median was then 2,960 and 2,968 KiB for 1,000 daemons just after a cold start, and 3,004 KiB for 3,700 after a merge. These runs were
-shorter than the one of 3,088 KiB and on another machine, so only about 46 KiB of the difference is this change's own gain.
-Its cost in CPU time was not measured alone.
+The same benchmark case and seed then had 3,044 KiB, in one run. Shorter runs on another machine had 2,960 and 2,968 KiB for 1,000 daemons,
+and 3,004 KiB for 3,700. The cost in CPU time was not measured alone.
 
 ## What a neighbor costs
 
