@@ -128,6 +128,14 @@ TEST_F(KernelTest, ActivationIsPendingUntilTheLocatorIsLocal) {
   EXPECT_TRUE(rtnetlink->is_local_address(locator.address));
 }
 
+TEST_F(KernelTest, AnotherLocatorIsPreferredIfThePreferredOneIsAboutToExpire) {
+  std::vector locators{make_locator(1, 0s), make_locator(2, 100s)};
+  locators[0].preferred = true;
+  locators[1].preferred = false;
+  set_locators(locators);
+  EXPECT_GT(dump_locators().at(locators[1].address).preferred_seconds, 0U);
+}
+
 TEST_F(KernelTest, WithdrawnLocatorHasNoPendingActivation) {
   set_capabilities_effective(false);
   set_locators({make_locator(1, 100s)});

@@ -19,6 +19,16 @@ bool needs_update(const Locator& installed, const Locator& locator) {
          extension > std::max((installed.deadline - read_clock()) / kMinExtensionDivisor, Duration{});
 }
 
+/// A locator with under 1 s left is not installed. If all others were deprecated, the kernel would choose
+/// the stable address as the source of packets to locators.
+void prefer_installable_locator(std::vector<Locator>& locators) {
+  const auto is_installable = [](const Locator& locator) { return locator.deadline >= read_clock() + 1s; };
+  const auto preferred = std::ranges::find(locators, true, &Locator::preferred);
+  if (preferred == locators.end() || is_installable(*preferred)) return;
+  const auto substitute = std::ranges::find_if(locators, is_installable);
+  if (substitute != locators.end()) std::swap(preferred->preferred, substitute->preferred);
+}
+
 }  // namespace
 
 bool KernelLocatorTable::is_locator(const AddressEntry& entry) {
@@ -54,6 +64,7 @@ Instant KernelLocatorTable::get_latest_deadline() const {
 }
 
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
+  prefer_installable_locator(locators);
   const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
   for (const Locator& locator : previous) {
     if (has_locator(locator.address)) continue;
