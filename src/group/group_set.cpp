@@ -181,7 +181,16 @@ void GroupSet::poll() {
 
 void GroupSet::update_own_addresses() {
   const auto previous = own_addresses_.empty() ? std::nullopt : std::optional(own_addresses_.front().prefix);
+  std::swap(own_addresses_, previous_addresses_);
   derive_addresses(own_state_, context_.self, 0, own_addresses_);
+  // A group that the node is leaving may move. The new locator would make the node reachable only briefly.
+  std::erase_if(own_addresses_, [&](const GroupAddress& own) {
+    return own.is_draining && !previous_addresses_.empty() &&
+           std::ranges::find(previous_addresses_, own.prefix, &GroupAddress::prefix) ==
+               previous_addresses_.end() &&
+           get_ancestry(context_.self).is_complete();
+  });
+
   const bool awaits_successor = !std::ranges::all_of(own_addresses_, &GroupAddress::is_removing) &&
                                 std::ranges::all_of(own_addresses_, [&](const GroupAddress& own) {
                                   return own.is_removing || !is_active(own);
@@ -254,6 +263,7 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
   const auto add_address = [&](const Binding& binding, GroupAddress address) {
     address.deadline = std::min(address.deadline, binding.deadline);
     address.is_removing |= binding.state == BindingState::kRemoving || context_.has_reached(binding.deadline);
+    address.is_draining |= binding.state == BindingState::kDraining && !binding.is_sealed;
     if (level > 0) address.group_ids[level - 1] = id;
     // A sealed root binding and position 0 in the new parent give the same prefix.
     const auto same = std::ranges::find(addresses, address.prefix, &GroupAddress::prefix);

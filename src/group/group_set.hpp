@@ -132,6 +132,9 @@ class GroupSet {
   std::optional<FormerMemberships> former_memberships_;
   MembershipHistory history_{context_.self};
   std::vector<GroupAddress> own_addresses_;
+  /// `own_addresses_` before its latest update.
+  std::vector<GroupAddress> previous_addresses_;
+
   std::optional<std::vector<Ipv6Address>> active_locators_;
   std::vector<GrantId> revoked_grants_;
   std::uint64_t summary_version_ = 0;

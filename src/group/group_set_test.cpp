@@ -46,6 +46,17 @@ TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
   EXPECT_TRUE(poll_addresses().empty());
 }
 
+TEST_F(GroupSetTest, ANodeGetsNoNewLocatorFromAGroupThatItIsLeaving) {
+  ASSERT_EQ(poll_addresses().size(), 1U);
+  add_working_group(kGroup + 1, 1, {.network_id = kNetwork + 2, .grant = 6});
+  groups.get_own_state().change_state(BindingState::kActive, BindingState::kDraining);
+  groups.get_own_state().add_binding({.parent = kGroup + 1, .grant = 7, .deadline = context.now + kLease});
+  groups.set_summary(neighbor, {{{kGroup, 1}}});
+  ASSERT_EQ(poll_addresses().size(), 2U);
+  move_group(BindingState::kDraining);
+  EXPECT_EQ(poll_addresses().size(), 2U);
+}
+
 TEST_F(GroupSetTest, SecondLocatorWaitsUntilTheFirstIsActive) {
   groups.get_own_state().add_binding({.parent = kGroup,
                                       .position = 1,

@@ -14,6 +14,8 @@ struct GroupAddress {
   Instant deadline{};
   /// The prefix is routed, but has no locators any more.
   bool is_removing = false;
+  /// A holder between here and the root has switched to another binding.
+  bool is_draining = false;
 };
 
 struct Membership {
