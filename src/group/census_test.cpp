@@ -104,6 +104,13 @@ TEST_F(CensusWaveTest, ReportsALinkFailureAlsoToARootThatIsFoundedLater) {
   EXPECT_EQ(answer_census({}).intact_samples, kAllSamples);
 }
 
+TEST_F(CensusWaveTest, ANodeIsNoNewcomerInARootThatIsFoundedLater) {
+  groups.get_own_state().add_binding({.parent = kGroup, .position = 3, .deadline = context.now + kLease});
+  groups.poll();
+  EXPECT_EQ(
+      groups.get_history().count_self(derive_group_id(9, 2), context.now, context.now + 8s).former_count, 1);
+}
+
 TEST_F(CensusWaveTest, TheEndsOfAFailedLinkCancelEachOther) {
   groups.set_summary(neighbor, {{{kGroup, 1}}});
   groups.remove_neighbor(neighbor);

@@ -78,8 +78,12 @@ CensusPart MembershipHistory::count_self(GroupId group, Instant time, Instant no
   if (found == entries_.end()) return {.intact_samples = kAllSamples};
   const Entry& entry = found->second;
   // `time` is not exact, and a node that joined just before a split is no newcomer.
-  const bool was_holder =
-      entry.holder.contains(time) || entry.holder.contains(std::min(time + kRouteHoldTime, now));
+  const Instant latest_time = std::min(time + kRouteHoldTime, now);
+  // Neither is a member of a root that has got a parent since.
+  const bool was_holder = entry.holder.contains(time) || entry.holder.contains(latest_time) ||
+                          std::ranges::any_of(entry.preferences, [&](const Interval& interval) {
+                            return interval.contains(time);
+                          });
   CensusPart part{.former_count = was_holder ? 1U : 0U, .intact_samples = kAllSamples};
   Instant sample_time = now;
   for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample, sample_time -= kCensusSampleInterval) {

@@ -63,7 +63,9 @@ inline constexpr std::size_t kMaxQueueLength = 2048;
 // Groups.
 inline constexpr std::size_t kMaxMemberships = 1024;
 inline constexpr std::size_t kMaxBindings = 4;
-inline constexpr std::size_t kMaxAddressesPerGroup = 16;
+/// A further prefix displaces the oldest without a drain. Merges of hundreds of networks at once reach
+/// over 16.
+inline constexpr std::size_t kMaxAddressesPerGroup = 64;
 /// A group counts as failed after this long without a reachable coordinator.
 inline constexpr Duration kFailureDelay = 700ms;
 /// Delay before a coordinator publishes a change of counts that no decision is waiting for.
