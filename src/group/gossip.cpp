@@ -19,10 +19,14 @@ Instant Gossip::NeighborState::estimate_clock(Instant now) const {
 }
 
 void Gossip::record_loss(NeighborId neighbor) {
-  if (const auto summary = groups_.get_summaries().find(neighbor); summary != groups_.get_summaries().end())
-    history_.remove_neighbor(links_.get_neighbor(neighbor), summary->second,
-                             neighbors_.at(neighbor).remote_time, context_.now,
-                             std::max(groups_.get_longest_lease(), kMinNeighborRetention));
+  const auto summary = groups_.get_summaries().find(neighbor);
+  if (summary == groups_.get_summaries().end()) return;
+  // The neighbor may have left any group while this daemon was stalled.
+  const bool is_outdated = context_.stall_recovery_end > context_.start_time &&
+                           context_.now < context_.stall_recovery_end + kLinkLossPinTime;
+  history_.remove_neighbor(links_.get_neighbor(neighbor), is_outdated ? NodeSummary() : summary->second,
+                           neighbors_.at(neighbor).remote_time, context_.now,
+                           std::max(groups_.get_longest_lease(), kMinNeighborRetention));
 }
 
 void Gossip::add_neighbor(NeighborId neighbor) {
