@@ -8,6 +8,7 @@ from audit_traffic import MAX_ROUND_TRIP_S
 from audit_verdicts import SPLIT_LIMIT_S
 
 MAX_INTERRUPTION_S = 3.5  # The documented 4 s include the start of the new daemon.
+MAX_UNDETECTED_ABSENCE_S = 1  # A busy link fails after about 1.1 s, so no neighbor detects a split earlier.
 STALL_LEASE_FRACTION = 1 / 16  # A paused daemon keeps its adjacencies for this part of the lease.
 RENEWAL_LEASE_FRACTION = 1 / 2
 RETRANSMISSION_MARGIN_S = 10
@@ -64,7 +65,9 @@ class RestartJudge:
         group_ids = {
             group_id for address in mesh.locators[node] for group_id in mesh.group_ids[node, address]
         }
-        if mesh.find_split_groups() or any(len(members[group_id]) <= 1 for group_id in group_ids):
+        is_detectable = self.return_operation["t"] - entry["t"] > MAX_UNDETECTED_ABSENCE_S
+        has_lost_quorum = any(len(members[group_id]) <= 1 for group_id in group_ids)
+        if has_lost_quorum or (is_detectable and mesh.find_split_groups()):
             self.lossless_nodes, self.kept_locators, self.has_failed_groups = frozenset(), set(), True
 
     def has_intact_groups(self, node):
