@@ -120,9 +120,30 @@ Seeds 1 to 10,000 of the campaign and 1,200 further split runs found these, each
 | 6422 | A node that joined at the instant of the split counted as a newcomer | The census allows 150 ms |
 | 5932 | A resumed daemon advertised routes over an adjacency that its neighbor had closed | Higher costs for 1 s after a stall |
 | 7812 | A neighbor returned while an isolated node drained its old locator | An isolated node does not drain |
-| 9989 | The route to a released locator reached its next holder by coincidence, 2 s before that node's own route | None in the daemon; the checker exempts the newcomer |
+| 9989 | The route to a released locator reached its next holder by coincidence, 2 s before that node's own route | None in the daemon; the checker gives that route 5 s |
 | 4714 | A draining identity stayed the cheapest origin of a failed network | It advertises a higher cost |
 | `splits` 2303 | Two reports of a child's count arrived in the wrong order | A child repeats its last report once |
 
-One failure remains that no daemon can see. A silent cut lasted 1.5 s, too short to be detected, and during it a new identity replaced
-an old one. The checker takes the new one for a lasting detour (1 of 420 schedules with bursts of faults).
+A silent cut of 1.5 s, during which a new identity replaced an old one, was reported as a lasting detour. No daemon can detect such a cut, and
+the checker now counts it as healed.
+
+## Counts that exceed the group
+
+Of 1,200 split runs at size 32 (seeds 3001 to 3600), 13 needed over 10 s with an outside path. The six that we traced had one cause: the root counted 66 to
+78 nodes in a mesh of 32, took the difference for a larger part, and renumbered the whole network. A failed child counts as lost while its
+nodes count again in their new groups.
+
+Each end of a failed link now adds its incarnation minus its peer's to a sum. A total of 0 shows that the census has reached every lost peer,
+at a constant size. That alone left 6 slow runs, the worst at 12.7 s instead of 17.0 s.
+
+Our first version then took no node to be missing, and forgot links that had returned. A coordinator that resumed after the larger part had left
+kept the prefix (campaign seed 4085). Nodes that have left now count as missing, and are no link ends.
+
+| Run | Cause | Change |
+|---|---|---|
+| `silent-splits` 3530 | To place a node from a failed group, a migration path moved a working node into a group that was split too | Such a newcomer gets a division. With the next row: the larger part renumbered in 8,030 instead of 8,540 of about 30,000 splits, but 8 instead of 6 runs were slow |
+| `silent-splits` 2574 | A node that had just joined a failed part advertised it at cost 0, and a packet looped | It yields at once |
+| Campaign 9387 | No member remembered a link failure when three stopped daemons returned, so the census saw no split | A restart counts as one |
+| Campaign 811424 | The founder of a new root died before its members were ready. They waited 22 s, and then 12 s for a request over a lost link | That failure is urgent, and a request ends with its first hop |
+| Bursts of faults, 7017 | The root got a parent just after the split, so all nodes counted as newcomers there | The members of a former root count |
+| Bursts of faults, 7032 | A daemon that had been paused for a minute gave a restarted neighbor its old list of groups | No list outlasts a stall |

@@ -30,3 +30,24 @@ offers more than the link's capacity.
 
 The channel delivers about 450 B/s. On 120 fresh runs, failures fell from 27 to 16 and lost user packets rose from 35,443 to 55,737.
 Runs that lose 1% of a flow rose from 53 to 57: once the queue is full, every control byte displaces a user byte.
+
+## The protocol's share
+
+These counts include `traffic_continuity`, except the losses that the full queue itself causes. They are of the same 160 scenarios, whose faults
+were aimed at the roles of the first version. Each row includes those above it, except where stated.
+
+| Change | Failed runs |
+|---|--:|
+| Before, without the link changes above | 42 |
+| Only whole groups cross a filled link | 36 |
+| The retry filter is not limited to 2 s | 34 |
+| A filled link drops every repeated message for two round trips, renewals and consensus too | 23 |
+| Commit and step timeouts follow the link's round trip (dropped: within the noise) | 21 |
+| The link changes above, and unrelated fixes | 7 |
+| For diagnosis, the third row with a model queue that admits every control frame | 4 |
+
+The last row shows that goodput, and not the round trip of 4 s, sets the limit. A failed border node used to join the level-1 group
+across the link, and the nodes behind it followed one by one. That group's routes and renewals then kept the link full.
+
+Of the 120 other runs, 10 still fail. 52 have some violation if queue drops count. The traces that we read before the link changes showed timeouts
+that never grow enough: a slot request is withdrawn after at most 21 s, and a sibling's Confirm is abandoned after 15 s.

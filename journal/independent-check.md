@@ -315,6 +315,6 @@ or stalled TCP connection.
 | 81201, 81204 | A restart of a cut vertex that took 3 s started an eviction, which moved the restarted node's group. Once the split had already healed | Not fixed; documented |
 | 81204 | After SIGKILL and a restart within 0.1 s, both nodes of a group of two renumbered, presumably because it had lost its quorum | Not fixed; documented |
 | 81201, 81202, 83105, 83205 | A node without a locator reached a locator from its link-local address. The manual said that such packets are dropped | Not fixed; documented |
-| `short-1` | A daemon that resumed after its lease preferred a locator that it did not install. Its only locator was deprecated for 0.3 s, so packets to locators had the stable address as their source | Open |
+| `short-1` | A daemon that resumed after its lease preferred a locator that it did not install. Its only locator was deprecated for 0.3 s, so packets to locators had the stable address as their source | Fixed in 75b798f |
 
 The manual now states the documented cases as exceptions. The rules follow it, so they are more lenient than those that found them.

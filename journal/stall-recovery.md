@@ -29,10 +29,34 @@ Pauses, kills and power losses of 50-100% of the nodes had no violation in 180 s
 With 80 real daemons, the mesh of that scenario settled 2.7 s after the pause. Beside 1,000 other daemons, with RTNL waits of 6 s, it
 took 90.7 s and violated three promises.
 
+## Routes to networks that have ended
+
+We guessed that too many networks were admitted. The record of a real run showed otherwise: 1.13 of 1.39 million writes of /80 routes came after the
+network's last address change, for up to 40 s. A withdrawal on a saturated host takes longer than the hold time of 150 ms, so stale paths kept returning.
+The hold time now grows with repeated losses.
+
+One run each of 1,000 real daemons (`rooftops`, seed 9101, groups of 8, a 20 s lease), 45 s after a cut of all links for 33 s. Other jobs shared the host,
+and every run saturated it. No address was duplicated.
+
+| Links | Hold time | /80 writes | Reachable, s | Networks | Violations: groups, traffic, routes |
+|---|---|--:|--:|--:|--:|
+| 4 ms | Fixed | 1,392,000 | never | 13 | 7, 180, 509 |
+| 4 ms; the relay was up to 4.6 s behind | Growing | 807,000 | 21.7 | 6 | 2, 67, 130 |
+| No delay | Growing | 157,000 | 10.1 | 1 | 1, 0, 0 |
+
+Three simulated meshes of 400 nodes with delays of up to 150 ms had 14 to 25% fewer /80 writes.
+
+A lost route like that of the last row also occurred in the simulator. Two of 8 seeds failed, and each passes after its change:
+
+| Cause | Change |
+|---|---|
+| A node was draining its slot in a group that then moved. The resulting locator made it reachable from more nodes for 2 s | A draining binding gives no new locator |
+| A group had more than 16 prefixes, and its members dropped the oldest at different times | The limit is 64 |
+
+Raising the limit of 128 required networks to 512, our first guess, changed nothing.
+
 ## Not solved
 
-- With 1,000 real daemons on one host, the cut of all links left 108 networks after 45 s, and violated three promises. No address was
-  duplicated. Other jobs shared the saturated host, and the lab's relay was up to 4.4 s behind. We have no run on an idle host or on several.
-- Two thirds of the route writes are for networks that exist for seconds. Admitting fewer would cut that load, but flows between
-  merging networks depend on those routes. We did not try it.
+- The real runs precede these two changes. With delayed links, 63% of the /80 writes still came after a network's last address change.
+  A flooded notice that a network has ended would remove them; we did not build it.
 - A side that merges across a slow link in several pieces can be slow. One of the 72 runs was reachable after 20 s and one network after 82 s.
