@@ -1,6 +1,6 @@
 #include "group/relay.hpp"
 
-#include <boost/container_hash/hash.hpp>
+#include <string>
 
 namespace vento {
 namespace {
@@ -82,7 +82,8 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   if (links_.is_filled(neighbor)) {
     timeout = 2 * timeout + links_.get_queue_delay(neighbor, Priority::kControl);
     // Every repetition of the same bytes for the same receiver is a further attempt.
-    attempt = {boost::hash_value(envelope.payload) + envelope.forward_path.back() + envelope.replacement_key,
+    attempt = {std::hash<std::string>()({envelope.payload.begin(), envelope.payload.end()}) +
+                   envelope.forward_path.back() + envelope.replacement_key,
                context_.random.draw_id()};
   }
   if (const auto decoder = attempt_decoders_.find(envelope.type); decoder != attempt_decoders_.end())
