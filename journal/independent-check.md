@@ -307,6 +307,8 @@ or stalled TCP connection.
 | f142fa0 | 83101 | All eight | 0.8 s | 1 `starved`: a link-local source |
 | f142fa0 | 83201 | All eight | 0.7 s | 1 `starved`: a link-local source |
 | 1550ccc | 1 | `short` | 0.7 s | 1 violation of `source` |
+| 22c7b12 | 94101 | All eight | 0.6 s | 1 violation of `source`; exit status 1 |
+| 22c7b12 | 95201 | All eight | 0.7 s | None; exit status 0 |
 
 | Run | Finding | State at the audit's end |
 |---|---|---|
@@ -316,5 +318,22 @@ or stalled TCP connection.
 | 81204 | After SIGKILL and a restart within 0.1 s, both nodes of a group of two renumbered, presumably because it had lost its quorum | Not fixed; documented |
 | 81201, 81202, 83105, 83205 | A node without a locator reached a locator from its link-local address. The manual said that such packets are dropped | Not fixed; documented |
 | `short-1` | A daemon that resumed after its lease preferred a locator that it did not install. Its only locator was deprecated for 0.3 s, so packets to locators had the stable address as their source | Fixed in 75b798f |
+| 94106 | During a move, the preferred locator's 10 s lease expired 0.7 s before the new locator became preferred. 33 requests to locators had the stable address as their source, and none was answered | Open |
 
 The manual now states the documented cases as exceptions. The rules follow it, so they are more lenient than those that found them.
+
+6b7e3d7 exempted every restart that splits a group, including a quick upgrade of a hub. No finding justified that: a busy link fails
+after about 1.1 s, so neighbors cannot detect a shorter absence. c61677e judges such restarts again if they take at most 1 s,
+and adds three planted errors that the wider exemption missed. Both audits of 22c7b12 used this rule.
+
+Judging the brief, isolated restarts of their four `restarts` runs without any exemption shows what remains exempt:
+
+| The node's absence | Duration | Exempt | Restarts | Violate `reclaim` | Violate `lossless` |
+|---|---|---|--:|--:|--:|
+| Leaves its groups intact | Under 3.5 s | No | 26 | 0 | 0 |
+| Splits a group | At most 1 s | No | 5 | 0 | 0 |
+| Splits a group | 1 to 3.5 s | Yes | 8 | 2 | 0 |
+| Leaves at most one node in a group | 1 to 3.5 s | Yes | 3 | 1 | 0 |
+
+The records of seed 81201 have 10 more restarts within 1 s that split a group, and all pass.
+The exemption for a lost quorum has no minimum duration, because the restart that renumbered in 81204 took 0.1 s.
