@@ -125,6 +125,7 @@ void Kernel::schedule_reconciliation(Instant now) {
 
 std::optional<std::string> Kernel::poll(Instant now) {
   std::optional<std::string> failure;
+  locator_table_.poll(now);
   if (now >= reconcile_at_) {
     reconcile_at_ = kNever;
     try {

@@ -37,7 +37,9 @@ class Kernel {
   void receive_notifications(Instant now);
   /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
   std::optional<std::string> poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const { return reconcile_at_; }
+  [[nodiscard]] Instant get_next_deadline() const {
+    return std::min(reconcile_at_, locator_table_.get_substitution_time());
+  }
   bool is_lock_contended() { return rtnetlink_.is_lock_contended(); }
 
   KernelInterfaceTable& get_interface_table() { return interface_table_; }

@@ -136,6 +136,15 @@ TEST_F(KernelTest, AnotherLocatorIsPreferredIfThePreferredOneIsAboutToExpire) {
   EXPECT_GT(dump_locators().at(locators[1].address).preferred_seconds, 0U);
 }
 
+TEST_F(KernelTest, AnotherLocatorBecomesPreferredBeforeTheKernelExpiresThePreferredOne) {
+  const std::vector locators{make_locator(1, 1500ms), make_locator(2, 100s, false)};
+  set_locators(locators);
+  std::this_thread::sleep_for(500ms);
+  kernel->poll(read_clock());
+  EXPECT_GT(dump_locators().at(locators[1].address).preferred_seconds, 0U);
+  EXPECT_EQ(kernel->get_locator_table().get_substitution_time(), kNever);
+}
+
 TEST_F(KernelTest, WithdrawnLocatorHasNoPendingActivation) {
   set_capabilities_effective(false);
   set_locators({make_locator(1, 100s)});

@@ -12,6 +12,8 @@ namespace {
 constexpr Duration kInstallTimeout = 15s;
 /// A lifetime is extended only by more than this fraction of itself, since each write takes the RTNL lock.
 constexpr int kMinExtensionDivisor = 32;
+/// A lifetime is rounded down to this unit.
+constexpr Duration kLifetimeResolution = 1s;
 
 bool needs_update(const Locator& installed, const Locator& locator) {
   const Duration extension = locator.deadline - installed.deadline;
@@ -19,10 +21,11 @@ bool needs_update(const Locator& installed, const Locator& locator) {
          extension > std::max((installed.deadline - read_clock()) / kMinExtensionDivisor, Duration{});
 }
 
-/// A locator with under 1 s left is not installed. If all others were deprecated, the kernel would choose
-/// the stable address as the source of packets to locators.
+bool is_installable(const Locator& locator) { return locator.deadline >= read_clock() + kLifetimeResolution; }
+
+/// If all installed locators were deprecated, the kernel would choose the stable address as the source of
+/// packets to locators.
 void prefer_installable_locator(std::vector<Locator>& locators) {
-  const auto is_installable = [](const Locator& locator) { return locator.deadline >= read_clock() + 1s; };
   const auto preferred = std::ranges::find(locators, true, &Locator::preferred);
   if (preferred == locators.end() || is_installable(*preferred)) return;
   const auto substitute = std::ranges::find_if(locators, is_installable);
@@ -61,6 +64,19 @@ Instant KernelLocatorTable::get_latest_deadline() const {
     if (!pending_activations_.contains(locator.address)) deadline = std::max(deadline, locator.deadline);
   }
   return deadline;
+}
+
+Instant KernelLocatorTable::get_substitution_time() const {
+  const auto preferred = std::ranges::find(locators_, true, &Locator::preferred);
+  if (preferred == locators_.end()) return kNever;
+  const bool has_substitute = std::ranges::any_of(locators_, [&](const Locator& other) {
+    return other.deadline > preferred->deadline && is_installable(other);
+  });
+  return has_substitute ? preferred->deadline - kLifetimeResolution : kNever;
+}
+
+void KernelLocatorTable::poll(Instant now) {
+  if (now >= get_substitution_time()) set_locators(locators_);
 }
 
 void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
@@ -130,8 +146,7 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
 void KernelLocatorTable::query_activations() {
   std::erase_if(pending_activations_, [this](const Ipv6Address& address) {
     const auto locator = std::ranges::find(locators_, address, &Locator::address);
-    return locator == locators_.end() || locator->deadline < read_clock() + 1s ||
-           rtnetlink_.is_local_address(address);
+    return locator == locators_.end() || !is_installable(*locator) || rtnetlink_.is_local_address(address);
   });
 }
 

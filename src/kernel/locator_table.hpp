@@ -21,7 +21,11 @@ class KernelLocatorTable {
   void set_locators(std::vector<Locator> locators);
   /// Corrects every difference from `installed`, a dump of the kernel's addresses.
   void reconcile_locators(const std::vector<AddressEntry>& installed);
+  /// Prefers another locator once get_substitution_time has been reached.
+  void poll(Instant now);
 
+  /// Returns when the kernel may expire the preferred locator, or kNever if no other could replace it.
+  [[nodiscard]] Instant get_substitution_time() const;
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
   /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
   [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
