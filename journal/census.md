@@ -147,3 +147,13 @@ kept the prefix (campaign seed 4085). Nodes that have left now count as missing,
 | Campaign 811424 | The founder of a new root died before its members were ready. They waited 22 s, and then 12 s for a request over a lost link | That failure is urgent, and a request ends with its first hop |
 | Bursts of faults, 7017 | The root got a parent just after the split, so all nodes counted as newcomers there | The members of a former root count |
 | Bursts of faults, 7032 | A daemon that had been paused for a minute gave a restarted neighbor its old list of groups | No list outlasts a stall |
+
+## Open
+
+With all these changes, campaign seeds 1 to 10,000 and 420 fresh schedules of fault bursts pass. Of 1,200 fresh split runs (seeds 4001 to 4600), three fail:
+
+| Run | Finding |
+|---|---|
+| `silent-splits` 4136 | A level-2 group split into 6 and 4 nodes, and both its children were split too. After the evictions, two nodes of the smaller part had the prefix. We did not trace the decision. Only the acceptance case noticed: `SplitCheck` drops a smaller part once a detour connects it, and `DetourCheck` does not ask which part leaves |
+| `silent-splits` 4456 | Two identities of a failed group without holders routed its prefix to each other when the links returned |
+| `splits` 4325 | A withdrawn kernel route led to a neighbor that had just left the group, and that neighbor sent the packets back |

@@ -337,3 +337,9 @@ Judging the brief, isolated restarts of their four `restarts` runs without any e
 
 The records of seed 81201 have 10 more restarts within 1 s that split a group, and all pass.
 The exemption for a lost quorum has no minimum duration, because the restart that renumbered in 81204 took 0.1 s.
+
+## After the fix of the source address
+
+Commit 68a8006 prefers another locator 1 s before the deadline of the preferred one. On it, seed 94101 and the fresh seed 96301 each had
+8 of 8 runs judged and no finding. They ran once each, together and beside the system tests. A seed does not fix the timing, so only the
+unit test shows that this fix ends the finding of seed 94101.
