@@ -218,3 +218,18 @@ Control traffic peaked at 25.8% of the bridge, above the target of 20%.
 - The cold start is no faster. The profile of a mass merge is flat: 55% of the daemons' time is in the kernel, and 11% goes to the
   host-wide list of netlink subscribers, which each route write walks.
 - In 3 of the 8 cold starts of 1,000 above without the deferred subscription, the last tenth of the nodes got a locator 1 to 3 s after the rest. The cause is unknown.
+
+## Five seeds of the reference merge on one host
+
+Commits f142fa0 and 22c7b12 ran alternately on one 32-core virtual machine. Pairs are old and new. No run lost a packet, and the only
+violations were those of the four cold starts above 30 s. Other tenants of the host probably caused those; we did not repeat them.
+
+| Seed | Wait for the host's processors, s | Cold start, s | `reachable_s` | `settled_s` | Bridge, kB |
+|--:|--:|--:|--:|--:|--:|
+| 88001 | 2, 19 | 15.5, 22.2 | 0.19, 0.20 | 1.7, 2.2 | 13, 20 |
+| 88002 | 4, 980 | 17.9, 55.1 | 0.20, 1.62 | 2.6, 4.8 | 28, 22 |
+| 88003 | 429, 200 | 35.4, 31.3 | 0.39, 0.19 | 3.3, 2.9 | 16, 15 |
+| 88004 | 212, 1 | 30.6, 21.7 | 0.23, 0.20 | 3.4, 1.8 | 22, 14 |
+| 88005 | 13, 23 | 22.3, 23.8 | 0.23, 0.22 | 2.1, 2.5 | 15, 19 |
+
+The new commit was slower in both undisturbed pairs, which are too few to show a regression.
