@@ -147,6 +147,7 @@ kept the prefix (campaign seed 4085). Nodes that have left now count as missing,
 | Campaign 811424 | The founder of a new root died before its members were ready. They waited 22 s, and then 12 s for a request over a lost link | That failure is urgent, and a request ends with its first hop |
 | Bursts of faults, 7017 | The root got a parent just after the split, so all nodes counted as newcomers there | The members of a former root count |
 | Bursts of faults, 7032 | A daemon that had been paused for a minute gave a restarted neighbor its old list of groups | No list outlasts a stall |
+| `restart-connects-split.json`, seed 13 | A new identity hid a split, and retired before its census because another replaced it. As a former member it still connected the parts | It connects none. The figures below precede this change |
 
 ## Open
 

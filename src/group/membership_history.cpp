@@ -51,7 +51,10 @@ void MembershipHistory::record_restart(GroupId group, Instant start_time) {
 void MembershipHistory::record_departure(const Membership& group, Instant now) {
   Entry& entry = entries_[group.id];
   entry.departure_time = now;
-  if (!group.is_detour) entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
+  // A new identity that retires before its census may have hidden a split, which its successor now hides.
+  const bool is_unexamined = group.may_hide_split && group.get_part_entry_time() > now - kNewIdentityDelay;
+  if (!group.is_detour && !is_unexamined)
+    entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
   const auto get_end = [](const std::vector<Interval>& intervals) {
     return intervals.empty() ? Instant::min() : intervals.back().end;
   };
