@@ -130,7 +130,7 @@ the checker now counts it as healed.
 ## Counts that exceed the group
 
 Of 1,200 split runs at size 32 (seeds 3001 to 3600), 13 needed over 10 s with an outside path. The six that we traced had one cause: the root counted 66 to
-78 nodes in a mesh of 32, took the difference for a larger part, and renumbered the whole network. A failed child counts as lost while its
+78 nodes in a mesh of 32, and took the difference for a larger part. We followed one of them until the whole network renumbered. A failed child counts as lost while its
 nodes count again in their new groups.
 
 Each end of a failed link now adds its incarnation minus its peer's to a sum. A total of 0 shows that the census has reached every lost peer,
