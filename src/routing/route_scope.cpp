@@ -22,7 +22,10 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
     return false;
   remove_peer(neighbor);
   const NeighborInfo& info = links_.get_neighbor(neighbor);
-  Peer& peer = peers_[neighbor] = {.handle = handle, .incarnation = info.incarnation, .link_cost = info.cost};
+  Peer& peer = peers_[neighbor] = {.handle = handle,
+                                   .incarnation = info.incarnation,
+                                   .link_cost = info.cost,
+                                   .preceding_query = last_query_};
   if (is_exporting_) start_export(neighbor, peer);
   return true;
 }
@@ -172,8 +175,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     const bool is_current = candidate.next_hop == previous_hop;
     const bool has_new_holder =
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
-    if (!is_current && !has_new_holder && (candidate.cost >= entry.feasible_cost || needs_answer) &&
-        candidate.path.size() > 1) {
+    const bool is_new_peer =
+        destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
+    if (!is_current && !has_new_holder && !is_new_peer &&
+        (candidate.cost >= entry.feasible_cost || needs_answer) && candidate.path.size() > 1) {
       infeasible_cost = std::min(infeasible_cost, cost);
     } else if (is_current ? cost <= selected_cost
                           : cost < selected_cost && !is_contradicted(entry, candidate)) {
@@ -185,7 +190,6 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   if (selected_cost > previous_cost) {
     const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(destination);
     entry.hold_end = context_.now + hold_time;
-
     entry.query = ++last_query_;
   }
   // Most alternatives are withdrawn early in the hold, and then need no query.

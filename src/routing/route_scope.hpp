@@ -9,6 +9,8 @@
 // Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
 // has answered a query, and never to a path that a peer on that path contradicts.
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
+// A peer that was added after a loss is exempt, because it may lead to another part of a split child.
+
 #pragma once
 
 #include <bitset>
@@ -100,6 +102,8 @@ class RouteScope {
     std::uint32_t answered_query = 0;
     /// The peer's query that is still to be answered, or 0.
     std::uint32_t due_answer = 0;
+    /// The scope's latest query when the peer was added.
+    std::uint32_t preceding_query = 0;
   };
 
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}

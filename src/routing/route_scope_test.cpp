@@ -85,6 +85,15 @@ TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
+TEST_F(RouteScopeTest, APeerThatIsAddedAfterTheLossOfAChildIsUsedAtOnce) {
+  scope.remove_peer(peers[1].id);
+  advertise_path(0, {kOrigin});
+  withdraw_path(0);
+  scope.set_peer(peers[1].id, 1);
+  advertise_path(1, {kOrigin + 1, kOrigin + 2});
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
+}
+
 TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {kOrigin + 1, kOrigin});
