@@ -22,6 +22,7 @@ void add_part(CensusPart& total, const CensusPart& part) {
   total.intact_samples &= part.intact_samples;
   total.link_end_count += part.link_end_count;
   total.link_end_sum += part.link_end_sum;
+  total.uncertain_samples |= part.uncertain_samples;
 }
 
 bool is_unknown(const CensusPart& part) { return contains(part.entry_nodes, kUnknownEntryNode); }
@@ -34,6 +35,12 @@ std::uint64_t get_failure_samples(const std::vector<CensusPart>& parts) {
   std::uint64_t mask = 0;
   for (const CensusPart& part : parts) mask |= ~part.intact_samples;
   return mask;
+}
+
+std::int64_t get_total_size(const std::vector<CensusPart>& parts, std::size_t sample) {
+  std::int64_t size = 0;
+  for (const CensusPart& part : parts) size += part.get_size(sample);
+  return size;
 }
 
 std::vector<std::size_t> list_compared_samples(const std::vector<CensusPart>& parts, Duration max_age) {
@@ -76,11 +83,8 @@ bool has_all_link_ends(const std::vector<CensusPart>& parts) {
 
 std::int64_t get_peak_size(const std::vector<CensusPart>& parts) {
   std::int64_t peak_size = 0;
-  for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample) {
-    std::int64_t size = 0;
-    for (const CensusPart& part : parts) size += part.get_size(sample);
-    peak_size = std::max(peak_size, size);
-  }
+  for (std::size_t sample = 0; sample < kCensusSampleCount; ++sample)
+    peak_size = std::max(peak_size, get_total_size(parts, sample));
   return peak_size;
 }
 
@@ -103,6 +107,10 @@ LargestPart find_largest_part(const std::vector<CensusPart>& parts, Incarnation 
              other.get_size(sample) + unknown_size > size;
     };
     if (std::ranges::any_of(parts, may_be_larger)) return {};
+    // Several of the other parts may have been one.
+    if (unknown != parts.end() && (unknown->uncertain_samples >> sample & 1) != 0 &&
+        2 * std::int64_t{size} < get_total_size(parts, sample))
+      return {};
     result.min_size = std::min(result.min_size, size);
   }
   return result;

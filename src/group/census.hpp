@@ -33,12 +33,14 @@ struct CensusPart {
   /// The ends of failed links in the part, and the sum of their incarnations minus those of the other ends.
   std::uint32_t link_end_count = 0;
   std::uint64_t link_end_sum = 0;
+  /// Bit n is set if a node that left before the time of the census may have connected two parts at sample n.
+  std::uint64_t uncertain_samples = 0;
 
   [[nodiscard]] std::uint32_t get_size(std::size_t sample) const;
   bool operator==(const CensusPart&) const = default;
   [[nodiscard]] bool is_valid() const { return sizes.size() <= kCensusSampleCount; }
   VENTO_FIELDS(entry_nodes, former_count, node_count, positions, sizes, intact_samples, link_end_count,
-               link_end_sum)
+               link_end_sum, uncertain_samples)
 };
 
 /// Adds `part` to `parts`, and unites those that share an entry node. Keeps the kMaxCensusParts largest.

@@ -124,6 +124,28 @@ TEST_F(CensusWaveTest, TheEndsOfAFailedLinkCancelEachOther) {
   EXPECT_EQ(answer_census({}).link_end_count, 0);
 }
 
+TEST(CensusHistory, OnlyAMajorityIsLargestIfATransitNodeLeftAfterTheFailure) {
+  TestLayers node(2);
+  const GroupId id = node.add_working_group(7, 1, {.network_id = 9}).id;
+  for (const NeighborStatus& peer : node.links.get_neighbors()) node.groups.set_summary(peer.id, {{{id, 1}}});
+  node.groups.detach_group(id);
+  const Instant now = node.context.now + 1200ms;
+  CensusPart departed = node.groups.get_history().count_self(id, now, now);
+  departed.entry_nodes = {kUnknownEntryNode};
+
+  const auto has_largest_part = [&](std::uint32_t size, int failure_sample) {
+    const std::uint64_t intact_samples = ~(1ULL << failure_sample);
+    const std::vector<CensusPart> parts{departed,
+                                        {{1}, size, size, {}, {}, intact_samples},
+                                        {{2}, 3, 3, {}, {}, intact_samples},
+                                        {{3}, 3, 3, {}, {}, intact_samples}};
+    return find_largest_part(parts, 1, kMaxDetectionDelay).part != nullptr;
+  };
+  EXPECT_FALSE(has_largest_part(4, 3));
+  EXPECT_TRUE(has_largest_part(6, 3));
+  EXPECT_TRUE(has_largest_part(4, 1));
+}
+
 TEST_F(CensusWaveTest, ADetourIsInNoPart) {
   EXPECT_TRUE(is_in_part({}));
   group.is_detour = true;

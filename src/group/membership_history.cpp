@@ -55,6 +55,8 @@ void MembershipHistory::record_departure(const Membership& group, Instant now) {
   const bool is_unexamined = group.may_hide_split && group.get_part_entry_time() > now - kNewIdentityDelay;
   if (!group.is_detour && !is_unexamined)
     entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
+  if (!group.is_detour && group.routes.get_peers().size() > 1) entry.transit_end = now;
+
   const auto get_end = [](const std::vector<Interval>& intervals) {
     return intervals.empty() ? Instant::min() : intervals.back().end;
   };
@@ -102,6 +104,8 @@ CensusPart MembershipHistory::count_self(GroupId group, Instant time, Instant no
       return failure.start < sample_time + kCensusSampleInterval && earlier_time < failure.end;
     };
     if (std::ranges::any_of(entry.link_failures, is_near)) part.intact_samples &= ~(1ULL << sample);
+    if (earlier_time < entry.transit_end && entry.transit_end <= time)
+      part.uncertain_samples |= 1ULL << sample;
   }
   for (const auto& [peer, loss_time] : entry.lost_peers) {
     if (loss_time < now - kRetention) continue;

@@ -42,6 +42,8 @@ class MembershipHistory {
 
     /// From the first entry into a part until the last departure from one.
     Interval member;
+    /// When the node last left a part in which it had several peers.
+    Instant transit_end = Instant::min();
     /// Also of a detour.
     Instant departure_time = Instant::min();
     /// Both are disjoint and in ascending order.
