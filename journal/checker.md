@@ -64,6 +64,18 @@ The group was routable whenever it was connected, so this breaks no promise. For
 the running nodes that were members before the detour are connected. Testing them together with the current members let a permanent cut pass.
 An idle link needs at least 2.4 s to detect a cut.
 
+## The wrong part leaves behind a detour
+
+In `silent-splits` seed 4136 at size 32, a group split 6 to 4. The 6 left, 2 of the 4 kept the prefix, and the checker reported nothing.
+Only the case's own measurement timed out. Two rules each hid it:
+
+| Rule | Why it applied | Now |
+|---|---|---|
+| A holder that is reconnected to the larger part need not renumber | A detour connected the parts | Parts are computed without the nodes of detours |
+| Nor does one whose part is no longer smaller | Two identities retired 0.12 s after the cut, and divided the 6 into 3 and 3 | Only a later operation on the group reduces the larger part's size |
+
+A wrong guess was that the first rule alone was the cause; with only that one changed, the run still passed.
+
 ## A false duplicate after a recorder stall
 
 In one run of `nearly-full-surge` the recorder stalled for 7.3 s. During the stall 16 nodes dropped their locators, and one of

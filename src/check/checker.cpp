@@ -313,8 +313,8 @@ class Checker::Components {
   RestartCheck restarts_{context_};
   UniquenessCheck uniqueness_{context_, std::bind_front(&RestartCheck::attribute_conflict, &restarts_)};
   ConvergenceCheck convergence_{context_, reachability_};
-  SplitCheck splits_{context_, membership_};
   DetourCheck detours_{context_, membership_};
+  SplitCheck splits_{context_, membership_, detours_};
   InterruptionCheck interruptions_{context_, reachability_, splits_};
   TrafficCheck traffic_{context_, convergence_, splits_};
   MigrationMetrics migrations_{context_};

@@ -91,6 +91,14 @@ void DetourCheck::add_detour_node(GroupId group_id, const GroupMembership::Group
   }
 }
 
+std::set<NodeIndex> DetourCheck::list_detour_nodes(GroupId group_id) const {
+  std::set<NodeIndex> nodes;
+  for (const auto& [key, detours] : detours_) {
+    if (key.second == group_id) nodes.insert(detours.nodes.begin(), detours.nodes.end());
+  }
+  return nodes;
+}
+
 void DetourCheck::check_deadlines() {
   const Duration now = context_.clock.now;
   if (now < next_check_) return;

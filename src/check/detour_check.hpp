@@ -27,6 +27,8 @@ class DetourCheck {
   void record_locator_removal(NodeIndex node);
   void check_deadlines();
 
+  [[nodiscard]] std::set<NodeIndex> list_detour_nodes(GroupId group_id) const;
+
  private:
   struct Detours {
     std::set<NodeIndex> nodes;

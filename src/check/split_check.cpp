@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFaultRaceInterval = 10s;
 /// No daemon knows that a link has returned before its handshake.
 constexpr Duration kHealRaceInterval = 200ms;
+/// Behind a detour, a split heals without a change in the group's part count, so it is polled.
+constexpr Duration kDetourUpdateInterval = 200ms;
 constexpr std::size_t kMaxRepairSampleCount = 100'000;
 constexpr std::size_t kMaxDescribedPartCount = 4;
 constexpr std::size_t kMaxDescribedHolderCount = 8;
@@ -35,8 +37,11 @@ PartLabel find_largest_part(const GroupMembership::Group& group) {
 
 }  // namespace
 
-SplitCheck::SplitCheck(const CheckContext& context, GroupMembership& membership)
-    : context_(context), membership_(membership), split_times_(context.mesh.get_node_count(), kDistantPast) {}
+SplitCheck::SplitCheck(const CheckContext& context, GroupMembership& membership, const DetourCheck& detours)
+    : context_(context),
+      membership_(membership),
+      detours_(detours),
+      split_times_(context.mesh.get_node_count(), kDistantPast) {}
 
 void SplitCheck::finish_step() {
   for (const GroupId group_id : membership_.apply_changes()) update_group(group_id);
@@ -238,30 +243,45 @@ bool SplitCheck::ends_at_separated_member(NodeIndex source, NodeIndex target) co
   return false;
 }
 
+ConnectedParts SplitCheck::find_parts_without_detours(const Group& group, const LargerPart& part) const {
+  ConnectedParts parts(context_.mesh.get_graph(), [](NodeIndex, PartLabel, PartLabel) {});
+  for (NodeIndex node = 0; node < context_.mesh.get_node_count(); ++node)
+    parts.set_membership(node, group.members.get_label(node) != kNoPart && !part.detour_nodes.contains(node));
+  return parts;
+}
+
 void SplitCheck::update_smaller_parts(LargerPart& part) const {
   const Group* const group = membership_.find_group(part.group_id);
-  if (group == nullptr) {
-    part.smaller_part_holders.clear();
-    return;
-  }
+  if (group == nullptr) part.smaller_part_holders.clear();
+  if (part.smaller_part_holders.empty()) return;
+  part.detour_nodes.merge(detours_.list_detour_nodes(part.group_id));
+  std::erase_if(part.detour_nodes, [&](NodeIndex node) { return group->holders.contains(node); });
+  std::optional<ConnectedParts> parts_without_detours;
+  if (!part.detour_nodes.empty()) parts_without_detours.emplace(find_parts_without_detours(*group, part));
+  const ConnectedParts& parts = parts_without_detours ? *parts_without_detours : group->members;
+  std::map<PartLabel, std::size_t> holder_counts;
+  for (const NodeIndex node : group->holders) ++holder_counts[parts.get_label(node)];
   // Later faults may have reduced or divided the larger part. Its renumbered nodes still count.
   std::map<PartLabel, std::size_t> fragment_sizes;
   std::size_t renumbered_count = 0;
   std::size_t max_fragment_size = 0;
   for (const NodeIndex node : part.holders) {
-    if (const PartLabel label = group->members.get_label(node); label != kNoPart) {
+    if (const PartLabel label = parts.get_label(node); label != kNoPart) {
       max_fragment_size = std::max(max_fragment_size, ++fragment_sizes[label]);
     } else if (context_.mesh.get_state_change_time(node) <= part.split_time) {
       ++renumbered_count;
     }
   }
+  const bool has_later_operation = group->last_operation > part.split_time;
+  const std::size_t larger_part_size =
+      has_later_operation ? max_fragment_size + renumbered_count : part.holders.size();
   std::erase_if(part.smaller_part_holders, [&](NodeIndex node) {
-    const PartLabel label = group->members.get_label(node);
+    const PartLabel label = parts.get_label(node);
     const bool has_prefix =
         std::ranges::any_of(list_prefixes(context_.mesh.get_kernel(node), part.group_id),
                             [&](const PrefixKey& prefix) { return part.prefixes.contains(prefix); });
     return !has_prefix || !group->holders.contains(node) || fragment_sizes.contains(label) ||
-           group->holder_counts.at(label) >= max_fragment_size + renumbered_count;
+           holder_counts.at(label) >= larger_part_size;
   });
 }
 
@@ -269,6 +289,11 @@ void SplitCheck::check_smaller_parts(LargerPart& part) {
   update_smaller_parts(part);
   // A group that is still disconnected has its own deadline.
   if (part.smaller_part_holders.empty() || disconnections_.contains(part.group_id)) return;
+  // DetourCheck judges a detour between two parts that both stayed.
+  const std::set<NodeIndex>& holders = membership_.find_group(part.group_id)->holders;
+  if (!part.detour_nodes.empty() &&
+      std::ranges::any_of(part.holders, [&](NodeIndex node) { return holders.contains(node); }))
+    return;
   std::vector<NodeIndex> nodes;
   const std::string description = describe_group(part.group_id, nodes);
   context_.verdicts.group_connectivity.add_violation(
@@ -293,6 +318,12 @@ void SplitCheck::check_deadlines() {
   const Duration now = context_.clock.now;
   std::erase_if(healed_splits_,
                 [now](const auto& entry) { return now > entry.second.heal_time + kFaultRaceInterval; });
+  if (now >= next_detour_update_) {
+    next_detour_update_ = now + kDetourUpdateInterval;
+    for (LargerPart& part : larger_parts_) {
+      if (!part.detour_nodes.empty()) update_smaller_parts(part);
+    }
+  }
   for (; !larger_parts_.empty() &&
          now > larger_parts_.front().split_time + kSplitRepairLimit + context_.clock.tolerance;
        larger_parts_.pop_front()) {

@@ -6,13 +6,14 @@
 #include <set>
 
 #include "check/check_context.hpp"
+#include "check/detour_check.hpp"
 #include "check/group_membership.hpp"
 
 namespace vento {
 
 class SplitCheck {
  public:
-  SplitCheck(const CheckContext& context, GroupMembership& membership);
+  SplitCheck(const CheckContext& context, GroupMembership& membership, const DetourCheck& detours);
 
   void finish_step();
   void check_deadlines();
@@ -56,6 +57,8 @@ class SplitCheck {
     std::vector<NodeIndex> smaller_part_holders;
     /// The prefixes of the larger part at the split. A group keeps its ID when it moves to another.
     std::set<PrefixKey> prefixes;
+    /// The nodes that have been on a detour since the split. They reconnect no parts.
+    std::set<NodeIndex> detour_nodes;
   };
 
   /// A split that an operation ended. Its nodes may give the prefix up before they learn of that.
@@ -78,6 +81,8 @@ class SplitCheck {
   void record_larger_part(GroupId group_id, const Group& group, const Disconnection& previous);
   /// Sets `start` and `deadline` from the holder that has been separated for the longest time.
   void update_deadline(Disconnection& disconnection, const Group& group) const;
+  /// Returns the parts that the members of `group` form without `part.detour_nodes`.
+  [[nodiscard]] ConnectedParts find_parts_without_detours(const Group& group, const LargerPart& part) const;
   /// Removes the smaller parts' holders that have left, are reconnected, or are no longer in a smaller part.
   void update_smaller_parts(LargerPart& part) const;
   void check_smaller_parts(LargerPart& part);
@@ -88,10 +93,12 @@ class SplitCheck {
 
   CheckContext context_;
   GroupMembership& membership_;
+  const DetourCheck& detours_;
   std::map<GroupId, Disconnection> disconnections_;
   std::map<GroupId, HealedSplit> healed_splits_;
   Duration next_deadline_ = Duration::max();
   std::deque<LargerPart> larger_parts_;
+  Duration next_detour_update_{};
   std::vector<Duration> split_times_;
 
   std::size_t split_count_ = 0;

@@ -214,6 +214,53 @@ TEST_F(DetourTest, PassesIfItsNodesJoinTheGroup) {
   EXPECT_FALSE(has_detour_violation());
 }
 
+class DetourWithRenumberedLargerPartTest : public DetourTest {
+ protected:
+  void move_larger_part(Duration time) {
+    for (const Position node : {1, 2}) move_node(time, node, make_locator(2, node), 0xc);
+  }
+
+  bool has_smaller_part_violation() {
+    finish_run(66s);
+    return get_promise("group_connectivity").dump().find("a smaller part kept") != std::string::npos;
+  }
+};
+
+TEST_F(DetourWithRenumberedLargerPartTest, FailsIfTheSmallerPartKeepsThePrefix) {
+  move_larger_part(9s);
+  for (const NodeIndex node : {3, 4, 5}) add_entry(10s, IdentitiesEntry{node, {}});
+  EXPECT_TRUE(has_smaller_part_violation());
+}
+
+TEST_F(DetourWithRenumberedLargerPartTest, FailsAlthoughTheLargerPartKeepsAnIdentity) {
+  move_larger_part(9s);
+  add_entry(9s, IdentitiesEntry{2, {{kGroupA}}});
+  advance_time(10s);
+  EXPECT_TRUE(has_smaller_part_violation());
+}
+
+TEST_F(DetourWithRenumberedLargerPartTest, PassesIfTheSmallerPartRenumbersToo) {
+  move_larger_part(9s);
+  move_node(60s, 0, make_locator(1, 3), kGroupB);
+  EXPECT_FALSE(has_smaller_part_violation());
+}
+
+TEST_F(DetourWithRenumberedLargerPartTest, PassesIfTheLinkReturnedFirst) {
+  apply_to_link(8s, OperationKind::kLinkUp, 0);
+  move_larger_part(9s);
+  EXPECT_FALSE(has_smaller_part_violation());
+}
+
+TEST_F(DetourWithRenumberedLargerPartTest, PassesIfNewHoldersConnectedThePartsFirst) {
+  for (const Position node : {3, 4, 5}) move_node(8s, node, make_locator(0, node), kGroupA);
+  move_larger_part(9s);
+  for (const Position node : {3, 4, 5}) {
+    add_locator(10s, node, get_initial_locator(node), kGroupB);
+    remove_locator(10s, node, make_locator(0, node));
+  }
+  EXPECT_FALSE(has_smaller_part_violation());
+}
+
 /// Link 0 splits group A, and identities on nodes 3 to 5 can reconnect it. No daemon logs a detour.
 class UnannouncedDetourTest : public RingFixture {
  protected:

@@ -29,6 +29,22 @@ TEST_F(SplitExemptionTest, ANodeThatEntersASplitGroupDuringItsShutdownIsADetour)
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "only a detour", get_promise("group_connectivity").dump());
 }
 
+TEST_F(SplitExemptionTest, ALargerPartThatARetirementDividesIsStillTheLargerPart) {
+  apply_to_link(4s, OperationKind::kLinkUp, 5);
+  move_node(4s, 3, make_locator(0, 3), kGroupA);
+  move_node(4s, 2, make_locator(2, 0), 0xc);
+  add_entry(4s, IdentitiesEntry{2, {{kGroupA}}});
+  apply_to_link(5s, OperationKind::kLinkCut, 0);
+  add_entry(5100ms, IdentitiesEntry{2, {}});
+  move_node(8s, 1, make_locator(2, 1), 0xc);
+  add_entry(8s, IdentitiesEntry{1, {{kGroupA}}});
+  add_entry(9s, IdentitiesEntry{1, {}});
+  add_locator(9s, 3, make_locator(2, 2), 0xc);
+  remove_locator(9s, 3, make_locator(0, 3));
+  finish_run(66s);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "a smaller part kept", get_promise("group_connectivity").dump());
+}
+
 /// Link 0 splits group A at 6 s. Identities on nodes 3 to 5 connect its parts.
 class GroupRestartTest : public RingFixture {
  protected:
