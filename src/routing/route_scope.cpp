@@ -3,6 +3,8 @@
 namespace vento {
 namespace {
 
+constexpr std::size_t kMaxEndedOriginations = 256;
+
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
@@ -99,6 +101,13 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
   if (update.is_complete && !update.answers_queries) peer->second.answered_query = UINT32_MAX;
+  for (const std::uint32_t origination : update.ended_originations) {
+    const bool has_path = std::ranges::any_of(entries_, [&](const auto& item) {
+      const auto& candidates = item.second->candidates;
+      return std::ranges::find(candidates, origination, &Route::origination) != candidates.end();
+    });
+    end_origination(origination, has_path, neighbor);
+  }
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
@@ -168,11 +177,12 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   std::uint32_t infeasible_cost = kMaxCost;
   for (const Route& candidate : entry.candidates) {
     if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
+    const bool is_current = candidate.next_hop == previous_hop;
+    if (!is_current && contains(ended_originations_, candidate.origination)) continue;
     const Peer& peer = peers_.at(candidate.next_hop);
     const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
     // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
     const bool needs_answer = peer.answered_query < entry.query && candidate.cost >= entry.lowest_cost;
-    const bool is_current = candidate.next_hop == previous_hop;
     const bool has_new_holder =
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
     const bool is_new_peer =
@@ -221,6 +231,18 @@ Duration RouteScope::record_loss(Destination destination) {
   return loss->hold_time;
 }
 
+void RouteScope::end_origination(std::uint32_t origination, bool has_path, NeighborId source) {
+  if (origination == 0 || contains(ended_originations_, origination)) return;
+  const auto append_origination = [&](std::vector<std::uint32_t>& list) {
+    if (list.size() == kMaxEndedOriginations) list.erase(list.begin());
+    list.push_back(origination);
+  };
+  append_origination(ended_originations_);
+  for (auto& [neighbor, peer] : peers_) {
+    if (has_path && neighbor != source) append_origination(peer.ended_originations);
+  }
+}
+
 void RouteScope::query_peers(const Entry& entry, std::uint32_t max_cost) {
   for (const Route& candidate : entry.candidates) {
     Peer& peer = peers_.at(candidate.next_hop);
@@ -251,7 +273,8 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
                             best->value == entry.best->value;
   if (has_same_hop && cost == entry.best->cost && best->path == entry.best->path &&
-      best->detail == entry.best->detail)
+      best->detail == entry.best->detail &&
+      (best->next_hop == 0 || best->origination == entry.best->origination))
     return;
   for (auto& [neighbor, peer] : peers_) {
     if (is_exportable(entry.best, peer) || (best != nullptr && is_exportable(*best, peer)))
@@ -260,12 +283,21 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_hop)
     changed_children_.set(static_cast<Position>(destination.id));
+  std::uint32_t own_origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;
   } else {
     entry.best.reset();
   }
+  if (destination.kind == DestinationKind::kNetwork && best != nullptr && best->next_hop == 0) {
+    entry.best->origination = own_origination != 0
+                                  ? own_origination
+                                  : static_cast<std::uint32_t>(context_.self) + ++origination_count_;
+  } else {
+    end_origination(own_origination, true);
+  }
+
   if (destination.kind == DestinationKind::kVoter) select_coordinator();
   context_.request_pass();
 }
@@ -293,7 +325,9 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   Peer& peer = found->second;
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0)
     return true;
-  ScopeUpdate update{.handle = peer.handle};
+  ScopeUpdate update{.handle = peer.handle, .ended_originations = std::exchange(peer.ended_originations, {})};
+  size += update.ended_originations.size() * sizeof(std::uint32_t);
+
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
     const Route* best = find_route(peer.dirty.back());

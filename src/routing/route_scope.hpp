@@ -10,6 +10,7 @@
 // has answered a query, and never to a path that a peer on that path contradicts.
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
+// When a node stops originating a network, that fact follows its paths, and no node switches to one of them.
 
 #pragma once
 
@@ -56,6 +57,8 @@ struct Route {
   Bytes detail;
   /// Only on the wire.
   bool is_withdrawn = false;
+  /// Identifies the period for which the last node of `path` originates a network. 0 for other kinds.
+  std::uint32_t origination = 0;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
 
@@ -63,7 +66,7 @@ struct Route {
   [[nodiscard]] bool is_valid() const {
     return cost <= kMaxCost && path.size() <= kMaxPathLength && detail.size() <= 64;
   }
-  VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn)
+  VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination)
 };
 
 struct ScopeUpdate {
@@ -77,8 +80,9 @@ struct ScopeUpdate {
   std::uint32_t answer = 0;
   /// Set together with `is_complete`, except by version 0.1.0.
   bool answers_queries = false;
+  std::vector<std::uint32_t> ended_originations;
 
-  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries)
+  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations)
 };
 
 template <typename Value>
@@ -104,6 +108,8 @@ class RouteScope {
     std::uint32_t due_answer = 0;
     /// The scope's latest query when the peer was added.
     std::uint32_t preceding_query = 0;
+    /// Still to be sent.
+    std::vector<std::uint32_t> ended_originations;
   };
 
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
@@ -190,6 +196,8 @@ class RouteScope {
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Returns the hold time after a loss of the route to `destination`.
   Duration record_loss(Destination destination);
+  /// Records that `origination` has ended. If this node `has_path` from it, so may the peers.
+  void end_origination(std::uint32_t origination, bool has_path, NeighborId source = 0);
   /// Queries the peers whose paths cost less than `max_cost`.
   void query_peers(const Entry& entry, std::uint32_t max_cost);
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
@@ -210,9 +218,14 @@ class RouteScope {
   /// Destinations to select again when their queries are due or their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
   std::vector<Loss> losses_;
+  /// The latest, oldest first.
+  std::vector<std::uint32_t> ended_originations_;
+
   NeighborMap<Peer> peers_;
 
   std::uint32_t last_query_ = 0;
+  std::uint32_t origination_count_ = 0;
+
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;

@@ -94,6 +94,35 @@ TEST_F(RouteScopeTest, APeerThatIsAddedAfterTheLossOfAChildIsUsedAtOnce) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
+TEST_F(RouteScopeTest, DoesNotSwitchToAPathWhoseOriginationHasEnded) {
+  const Destination destination{DestinationKind::kNetwork, 5};
+  const auto advertise_network = [&](std::uint32_t origination) {
+    scope.apply_update(peers[1].id, {.routes = {{.destination = destination, .origination = origination}}});
+    scope.admit_destination(destination);
+  };
+  scope.apply_update(peers[0].id, {.ended_originations = {7}});
+  advertise_network(7);
+  EXPECT_EQ(scope.find_route(destination), nullptr);
+  advertise_network(8);
+  EXPECT_NE(scope.find_route(destination), nullptr);
+}
+
+TEST_F(RouteScopeTest, SendsOnlyTheEndsOfOriginationsThatItHasAPathFrom) {
+  const auto collect_update = [&] {
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    scope.collect_updates(peers[1].id, updates, size);
+    return updates.at(0);
+  };
+  scope.set_origin({{DestinationKind::kNetwork, 5}}, true);
+  const std::uint32_t own_origination = collect_update().routes.at(0).origination;
+  scope.set_origin({{DestinationKind::kNetwork, 5}}, false);
+  scope.apply_update(peers[0].id,
+                     {.routes = {{.destination = {DestinationKind::kNetwork, 6}, .origination = 7}}});
+  scope.apply_update(peers[0].id, {.ended_originations = {7, 8}});
+  EXPECT_EQ(collect_update().ended_originations, (std::vector<std::uint32_t>{own_origination, 7}));
+}
+
 TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {kOrigin + 1, kOrigin});
