@@ -73,8 +73,9 @@ void LinkDriver::receive_packets() {
     if (packet->source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
     } else {
-      link_layer_.receive_packet(read_clock(), entry->first, packet->source, packet->payload,
-                                 packet->socket_delay);
+      const Instant now = read_clock();
+      link_layer_.receive_packet(now, entry->first, packet->source, packet->payload,
+                                 now - packet->arrival_time);
     }
   }
 }

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstring>
 
+#include "linux/clock.hpp"
+
 namespace vento {
 namespace {
 
@@ -22,15 +24,28 @@ struct DatagramHeader {
                  .msg_controllen = sizeof(control)};
 };
 
+/// Returns the time and the wall clock's time at one instant. Back-to-back packets arrive about 10 us apart,
+/// so a cache miss between the two readings would reverse their order.
+std::pair<Instant, Duration> read_clock_pair() {
+  constexpr Duration kMaxError = 2us;
+  constexpr int kMaxAttemptCount = 3;
+  for (int attempt_count = 1;; ++attempt_count) {
+    const Instant start = read_clock();
+    const auto wall_time = std::chrono::system_clock::now().time_since_epoch();
+    const Instant end = read_clock();
+    if (end - start <= kMaxError || attempt_count == kMaxAttemptCount)
+      return {end, std::chrono::duration_cast<Duration>(wall_time)};
+  }
+}
+
 /// Receive timestamps exist only for the wall clock. An implausible delay means that it stepped, and counts
 /// as 0.
-Duration compute_socket_delay(const cmsghdr& control) {
+Instant compute_arrival_time(const cmsghdr& control) {
   timeval timestamp{};
   std::memcpy(&timestamp, CMSG_DATA(&control), sizeof(timestamp));
-  const auto delay =
-      std::chrono::duration_cast<Duration>(std::chrono::system_clock::now().time_since_epoch()) -
-      std::chrono::seconds(timestamp.tv_sec) - Duration(timestamp.tv_usec);
-  return delay > 0s && delay < 10s ? delay : 0s;
+  const auto [now, wall_time] = read_clock_pair();
+  const auto delay = wall_time - std::chrono::seconds(timestamp.tv_sec) - Duration(timestamp.tv_usec);
+  return delay > 0s && delay < 10s ? now - delay : now;
 }
 
 }  // namespace
@@ -86,7 +101,7 @@ std::optional<Datagram> receive_datagram(const FileDescriptor& socket, std::span
   return Datagram{.interface_index = header.peer.sin6_scope_id,
                   .source = std::bit_cast<Ipv6Address>(header.peer.sin6_addr),
                   .payload = buffer.first(size),
-                  .socket_delay = control == nullptr ? 0s : compute_socket_delay(*control)};
+                  .arrival_time = control == nullptr ? read_clock() : compute_arrival_time(*control)};
 }
 
 }  // namespace vento

@@ -45,8 +45,8 @@ struct Datagram {
   Ipv6Address source{};
   Ipv6Address destination{};
   ByteSpan payload;
-  /// The time that a received datagram waited in the socket. It needs SO_TIMESTAMP.
-  Duration socket_delay{};
+  /// Only for a received datagram. With SO_TIMESTAMP, the time at which the kernel received it.
+  Instant arrival_time{};
 };
 
 /// Returns 0 or an errno value.
