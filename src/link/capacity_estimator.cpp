@@ -85,6 +85,11 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
     schedule_.postpone_trials(
         now, std::clamp(kBackoffRoundTripCount * min_round_trip, kMinSlowTrainBackoff, kMinFullTrialBackoff));
   }
+  has_result_ |= capacity_ > kDefaultCapacity || schedule_.backoff > 0s;
+}
+
+bool CapacityEstimator::may_be_fast(Duration min_round_trip) const {
+  return min_round_trip < kShortRoundTrip && !has_result_;
 }
 
 int CapacityEstimator::start_trial(Instant now) {

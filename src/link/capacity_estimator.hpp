@@ -49,6 +49,8 @@ class CapacityEstimator {
 
   /// In bytes per second.
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
+  /// Returns whether `min_round_trip` is short, and no train has shown the link to be either slow or fast.
+  [[nodiscard]] bool may_be_fast(Duration min_round_trip) const;
 
  private:
   TrialSchedule& schedule_;
@@ -56,6 +58,7 @@ class CapacityEstimator {
   std::int64_t capacity_ = kDefaultCapacity;
   Instant queue_seen_at_;
   std::uint32_t queued_sample_count_ = 0;
+  bool has_result_ = false;
   bool awaits_trial_result_ = false;
   bool was_last_train_fast_ = false;
 };

@@ -52,7 +52,14 @@ bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t re
   return is_accepted;
 }
 
+bool Channel::may_be_fast() const {
+  return policy_.configured_capacity == 0 && policy_.share_count == 1 &&
+         capacity_estimator_.may_be_fast(quality_.get_min_round_trip());
+}
+
 Duration Channel::get_queue_delay(Priority priority) {
+  // A long queue forms a train, which measures the link within one short round trip.
+  if (may_be_fast()) return {};
   const std::int64_t rate = size_limiter_.is_limited(largest_received_at_)
                                 ? std::min(SizeLimiter::kDataRate, pacer_.get_rate())
                                 : pacer_.get_rate();
@@ -101,6 +108,10 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   apply_acknowledgment(now, arrived_at, fields);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
   update_pacer(now);
+  // An empty bucket would delay the transmission that starts a trial. A further padded packet replaces it.
+  if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
+      trial_packet_count_ == 0 && try_start_trial(now))
+    ++trial_packet_count_;
   quality_.update_cost(now);
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
@@ -329,16 +340,19 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
     repeat_segments();
     return;
   }
+  if (!fields.segments.empty() && !fields.is_padded) try_start_trial(now);
+}
 
-  const bool is_budget_low = !fields.segments.empty() && pacer_.get_release_time(Priority::kDirectory) > now;
+bool Channel::try_start_trial(Instant now) {
+  const bool is_budget_low = pacer_.get_release_time(Priority::kDirectory) > now;
   // A large flight is a train already, and its acknowledgments will tell as much as a trial.
   const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
   // Without user traffic, a long round trip more likely comes from an overloaded host.
   const bool is_full = quality_.get_congestion_delay() > 0s && now < policy_.probing.busy_until;
-  if (policy_.configured_capacity == 0 && is_budget_low && is_flight_small && !fields.is_padded && !is_full) {
-    trial_packet_count_ = capacity_estimator_.start_trial(now);
-    flush_at_ = trial_packet_count_ > 0 ? now : flush_at_;
-  }
+  if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small || is_full) return false;
+  trial_packet_count_ = capacity_estimator_.start_trial(now);
+  if (trial_packet_count_ > 0) flush_at_ = now;
+  return trial_packet_count_ > 0;
 }
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.

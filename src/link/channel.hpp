@@ -76,6 +76,8 @@ class Channel {
   void schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap);
   void run_probe_timer(Instant now);
   void repeat_segments();
+  bool try_start_trial(Instant now);
+  [[nodiscard]] bool may_be_fast() const;
   void detect_stall(Instant now);
   void update_pacer(Instant now);
   [[nodiscard]] std::int64_t get_capacity() const;

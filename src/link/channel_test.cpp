@@ -73,6 +73,31 @@ TEST_P(ChannelTest, SpeedsUpForSequentialRequestsOnAFastLink) {
   }
 }
 
+TEST_P(ChannelTest, BurstsOnAFastLinkNeverWaitForTheDefaultRate) {
+  Random random(GetParam());
+  for (int index = 0; index < 100; ++index) {
+    Network network(random.draw_id());
+    ASSERT_TRUE(network.wait_for_adjacency());
+    std::size_t message_count = 0;
+    while (message_count < 40) {
+      const std::size_t burst_count = 1 + random.draw_below(4);
+      network.left.send_messages(Priority::kRouting, burst_count, 100 + random.draw_below(1000));
+      message_count += burst_count;
+      network.run_for(network.draw_duration(300us));
+    }
+    ASSERT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, message_count, 50ms)) << index;
+  }
+}
+
+TEST(ChannelScenarioTest, QueueDelayOfAShortLinkCountsOnceItWasFoundSlow) {
+  Network network(1, {.rate_kbit = 256, .shaper_burst_size = 4096});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.send_messages(Priority::kControl, 300, 100);
+  EXPECT_EQ(network.left.link->get_queue_delay(network.left.neighbor, Priority::kControl), 0s);
+  network.run_for(500ms);
+  EXPECT_GT(network.left.link->get_queue_delay(network.left.neighbor, Priority::kControl), 3s);
+}
+
 TEST_P(ChannelTest, SpeedsUpOnAnOverloadedHost) {
   Network network(GetParam());
   ASSERT_TRUE(network.wait_for_adjacency());
