@@ -27,12 +27,6 @@ double run_user_traffic(Network& network, int rate_pps, int second_count) {
   return dropped_count / (2.0 * frame_count);
 }
 
-Bytes draw_message(Random& random, std::size_t size) {
-  Bytes message(size);
-  std::ranges::generate(message, [&] { return random.draw_below(256); });
-  return message;
-}
-
 class CongestionTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, CongestionTest, testing::Range(0, 20));
 

@@ -36,6 +36,12 @@ struct Conditions {
 
 inline constexpr Conditions kBridge{.delay = 25ms, .loss_percent = 5, .rate_kbit = 256};
 
+inline Bytes draw_message(Random& random, std::size_t size) {
+  Bytes message(size);
+  std::ranges::generate(message, [&] { return random.draw_below(256); });
+  return message;
+}
+
 /// One machine, and the record of what its link layer reported.
 struct Host : LinkListener {
   LinkConfig config{.mesh_keys = {kMeshKey}};
@@ -54,6 +60,7 @@ struct Host : LinkListener {
   int cost_change_count = 0;
   std::map<Priority, std::vector<Bytes>> messages;
   std::deque<Bytes> messages_to_produce;
+  Random message_random{1};
   bool echoes_messages = false;
   std::vector<std::pair<Instant, Packet>> sent_packets;
 
@@ -79,9 +86,10 @@ struct Host : LinkListener {
     return message;
   }
 
-  void send_messages(Priority priority, std::size_t count, std::size_t size) const {
+  /// The messages are random, so compression does not reduce the load.
+  void send_messages(Priority priority, std::size_t count, std::size_t size) {
     for (std::size_t index = 0; index < count; ++index) {
-      link->send_message(neighbor, priority, Bytes(size, static_cast<std::uint8_t>(index)));
+      link->send_message(neighbor, priority, draw_message(message_random, size));
     }
   }
 
