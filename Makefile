@@ -8,7 +8,7 @@ PYTHON ?= /usr/bin/python3
 CLANG_VERSION := 19
 
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libboost-dev libcli11-dev libfmt-dev libjemalloc-dev \
-	libmnl-dev libprotozero-dev libsodium-dev libtomlplusplus-dev nlohmann-json3-dev python3 iproute2 nftables
+	libmnl-dev libprotozero-dev libsodium-dev libtomlplusplus-dev nlohmann-json3-dev zlib1g-dev python3 iproute2 nftables
 CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgtest-dev libgmock-dev
 FORMAT_PACKAGES := git clang-format-14 black
 LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck

@@ -21,6 +21,9 @@ SECTIONS
     *libsodium.a:*salsa20_xmm6*(.text .text.*)
     *libsodium.a:*poly1305_sse2.o(.text .text.*)
 
+    /* Only a slow link with user traffic compresses its messages. */
+    *libz.a:(.text .text.* .rodata .rodata.*)
+
     /* The help text and the INI parser of CLI11, and the floating-point and debug formats of fmt. */
     *(.text._ZNK3CLI9Formatter* .text._ZNK3CLI10ConfigBase*)
     *(.text._Z*N3fmt*write_float* .text._ZN3fmt*float* .text._ZN3fmt*escaped* .text._ZN3fmt*dragon* .text._ZN3fmt*bigint*)

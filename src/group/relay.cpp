@@ -120,9 +120,11 @@ void Relay::forward_envelope(Envelope envelope) {
   // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
   const bool is_retirement =
       envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
+  // A filled link sends the other messages of that priority at a few bytes per second.
+  const bool is_urgent = envelope.options.is_urgent || (is_retirement && links_.is_filled(cheapest->second));
   links_.send_message(cheapest->second,
                       is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
-                      encode_message(envelope), replacement_key, envelope.options.is_urgent);
+                      encode_message(envelope), replacement_key, is_urgent);
 }
 
 void Relay::poll() {

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <boost/endian/conversion.hpp>
+
 #include <algorithm>
 
 #include "link/packet.hpp"
@@ -22,9 +24,13 @@ Key derive_link_key(ByteSpan mesh_key) {
   return key;
 }
 
-Tag compute_tag(const Key& link_key, const Ipv6Address& source, ByteSpan payload) {
+Tag compute_tag(const Key& link_key, const Ipv6Address& source, ByteSpan payload, std::uint64_t session_id) {
+  std::array<std::uint8_t, sizeof(source) + sizeof(session_id)> context{};
+  std::ranges::copy(source, context.begin());
+  boost::endian::store_little_u64(&context[source.size()], session_id);
   Key source_key{};
-  crypto_shorthash_siphashx24(source_key.data(), source.data(), source.size(), link_key.data());
+  crypto_shorthash_siphashx24(source_key.data(), context.data(),
+                              session_id != 0 ? context.size() : source.size(), link_key.data());
   Tag tag{};
   crypto_shorthash_siphash24(tag.data(), payload.data(), payload.size() - kTagSize, source_key.data());
   return tag;
@@ -41,16 +47,17 @@ Authenticator::Authenticator(const std::vector<MeshKey>& mesh_keys) {
   }
 }
 
-void Authenticator::sign_packet(const Ipv6Address& source, Bytes& payload) const {
-  const Tag tag = compute_tag(link_keys_.front(), source, payload);
+void Authenticator::sign_packet(const Ipv6Address& source, Bytes& payload, std::uint64_t session_id) const {
+  const Tag tag = compute_tag(link_keys_.front(), source, payload, session_id);
   std::copy_backward(tag.begin(), tag.end(), payload.end());
 }
 
-bool Authenticator::verify_packet(const Ipv6Address& source, ByteSpan payload) const {
+bool Authenticator::verify_packet(const Ipv6Address& source, ByteSpan payload,
+                                  std::uint64_t session_id) const {
   return payload.size() > kTagSize && payload.size() <= kMaxPacketSize &&
          std::any_of(link_keys_.begin(), link_keys_.end(), [&](const Key& key) {
-           return sodium_memcmp(compute_tag(key, source, payload).data(), payload.last(kTagSize).data(),
-                                kTagSize) == 0;
+           return sodium_memcmp(compute_tag(key, source, payload, session_id).data(),
+                                payload.last(kTagSize).data(), kTagSize) == 0;
          });
 }
 

@@ -11,8 +11,10 @@ class Authenticator {
   explicit Authenticator(const std::vector<MeshKey>& mesh_keys);
 
   /// Overwrites the last kTagSize bytes of `payload` with the tag of the bytes before them.
-  void sign_packet(const Ipv6Address& source, Bytes& payload) const;
-  [[nodiscard]] bool verify_packet(const Ipv6Address& source, ByteSpan payload) const;
+  /// The tag also covers a non-zero `session_id`.
+  void sign_packet(const Ipv6Address& source, Bytes& payload, std::uint64_t session_id = 0) const;
+  [[nodiscard]] bool verify_packet(const Ipv6Address& source, ByteSpan payload,
+                                   std::uint64_t session_id = 0) const;
 
  private:
   std::vector<std::array<std::uint8_t, 16>> link_keys_;

@@ -16,6 +16,12 @@ constexpr int kPacketsPerAcknowledgment = 4;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
+constexpr Duration kMinSlowRoundTrip = 10ms;
+/// Above this congestion delay, an early acknowledgment gains little, and the queue may be full.
+constexpr Duration kLongQueueDelay = 1s;
+constexpr int kLongQueuePacketsPerAcknowledgment = 16;
+/// A route change has about 15 bytes, and its packet and acknowledgment have 160 bytes of headers.
+constexpr Duration kMaxFilledBatchInterval = 1s;
 constexpr Duration kMinFilledQueueingDelay = 200ms;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
@@ -71,6 +77,9 @@ bool Channel::request_transmission(Instant time) {
 }
 
 bool Channel::request_batched_transmission(Instant now) {
+  if (is_slow() && is_filled(now)) {
+    return request_transmission(now + std::min(2 * quality_.get_queueing_delay(), kMaxFilledBatchInterval));
+  }
   // Intervals end at the same instants on all channels, so that one poll serves them all.
   const Instant interval_end = now + kBatchInterval - now.time_since_epoch() % kBatchInterval;
   return request_transmission(backlog_end_ > now + kUnbatchedBacklog ? interval_end : Instant::min());
@@ -113,6 +122,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
       trial_packet_count_ == 0 && try_start_trial(now))
     ++trial_packet_count_;
   quality_.update_cost(now);
+  is_compact_ |= allows_compact_packets_ && is_slow();
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
     counters_.malformed_message_count += listener_.handle_message(neighbor_, priority, message) ? 0 : 1;
@@ -131,8 +141,10 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
 
 void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap) {
   if (fields.is_probe || !fields.segments.empty()) {
+    const bool has_long_queue = quality_.get_congestion_delay() > kLongQueueDelay;
+    const int max_count = has_long_queue ? kLongQueuePacketsPerAcknowledgment : kPacketsPerAcknowledgment;
     const bool is_urgent =
-        ++unacknowledged_packet_count_ >= kPacketsPerAcknowledgment || fields.is_probe || follows_gap;
+        ++unacknowledged_packet_count_ >= max_count || fields.is_probe || (follows_gap && !has_long_queue);
     flush_at_ = std::min(flush_at_, is_urgent ? now : now + quality_.get_ack_delay());
   }
 }
@@ -186,6 +198,11 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
 
 std::int64_t Channel::get_capacity() const {
   return policy_.configured_capacity != 0 ? policy_.configured_capacity : capacity_estimator_.get_capacity();
+}
+
+bool Channel::is_slow() const {
+  return quality_.get_queue_margin() > 0s && get_capacity() <= kDefaultCapacity &&
+         (quality_.get_min_round_trip() >= kMinSlowRoundTrip || has_had_user_traffic());
 }
 
 void Channel::update_pacer(Instant now) {
@@ -245,9 +262,23 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   if (is_probe_due_ || now >= flush_at_) {
     partial_packet_time_ = Instant::min();
   }
+  if (produce_at_ != kNever && is_filled(now) &&
+      (is_probe_due_ || now >= std::min(flush_at_, get_send_time(Priority::kControl)))) {
+    // The batch shares a packet that is sent anyway.
+    produce_at_ = Instant::min();
+  }
   const bool is_limited = size_limiter_.is_limited(now);
-  SegmentBatch batch{next_number_, is_limited ? SizeLimiter::kSegmentCapacity : segment_capacity,
+  SegmentBatch batch{next_number_,
+                     is_limited
+                         ? get_small_data_size() + (is_compact_ ? kMaxSegmentOverhead : kMaxFragmentOverhead)
+                         : segment_capacity,
                      fields.segments, counters_.retransmission_count, is_limited};
+  // Without user traffic, a long round trip more likely comes from a host that has no processor time to
+  // spare.
+  batch.compresses_messages = is_compact_ && is_slow() && has_had_user_traffic();
+  if (is_limited || (is_compact_ && quality_.get_congestion_delay() > 2 * kLongQueueDelay)) {
+    batch.max_segment_size = get_small_data_size();
+  }
   select_segments(now, fields.is_padded, batch);
   if (fields.segments.empty() && !fields.is_padded && !is_probe_due_ && now < flush_at_) {
     return false;
@@ -255,6 +286,9 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   fields.number = next_number_++;
   fields.largest_received = received_.largest;
   fields.missing_mask = ~received_.arrived_mask;
+  if (is_compact_) {
+    trimmer_.trim_mask(fields, acknowledged_.largest);
+  }
   fields.ack_delay = now - largest_received_at_;
   fields.train = train_meter_.take_report();
   fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
@@ -328,7 +362,8 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   for (const Segment& segment : fields.segments) {
     data_size += segment.data.size();
   }
-  flight_.push_back({fields.number, now, static_cast<std::uint32_t>(size), data_size > kFragmentSize});
+  flight_.push_back(
+      {fields.number, now, static_cast<std::uint32_t>(size), data_size > get_small_data_size()});
   flight_size_ += size;
   liveness_.record_transmission(now);
   if (!fields.segments.empty()) {

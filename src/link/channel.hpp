@@ -2,6 +2,7 @@
 // one carries. Every packet acknowledges the latest 64 of the other direction.
 #pragma once
 
+#include "link/acknowledgment_trimmer.hpp"
 #include "link/capacity_estimator.hpp"
 #include "link/directory_throttle.hpp"
 #include "link/link_layer.hpp"
@@ -42,6 +43,12 @@ class Channel {
   void request_hello_report(Instant now);
   /// Records that the neighbor can reassemble fragments.
   void allow_fragments() { allows_fragments_ = true; }
+  /// Records that the neighbor can decode compact packets.
+  void allow_compact_packets() { allows_compact_packets_ = true; }
+  /// See LinkQuality::assume_congestion.
+  void assume_congestion() { quality_.assume_congestion(); }
+  /// Whether packets must be of type kCompact. It never becomes false again.
+  [[nodiscard]] bool is_compact() const { return is_compact_; }
 
   /// Delivers the messages that `fields` completes. Returns false if the packet was counted and dropped.
   bool receive_packet(Instant now, Instant arrived_at, const ChannelFields& fields);
@@ -53,6 +60,8 @@ class Channel {
   [[nodiscard]] Instant get_deadline() const;
   /// Whether the neighbor stopped answering or violated the protocol.
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
+  /// Whether the round trip is long, and the capacity is not known to exceed kDefaultCapacity.
+  [[nodiscard]] bool is_slow() const;
   [[nodiscard]] bool is_filled(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
   Liveness& get_liveness() { return liveness_; }
@@ -81,6 +90,11 @@ class Channel {
   void detect_stall(Instant now);
   void update_pacer(Instant now);
   [[nodiscard]] std::int64_t get_capacity() const;
+  [[nodiscard]] bool has_had_user_traffic() const { return policy_.probing.busy_until != Instant::min(); }
+  /// Returns the most segment data in a packet that SizeLimiter does not count as large.
+  [[nodiscard]] std::size_t get_small_data_size() const {
+    return is_compact_ ? SizeLimiter::kMaxDataSize : kFragmentSize;
+  }
   [[nodiscard]] bool uses_shared_budget() const {
     return policy_.share_count > 1 && pacer_.get_rate() == kMinRate;
   }
@@ -115,6 +129,7 @@ class Channel {
   std::array<StreamReceiver, kPriorityCount> receivers_;
   PacketWindow received_;
   PacketWindow acknowledged_;
+  AcknowledgmentTrimmer trimmer_;
   /// Ordered by number.
   std::vector<SentPacket> flight_;
   std::size_t flight_size_ = 0;
@@ -134,6 +149,8 @@ class Channel {
   bool is_hello_report_due_ = false;
   bool has_stream_error_ = false;
   bool allows_fragments_ = false;
+  bool allows_compact_packets_ = false;
+  bool is_compact_ = false;
 };
 
 }  // namespace vento::link_detail

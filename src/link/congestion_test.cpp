@@ -27,6 +27,14 @@ double run_user_traffic(Network& network, int rate_pps, int second_count) {
   return dropped_count / (2.0 * frame_count);
 }
 
+std::size_t count_sent_bytes(const Host& host) {
+  std::size_t byte_count = 0;
+  for (const auto& [time, packet] : host.sent_packets) {
+    byte_count += packet.payload.size() + kPacketOverhead;
+  }
+  return byte_count;
+}
+
 class CongestionTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, CongestionTest, testing::Range(0, 20));
 
@@ -61,11 +69,87 @@ TEST_P(CongestionTest, SteadyControlFitsBesideTrafficThatFillsTheLink) {
   network.left.send_messages(Priority::kDirectory, 1000, 150);
   network.left.sent_packets.clear();
   EXPECT_EQ(run_user_traffic(network, 49, 600), 0);
-  std::size_t byte_count = 0;
-  for (const auto& [time, packet] : network.left.sent_packets) {
-    byte_count += packet.payload.size() + kPacketOverhead;
+  EXPECT_LT(count_sent_bytes(network.left) / 600, 75U);
+}
+
+TEST_P(CongestionTest, SimilarMessagesCostLittleMoreThanTheirHeaders) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 49, 20);
+  network.left.sent_packets.clear();
+  std::vector expected(50, draw_message(network.random, 400));
+  for (Bytes& message : expected) {
+    ++message[network.random.draw_below(message.size())];
+    network.left.link->send_message(network.left.neighbor, Priority::kControl, message);
+    EXPECT_EQ(run_user_traffic(network, 49, 1), 0);
   }
-  EXPECT_LT(byte_count / 600, 75U);
+  run_user_traffic(network, 49, 10);
+  EXPECT_TRUE(network.right.messages[Priority::kControl] == expected);
+  EXPECT_LT(count_sent_bytes(network.left), 50U * 180);
+}
+
+TEST_P(CongestionTest, RouteChangesSharePacketsOnAFilledLink) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 50, 40);
+  network.left.sent_packets.clear();
+  for (int index = 0; index < 50; ++index) {
+    network.left.messages_to_produce.emplace_back(1);
+    network.left.link->request_batched_transmission(network.left.neighbor);
+    for (Host& host : network.hosts) host.enqueue_frame(network.now, 1590);
+    network.run_busy_for(200ms);
+  }
+  EXPECT_LT(network.left.sent_packets.size(), 20U);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 50, 10s));
+}
+
+TEST_P(CongestionTest, SilentCutAndHandshakeDoNotOverflowTheQueue) {
+  Network network(GetParam(), kSlowBridge);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  run_user_traffic(network, 50, 60);
+  network.set_loss(100);
+  for (int second = 0; second < 40 && network.get_down_count() == 0; ++second) {
+    EXPECT_EQ(run_user_traffic(network, 49, 1), 0);
+  }
+  ASSERT_GT(network.get_down_count(), 0);
+  network.set_loss(10);
+  EXPECT_EQ(run_user_traffic(network, 49, 20), 0);
+  EXPECT_TRUE(network.wait_for_adjacency(0s));
+  EXPECT_EQ(network.get_down_count(), 2);
+}
+
+TEST(CongestionScenarioTest, RejectsCompactPacketsOfAnEarlierSession) {
+  Network network(1, {.delay = 100ms});
+  network.run_for(5s);
+  network.left.sent_packets.clear();
+  network.set_loss(100);
+  network.left.send_messages(Priority::kControl, 1, 10);
+  ASSERT_TRUE(network.wait_for_failure(30s));
+  auto packets = network.left.sent_packets;
+  std::erase_if(packets, [](const auto& sent) {
+    return link_detail::decode_packet(sent.second.payload).value_or(link_detail::PacketFields{}).type !=
+           link_detail::PacketType::kCompact;
+  });
+  ASSERT_FALSE(packets.empty());
+  network.set_loss(0);
+  network.run_for(20s);
+  const std::uint64_t initial_count = network.right.link->get_counters().replayed_packet_count;
+  for (const auto& [time, packet] : packets) {
+    network.right.link->receive_packet(network.now, kInterface, network.left.interface.link_local_address,
+                                       packet.payload);
+  }
+  EXPECT_EQ(network.right.link->get_counters().replayed_packet_count - initial_count, packets.size());
+  EXPECT_TRUE(network.right.messages[Priority::kControl].empty());
+}
+
+TEST(CongestionScenarioTest, BackgroundMessagesWaitOnANewSlowLink) {
+  Network network(1, {.delay = 25ms, .rate_kbit = 64});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.left.send_messages(Priority::kDirectory, 20, 150);
+  network.left.link->send_message(network.left.neighbor, Priority::kDirectory, Bytes(70), 0, true);
+  network.run_for(3s);
+  EXPECT_EQ(network.right.messages[Priority::kDirectory].size(), 1U);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kDirectory, 21, 3s));
 }
 
 TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {

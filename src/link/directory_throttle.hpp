@@ -36,10 +36,13 @@ class DirectoryThrottle {
   /// The result follows the current delay, so the limit ends as soon as the queue has drained.
   [[nodiscard]] Instant get_release_time(bool is_urgent) const {
     const Duration delay = quality_.get_congestion_delay();
+    // A burst on a new slow link would precede both the measurement of its queue and the merge.
+    const Instant earliest_time =
+        !is_urgent && quality_.get_queue_margin() > 0s ? detection_end_ : Instant::min();
     const Duration weight =
         std::max<Duration>({delay, 1s, is_urgent ? 0s : kBackgroundFactor * quality_.get_queueing_delay()});
     const Duration burst_interval = delay * weight.count() / Duration(1s).count();
-    return sent_at_ + burst_interval * sent_size_ / std::int64_t{kBurstSize};
+    return std::max(earliest_time, sent_at_ + burst_interval * sent_size_ / std::int64_t{kBurstSize});
   }
 
  private:

@@ -25,6 +25,10 @@ constexpr std::int64_t kIsolatedDiscoveryPercent = 10;
 constexpr std::int64_t kDiscoveryPercent = 1;
 constexpr std::int64_t kBusyProbePercent = 5;
 constexpr Duration kMaxCrowdedInterval = 640ms;
+constexpr Duration kSlowPeriod = 15s;
+/// Hellos and challenges at this interval take 12% of 64 kbit/s.
+constexpr Duration kMinSlowRetryInterval = 250ms;
+constexpr Duration kMaxSlowRetryInterval = 1s;
 
 }  // namespace
 
@@ -57,6 +61,11 @@ void Interface::remove_neighbor(Instant now) {
     restart_discovery(now);
   }
   update_policy();
+}
+
+void Interface::record_slow_round_trip(Instant now, Duration round_trip) {
+  slow_until_ = now + kSlowPeriod;
+  slow_retry_interval_ = std::clamp(round_trip / 2, kMinSlowRetryInterval, kMaxSlowRetryInterval);
 }
 
 void Interface::update_policy() {
@@ -115,20 +124,22 @@ void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hell
 Duration Interface::get_hello_interval(Instant now) const {
   const Duration elapsed = now - discovery_start_;
   if (is_multicast_verified_) {
-    return adjust_interval(std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
+    return adjust_interval(now, std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
   }
   const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
   return adjust_interval(
-      std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_hello_interval_, limit), elapsed);
+      now, std::clamp(kFirstHelloInterval + elapsed / kHelloGrowthDivisor, min_hello_interval_, limit),
+      elapsed);
 }
 
-Duration Interface::adjust_interval(Duration interval, Duration elapsed) const {
+Duration Interface::adjust_interval(Instant now, Duration interval, Duration elapsed) const {
   const Duration rate_interval =
       get_interval_for_share(neighbor_count_ == 0 ? kIsolatedDiscoveryPercent : kDiscoveryPercent);
   const Duration minimum = std::max(
       rate_interval,
       std::clamp<Duration>(kFirstHelloInterval * neighbor_count_, kFirstHelloInterval, kMaxCrowdedInterval));
-  return std::max(interval, minimum) * (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
+  return std::max<Duration>({interval, minimum, is_slow(now) ? slow_retry_interval_ : 0s}) *
+         (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
 }
 
 bool Interface::is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const {

@@ -17,6 +17,9 @@ class Interface {
   void record_new_peer() { postpone_hello(kHandshakeHelloInterval); }
   void add_neighbor(Duration handshake_round_trip);
   void remove_neighbor(Instant now);
+  /// Spaces hellos and challenges for a while, since the queue of a slow adjacency outlives it.
+  void record_slow_round_trip(Instant now, Duration round_trip);
+  [[nodiscard]] bool is_slow(Instant now) const { return now < slow_until_; }
 
   /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.
   void restart_discovery(Instant now);
@@ -27,7 +30,7 @@ class Interface {
   [[nodiscard]] bool is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const;
   /// Applies the configured rate, the neighbor count and LinkConfig::idle_interval_scale to the `interval`
   /// between hellos or challenges that have been repeated for the time `elapsed`.
-  [[nodiscard]] Duration adjust_interval(Duration interval, Duration elapsed) const;
+  [[nodiscard]] Duration adjust_interval(Instant now, Duration interval, Duration elapsed) const;
 
   /// Returns true if the probe deadlines of the interface's channels may have become earlier.
   bool record_user_traffic(Instant now);
@@ -59,6 +62,8 @@ class Interface {
   Instant next_hello_at_;
   /// Follows the shortest handshake since the interface last had no neighbor; 0 while it has none.
   Duration min_hello_interval_{};
+  Instant slow_until_ = Instant::min();
+  Duration slow_retry_interval_{};
   Instant hello_token_drawn_at_ = Instant::min();
   std::uint64_t hello_token_ = 0;
   std::optional<std::uint64_t> transmit_counter_;

@@ -50,8 +50,19 @@ struct LinkLayer::State {
   /// Returns the fields of an authentic packet from a compatible other node, and accounts for any other.
   std::optional<PacketFields> validate_packet(const PeerKey& key, ByteSpan payload) {
     link_detail::LocalEndpoint& local = context.local;
-    const bool is_authentic = local.authenticator.verify_packet(key.second, payload);
     std::optional<PacketFields> fields = link_detail::decode_packet(payload);
+    if (fields && fields->type == PacketType::kCompact) {
+      const auto peer = peers.find(key);
+      fields->session_id = peer != peers.end() ? peer->second.get_inbound_session_id() : 0;
+      if (fields->session_id != 0 &&
+          local.authenticator.verify_packet(key.second, payload, fields->session_id)) {
+        return fields;
+      }
+      // The packet probably belongs to an earlier session, so it is no evidence of another key.
+      ++local.counters.replayed_packet_count;
+      return std::nullopt;
+    }
+    const bool is_authentic = local.authenticator.verify_packet(key.second, payload);
     if (!fields) {
       ++local.counters.malformed_packet_count;
       if (is_authentic && link_detail::has_other_version(payload)) {

@@ -86,6 +86,12 @@ void LinkQuality::record_congestion_sample(Duration sample) {
   latest_round_trip_ = sample;
 }
 
+void LinkQuality::assume_congestion() {
+  latest_round_trip_ = get_min_round_trip();
+  congestion_delay_ = to_congestion_delay(latest_round_trip_);
+  min_congestion_delay_ = {};
+}
+
 void LinkQuality::record_round_trip(Instant now, Duration sample) {
   current_minimum_ = std::min(current_minimum_, sample);
   ++period_sample_count_;

@@ -37,6 +37,8 @@ class LinkQuality {
   void record_round_trip(Instant now, Duration sample);
   /// The same, for a round trip during which this process was not stalled.
   void record_congestion_sample(Duration sample);
+  /// Attributes the round trip of the handshake to a queue, instead of a stall or the length of the link.
+  void assume_congestion();
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
   /// Recomputes the cost, at most once in 5 s.

@@ -129,6 +129,7 @@ struct LinkCounters {
   /// Packets that no mesh key authenticates.
   std::uint64_t bad_mac_count = 0;
   /// Authentic packets that are duplicates, too old, or of an adjacency that no longer exists.
+  /// Also compact packets with a wrong tag, which cannot be told from the latter.
   std::uint64_t replayed_packet_count = 0;
   std::uint64_t retransmission_count = 0;
   /// Messages that send_message refused because of their size or a full queue.

@@ -65,7 +65,14 @@ void Liveness::record_probe(Instant now) {
   const Duration congestion_delay = retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() : 0s;
   const Duration congestion_interval =
       congestion_delay > 0s ? std::max(congestion_delay * 2 / 3, kMinSpacedRetryInterval) : 0s;
-  retry_at_ = now + std::min(backoff, std::max({limit, policy_.shared_retry_interval, congestion_interval}));
+  // Behind a queue, the remaining retries are spread over the rest of the timeout.
+  const bool spreads_retries = quality_.get_congestion_delay() > 0s && retry_count_ < kRetriesPerTimeout;
+  const Duration spread_interval =
+      spreads_retries ? (waiting_since_ + get_failure_timeout() - now) / (kRetriesPerTimeout - retry_count_)
+                      : 0s;
+  retry_at_ =
+      now + std::min(backoff,
+                     std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
 }
 
 void Liveness::allow_stall(Duration max_stall_time) {

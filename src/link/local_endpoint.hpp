@@ -31,7 +31,8 @@ struct LocalEndpoint {
   std::size_t send_packet(Interface& interface, const Ipv6Address& destination, const PacketFields& fields,
                           std::vector<Packet>& packets) {
     Bytes payload = encode_packet(fields);
-    authenticator.sign_packet(interface.get_config().link_local_address, payload);
+    authenticator.sign_packet(interface.get_config().link_local_address, payload,
+                              fields.type == PacketType::kCompact ? fields.session_id : 0);
     const std::size_t size = payload.size() + kPacketOverhead;
     packets.push_back({interface.get_config().index, destination, std::move(payload)});
     interface.record_control_packet();

@@ -7,6 +7,9 @@ namespace {
 
 /// A message is not split to fill less free space than this.
 constexpr std::size_t kMinSplitSize = 128;
+constexpr std::size_t kMinLimitedSplitSize = 12;
+/// Compression may enlarge a message, which still has to stay within kMaxMessageSize.
+constexpr std::size_t kMaxCompressedMessageSize = kMaxMessageSize / 2;
 
 }  // namespace
 
@@ -53,13 +56,13 @@ void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
     --lost_count_;
     ++batch.retransmission_count;
   }
-  const std::size_t max_size = batch.is_size_limited ? kFragmentSize : kMaxPacketSize;
+  const std::size_t min_split_size = batch.is_size_limited ? kMinLimitedSplitSize : kMinSplitSize;
   while (has_sendable_segment() && batch.free_size > final_free_size &&
          (target_size == kMaxPacketSize || batch.free_size == initial_free_size || has_urgent_segment()) &&
-         std::min({queue_.front().data.size() - front_offset_, kMinSplitSize, max_size}) +
-                 kMaxSegmentOverhead <=
+         std::min(queue_.front().data.size() - front_offset_, min_split_size) + kMaxSegmentOverhead <=
              batch.free_size) {
-    add_segment(batch, cut_segment(std::min(batch.free_size - kMaxSegmentOverhead, max_size)));
+    add_segment(batch, cut_segment(std::min(batch.free_size - kMaxSegmentOverhead, batch.max_segment_size),
+                                   batch.compresses_messages));
   }
 }
 
@@ -81,17 +84,24 @@ void StreamSender::mark_lost(SentSegment& segment) {
   lost_count_ += std::exchange(segment.is_lost, true) ? 0 : 1;
 }
 
-StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
-  auto& [message, replacement_key, is_urgent] = queue_.front();
+StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size, bool compresses_message) {
+  auto& [message, replacement_key, is_urgent, is_compressed] = queue_.front();
   if (front_offset_ == 0) {
     replaceable_messages_.erase(replacement_key);
+    is_compressed = compresses_message && message.size() <= kMaxCompressedMessageSize;
+    if (is_compressed) {
+      queued_byte_count_ -= message.size();
+      message = history_.compress_message(message);
+      queued_byte_count_ += message.size();
+    }
   }
   const ByteSpan data =
       ByteSpan(message).subspan(front_offset_, std::min(message.size() - front_offset_, max_size));
   front_offset_ += data.size();
   SentSegment segment{.sequence = next_sequence_++,
                       .replacement_key = replacement_key,
-                      .ends_message = front_offset_ == message.size()};
+                      .ends_message = front_offset_ == message.size(),
+                      .is_compressed = is_compressed};
   segment.data = data.size() == message.size() ? std::move(message) : Bytes(data.begin(), data.end());
   if (segment.ends_message) {
     queue_.pop_front();
@@ -103,7 +113,7 @@ StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size) {
 void StreamSender::add_segment(SegmentBatch& batch, SentSegment& segment) const {
   segment.packet_numbers.push_back(batch.packet_number);
   batch.segments.push_back({priority_, segment.sequence, segment.ends_message, segment.data,
-                            segment.fragment_index, segment.fragment_count});
+                            segment.fragment_index, segment.fragment_count, segment.is_compressed});
   batch.free_size -= segment.get_encoded_size();
 }
 
@@ -181,6 +191,7 @@ bool StreamReceiver::receive_segment(const Segment& segment, const MessageHandle
     is_valid = store_fragment(segment);
   } else if (segment.sequence > next_sequence_) {
     early_segments_[segment.sequence] = {.ends_message = segment.ends_message,
+                                         .is_compressed = segment.is_compressed,
                                          .data = Bytes(segment.data.begin(), segment.data.end())};
   } else {
     early_segments_.erase(next_sequence_);
@@ -188,8 +199,9 @@ bool StreamReceiver::receive_segment(const Segment& segment, const MessageHandle
   }
   while (is_valid && has_next_segment()) {
     const EarlySegment early = std::move(early_segments_.extract(next_sequence_).mapped());
-    is_valid =
-        append_segment({segment.priority, next_sequence_, early.ends_message, early.data}, handle_message);
+    is_valid = append_segment(
+        {segment.priority, next_sequence_, early.ends_message, early.data, 0, 0, early.is_compressed},
+        handle_message);
   }
   return is_valid;
 }
@@ -199,8 +211,8 @@ bool StreamReceiver::store_fragment(const Segment& fragment) {
   const auto [entry, is_new] = early_segments_.try_emplace(fragment.sequence);
   EarlySegment& segment = entry->second;
   if (is_new) {
-    segment = {fragment.ends_message, fragment.fragment_count, (1U << fragment.fragment_count) - 1,
-               Bytes(fragment.fragment_count * kFragmentSize)};
+    segment = {fragment.ends_message, fragment.is_compressed, fragment.fragment_count,
+               (1U << fragment.fragment_count) - 1, Bytes(fragment.fragment_count * kFragmentSize)};
   }
   const std::uint32_t bit = 1U << fragment.fragment_index;
   if ((segment.missing_mask & bit) == 0) {
@@ -228,15 +240,22 @@ bool StreamReceiver::append_segment(const Segment& segment, const MessageHandler
     return false;
   }
   ++next_sequence_;
-  if (segment.ends_message && partial_message_.empty()) {
+  if (segment.ends_message && partial_message_.empty() && !segment.is_compressed) {
     handle_message(segment.priority, segment.data);
     return true;
   }
   partial_message_.insert(partial_message_.end(), segment.data.begin(), segment.data.end());
-  if (segment.ends_message) {
-    handle_message(segment.priority, std::exchange(partial_message_, {}));
+  if (!segment.ends_message) {
+    return true;
   }
-  return true;
+  std::optional<Bytes> message = std::exchange(partial_message_, {});
+  if (segment.is_compressed) {
+    message = history_.decompress_message(*message);
+  }
+  if (message) {
+    handle_message(segment.priority, *message);
+  }
+  return message.has_value();
 }
 
 }  // namespace vento::link_detail

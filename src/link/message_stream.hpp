@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 
+#include "link/compression_history.hpp"
 #include "link/packet_window.hpp"
 
 namespace vento::link_detail {
@@ -25,6 +26,10 @@ struct SegmentBatch {
   std::uint64_t& retransmission_count;
   /// Lost segments of more than kFragmentSize bytes are sent as fragments.
   bool is_size_limited = false;
+  /// Applies to the messages that start in this packet.
+  bool compresses_messages = false;
+  /// Applies to new segments. Each of those can later be retransmitted in a packet of its own.
+  std::size_t max_segment_size = kMaxPacketSize;
 };
 
 class StreamSender {
@@ -63,12 +68,14 @@ class StreamSender {
     Bytes data;
     std::uint64_t replacement_key = 0;
     bool is_urgent = false;
+    bool is_compressed = false;
   };
 
   struct SentSegment {
     std::uint64_t sequence = 0;
     std::uint64_t replacement_key = 0;
     bool ends_message = false;
+    bool is_compressed = false;
     /// It awaits retransmission.
     bool is_lost = false;
     std::uint8_t fragment_index = 0;
@@ -89,7 +96,7 @@ class StreamSender {
     return unacknowledged_.empty() || next_sequence_ - unacknowledged_.front().sequence < kSegmentWindowSize;
   }
   /// Moves at most `max_size` bytes of the first queued message to a new unacknowledged segment.
-  SentSegment& cut_segment(std::size_t max_size);
+  SentSegment& cut_segment(std::size_t max_size, bool compresses_message);
   /// Replaces the lost segment at `index` by its fragments.
   void split_segment(std::size_t index);
   [[nodiscard]] bool is_unacknowledged(std::uint64_t replacement_key) const;
@@ -103,6 +110,7 @@ class StreamSender {
   std::map<std::uint64_t, Bytes*> replaceable_messages_;
   /// Ordered by sequence.
   std::vector<SentSegment> unacknowledged_;
+  CompressionHistory history_;
   std::uint64_t next_sequence_ = 0;
   std::size_t queued_byte_count_ = 0;
   /// The bytes of the first queued message that are already in segments.
@@ -116,12 +124,14 @@ class StreamReceiver {
   using MessageHandler = std::function<void(Priority, ByteSpan)>;
 
   /// Passes each message that `segment` completes to `handle_message`. Returns false if the sender exceeded
-  /// kSegmentWindowSize or kMaxMessageSize, or sent contradictory fragments; the stream is then unusable.
+  /// kSegmentWindowSize or kMaxMessageSize, or sent contradictory fragments or invalid compressed data; the
+  /// stream is then unusable.
   bool receive_segment(const Segment& segment, const MessageHandler& handle_message);
 
  private:
   struct EarlySegment {
     bool ends_message = false;
+    bool is_compressed = false;
     /// Both 0 for a whole segment. Bit i is set if fragment i has not arrived.
     std::uint8_t fragment_count = 0;
     std::uint32_t missing_mask = 0;
@@ -133,6 +143,7 @@ class StreamReceiver {
   [[nodiscard]] bool has_next_segment() const;
   bool append_segment(const Segment& segment, const MessageHandler& handle_message);
 
+  CompressionHistory history_;
   std::uint64_t next_sequence_ = 0;
   Bytes partial_message_;
   std::map<std::uint64_t, EarlySegment> early_segments_;

@@ -42,6 +42,9 @@ constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
 constexpr std::uint64_t kFragmentSupportFlag = 16;
+constexpr std::uint64_t kCompactSupportFlag = 32;
+/// Makes kMaxEncodedAckDelay a varint of two bytes.
+constexpr Duration kCompactAckDelayUnit = 64us;
 constexpr std::size_t kPaddingOverhead = 4;
 constexpr std::size_t kMaxFieldsSize = kMaxPacketSize - 1 - kTagSize;
 
@@ -92,19 +95,42 @@ void write_handshake(Writer& writer, const HandshakeFields& handshake) {
   }
 }
 
-void write_channel(Writer& writer, const ChannelFields& channel) {
+void write_compact_header(protozero::fixed_size_buffer_adaptor& buffer, const ChannelFields& channel) {
+  protozero::add_varint_to_buffer(&buffer, channel.number);
+  protozero::add_varint_to_buffer(&buffer, channel.largest_received);
+  // Packet `largest_received` has always arrived, so its bit holds the probe flag.
+  protozero::add_varint_to_buffer(&buffer, ~(channel.missing_mask | 1U) | (channel.is_probe ? 1U : 0U));
+  protozero::add_varint_to_buffer(
+      &buffer, std::clamp(channel.ack_delay, Duration::zero(), kMaxEncodedAckDelay) / kCompactAckDelayUnit);
+}
+
+/// Advances `data`. Throws protozero::exception if the header is truncated.
+void read_compact_header(const char*& data, const char* end, ChannelFields& channel) {
+  channel.number = protozero::decode_varint(&data, end);
+  channel.largest_received = protozero::decode_varint(&data, end);
+  const std::uint64_t arrived_mask = protozero::decode_varint(&data, end);
+  channel.missing_mask = ~(arrived_mask | 1U);
+  channel.is_probe = (arrived_mask & 1U) != 0;
+  channel.ack_delay = kCompactAckDelayUnit * static_cast<std::uint16_t>(protozero::decode_varint(&data, end));
+}
+
+void write_channel_header(Writer& writer, const ChannelFields& channel) {
   write_varint(writer, kNumber, channel.number);
   write_varint(writer, kLargestReceived, channel.largest_received);
   write_varint(writer, kMissingMask, channel.missing_mask);
   write_varint(writer, kAckDelay, std::min(channel.ack_delay, kMaxEncodedAckDelay).count());
+}
+
+void write_channel_body(Writer& writer, const ChannelFields& channel, bool is_compact) {
   write_varint(writer, kTrainSize, channel.train.size);
   write_varint(writer, kTrainDuration, channel.train.duration.count());
   write_varint(writer, kTrainLongestGap, channel.train.longest_gap.count());
   write_varint(writer, kTrainPeakRate, channel.train.peak_rate);
   for (const Segment& segment : channel.segments) {
+    const std::uint64_t header = segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
+                                 (segment.ends_message ? 1U : 0U);
     write_varint(writer, kSegmentHeader,
-                 segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
-                     (segment.ends_message ? 1U : 0U));
+                 is_compact ? header << 1U | (segment.is_compressed ? 1U : 0U) : header);
     write_varint(writer, kFragmentHeader, unsigned{segment.fragment_count} << 8U | segment.fragment_index);
     write_bytes(writer, kSegmentData, segment.data);
   }
@@ -179,11 +205,14 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         fragment_header = reader.get_uint64();
         break;
       case as_bytes(kSegmentData): {
+        const bool is_compact = fields.type == PacketType::kCompact;
+        const bool is_compressed = is_compact && (segment_header & 1U) != 0;
+        segment_header >>= is_compact ? 1U : 0U;
         const std::uint64_t priority = segment_header >> 1U & 3U;
         channel.segments.push_back({static_cast<Priority>(priority), segment_header >> 3U,
                                     (segment_header & 1U) != 0, read_bytes(reader),
                                     static_cast<std::uint8_t>(fragment_header),
-                                    static_cast<std::uint8_t>(fragment_header >> 8U)});
+                                    static_cast<std::uint8_t>(fragment_header >> 8U), is_compressed});
         is_valid = priority < kPriorityCount && fragment_header >> 8U <= kMaxFragmentCount &&
                    (fragment_header == 0 || is_valid_fragment(channel.segments.back()));
         segment_header = fragment_header = 0;
@@ -224,10 +253,11 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
     }
   }
   channel.continues_train = (flags & kTrainFlag) != 0;
-  channel.is_probe = (flags & kProbeFlag) != 0;
+  channel.is_probe |= (flags & kProbeFlag) != 0;
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
   handshake.accepts_fragments = (flags & kFragmentSupportFlag) != 0;
+  handshake.accepts_compact_packets = (flags & kCompactSupportFlag) != 0;
   return is_valid;
 }
 
@@ -241,6 +271,8 @@ bool has_required_fields(const PacketFields& fields) {
       return has_handshake && fields.channel.number != 0;
     case PacketType::kData:
       return fields.session_id != 0 && fields.channel.number != 0;
+    case PacketType::kCompact:
+      return fields.channel.number != 0;
   }
   return false;
 }
@@ -251,17 +283,26 @@ Bytes encode_packet(const PacketFields& fields) {
   std::array<char, kMaxFieldsSize> storage{};
   protozero::fixed_size_buffer_adaptor buffer(storage);
   Writer writer(buffer);
-  write_fixed64(writer, kSessionId, fields.session_id);
+  const bool is_compact = fields.type == PacketType::kCompact;
+  if (is_compact) {
+    write_compact_header(buffer, fields.channel);
+  } else {
+    write_fixed64(writer, kSessionId, fields.session_id);
+  }
   write_varint(writer, kFlags,
                (fields.channel.continues_train ? kTrainFlag : 0) |
                    (fields.handshake.accepts_fragments ? kFragmentSupportFlag : 0) |
-                   (fields.channel.is_probe ? kProbeFlag : 0) |
+                   (fields.handshake.accepts_compact_packets ? kCompactSupportFlag : 0) |
+                   (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
-  if (fields.type != PacketType::kData) {
+  if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);
   }
-  write_channel(writer, fields.channel);
+  if (!is_compact) {
+    write_channel_header(writer, fields.channel);
+  }
+  write_channel_body(writer, fields.channel, is_compact);
   if (fields.channel.is_padded && buffer.size() + kPaddingOverhead < kMaxFieldsSize) {
     write_bytes(writer, kPadding, Bytes(kMaxFieldsSize - kPaddingOverhead - buffer.size()));
   }
@@ -279,8 +320,12 @@ std::optional<PacketFields> decode_packet(ByteSpan payload) {
   fields.type = static_cast<PacketType>(payload[0] & 0x0fU);
   fields.channel.packet_size = payload.size() + kPacketOverhead;
   try {
-    const protozero::pbf_reader reader(reinterpret_cast<const char*>(&payload[1]),
-                                       payload.size() - 1 - kTagSize);
+    const char* data = reinterpret_cast<const char*>(&payload[1]);
+    const char* const end = data + payload.size() - 1 - kTagSize;
+    if (fields.type == PacketType::kCompact) {
+      read_compact_header(data, end, fields.channel);
+    }
+    const protozero::pbf_reader reader(data, static_cast<std::size_t>(end - data));
     if (!read_fields(reader, fields) || !has_required_fields(fields)) {
       return std::nullopt;
     }

@@ -1,5 +1,6 @@
 // The packet codec: | version and type, 1 byte | Protocol Buffers fields | authentication tag, 8 bytes |
-// Unknown fields are skipped. docs/links.md lists the fields.
+// A compact packet has four varints before the fields. Unknown fields are skipped. docs/links.md lists the
+// fields.
 #pragma once
 
 #include "link/link_types.hpp"
@@ -31,7 +32,11 @@ enum class PacketType : std::uint8_t {
   kAccept,
   /// Has ChannelFields.
   kData,
+  /// A shorter kData, for slow links. It has no session ID; the tag covers that instead.
+  kCompact,
 };
+
+constexpr bool has_handshake_fields(PacketType type) { return type < PacketType::kData; }
 
 struct HandshakeFields {
   NodeId node_id = 0;
@@ -53,6 +58,8 @@ struct HandshakeFields {
   bool requests_hello_report = false;
   /// In a challenge or accept: the sender can reassemble fragments.
   bool accepts_fragments = false;
+  /// In a challenge or accept: the sender can decode kCompact packets and compressed messages.
+  bool accepts_compact_packets = false;
 
   bool operator==(const HandshakeFields&) const = default;
 };
@@ -67,6 +74,8 @@ struct Segment {
   /// If the count is non-zero, `data` is only one fragment of the segment.
   std::uint8_t fragment_index = 0;
   std::uint8_t fragment_count = 0;
+  /// The message is compressed. Only in kCompact.
+  bool is_compressed = false;
 };
 using SegmentList = std::vector<Segment>;
 
@@ -85,7 +94,8 @@ struct ChannelFields {
   /// Counts from 1. A retransmission has a new number.
   PacketNumber number = 0;
   PacketNumber largest_received = 0;
-  /// Bit i is set if packet `largest_received` - i has not arrived.
+  /// Bit i is set if packet `largest_received` - i has not arrived, or an earlier acknowledgment that the
+  /// neighbor has received covered it.
   std::uint64_t missing_mask = 0;
   /// The time since packet `largest_received` arrived.
   Duration ack_delay{};
@@ -105,7 +115,7 @@ struct ChannelFields {
 
 struct PacketFields {
   PacketType type = PacketType::kData;
-  /// In kData and kChallenge, the sender's current session with the receiver; 0 if it has none.
+  /// The sender's current session with the receiver; 0 if it has none. Encoded in kData and kChallenge.
   std::uint64_t session_id = 0;
   HandshakeFields handshake;
   ChannelFields channel;

@@ -5,6 +5,7 @@
 // signed. A later field overrides an earlier one, so the fuzzer controls every value behind the
 // authentication.
 #include "link/authenticator.hpp"
+#include "link/compression_history.hpp"
 #include "link/packet.hpp"
 #include "link/test_network.hpp"
 
@@ -38,6 +39,7 @@ void deliver_records(ByteSpan input) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   vento::link_detail::decode_packet({data, size});
+  vento::link_detail::CompressionHistory().decompress_message({data, size});
   vento::link_test::deliver_records({data, size});
   return 0;
 }

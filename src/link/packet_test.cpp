@@ -24,7 +24,7 @@ TEST(PacketTest, EncodingIsIndependentOfByteOrder) {
 }
 
 TEST(PacketTest, FullPacketWithLargestValuesFitsAndDecodes) {
-  for (const PacketType type : {PacketType::kAccept, PacketType::kData}) {
+  for (const PacketType type : {PacketType::kAccept, PacketType::kData, PacketType::kCompact}) {
     const Bytes data(get_segment_capacity(type) - kMaxSegmentOverhead, 9);
     PacketFields fields{
         .type = type,
@@ -43,6 +43,22 @@ TEST(PacketTest, FullPacketWithLargestValuesFitsAndDecodes) {
     EXPECT_EQ(decoded.channel.segments[0].sequence, kLargest >> 11U);
     EXPECT_TRUE(std::ranges::equal(decoded.channel.segments[0].data, data));
   }
+}
+
+TEST(PacketTest, CompactPacketHasAPositionalHeader) {
+  const Bytes data{9};
+  PacketFields fields{
+      .type = PacketType::kCompact,
+      .session_id = 1,
+      .channel = {
+          .number = 300, .largest_received = 5, .missing_mask = ~std::uint64_t{0b1101}, .ack_delay = 130us}};
+  fields.channel.segments.push_back({Priority::kRouting, 2, true, data, 0, 0, true});
+  const Bytes expected{0x14, 0xac, 2, 5, 0b1100, 2, 0x38, 0x27, 0x42, 1, 9, 0, 0, 0, 0, 0, 0, 0, 0};
+  EXPECT_EQ(encode_packet(fields), expected);
+  const PacketFields decoded = decode_packet(expected).value_or(PacketFields{});
+  EXPECT_EQ(decoded.channel.missing_mask, fields.channel.missing_mask);
+  EXPECT_EQ(encode_packet(decoded), expected);
+  EXPECT_FALSE(decode_packet(ByteSpan(expected).first(5 + kTagSize)));
 }
 
 TEST(PacketTest, SkipsUnknownFields) {

@@ -133,7 +133,11 @@ void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
     attempt_->challenge_at = now;
     interface_->record_new_peer();
   }
-  attempt_->tokens.record_remote(now, handshake);
+  // Only challenges have a node ID. Behind a long queue, the token of a hello expires before its echo
+  // arrives.
+  if (attempt_->tokens.remote == 0 || handshake.node_id != 0 || !interface_->is_slow(now)) {
+    attempt_->tokens.record_remote(now, handshake);
+  }
   attempt_->uses_multicast = session_ && handshake.mac_address != proven_mac_address_;
   if (now > attempt_->last_heard_at + kAttemptLifetime) {
     attempt_->first_heard_at = now;
@@ -145,7 +149,17 @@ void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
   }
 }
 
+Duration Peer::report_slow_round_trip(Instant now) {
+  if (!session_ || !session_->channel.is_slow()) {
+    return {};
+  }
+  const Duration round_trip = session_->channel.get_quality().get_slow_round_trip();
+  interface_->record_slow_round_trip(now, round_trip);
+  return round_trip;
+}
+
 void Peer::start_attempt(Instant now, Duration lifetime) {
+  lifetime += 2 * report_slow_round_trip(now);
   if (!attempt_) {
     attempt_ = std::make_unique<Attempt>(Attempt{.tokens = {.local = context_.random.draw_id()},
                                                  .token_drawn_at = now,
@@ -155,7 +169,7 @@ void Peer::start_attempt(Instant now, Duration lifetime) {
   }
   attempt_->expires_at = std::max(attempt_->expires_at, now + lifetime);
   const Duration min_interval =
-      interface_->adjust_interval(std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {});
+      interface_->adjust_interval(now, std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {});
   attempt_->challenge_at =
       std::min(attempt_->challenge_at, std::max(now, attempt_->challenged_at + min_interval));
 }
@@ -186,8 +200,14 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.cost = get_cost();
+  if (interface_->is_slow(now)) {
+    session_->channel.assume_congestion();
+  }
   if (handshake.accepts_fragments) {
     session_->channel.allow_fragments();
+  }
+  if (handshake.accepts_compact_packets) {
+    session_->channel.allow_compact_packets();
   }
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
@@ -198,6 +218,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
 }
 
 void Peer::close_session(Instant now, bool is_failure) {
+  report_slow_round_trip(now);
   session_->is_closing = true;
   session_->info.silence = session_->channel.get_liveness().get_silence(now);
 
@@ -252,8 +273,8 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
                              fields, packets);
   const Duration elapsed = now - attempt_->started_at;
   attempt_->challenged_at = now;
-  attempt_->challenge_at =
-      now + context_.random.add_jitter(interface_->adjust_interval(get_challenge_interval(elapsed), elapsed));
+  attempt_->challenge_at = now + context_.random.add_jitter(interface_->adjust_interval(
+                                     now, get_challenge_interval(elapsed), elapsed));
 }
 
 void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
@@ -261,6 +282,7 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
   while (channel.get_deadline() <= now) {
     PacketFields fields;
     if (channel.has_received_packet()) {
+      fields.type = channel.is_compact() ? PacketType::kCompact : PacketType::kData;
       fields.session_id = session_->tokens.get_outbound_session_id();
     } else {
       fields.type = PacketType::kAccept;
@@ -277,6 +299,7 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   HandshakeFields handshake = context_.local.make_handshake(now, *interface_);
   handshake.node_id = context_.local.node_id;
   handshake.accepts_fragments = true;
+  handshake.accepts_compact_packets = true;
   handshake.token = tokens.local;
   handshake.echoed_token = tokens.remote;
   handshake.echoed_timestamp = handshake.timestamp + tokens.timestamp_offset;

@@ -50,6 +50,10 @@ class Peer {
 
   [[nodiscard]] const PeerKey& get_key() const { return key_; }
   [[nodiscard]] const std::optional<MacAddress>& get_neighbor_entry() const { return neighbor_entry_; }
+  /// Returns 0 if there is no session.
+  [[nodiscard]] std::uint64_t get_inbound_session_id() const {
+    return session_ ? session_->tokens.get_inbound_session_id() : 0;
+  }
   [[nodiscard]] bool has_session() const { return session_ != nullptr; }
   /// These three require a session.
   Channel& get_channel() { return session_->channel; }
@@ -102,6 +106,8 @@ class Peer {
   void receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Answers a packet that does not prove its freshness.
   void challenge_sender(Instant now, const HandshakeFields& handshake);
+  /// Passes the round trip of a slow session to the interface, and returns it. Otherwise returns 0.
+  Duration report_slow_round_trip(Instant now);
   /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.
   void start_attempt(Instant now, Duration lifetime);
   [[nodiscard]] bool is_fresh_echo(Instant now, std::uint64_t echoed_token) const;

@@ -1,7 +1,8 @@
 // Detects that a link loses large packets and delivers small ones, and then schedules small packets.
 //
 // An overloaded queue with a limit in bytes has capacity only for packets as small as those that fill it, and
-// only for the first of a burst. A packet is *large* if it has more than kFragmentSize bytes of segment data.
+// only for the first of a burst. A packet is *large* if it has more than kMaxDataSize bytes of segment data,
+// or more than kFragmentSize bytes and is not compact.
 #pragma once
 
 #include "link/link_quality.hpp"
@@ -10,8 +11,8 @@ namespace vento::link_detail {
 
 class SizeLimiter {
  public:
-  /// The capacity for segments in a packet while the limit applies.
-  static constexpr std::size_t kSegmentCapacity = kFragmentSize + kMaxFragmentOverhead;
+  /// Keeps a compact packet at about 160 bytes with its headers.
+  static constexpr std::size_t kMaxDataSize = 68;
   /// The bytes of messages per second that small packets deliver at best.
   static constexpr std::int64_t kDataRate = 600;
 
