@@ -19,7 +19,7 @@ constexpr Duration kStallThreshold = 100ms;
 constexpr Duration kMinSlowRoundTrip = 10ms;
 /// Above this congestion delay, an early acknowledgment gains little, and the queue may be full.
 constexpr Duration kLongQueueDelay = 1s;
-constexpr int kLongQueuePacketsPerAcknowledgment = 16;
+constexpr int kLongQueuePacketsPerAcknowledgment = 8;
 /// A route change has about 15 bytes, and its packet and acknowledgment have 160 bytes of headers.
 constexpr Duration kMaxFilledBatchInterval = 1s;
 constexpr Duration kMinFilledQueueingDelay = 200ms;
@@ -392,6 +392,8 @@ bool Channel::try_start_trial(Instant now) {
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.
 void Channel::repeat_segments() {
+  get_sender(Priority::kControl).repeat_retransmissions(size_limiter_.get_copy_count());
+  get_sender(Priority::kRouting).repeat_retransmissions(size_limiter_.get_copy_count());
   const auto has_sendable_segment = [this] {
     return get_sender(Priority::kControl).has_sendable_segment() ||
            get_sender(Priority::kRouting).has_sendable_segment();

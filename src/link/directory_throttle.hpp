@@ -24,7 +24,8 @@ class DirectoryThrottle {
 
   /// `busy_until` is that of the interface's ProbePolicy.
   [[nodiscard]] bool is_active(Instant now, Instant busy_until) const {
-    return quality_.get_congestion_delay() > 0s && now < std::max(busy_until, detection_end_);
+    return now < detection_end_ ? quality_.get_queue_margin() > 0s
+                                : quality_.get_congestion_delay() > 0s && now < busy_until;
   }
 
   /// Records `segment_size` bytes that one packet carried while the throttle was active.

@@ -8,6 +8,10 @@ namespace {
 /// A message is not split to fill less free space than this.
 constexpr std::size_t kMinSplitSize = 128;
 constexpr std::size_t kMinLimitedSplitSize = 12;
+/// After more losses, a small segment is split too: the queue may be full of still smaller packets.
+constexpr std::uint8_t kMaxUnsplitLossCount = 8;
+/// Each further loss of a segment adds a copy.
+constexpr std::size_t kUnrepeatedLossCount = 2;
 /// Compression may enlarge a message, which still has to stay within kMaxMessageSize.
 constexpr std::size_t kMaxCompressedMessageSize = kMaxMessageSize / 2;
 
@@ -44,7 +48,9 @@ void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
     if (!unacknowledged_[index].is_lost) {
       continue;
     }
-    if (batch.is_size_limited && unacknowledged_[index].data.size() > kFragmentSize) {
+    const std::size_t max_size =
+        unacknowledged_[index].loss_count > kMaxUnsplitLossCount ? kFragmentSize : batch.max_segment_size;
+    if (batch.is_size_limited && unacknowledged_[index].data.size() > max_size) {
       split_segment(index);
     }
     SentSegment& segment = unacknowledged_[index];
@@ -129,7 +135,9 @@ void StreamSender::apply_acknowledgment(const PacketWindow& window) {
       lost_count_ -= segment.is_lost ? 1 : 0;
       continue;
     }
-    numbers.erase(numbers.begin(), std::upper_bound(numbers.begin(), numbers.end(), window.largest));
+    const auto first_pending = std::upper_bound(numbers.begin(), numbers.end(), window.largest);
+    segment.loss_count += static_cast<std::uint8_t>(first_pending - numbers.begin());
+    numbers.erase(numbers.begin(), first_pending);
     if (numbers.empty()) {
       mark_lost(segment);
     }
@@ -176,6 +184,18 @@ void StreamSender::repeat_segment(std::size_t max_copy_count) {
       unacknowledged_, {}, [](const SentSegment& sent) { return sent.packet_numbers.size(); });
   if (segment != unacknowledged_.end() && segment->packet_numbers.size() < max_copy_count) {
     mark_lost(*segment);
+  }
+}
+
+void StreamSender::repeat_retransmissions(std::size_t max_copy_count) {
+  if (lost_count_ > 0) {
+    return;
+  }
+  for (SentSegment& segment : unacknowledged_) {
+    const std::size_t copy_count = segment.packet_numbers.size();
+    if (copy_count + kUnrepeatedLossCount < segment.loss_count && copy_count < max_copy_count) {
+      mark_lost(segment);
+    }
   }
 }
 

@@ -51,6 +51,9 @@ class StreamSender {
   /// Marks the oldest segment with the fewest copies in flight as lost, if it has fewer than
   /// `max_copy_count`.
   void repeat_segment(std::size_t max_copy_count);
+  /// Unless a segment awaits retransmission, marks those as lost that have too few copies in flight for their
+  /// losses, and fewer than `max_copy_count`. They block the stream, so their copies precede new segments.
+  void repeat_retransmissions(std::size_t max_copy_count);
 
   [[nodiscard]] bool has_sendable_segment() const {
     return lost_count_ > 0 || (!queue_.empty() && is_window_open());
@@ -80,6 +83,8 @@ class StreamSender {
     bool is_lost = false;
     std::uint8_t fragment_index = 0;
     std::uint8_t fragment_count = 0;
+    /// Modulo 256.
+    std::uint8_t loss_count = 0;
     /// The packets that carry a copy and may still arrive.
     boost::container::small_vector<PacketNumber, 1> packet_numbers;
     Bytes data;

@@ -236,7 +236,10 @@ void Peer::close_session(Instant now, bool is_failure) {
 
 bool Peer::poll(Instant now, std::vector<Packet>& packets) {
   if (session_ && session_->channel.has_failed(now)) {
+    // Behind a queue, the peer may have opened a session with the token of the attempt already.
+    auto attempt = session_->channel.is_slow() ? std::move(attempt_) : nullptr;
     close_session(now, true);
+    attempt_ = std::move(attempt);
     start_attempt(now, kRedialLifetime);
   }
   if (attempt_ && now >= attempt_->expires_at) {

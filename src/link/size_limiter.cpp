@@ -14,6 +14,8 @@ constexpr Duration kSevereCongestionDelay = 1s;
 constexpr float kSevereRoundTripLoss = 0.5F;
 /// The limit lasts for this multiple of the congestion delay.
 constexpr int kLimitDurationFactor = 8;
+/// The same without a loss. It covers the interval between two probes.
+constexpr int kLongQueueLimitFactor = 3;
 /// If small packets are lost this often, the queue is still overloaded and the limit is extended.
 constexpr float kOverloadLossRatio = 0.25F;
 constexpr float kSmallLossGain = 1.0F / 8;
@@ -30,6 +32,10 @@ void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
     large_loss_count_ = has_arrived ? 0 : large_loss_count_ + 1;
   } else {
     small_loss_ratio_ += ((has_arrived ? 0.0F : 1.0F) - small_loss_ratio_) * kSmallLossGain;
+  }
+  if (quality_.get_queueing_delay() > kLongCongestionDelay) {
+    // The loss of a large packet would show only after two such round trips.
+    limited_until_ = std::max(limited_until_, now + kLongQueueLimitFactor * quality_.get_congestion_delay());
   }
   const bool is_severe = quality_.get_congestion_delay() > kSevereCongestionDelay &&
                          quality_.get_round_trip_loss() > kSevereRoundTripLoss;

@@ -11,8 +11,8 @@ namespace vento::link_detail {
 
 class SizeLimiter {
  public:
-  /// Keeps a compact packet at about 160 bytes with its headers.
-  static constexpr std::size_t kMaxDataSize = 68;
+  /// Keeps a compact packet at about 170 bytes with its headers.
+  static constexpr std::size_t kMaxDataSize = 80;
   /// The bytes of messages per second that small packets deliver at best.
   static constexpr std::int64_t kDataRate = 600;
 
