@@ -1,0 +1,21 @@
+#include "coordinator/view_publisher.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+TEST(ViewPublisher, MarksARefusedGroupAsSparseForEarlierVersions) {
+  TestLayers node;
+  const Membership& group = *node.groups.found_group(7, 1);
+  ViewPublisher publisher(node.context, node.groups, group, 1);
+  for (const bool was_refused : {false, true, false}) {
+    ASSERT_TRUE(publisher.offer_view({.id = group.id, .was_refused = was_refused}));
+    EXPECT_EQ(group.view.is_sparse, was_refused);
+  }
+}
+
+}  // namespace
+}  // namespace vento
