@@ -76,6 +76,13 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
 }
 
 void CommitteeSeat::send_messages(const RouteScope* routes) {
+  // A connectivity identity cannot retire before its seat has a successor.
+  const auto has_departing_voter = [routes] {
+    return routes != nullptr &&
+           std::ranges::any_of(routes->list_routes(DestinationKind::kVoter), [](const Route* route) {
+             return VoterState::from_value(route->value).is_departing;
+           });
+  };
   for (auto& [receiver, message] : replica_.take_messages()) {
     const Route* route =
         routes != nullptr ? routes->find_route({DestinationKind::kVoter, receiver}) : nullptr;
@@ -84,7 +91,7 @@ void CommitteeSeat::send_messages(const RouteScope* routes) {
     const RelayOptions options{.is_deferrable = message.kind == ReplicaMessage::Kind::kAppend &&
                                                 !contains(replica_.get_voters(), receiver) &&
                                                 (route == nullptr || message.is_dismissal) &&
-                                                !context_.is_shutting_down};
+                                                !context_.is_shutting_down && !has_departing_voter()};
     if (!path.empty()) relay_.send_message(path, ConsensusMessage{group_, std::move(message)}, options);
   }
   std::erase_if(paths_, [&](const auto& entry) { return !replica_.has_follower(entry.first); });

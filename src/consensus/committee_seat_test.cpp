@@ -40,5 +40,25 @@ TEST(CommitteeSeat, DoesNotInterruptASlowElectionThatMakesProgress) {
   EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kCandidate);
 }
 
+TEST(CommitteeSeat, InvitationCrossesACongestedLinkOnlyIfAVoterIsDeparting) {
+  for (const bool is_departing : {false, true}) {
+    TestLayers node;
+    const Incarnation peer = node.links.get_neighbor(node.neighbor).incarnation;
+    node.relay.add_neighbor(node.neighbor);
+    Membership& group = *node.groups.found_group(7, 1);
+    group.routes.set_peer(node.neighbor, 1);
+    group.routes.apply_update(
+        node.neighbor,
+        {.routes = {{{DestinationKind::kVoter, 2}, 0, VoterState{.is_departing = is_departing}.to_value()}}});
+    CommitteeSeat seat(node.context, node.groups, node.relay, group.id);
+    seat.get_replica().found_committee({1});
+    seat.set_path({peer});
+    seat.get_replica().add_learner(peer);
+    node.network.left.send_messages(Priority::kControl, 10, 10'000);
+    seat.poll(false);
+    EXPECT_EQ(node.links.get_neighbors().at(0).queued_byte_count > 100'000, is_departing);
+  }
+}
+
 }  // namespace
 }  // namespace vento
