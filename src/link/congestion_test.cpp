@@ -181,8 +181,11 @@ TEST_P(CongestionTest, SmallPacketsCoverTheRoundTripOfAFullQueue) {
   run_user_traffic(network, 49, 60);
   // With 48 packets per round trip, about 60 messages would arrive.
   EXPECT_GT(messages.size() - initial_count, 90U);
-  // At the pacer's rate, the remaining messages would need less than 20 s.
-  EXPECT_GT(network.left.link->get_queue_delay(network.left.neighbor, Priority::kControl), 30s);
+  // An estimate from the pacer's rate would be a fifth of the time that the remaining messages need.
+  const Duration queue_delay = network.left.link->get_queue_delay(network.left.neighbor, Priority::kControl);
+  const std::size_t queued_count = network.left.link->get_neighbors().at(0).queued_byte_count / 200;
+  ASSERT_GT(queued_count, 0U);
+  EXPECT_GT(queue_delay, Duration(60s) * queued_count / (messages.size() - initial_count) / 2);
 }
 
 /// Loads a lossy 2 Mbit/s link for `min_duration`, and then until its pacing rate exceeds the default.
