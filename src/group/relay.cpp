@@ -130,8 +130,10 @@ void Relay::forward_envelope(Envelope envelope) {
 void Relay::poll() {
   std::erase_if(attachments_, [&](const auto& attachment) {
     Membership* group = groups_.find_group(attachment.first.first);
+    // The link may have been found slow only after the grant was queued.
+    const Duration queue_delay = links_.get_queue_delay(attachment.first.second, Priority::kControl);
     if (group == nullptr || group->routes.get_peers().contains(attachment.first.second) ||
-        context_.now >= attachment.second)
+        context_.now >= attachment.second + queue_delay)
       return true;
     groups_.attach_group(group->id, group->level, kGrantPinTime);
     return false;
