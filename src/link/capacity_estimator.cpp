@@ -24,12 +24,23 @@ constexpr Duration kStandingQueueDelay = 100ms;
 constexpr Duration kStandingQueuePeriod = 500ms;
 constexpr std::uint32_t kStandingQueueSampleCount = 6;
 constexpr int kCapacityReductionFactor = 8;
+/// The time of two full packets at 2 Mbit/s.
+constexpr Duration kMaxLossGap = 10ms;
+constexpr int kReportRepeatCount = 2;
+/// The interval after a full trial without a result doubles this often, up to kMinFullTrialBackoff.
+constexpr int kMaxBrokenTrialCount = 8;
+constexpr int kMaxSparePacketCount = 3;
+
+bool is_fast(const TrainReport& train) { return train.duration * (2 * kDefaultCapacity) < train.size * 1s; }
 
 }  // namespace
 
-void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train) {
+void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train,
+                               bool follows_loss) {
   const Instant previous_arrival = std::exchange(previous_arrival_, arrived_at);
-  if (!continues_train || arrived_at < previous_arrival ||
+  // If the first packet of a train was lost, the time since the previous arrival says nothing about the link.
+  const bool may_lack_start = follows_loss && arrived_at - previous_arrival > kMaxLossGap;
+  if (!continues_train || may_lack_start || arrived_at < previous_arrival ||
       arrived_at - previous_arrival + current_.duration > kMaxTrainDuration) {
     current_ = {};
     return;
@@ -48,7 +59,16 @@ void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool contin
   }
 }
 
-TrainReport TrainMeter::take_report() { return std::exchange(longest_, {}); }
+TrainReport TrainMeter::take_report() {
+  if (longest_.size > kShaperBurstSize) {
+    repeated_ = longest_;
+    repeat_count_ = is_fast(longest_) ? kReportRepeatCount : 0;
+  } else if (repeat_count_ > 0) {
+    --repeat_count_;
+    longest_ = repeated_;
+  }
+  return std::exchange(longest_, {});
+}
 
 void CapacityEstimator::record_train(Instant now, const TrainReport& train, Duration min_round_trip) {
   const std::int64_t size = train.size;
@@ -66,20 +86,20 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
   // count half, and only on a short link. One standing queue undoes the result.
   const std::int64_t rate =
       std::max<std::int64_t>(train_rate, min_round_trip < kShortRoundTrip ? train.peak_rate / 2 : 0);
-  was_last_train_fast_ = train.duration * (2 * kDefaultCapacity) < size * 1s;
+  was_last_train_fast_ = is_fast(train);
   if (train.duration * capacity_ < 2 * size * 1s) {
     // The link is as fast as estimated, so this channel does not cause the delay.
     queued_sample_count_ = 0;
   }
   if (rate > kDefaultCapacity * 3 / 2) {
-    awaits_trial_result_ = false;
     if (rate > capacity_ * 5 / 4) {
       capacity_ = std::min(rate, kMaxCapacity);
     }
     schedule_ = {.next_trial_at =
                      std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate)};
-  } else if (size >= kShaperBurstSize + kFullPacketSize) {
-    awaits_trial_result_ = false;
+  } else if (size >= kShaperBurstSize + kFullPacketSize ||
+             (schedule_.broken_trial_count > 0 && !is_fast(train))) {
+    schedule_.broken_trial_count = 0;
     schedule_.postpone_trials(now, kMinFullTrialBackoff);
   } else if (!was_last_train_fast_) {
     schedule_.postpone_trials(
@@ -92,20 +112,24 @@ bool CapacityEstimator::may_be_fast(Duration min_round_trip) const {
   return min_round_trip < kShortRoundTrip && !has_result_;
 }
 
-int CapacityEstimator::start_trial(Instant now) {
+int CapacityEstimator::start_trial(Instant now, Duration retry_timeout) {
   if (now < schedule_.next_trial_at) {
     return 0;
   }
   if (std::exchange(was_last_train_fast_, false)) {
     // Only a slow result increases the backoff. A train that loss or reordering broke has no result,
-    // so the next has a spare packet.
-    schedule_.next_trial_at = now + std::max(schedule_.backoff, kMinFullTrialBackoff);
-    return kFullTrialPacketCount + (std::exchange(awaits_trial_result_, true) ? 1 : 0);
+    // so the next follows soon and has spare packets.
+    const int broken_count = schedule_.broken_trial_count;
+    schedule_.broken_trial_count = std::min(broken_count + 1, kMaxBrokenTrialCount);
+    const Duration retry_interval = std::min(retry_timeout * (1 << broken_count), kMinFullTrialBackoff);
+    schedule_.next_trial_at = now + std::max(schedule_.backoff, retry_interval);
+    return kFullTrialPacketCount + std::min(2 * broken_count, kMaxSparePacketCount);
   }
   if (now < schedule_.next_short_trial_at) {
     return 0;
   }
-  schedule_.next_short_trial_at = now + kShortTrialInterval;
+  schedule_.next_short_trial_at =
+      now + (has_result_ ? kShortTrialInterval : std::min(retry_timeout, kShortTrialInterval));
   return 1;
 }
 

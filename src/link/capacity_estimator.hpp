@@ -17,14 +17,18 @@ inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 /// The receiver's part.
 class TrainMeter {
  public:
-  void record_packet(Instant arrived_at, std::size_t size, bool continues_train);
-  /// Returns the longest train that grew since the last call.
+  /// With `follows_loss`, packets are missing between this one and the previous one.
+  void record_packet(Instant arrived_at, std::size_t size, bool continues_train, bool follows_loss = false);
+  /// Returns the longest train that grew since the last call. A long, fast one is returned several times,
+  /// because an acknowledgment may be lost.
   TrainReport take_report();
 
  private:
   Instant previous_arrival_ = kNever;
   TrainReport current_;
   TrainReport longest_;
+  TrainReport repeated_;
+  int repeat_count_ = 0;
 };
 
 /// When the next trial may start. The neighbors of an interface share it, because they may share the medium.
@@ -32,6 +36,8 @@ struct TrialSchedule {
   Instant next_trial_at = Instant::min();
   Instant next_short_trial_at = Instant::min();
   Duration backoff{};
+  /// The full trials since the last result.
+  int broken_trial_count = 0;
 
   void postpone_trials(Instant now, Duration min_backoff);
 };
@@ -45,7 +51,8 @@ class CapacityEstimator {
   /// Records by how much a round trip exceeded the minimum. A standing queue lowers the estimate.
   void record_excess_delay(Instant now, Duration excess_delay);
   /// Returns how many padded packets to send at once: 0 if the link was tried or found slow recently.
-  int start_trial(Instant now);
+  /// A trial that has no result after `retry_timeout` may be repeated.
+  int start_trial(Instant now, Duration retry_timeout);
 
   /// In bytes per second.
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
@@ -59,7 +66,6 @@ class CapacityEstimator {
   Instant queue_seen_at_;
   std::uint32_t queued_sample_count_ = 0;
   bool has_result_ = false;
-  bool awaits_trial_result_ = false;
   bool was_last_train_fast_ = false;
 };
 

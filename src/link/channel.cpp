@@ -110,7 +110,8 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (change.sent_count > 0) {
     largest_received_at_ = arrived_at;
   }
-  train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0);
+  train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0,
+                             change.sent_count > 1);
   quality_.record_inbound(change);
   liveness_.record_reception();
   schedule_acknowledgment(now, fields, change.sent_count > 1);
@@ -385,7 +386,8 @@ bool Channel::try_start_trial(Instant now) {
   // Without user traffic, a long round trip more likely comes from an overloaded host.
   const bool is_full = quality_.get_congestion_delay() > 0s && now < policy_.probing.busy_until;
   if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small || is_full) return false;
-  trial_packet_count_ = capacity_estimator_.start_trial(now);
+  const Duration retry_timeout = 3 * quality_.get_retransmission_timeout() * policy_.share_count;
+  trial_packet_count_ = capacity_estimator_.start_trial(now, retry_timeout);
   if (trial_packet_count_ > 0) flush_at_ = now;
   return trial_packet_count_ > 0;
 }

@@ -203,13 +203,25 @@ bool wait_for_higher_rate(int seed, Duration min_duration) {
   return false;
 }
 
-// Each trial succeeds only by chance, and about 91% of the links do. With 100 seeds, three in ten changes to
-// the packet sequence would fail this test by sampling error.
+// Each trial succeeds only by chance, so a small sample could fail this test by sampling error.
 TEST(CongestionScenarioTest, MostLossyFastLinksLeaveTheDefaultRate) {
   constexpr int kSeedCount = 4000;
   int success_count = 0;
   for (int seed = 0; seed < kSeedCount; ++seed) success_count += wait_for_higher_rate(seed, 0s) ? 1 : 0;
   EXPECT_GE(success_count, kSeedCount * 90 / 100);
+}
+
+TEST(CongestionScenarioTest, RepeatsTrialsThatLossHasBroken) {
+  for (int seed = 0; seed < 200; ++seed) {
+    Network network(seed, {.loss_percent = 20});
+    ASSERT_TRUE(network.wait_for_adjacency());
+    const std::uint32_t default_rate = network.left.link->get_neighbors().at(0).pacing_rate_kbit;
+    for (int index = 0; index < 500; ++index) {
+      network.left.send_messages(Priority::kRouting, 1, 200);
+      network.run_for(20ms);
+    }
+    EXPECT_GT(network.left.link->get_neighbors().at(0).pacing_rate_kbit, default_rate) << "seed " << seed;
+  }
 }
 
 TEST(CongestionScenarioTest, LossyFastLinksDoNotReturnToTheDefaultRate) {
