@@ -7,6 +7,11 @@ namespace {
 /// kilobytes.
 constexpr std::uint32_t kMinSlowLinkBlockSize = 4;
 
+/// The nodes of a small part are all running, and enter its new network within a few round trips.
+constexpr Duration kPartGrowthTimeout = 300ms;
+/// Three level-1 groups of the default size.
+constexpr std::uint64_t kMaxSmallPartSize = 192;
+
 /// Returns the neighbor's own group of `level`, or its root if that is lower.
 const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int level) {
   const MembershipSummary* found = nullptr;
@@ -15,6 +20,12 @@ const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int l
       found = &group;
   }
   return found;
+}
+
+bool is_moving(const Ancestry& ancestry) {
+  return std::ranges::any_of(ancestry.groups, [](const Membership* group) {
+    return group->view.holder.find_binding(BindingState::kAnnounced) != nullptr;
+  });
 }
 
 }  // namespace
@@ -28,12 +39,15 @@ void BorderWatch::poll() {
   if (std::exchange(working_level_count_, working_level_count) > working_level_count) failure_timer_.reset();
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());
   // A network founded in a repair grows as a booting one does.
-  if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id)
+  const bool is_uniting = context_.now < uniting_end_;
+  if (ancestry.is_complete() && std::exchange(network_id_, ancestry.network.id) != ancestry.network.id) {
     largest_node_count_ = 0;
+    if (is_uniting) growth_end_ = context_.now + kPartGrowthTimeout;
+  }
   if (ancestry.network.node_count > largest_node_count_ &&
       (largest_node_count_ == 0 || context_.now < growth_end_)) {
     largest_node_count_ = ancestry.network.node_count;
-    growth_end_ = context_.now + kGrowthTimeout;
+    growth_end_ = context_.now + (is_uniting ? kPartGrowthTimeout : kGrowthTimeout);
   }
   announce_stalled_merge(ancestry);
   const bool is_expiring = ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
@@ -53,6 +67,10 @@ void BorderWatch::poll() {
     const bool is_large = ancestry.failed_group != nullptr &&
                           groups_.list_ancestors(*ancestry.failed_group).back()->view.node_count >
                               context_.get_capacity(1) + 2 * kSmallNetworkSize;
+    if (is_large && !nearby && !is_expiring && is_in_small_part(ancestry)) {
+      unite_part(ancestry, *target);
+      return;
+    }
     if (is_large || (nearby && nearby->summary->network > ancestry.network)) {
       target = nearby;
       is_slow = false;
@@ -68,10 +86,32 @@ void BorderWatch::poll() {
   const MembershipSummary* shared = ancestry.failed_group != nullptr
                                         ? target->summary->find_membership(ancestry.failed_group->id)
                                         : nullptr;
-  const bool is_moving = std::ranges::any_of(ancestry.groups, [](const Membership* group) {
-    return group->view.holder.find_binding(BindingState::kAnnounced) != nullptr;
-  });
-  if (!is_moving && (shared == nullptr || !shared->is_preferred)) order_move(ancestry, *target, is_slow);
+  if (!is_moving(ancestry) && (shared == nullptr || !shared->is_preferred))
+    order_move(ancestry, *target, is_slow);
+}
+
+// The views of a failed group have the counts from before the failure, but its routes are current.
+bool BorderWatch::is_in_small_part(const Ancestry& ancestry) const {
+  std::uint64_t max_node_count = 1;
+  for (const Membership* group :
+       groups_.list_ancestors(ancestry.groups.empty() ? *ancestry.failed_group : *ancestry.groups.front())) {
+    const std::size_t child_count = group->routes.list_routes(DestinationKind::kChild).size();
+    if (!group->is_ready || child_count == 0 || (!group->is_failed && !contains(ancestry.groups, group)))
+      return false;
+    max_node_count += (child_count - 1) * context_.get_node_capacity(group->level - 1);
+  }
+  return max_node_count <= kMaxSmallPartSize;
+}
+
+// The route over the slow link would make the part wait for a network that is not going to absorb it.
+void BorderWatch::unite_part(const Ancestry& ancestry, const JoinTarget& target) {
+  if (select_block(ancestry, target, true) != nullptr) {
+    if (!is_moving(ancestry)) order_move(ancestry, target, true);
+  } else if (mover_.is_idle() && mover_.can_start()) {
+    needs_network_ = true;
+    uniting_end_ = context_.now + kGrowthTimeout;
+    failure_timer_.reset();
+  }
 }
 
 const Membership* BorderWatch::select_block(const Ancestry& ancestry, const JoinTarget& target,

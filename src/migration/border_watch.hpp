@@ -22,8 +22,13 @@ class BorderWatch {
         mover_(mover) {}
 
   void poll();
+  /// Returns whether the node has to found a network, in which a cut-off part then crosses a slow link.
+  bool take_founding_request() { return std::exchange(needs_network_, false); }
 
  private:
+  /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
+  [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
+  void unite_part(const Ancestry& ancestry, const JoinTarget& target);
   void announce_urgency();
   void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
@@ -50,6 +55,9 @@ class BorderWatch {
   /// The holder and the network of the last order.
   std::pair<HolderId, NetworkId> last_order_;
   RetryTimer retry_timer_;
+  /// Until this time, a new network is that of unite_part.
+  Instant uniting_end_{};
+  bool needs_network_ = false;
 };
 
 }  // namespace vento

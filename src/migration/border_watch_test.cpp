@@ -115,6 +115,35 @@ TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
   EXPECT_EQ(orders.at(0).holder, context.self);
 }
 
+TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
+  network.left.conditions.delay = 30ms;
+  network.run_busy_for(90s);
+  network.left.conditions.delay = 500ms;
+  network.run_busy_for(20s);
+  const auto set_other_member_count = [&](std::uint64_t member_count) {
+    ScopeUpdate update;
+    for (std::uint64_t position = 1; position <= 200; ++position) {
+      update.routes.push_back({.destination = {DestinationKind::kChild, position},
+                               .value = position,
+                               .is_withdrawn = position > member_count});
+    }
+    group.routes.apply_update(neighbor, update);
+  };
+  group.view.is_minority = true;
+  group.view.node_count = 250;
+  set_adjacent_network(kGreaterNetwork);
+  group.routes.set_peer(neighbor, 1);
+  set_other_member_count(200);
+  advance_time(kRejoinDelay);
+  EXPECT_FALSE(watch.take_founding_request());
+  set_other_member_count(10);
+  advance_time({});
+  EXPECT_TRUE(watch.take_founding_request());
+  advance_time({});
+  EXPECT_FALSE(watch.take_founding_request());
+  EXPECT_TRUE(orders.empty());
+}
+
 TEST_F(BorderWatchTest, FailureIsUrgentForAMemberWithoutASlot) {
   group.view.is_minority = true;
   groups.get_own_state().bindings.clear();
