@@ -1,5 +1,6 @@
 """Stable addresses in the kernel: devices, routes, the ingress filter and what happens without them."""
 
+import re
 import shutil
 import signal
 import subprocess
@@ -32,6 +33,33 @@ def test_stable_address_is_the_source_except_towards_locators(pair):
     pair[0].run_command("ip route add 2001:db8::/32 dev mesh-1")
     assert get_source(get_stable_address(pair[1])) == get_source("2001:db8::1") == get_stable_address(pair[0])
     assert get_source(pair[1].get_locator()) == pair[0].get_locator()
+
+
+def test_a_stable_address_is_usable_whenever_the_stable_space_is_routed(network):
+    host, _ = network.add_chain(2)
+    events_path = host.directory / "events"
+    with events_path.open("w") as events_file:
+        host.start_process(["ip", "-oneline", "-6", "monitor", "address", "route"], stdout=events_file)
+
+    def is_monitor_running():
+        host.run_command("ip route replace unreachable 2001:db8::/32")
+        return "2001:db8::" in events_path.read_text()
+
+    def find_event(pattern):
+        return wait_until(lambda: re.search(pattern, events_path.read_text(), re.MULTILINE)).start()
+
+    wait_until(is_monitor_running)
+    host.start_daemon()
+    wait_for_tunnels([host])
+    old_address = get_stable_address(host)
+    # The kernel announces an address from a work queue, but its prefix route at once.
+    assert find_event(f"^{old_address} dev ") < find_event("^fc00::/8 dev vento")
+    assert not re.search(f"{old_address}.*tentative", events_path.read_text())
+
+    host.stop_daemon()
+    (host.state_directory / "state").unlink()
+    host.start_daemon()
+    assert find_event(f"^{get_stable_address(host)} dev ") < find_event(f"^Deleted .*{old_address}")
 
 
 def test_resolve_and_unknown_destination(chain):
