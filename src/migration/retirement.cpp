@@ -153,7 +153,10 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
   const auto has_other_anchor = [&](const Route& route) { return route.path.back() != first_path.back(); };
   if (std::ranges::any_of(candidates, has_other_anchor)) return;
   enter_state(group, identity, State::kRetiring);
+  // Parallel links give one peer several candidates. Their probes would replace each other in the queue.
+  std::set<Incarnation> probed_peers;
   for (const Route& route : candidates) {
+    if (!probed_peers.insert(route.path.front()).second) continue;
     const std::uint64_t nonce = *identity.pending_nonces.insert(context_.random.draw_id()).first;
     relay_.send_message({route.path.front()},
                         Probe{group.id,
