@@ -122,7 +122,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
       trial_packet_count_ == 0 && try_start_trial(now))
     ++trial_packet_count_;
-  quality_.update_cost(now);
+  quality_.update_cost(now, backlog_end_);
   is_compact_ |= allows_compact_packets_ && is_slow();
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {

@@ -25,6 +25,7 @@ constexpr Duration kMaxCongestedAckDelay = 500ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
+constexpr int kMaxDeferredUpdates = 12;
 constexpr float kLossDecayPerUpdate = 31.0F / 32;
 constexpr Duration kFreeRoundTrip = 20ms;
 constexpr Duration kRoundTripPerCostUnit = 4ms;
@@ -108,15 +109,21 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
   }
 }
 
-void LinkQuality::update_cost(Instant now) {
+void LinkQuality::update_cost(Instant now, Instant routing_time) {
   if (now - cost_updated_at_ < kCostUpdateInterval) {
     return;
   }
   cost_updated_at_ = now;
   const std::uint32_t target = compute_target_cost();
-  if (2 * target >= 3 * cost_ || 3 * target <= 2 * cost_ || target == kBaseCost) {
-    cost_ = target;
-  }
+  const auto [lower_cost, higher_cost] = std::minmax({target, cost_});
+  const bool is_due = 2 * higher_cost >= 3 * lower_cost || (target == kBaseCost && target != cost_);
+  // After a mass start all costs change at once, and each change reroutes whole groups.
+  const bool is_deferred = is_due && higher_cost < 3 * lower_cost &&
+                           routing_time > now - kCostUpdateInterval &&
+                           deferred_update_count_ < kMaxDeferredUpdates;
+  deferred_update_count_ = is_deferred ? deferred_update_count_ + 1 : 0;
+  if (is_due && !is_deferred) cost_ = target;
+
   inbound_loss_.scale_history(kLossDecayPerUpdate);
   outbound_loss_.scale_history(kLossDecayPerUpdate);
 }

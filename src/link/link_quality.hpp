@@ -42,7 +42,8 @@ class LinkQuality {
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
   /// Recomputes the cost, at most once in 5 s.
-  void update_cost(Instant now);
+  /// `routing_time` is when the channel last sent routes. A small change waits until they are stable.
+  void update_cost(Instant now, Instant routing_time);
 
   [[nodiscard]] std::uint32_t get_cost() const { return cost_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
@@ -80,6 +81,7 @@ class LinkQuality {
   Duration congestion_delay_{};
   Duration min_congestion_delay_;
   Instant minimum_period_start_;
+  int deferred_update_count_ = 0;
   Instant cost_updated_at_;
   std::uint32_t period_sample_count_ = 0;
   std::uint32_t cost_ = kBaseCost;
