@@ -105,7 +105,7 @@ bool BorderWatch::is_in_small_part(const Ancestry& ancestry) const {
 
 // The route over the slow link would make the part wait for a network that is not going to absorb it.
 void BorderWatch::unite_part(const Ancestry& ancestry, const JoinTarget& target) {
-  if (select_block(ancestry, target, true) != nullptr) {
+  if (select_block(ancestry, target) != nullptr) {
     if (!is_moving(ancestry)) order_move(ancestry, target, true);
   } else if (mover_.is_idle() && mover_.can_start()) {
     needs_network_ = true;
@@ -114,8 +114,7 @@ void BorderWatch::unite_part(const Ancestry& ancestry, const JoinTarget& target)
   }
 }
 
-const Membership* BorderWatch::select_block(const Ancestry& ancestry, const JoinTarget& target,
-                                            bool is_slow) const {
+const Membership* BorderWatch::select_block(const Ancestry& ancestry, const JoinTarget& target) const {
   const NodeSummary& neighbor = *target.summary;
 
   // A merge may make a network one level taller than its size requires, but no more.
@@ -129,7 +128,8 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Join
   const auto block =
       std::find_if(ancestry.groups.rbegin(), ancestry.groups.rend(), [&](const Membership* group) {
         const bool avoids_slow_link =
-            is_slow &&
+            target.round_trip_time >= kSlowRoundTrip &&
+
             (group->level == 1 ? ancestry.is_complete() && group->view.node_count >= kMinSlowLinkBlockSize
                                : group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize);
         return (!group->view.is_sparse || avoids_slow_link || target.is_filled) && !group->view.was_refused &&
@@ -139,7 +139,7 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Join
 }
 
 void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow) {
-  const Membership* block = select_block(ancestry, target, is_slow);
+  const Membership* block = select_block(ancestry, target);
   const HolderId holder = block != nullptr ? block->id : context_.self;
   const int level = block != nullptr ? block->level : 0;
   const MembershipSummary* destination =

@@ -32,8 +32,7 @@ class BorderWatch {
   void announce_urgency();
   void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
-  [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target,
-                                               bool is_slow) const;
+  [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
   void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
 
   Context& context_;
