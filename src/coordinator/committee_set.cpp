@@ -66,6 +66,7 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
     if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
     // The successor does not know of a request in progress, so its slot would stay unused until it expires.
     entry.coordinator->get_mover().cancel_request();
+    entry.coordinator->get_allocator().dismiss_newcomers();
     entry.coordinator.reset();
   }
   entry.seat.poll(context_.is_shutting_down);

@@ -212,6 +212,11 @@ void SlotAllocator::refuse_newcomers(std::span<const Newcomer* const> newcomers)
                 [&](const Newcomer& newcomer) { return contains(refused, newcomer.request.grant); });
 }
 
+void SlotAllocator::dismiss_newcomers() {
+  for (const Newcomer& newcomer : std::exchange(newcomers_, {}))
+    send_result(newcomer.request, newcomer.path, Result::kUnavailable);
+}
+
 void SlotAllocator::poll() {
   if (context_.has_reached(next_expiry_)) {
     next_expiry_ = kNever;

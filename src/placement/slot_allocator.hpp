@@ -57,6 +57,8 @@ class SlotAllocator {
   void await_first_holder(Duration timeout) {
     if (table_.slots.empty()) first_holder_deadline_ = context_.schedule_pass(timeout);
   }
+  /// Makes the queued newcomers ask again, which some would do only after kMaxJoinRetryDelay.
+  void dismiss_newcomers();
   void poll();
 
   /// Returns when the next quorum round has to begin for the deferred replies.

@@ -65,6 +65,14 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
+TEST_F(SlotAllocatorTest, ADismissedNewcomerIsToldToAskAgain) {
+  fill_group();
+  ASSERT_EQ(send_request(kJoin, 5).result, kWaiting);
+  allocator->dismiss_newcomers();
+  relay.poll();
+  EXPECT_EQ(immediate_reply.value().result, kUnavailable);
+}
+
 TEST_F(SlotAllocatorTest, AwaitsItsFirstHolderUntilTheTimeoutOrAGrant) {
   allocator->await_first_holder(12s);
   advance_time(11s);
