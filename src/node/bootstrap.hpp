@@ -1,13 +1,14 @@
 // Gets a node without a binding its first one. In order of preference, the node
 //
 //   - reclaims the slot of a locator that a previous daemon left in its kernel;
-//   - joins a neighbor's group;
-//   - founds a network, if it hears of none and has the lowest ID among the booting nodes around it.
+//   - joins a neighbor's group, or the group that a neighbor is joining;
+//   - founds a network, if FounderElection selects it.
 #pragma once
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
 #include "node/founder_election.hpp"
+#include "node/join_pipeline.hpp"
 
 namespace vento {
 
@@ -29,6 +30,8 @@ class Bootstrap {
         committees_(committees),
         mover_(mover),
         election_(context_, groups_, links),
+        pipeline_(services, links, mover),
+
         hint_(hint),
         inherited_locators_(std::move(inherited_locators)) {}
 
@@ -36,7 +39,7 @@ class Bootstrap {
   void found_network() { founded_group_ = committees_.found_network(); }
   void poll();
 
-  [[nodiscard]] const BootState& get_boot_state() const { return election_.get_boot_state(); }
+  [[nodiscard]] BootState get_boot_state() const;
   /// Returns the locators of the previous daemon that stay in the kernel for now.
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
@@ -51,6 +54,8 @@ class Bootstrap {
   CommitteeSet& committees_;
   Mover& mover_;
   FounderElection election_;
+  JoinPipeline pipeline_;
+
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.

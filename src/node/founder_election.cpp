@@ -1,5 +1,7 @@
 #include "node/founder_election.hpp"
 
+#include <cmath>
+
 namespace vento {
 namespace {
 
@@ -10,13 +12,25 @@ constexpr Duration kWinnerContentionTimeout = 2s;
 /// The lock must be idle for long enough that the lowest rank crosses the links that came up last.
 constexpr int kIdleProbeCount = 40;
 constexpr int kContendedProbePenalty = 3;
+/// A network at fewer hops is about to arrive.
+constexpr std::size_t kMinFoundingDistance = 5;
+constexpr Duration kMinApproachTimeout = 2s;
+constexpr Duration kApproachTimeoutSpread = 4s;
+
+/// The density grows exponentially, so among 10 or 1,000 nodes only a few time out before they hear the
+/// first.
+Duration draw_approach_timeout(Random& random) {
+  constexpr std::uint64_t kNodeCount = 1000;
+  const double fraction = std::log(1 + random.draw_below(kNodeCount)) / std::log(kNodeCount);
+  return kMinApproachTimeout + std::chrono::duration_cast<Duration>(fraction * kApproachTimeoutSpread);
+}
 
 }  // namespace
 
 void FounderElection::leave_election() {
   boot_ = {};
   interface_delay_ = Duration{};
-  quiet_timer_.reset();
+  restart_timer();
 }
 
 bool FounderElection::poll_election() {
@@ -40,6 +54,7 @@ bool FounderElection::poll_election() {
       startup_time_ = context_.now - context_.start_time;
   }
   quiet_timer_.update(context_, !groups_.has_route_to_working_network());
+  if (poll_distant_networks(networks)) return true;
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
@@ -60,6 +75,25 @@ bool FounderElection::poll_election() {
         poll_lock_probes()))
     return false;
   return quiet_timer_.has_lasted(context_, delay);
+}
+
+bool FounderElection::poll_distant_networks(const std::vector<const Route*>& networks) {
+  std::size_t distance = SIZE_MAX;
+  for (const Route* route : networks) {
+    if (route->cost < kFailedGroupCost) distance = std::min(distance, route->path.size());
+  }
+  if (distance == SIZE_MAX || distance < kMinFoundingDistance) {
+    network_distance_ = SIZE_MAX;
+    return false;
+  }
+  if (2 * distance <= network_distance_) {
+    network_distance_ = distance;
+    approach_deadline_ = context_.now + draw_approach_timeout(context_.random);
+  }
+  // Where processor time limits the growth, further networks would only add to the load.
+  if (context_.now < context_.overload_end && context_.now >= approach_deadline_)
+    approach_deadline_ = context_.now + draw_approach_timeout(context_.random);
+  return context_.has_reached(approach_deadline_);
 }
 
 // While other daemons on this host are configuring their interfaces, the election covers only a part of the

@@ -1,7 +1,9 @@
 // Selects the one node among those booting together that founds a network.
 //
 // Booting nodes flood the lowest rank, and its owner founds a network once nothing new has appeared for a
-// while.
+// while. Where that network grows too slowly, distant nodes found further ones, which grow in parallel and
+// merge.
+
 #pragma once
 
 #include "group/group_set.hpp"
@@ -13,14 +15,19 @@ class FounderElection {
   FounderElection(Context& context, const GroupSet& groups, const LinkLayer& links)
       : context_(context), groups_(groups), links_(links) {}
 
-  /// Returns whether this node has won, or has waited too long for the winner.
+  /// Returns whether this node has won, or has waited too long for the winner or its network.
   bool poll_election();
-  void restart_timer() { quiet_timer_.reset(); }
+  void restart_timer() {
+    quiet_timer_.reset();
+    network_distance_ = SIZE_MAX;
+  }
   void leave_election();
 
   [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
 
  private:
+  /// Returns whether the nearest of `networks` is far away and has not come much closer for a while.
+  bool poll_distant_networks(const std::vector<const Route*>& networks);
   /// Returns true once the kernel's configuration lock is idle.
   bool poll_lock_probes();
 
@@ -34,7 +41,11 @@ class FounderElection {
   std::size_t neighbor_count_ = 0;
   /// For how long the node has heard of no network, no new neighbor and no lower founder.
   ConditionTimer quiet_timer_;
+  /// In hops. The node founds a network unless this distance halves by the deadline.
+  std::size_t network_distance_ = SIZE_MAX;
+  Instant approach_deadline_{};
   Instant next_probe_time_{};
+
   /// The number of idle probes, less a penalty for each contended one.
   int probe_score_ = 0;
 };

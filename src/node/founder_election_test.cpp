@@ -30,8 +30,31 @@ class FounderElectionTest : public testing::Test, public TestLayers {
     return context.now - context.start_time;
   }
 
+  void advertise_network_at(std::size_t hop_count) {
+    groups.get_global_routes().apply_update(
+        neighbor, {.routes = {{{DestinationKind::kNetwork, 9}, 0, kLargeNetwork, Path(hop_count - 1, 5)}}});
+    groups.poll();
+  }
+
   FounderElection election{context, groups, links};
 };
+
+TEST_F(FounderElectionTest, FoundsOnlyIfADistantNetworkStopsApproaching) {
+  for (const std::size_t hop_count : {160, 80, 40, 20, 10}) {
+    advertise_network_at(hop_count);
+    ASSERT_FALSE(election.poll_election());
+    context.now += 1900ms;
+  }
+  EXPECT_TRUE(measure_founding_delay());
+  advertise_network_at(4);
+  EXPECT_FALSE(measure_founding_delay());
+}
+
+TEST_F(FounderElectionTest, OverloadedHostWaitsForADistantNetwork) {
+  context.overload_end = kNever;
+  advertise_network_at(20);
+  EXPECT_FALSE(measure_founding_delay());
+}
 
 TEST_F(FounderElectionTest, NodeWithoutNeighborsFoundsAfterTheLongerDelay) {
   EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay);
