@@ -50,8 +50,9 @@ void SplitDetector::poll() {
   }
   examined_counts_ = {std::min(examined_counts_.reachable, counts_.reachable),
                       std::min(examined_counts_.lost, counts_.lost)};
-  const bool may_have_changed =
-      is_minority_ ? counts_.reachable > examined_counts_.reachable : counts_.lost > examined_counts_.lost;
+  const bool has_majority_left = counts_.reachable == 0 && reference_count_ > 0;
+  const bool may_have_changed = is_minority_ ? counts_.reachable > examined_counts_.reachable
+                                             : counts_.lost > examined_counts_.lost || has_majority_left;
   if (state_ == State::kIntact &&
       (group_.view.is_minority || loss_timer_.has_lasted(context_, kMinorityDelay))) {
     // The decision of a previous coordinator stands until the census ends.

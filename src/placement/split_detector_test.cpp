@@ -115,6 +115,13 @@ TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartHasLeft) {
   EXPECT_TRUE(is_minority_after_census({{{5}, 4, 4, {0}}, {{6}, 6, 0}}));
 }
 
+TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartLeavesAfterTheCensus) {
+  add_children(9, 4);
+  EXPECT_FALSE(is_minority_after_census({{{context.self}, 9, 9, {0}}}));
+  table.slots.erase(table.slots.begin());
+  EXPECT_TRUE(is_minority_after_census({{{context.self}, 9, 0}}));
+}
+
 TEST_F(SplitDetectorTest, TheCountsDecideIfNoCensusCompletes) {
   add_children(20, 21);
   EXPECT_FALSE(is_minority_after(kMinorityDelay));
