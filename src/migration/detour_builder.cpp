@@ -10,7 +10,9 @@ DetourBuilder::DetourBuilder(const Services& services, const LinkLayer& links)
       [this](const DetourRequest& request, const Path&) { handle_request(request); });
   relay_.set_handler<DetourReply>([this](const DetourReply& reply, const Path&) {
     Membership* group = groups_.find_group(reply.group);
-    if (group == nullptr) return;
+    // A peer that was lost just now may be restarting, and the census has missed the part behind it.
+    if (group == nullptr || (!reply.is_split && group->is_detour && context_.now < group->pinned_until))
+      return;
     group->may_hide_split = false;
     if (reply.is_split) add_detour(*group, group->split_time);
     // Only newcomers may still need the node, and evicting those could repeat indefinitely.
