@@ -18,6 +18,9 @@ class FlapDamper {
     return release_time_ > now;
   }
 
+  /// Ends the suppression, but keeps the penalty.
+  void release_peer() { release_time_ = Instant::min(); }
+
   [[nodiscard]] Instant get_release_time() const { return release_time_; }
 
  private:

@@ -65,6 +65,10 @@ void Peer::detach_interface(Instant now, bool is_failure) {
 }
 
 void Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
+  // A restart is no fault of the link. The new daemon already forwards over it by its inherited routes.
+  if (has_handshake_fields(fields.type) && fields.handshake.incarnation != closed_incarnation_) {
+    damper_.release_peer();
+  }
   if (now < damper_.get_release_time()) {
     return;
   }
@@ -225,6 +229,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   ++context_.local.counters.neighbor_down_count;
   context_.listener.handle_neighbor_down(session_->id);
   context_.neighbors.erase(session_->id);
+  closed_incarnation_ = session_->info.incarnation;
   session_.reset();
   attempt_.reset();
   session_closed_at_ = now;

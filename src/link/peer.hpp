@@ -128,6 +128,8 @@ class Peer {
   std::unique_ptr<Session> session_;
   std::unique_ptr<Attempt> attempt_;
   FlapDamper damper_;
+  /// The peer's incarnation in the latest session that has ended.
+  Incarnation closed_incarnation_ = 0;
   Instant session_closed_at_ = Instant::min();
   std::optional<MacAddress> neighbor_entry_;
   /// That of the latest session.

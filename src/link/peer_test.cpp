@@ -257,6 +257,18 @@ TEST(PeerScenarioTest, HubSpreadsABurstOverSeveralPolls) {
   EXPECT_EQ(packet_count, kLinkCount);
 }
 
+TEST(PeerScenarioTest, DoesNotDampARestartedPeer) {
+  Network network(1);
+  for (int restart_count = 0; restart_count < 10; ++restart_count) {
+    ASSERT_TRUE(network.wait_for_adjacency(10ms)) << restart_count;
+    network.set_loss(100);
+    ASSERT_TRUE(network.wait_for_failure(10s));
+    network.set_loss(0);
+    network.restart_host(network.right);
+  }
+  EXPECT_GT(network.left.link->get_counters().damped_flap_count, 0U);
+}
+
 TEST(PeerScenarioTest, DampsRepeatedCarrierLoss) {
   Network network(1);
   ASSERT_TRUE(network.wait_for_adjacency());
