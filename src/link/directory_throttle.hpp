@@ -14,7 +14,7 @@ class DirectoryThrottle {
   static constexpr std::size_t kBurstSize = 300;
 
   /// Messages that are not urgent yield at this fraction of the queueing delay at which urgent ones do.
-  static constexpr int kBackgroundFactor = 24;
+  static constexpr int kBackgroundFactor = 96;
 
   /// The host may need this long to report the user traffic of a new link.
   static constexpr Duration kTrafficDetectionTime = 4s;

@@ -21,7 +21,10 @@ constexpr Duration kMaxFastRoundTrip = 60ms;
 constexpr int kQueueMarginFactor = 4;
 constexpr Duration kMaxCongestionMargin = 500ms;
 constexpr int kCoalescingDivisor = 8;
-constexpr Duration kMaxCongestedAckDelay = 500ms;
+/// Above this delay the queue is filling, and headers are most of what this channel adds to it.
+constexpr Duration kShortQueueingDelay = 500ms;
+/// Below kMaxEncodedAckDelay.
+constexpr Duration kMaxCongestedAckDelay = 900ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
@@ -158,7 +161,10 @@ Duration LinkQuality::get_retransmission_timeout() const {
       kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
 }
 
-Duration LinkQuality::get_coalescing_delay() const { return congestion_delay_ / kCoalescingDivisor; }
+Duration LinkQuality::get_coalescing_delay() const {
+  return congestion_delay_ / kCoalescingDivisor + std::clamp((get_queueing_delay() - kShortQueueingDelay) / 2,
+                                                             Duration::zero(), kMaxCongestedAckDelay);
+}
 
 Duration LinkQuality::get_congested_ack_delay() const {
   return kAckDelay + std::min(congestion_delay_ / 2, kMaxCongestedAckDelay);
