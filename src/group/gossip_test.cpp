@@ -40,6 +40,21 @@ struct Member : TestLayers {
   std::int64_t drift_ppm;
 };
 
+TEST(Gossip, SummaryMarksAGroupWhoseCoordinatorIsBehindAFilledLink) {
+  for (const bool is_filled : {false, true}) {
+    TestLayers node;
+    RouteScope& routes = node.groups.found_group(kGroup, 1)->routes;
+    routes.set_peer(node.neighbor, 1);
+    routes.apply_update(node.neighbor,
+                        {.routes = {{{DestinationKind::kVoter, 5}, 0, VoterState{1}.to_value()}}});
+    if (is_filled) node.fill_slow_link();
+    node.gossip.update_summary({});
+    const auto message = decode_message<GossipMessage>(node.gossip.produce_message(node.neighbor));
+    const NodeSummary summary = message.value_or(GossipMessage{}).summary.value_or(NodeSummary{});
+    EXPECT_EQ(summary.memberships.at(0).is_behind_filled_link, is_filled);
+  }
+}
+
 TEST(Gossip, DelayAndDriftOnlyShortenALease) {
   constexpr std::int64_t kMaxDriftPpm = 1'000'000 / kClockDriftDivisor;
   for (std::uint64_t seed = 0; seed < 400; ++seed) {

@@ -11,6 +11,12 @@
 
 namespace vento {
 
+/// Returns whether user traffic fills the link to `neighbor`, which may be 0, and the link is slow even
+/// without it.
+inline bool is_filled_slow_link(const LinkLayer& links, NeighborId neighbor) {
+  return links.is_filled(neighbor) && links.get_neighbor(neighbor).round_trip_time >= kSlowRoundTrip;
+}
+
 /// The groups above a holder along active bindings.
 struct Ancestry {
   /// The working groups, lowest first, up to the root or the first failure.

@@ -15,6 +15,7 @@ constexpr int kMaxRedirects = 6;
 constexpr std::uint32_t kMaxQueuedSearches = 64;
 /// The estimate of a queue delay ignores the other priorities and retransmissions.
 constexpr int kQueueDelayMargin = 4;
+constexpr Duration kMaxFilledRoundTrip = 7s;
 
 /// Returns the queue delay above which a relay drops `envelope`.
 Duration get_max_queue_delay(const Envelope& envelope) {
@@ -35,6 +36,15 @@ Duration get_max_queue_delay(const Envelope& envelope) {
 }
 
 }  // namespace
+
+Relay::Relay(Context& context, LinkLayer& links, GroupSet& groups)
+    : context_(context), links_(links), groups_(groups) {
+  set_handler<DelayNotice>([this](const DelayNotice& notice, const Path&) {
+    filled_round_trip_ = std::min(notice.round_trip_time, kMaxFilledRoundTrip);
+    // Each retry renews the notice, for as long as the link is up.
+    notice_expiry_ = context_.now + kMaxJoinRetryDelay + kMaxRetryInterval;
+  });
+}
 
 Duration Relay::estimate_round_trip(const Path& path, GroupId group) const {
   const Membership* membership = path.empty() ? groups_.find_group(group) : nullptr;
@@ -103,6 +113,9 @@ void Relay::forward_envelope(Envelope envelope) {
       first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
   if (cheapest == last) return;
   const Duration queue_delay = links_.get_queue_delay(cheapest->second, Priority::kControl);
+  if (envelope.type == MessageType::kSlotRequest && is_filled_slow_link(links_, cheapest->second))
+    send_message(envelope.return_path,
+                 DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;
   if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
   if (!admit_attempt(envelope, cheapest->second)) return;

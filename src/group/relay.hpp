@@ -27,6 +27,7 @@ enum class MessageType : std::uint8_t {
   kDetourNotice,
   // Type 18 is reserved.
   kDetourReply = 19,
+  kDelayNotice = 32,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,
@@ -63,10 +64,18 @@ struct Envelope {
   VENTO_FIELDS(type, payload, forward_path, return_path, options, redirect_count, replacement_key)
 };
 
+/// Tells the sender of a slot request that the request has reached a link that user traffic fills.
+struct DelayNotice {
+  static constexpr MessageType kType = MessageType::kDelayNotice;
+  /// Includes the relay's own queue.
+  Duration round_trip_time{};
+
+  VENTO_FIELDS(round_trip_time)
+};
+
 class Relay {
  public:
-  Relay(Context& context, LinkLayer& links, GroupSet& groups)
-      : context_(context), links_(links), groups_(groups) {}
+  Relay(Context& context, LinkLayer& links, GroupSet& groups);
 
   /// A message to this node itself is delivered in the next pass. A message with get_subject() replaces an
   /// earlier one of the same type, ends and subject in any queue, so retries do not pile up at a slow link.
@@ -102,6 +111,11 @@ class Relay {
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
 
+  /// Returns the round trip of the filled link that a recent slot request of this node had to cross, or 0.
+  [[nodiscard]] Duration get_filled_round_trip() const {
+    return context_.has_reached(notice_expiry_) ? Duration{} : filled_round_trip_;
+  }
+
   [[nodiscard]] bool can_send(const Path& path) const {
     return path.empty() || neighbors_.contains(path.front());
   }
@@ -129,6 +143,9 @@ class Relay {
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
   RetryFilter retry_filter_;
+  /// From the latest DelayNotice.
+  Duration filled_round_trip_{};
+  Instant notice_expiry_{};
   /// The node stays in a group until the neighbor that it told to attach has done so, or the time given.
   std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;
   /// Envelopes at the end of their path, each with its expiry.

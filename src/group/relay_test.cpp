@@ -171,6 +171,19 @@ TEST_F(RelayTest, FilledLinkDropsARepeatedMessageForTwoRoundTrips) {
   }
 }
 
+TEST_F(RelayTest, FilledLinkReportsItsRoundTripToTheSenderOfASlotRequest) {
+  const auto measure_round_trip = [&] {
+    relay.send_message({peer}, TestMessage{1});
+    relay.poll();
+    return relay.get_filled_round_trip();
+  };
+  EXPECT_EQ(measure_round_trip(), 0s);
+  fill_slow_link();
+  EXPECT_GT(measure_round_trip(), 500ms);
+  context.now += kMoveTimeout;
+  EXPECT_EQ(relay.get_filled_round_trip(), 0s);
+}
+
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }
 
 }  // namespace

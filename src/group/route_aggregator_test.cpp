@@ -52,6 +52,13 @@ TEST_F(RouteAggregatorTest, ALeafHasOneRoute) {
   EXPECT_EQ(kernel_routes.begin()->second, make_neighbor_entry(Prefix{100}).route);
 }
 
+TEST_F(RouteAggregatorTest, OnlyAssignedAddressesCrossAFilledLink) {
+  fill_slow_link();
+  apply_entries({own_network, make_neighbor_entry(root.get_child(1))});
+  EXPECT_NE(find_interface(root.get_child(1).to_ipv6()), 0U);
+  EXPECT_EQ(find_interface(root.get_child(2).to_ipv6()), 0U);
+}
+
 TEST_F(RouteAggregatorTest, TheCoordinatorDropsUnassignedAddresses) {
   const std::vector entries{own_network, make_neighbor_entry(root.get_child(1))};
   apply_entries(entries);

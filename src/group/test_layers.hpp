@@ -33,6 +33,14 @@ struct TestLayers {
     return group;
   }
 
+  /// Gives the link a round trip of 25 ms, and then user traffic and a queue.
+  void fill_slow_link() {
+    network.right.conditions.delay = 25ms;
+    network.run_busy_for(70s);
+    network.left.conditions.delay = 500ms;
+    network.run_busy_for(20s);
+  }
+
   /// Makes the neighbor advertise a route to the network `id`.
   void advertise_network(NetworkId id, std::uint32_t cost = 0) {
     groups.get_global_routes().apply_update(

@@ -9,7 +9,7 @@ bool is_filled_link(const GroupSet& groups, const LinkLayer& links, NeighborId n
   const auto shares_interface = [&](const auto& other) {
     return other.first != neighbor && links.get_neighbor(other.first).interface_index == info.interface_index;
   };
-  return links.is_filled(neighbor) && info.round_trip_time >= kSlowRoundTrip &&
+  return is_filled_slow_link(links, neighbor) &&
          std::ranges::none_of(groups.get_summaries(), shares_interface);
 }
 
@@ -47,6 +47,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
       if (best && rank <= best_rank) continue;
       best = make_join_target(groups, links, neighbor);
       best->group = &group;
+      best->is_filled |= group.is_behind_filled_link;
 
       best_rank = rank;
     }

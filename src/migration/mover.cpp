@@ -7,6 +7,13 @@ namespace vento {
 using Operation = SlotRequest::Operation;
 using Result = SlotReply::Result;
 
+namespace {
+
+/// A request, its quorum round and a retransmission of each may all cross the filled link.
+constexpr int kFilledLinkRoundTrips = 4;
+
+}  // namespace
+
 void Mover::handle_order(MoveOrder order, const Path& return_path) {
   // The group that a node has founded for itself closes unless the node joins it at once.
   if (order.reason == MoveReason::kSplit) {
@@ -131,8 +138,10 @@ bool Mover::is_applicable(const MoveOrder& order) const {
 
 void Mover::poll_commit(NodeCounts counts) {
   // A withdrawal voids a grant that is only delayed.
-  const Duration transit_time = std::min(
-      kRequestRoundTrips * relay_.estimate_round_trip(order_.path, request_.group), 2 * kRequestTimeout);
+  const Duration transit_time =
+      std::min(kRequestRoundTrips * relay_.estimate_round_trip(order_.path, request_.group),
+               2 * kRequestTimeout) +
+      kFilledLinkRoundTrips * relay_.get_filled_round_trip();
   if (!relay_.can_send(order_.path)) {
     cancel_request();
     next_request_ = context_.now + kRetryInterval / 4;
