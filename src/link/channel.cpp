@@ -349,9 +349,13 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
 }
 
 void Channel::record_transmission(Instant now, const ChannelFields& fields, std::size_t size) {
-  // The schedule limits the trials of a shared interface, where one would empty a neighbor's bucket for
-  // seconds.
-  pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
+  if (fields.segments.empty() && !fields.is_padded) {
+    pacer_.charge_unpaced_packet(now, size);
+  } else {
+    // The schedule limits the trials of a shared interface, where one would empty a neighbor's bucket for
+    // seconds.
+    pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
+  }
   if (uses_shared_budget()) {
     policy_.shared_budget.charge_packet(now, size,
                                         std::min(kMinRate * policy_.share_count, get_capacity() / 2));

@@ -132,6 +132,21 @@ TEST_P(ChannelTest, BulkTransferDoesNotHoldBackControlMessages) {
   }
 }
 
+TEST(ChannelScenarioTest, AcknowledgmentsForAFasterNeighborDoNotStopMessages) {
+  for (const Priority priority : {Priority::kControl, Priority::kRouting, Priority::kDirectory}) {
+    Network network(1, {.delay = 25ms});
+    network.left.interface.rate_kbit = 256;
+    network.restart_host(network.left);
+    ASSERT_TRUE(network.wait_for_adjacency());
+    for (int index = 0; index < 3000; ++index) {
+      if (index == 2000) network.left.send_messages(priority, 10, 1000);
+      network.right.send_messages(Priority::kRouting, 1, 100);
+      network.run_for(10ms);
+    }
+    EXPECT_EQ(network.right.messages[priority].size(), 10U);
+  }
+}
+
 TEST(ChannelScenarioTest, RepeatsALostTailAfterAboutOneRoundTrip) {
   Network network(1, {.delay = 25ms});
   network.run_for(1s);

@@ -1,6 +1,7 @@
 #include "link/pacer.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "link/link_quality.hpp"
 
@@ -16,7 +17,9 @@ constexpr Duration kSharedBurstTime = 400ms;
 
 }  // namespace
 
-Pacer::Pacer(Instant now, std::int64_t capacity) : full_at_(now) { set_capacity(now, capacity); }
+Pacer::Pacer(Instant now, std::int64_t capacity) : full_at_(now), unpaced_packet_time_(now) {
+  set_capacity(now, capacity);
+}
 
 void Pacer::set_capacity(Instant now, std::int64_t capacity) {
   if (capacity == capacity_) {
@@ -41,6 +44,12 @@ void Pacer::set_capacity(Instant now, std::int64_t capacity) {
 void Pacer::charge_packet(Instant now, std::size_t size) {
   full_at_ = std::min(std::max(full_at_, now) + get_refill_time(static_cast<std::int64_t>(size)),
                       now + get_refill_time(burst_size_ + kMaxDebt));
+}
+
+void Pacer::charge_unpaced_packet(Instant now, std::size_t size) {
+  const Duration elapsed = std::min<Duration>(now - std::exchange(unpaced_packet_time_, now), 1s);
+  const bool is_low = get_release_time(Priority::kDirectory) > now;
+  charge_packet(now, is_low ? std::min(size, static_cast<std::size_t>(elapsed * rate_ / 2s)) : size);
 }
 
 Instant Pacer::get_release_time(Priority priority) const {

@@ -17,8 +17,10 @@ class Pacer {
   Pacer(Instant now, std::int64_t capacity);
 
   void set_capacity(Instant now, std::int64_t capacity);
-  /// Takes tokens for any packet, including acknowledgments and probes, which never wait for them.
   void charge_packet(Instant now, std::size_t size);
+  /// For acknowledgments and probes, which never wait. They take at most half of the tokens that a low bucket
+  /// gains, or a neighbor with a higher rate could stop all messages of this end.
+  void charge_unpaced_packet(Instant now, std::size_t size);
 
   /// Returns the earliest time at which a packet of `priority` may be sent.
   [[nodiscard]] Instant get_release_time(Priority priority) const;
@@ -36,6 +38,7 @@ class Pacer {
   std::int64_t routing_burst_size_ = 0;
   /// When the bucket will be full if nothing more is sent.
   Instant full_at_;
+  Instant unpaced_packet_time_;
 };
 
 /// The sum of the budgets of an interface's channels that are paced at kMinRate. Each may borrow what the
