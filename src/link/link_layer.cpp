@@ -224,6 +224,12 @@ Duration LinkLayer::get_retransmission_timeout(NeighborId neighbor) const {
   return peer != nullptr ? peer->get_channel().get_quality().get_retransmission_timeout() : Duration{};
 }
 
+bool LinkLayer::is_silent(NeighborId neighbor) const {
+  constexpr std::uint32_t kMinRetryCount = 6;
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().get_liveness().get_retry_count() >= kMinRetryCount;
+}
+
 Duration LinkLayer::get_slow_round_trip(NeighborId neighbor) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_quality().get_slow_round_trip() : Duration{};

@@ -74,6 +74,8 @@ class LinkLayer {
   /// Returns the round trip that a message sent now can expect, with a margin for a growing queue. 0 on a
   /// link whose round trip is short. Stalls of either process do not count.
   [[nodiscard]] Duration get_slow_round_trip(NeighborId neighbor) const;
+  /// Returns whether the neighbor has left several probes unanswered, although the adjacency is still up.
+  [[nodiscard]] bool is_silent(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.
   [[nodiscard]] bool is_filled(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.

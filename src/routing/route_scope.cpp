@@ -175,6 +175,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.feasible_cost = entry.lowest_cost = kMaxCost;
   std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
   std::uint32_t infeasible_cost = kMaxCost;
+  bool has_contradiction = false;
+
   for (const Route& candidate : entry.candidates) {
     if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     const bool is_current = candidate.next_hop == previous_hop;
@@ -190,8 +192,12 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if (!is_current && !has_new_holder && !is_new_peer &&
         (candidate.cost >= entry.feasible_cost || needs_answer) && candidate.path.size() > 1) {
       infeasible_cost = std::min(infeasible_cost, cost);
-    } else if (is_current ? cost <= selected_cost
-                          : cost < selected_cost && !is_contradicted(entry, candidate)) {
+    } else if (is_current ? cost <= selected_cost : cost < selected_cost) {
+      if (!is_current && is_contradicted(entry, candidate)) {
+        has_contradiction = true;
+        continue;
+      }
+
       selected = &candidate;
       selected_cost = cost;
     }
@@ -210,6 +216,9 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if (infeasible_cost < selected_cost) query_peers(entry, selected_cost);
     held_[destination] = entry.hold_end;
   }
+  // The peer that contradicts a path may fall silent, long before its adjacency fails.
+  if (selected == nullptr && has_contradiction && context_.now >= entry.hold_end)
+    held_[destination] = context_.now + kRetryInterval;
   if (selected != nullptr) {
     entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
     entry.lowest_cost = std::min(entry.lowest_cost, selected_cost);
@@ -262,7 +271,7 @@ bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) con
   return path.size() > 1 && std::ranges::any_of(peers_, [&](const auto& item) {
            const Peer& peer = item.second;
            const std::span remainder(std::find(path.begin() + 1, path.end(), peer.incarnation), path.end());
-           return !remainder.empty() && peer.is_synchronized &&
+           return !remainder.empty() && peer.is_synchronized && !links_.is_silent(item.first) &&
                   std::ranges::none_of(entry.candidates, [&](const Route& own) {
                     return std::ranges::equal(own.path, remainder);
                   });
@@ -359,7 +368,7 @@ void RouteScope::poll() {
     Entry& entry = add_entry(destination);
     held_[destination] = entry.hold_end;
     select_route(destination, entry);
-    if (!context_.has_reached(entry.hold_end)) continue;
+    if (!context_.has_reached(held_[destination])) continue;
     held_.erase(destination);
     if (!entry.best && entry.candidates.empty()) entries_.erase(destination);
   }

@@ -191,8 +191,8 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
-  /// Returns whether the path of `candidate` leads through another peer that advertises a different one or
-  /// none.
+  /// Returns whether the path of `candidate` leads through another responsive peer that advertises a
+  /// different one or none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Returns the hold time after a loss of the route to `destination`.
   Duration record_loss(Destination destination);

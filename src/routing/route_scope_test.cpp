@@ -176,6 +176,15 @@ TEST_F(RouteScopeTest, DrainingOriginWaitsForTheAnswerOfEveryPeer) {
   EXPECT_TRUE(scope.confirm_route(kDestination));
 }
 
+TEST_F(RouteScopeTest, ASilentPeerContradictsNoPath) {
+  advertise_path(1, {peers[0].info.incarnation, kOrigin});
+  EXPECT_EQ(get_next_hop_after_hold_time(), 0U);
+  network.set_loss(100);
+  ASSERT_TRUE(network.run_until(10s, [&] { return network.left.link->is_silent(peers[0].id); }));
+  context.now += kRetryInterval;
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
 TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {peers[0].info.incarnation, kOrigin});
