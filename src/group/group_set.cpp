@@ -281,6 +281,10 @@ void GroupSet::derive_addresses(const HolderState& holder, HolderId id, int leve
       for (int upper = level + 1; upper <= kTopLevel; ++upper) {
         address.group_ids[upper - 1] = derive_group_id(binding.network_id, upper);
       }
+      // A sealed binding may outlast the move of its new parent to another network.
+      const Membership* parent =
+          binding.is_sealed && level < kTopLevel ? find_group(address.group_ids[level]) : nullptr;
+      address.is_removing = parent != nullptr && parent->has_left_network(binding.network_id);
       add_address(binding, address);
     } else if (const Membership* parent = find_parent(binding, level)) {
       for (GroupAddress address : parent->addresses) {

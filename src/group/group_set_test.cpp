@@ -57,6 +57,20 @@ TEST_F(GroupSetTest, ANodeGetsNoNewLocatorFromAGroupThatItIsLeaving) {
   EXPECT_EQ(poll_addresses().size(), 2U);
 }
 
+TEST_F(GroupSetTest, ASealedRootBindingGivesNoLocatorOnceTheNewRootHasLeftTheNetwork) {
+  const GroupId parent = derive_group_id(kNetwork, 2);
+  GroupView view = groups.find_group(kGroup)->view;
+  view.version = {1, 2};
+  view.holder.bindings.front().is_sealed = true;
+  view.holder.change_state(BindingState::kActive, BindingState::kDraining);
+  view.holder.add_binding({.parent = parent, .grant = parent, .deadline = context.now + kLease});
+  groups.accept_view(view, 0);
+  ASSERT_EQ(poll_addresses().at(0).prefix.network_id, kNetwork);
+  add_working_group(parent, 2, {.network_id = kNetwork + 1, .grant = 6});
+  ASSERT_EQ(poll_addresses().size(), 1U);
+  EXPECT_EQ(poll_addresses().front().prefix.network_id, kNetwork + 1);
+}
+
 TEST_F(GroupSetTest, SecondLocatorWaitsUntilTheFirstIsActive) {
   groups.get_own_state().add_binding({.parent = kGroup,
                                       .position = 1,

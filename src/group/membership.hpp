@@ -74,6 +74,11 @@ struct Membership {
     if (is_detour) return kNever;
     return was_holder || is_restored ? Instant::min() : attach_time;
   }
+  [[nodiscard]] bool has_left_network(NetworkId network_id) const {
+    return !addresses.empty() && std::ranges::all_of(addresses, [&](const GroupAddress& address) {
+      return address.is_removing || address.prefix.network_id != network_id;
+    });
+  }
   [[nodiscard]] bool contains_locator(const Prefix& locator) const {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
            addresses.end();
