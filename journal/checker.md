@@ -76,6 +76,13 @@ Only the case's own measurement timed out. Two rules each hid it:
 
 A wrong guess was that the first rule alone was the cause; with only that one changed, the run still passed.
 
+Two other runs counted nodes for the larger part that did not belong to it.
+
+| Node | Rule |
+|---|---|
+| A division had ordered it to move 0.14 ms before the split, and it switched within 1.1 ms (campaign seed 12114) | Inconclusive, if nodes that switch within 200 ms decide the sizes. Exempting only nodes that already had the new locator missed this run |
+| It had restarted with a locator under a prefix that the group had left | Sizes are compared for each prefix |
+
 ## A false duplicate after a recorder stall
 
 In one run of `nearly-full-surge` the recorder stalled for 7.3 s. During the stall 16 nodes dropped their locators, and one of

@@ -343,3 +343,19 @@ The exemption for a lost quorum has no minimum duration, because the restart tha
 Commit 68a8006 prefers another locator 1 s before the deadline of the preferred one. On it, seed 94101 and the fresh seed 96301 each had
 8 of 8 runs judged and no finding. They ran once each, together and beside the system tests. A seed does not fix the timing, so only the
 unit test shows that this fix ends the finding of seed 94101.
+
+## Scenarios written from the interface alone
+
+The campaign draws its meshes and faults from the project's own generator. A second generator used only the scenario format: lines,
+rings, stars, trees, grids, cliques and community graphs, with hub loss, mass reboots, crash loops, one-way cuts, pauses, parallel,
+lossy and slow links, groups of 4 and leases from 10 s. No run had a duplicate address. All figures are simulated.
+
+| Finding | Cause | Afterwards |
+|---|---|---|
+| A cold start of a 64-node line with 25 ms links took 69, 70 and over 120 s | One founder, and several round trips to the coordinator for each hop | Under 30 s with cb634e6 |
+| A 10 by 10 grid with 20% loss had 19 unaddressed nodes after 120 s | Loss broke the trains that measure capacity, so fast links were paced as 256 kbit/s. With configured rates it took 1.4 to 2.8 s | 3.8 to 4.6 s with 440ce66 |
+| Routes broke 2 to 4 s after the end of a crash loop | Neighbors damped the restarted daemon as a flapping link | None in 154 runs with 92ce637 |
+| Redundant identities remained in most runs with parallel links | Two probes to one peer replaced each other in the queue | None in 105 runs with c0e32d0 |
+| A link that drops all multicast in both directions from the start got no adjacency | Discovery needs one multicast hello | Not fixed |
+
+Sixteen of these scenarios, of 9 to 16 nodes, also ran once on real daemons, and passed.

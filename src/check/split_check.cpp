@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <utility>
 
 namespace vento {
 namespace {
@@ -13,6 +14,8 @@ namespace {
 constexpr Duration kFaultRaceInterval = 10s;
 /// No daemon knows that a link has returned before its handshake.
 constexpr Duration kHealRaceInterval = 200ms;
+/// A move that switches this soon after a split was ordered before it.
+constexpr Duration kMoveRaceInterval = 200ms;
 /// Behind a detour, a split heals without a change in the group's part count, so it is polled.
 constexpr Duration kDetourUpdateInterval = 200ms;
 constexpr std::size_t kMaxRepairSampleCount = 100'000;
@@ -28,6 +31,30 @@ std::set<PrefixKey> list_prefixes(const KernelModel& kernel, GroupId group_id) {
     }
   }
   return prefixes;
+}
+
+/// Returns the prefixes of `group_id` that more nodes hold in the part `label` than in any other of `parts`.
+std::set<PrefixKey> list_plurality_prefixes(const MeshState& mesh, GroupId group_id,
+                                            const std::map<PartLabel, std::vector<NodeIndex>>& parts,
+                                            PartLabel label) {
+  std::map<PrefixKey, std::map<PartLabel, std::size_t>> holder_counts;
+  for (const auto& [part, nodes] : parts) {
+    for (const NodeIndex node : nodes) {
+      for (const PrefixKey& prefix : list_prefixes(mesh.get_kernel(node), group_id))
+        ++holder_counts[prefix][part];
+    }
+  }
+  std::set<PrefixKey> prefixes;
+  for (auto& [prefix, counts] : holder_counts) {
+    const std::size_t own_count = std::exchange(counts[label], 0);
+    if (own_count > std::ranges::max(std::views::values(counts))) prefixes.insert(prefix);
+  }
+  return prefixes;
+}
+
+bool is_preferred(const KernelModel& kernel, GroupId group_id) {
+  const auto& locators = kernel.get_locators();
+  return !locators.empty() && std::ranges::count(locators.front().group_ids, group_id) > 0;
 }
 
 PartLabel find_largest_part(const GroupMembership::Group& group) {
@@ -175,19 +202,18 @@ void SplitCheck::record_larger_part(GroupId group_id, const Group& group, const 
   for (const NodeIndex node : group.holders) {
     // A smaller part of an earlier split has to renumber, even if the rest has shrunk below its size since.
     if (previous.separation_times.contains(node)) continue;
-    const GroupIds& group_ids = context_.mesh.get_kernel(node).get_locators().front().group_ids;
-    if (std::ranges::count(group_ids, group_id) > 0) parts[group.members.get_label(node)].push_back(node);
+    if (is_preferred(context_.mesh.get_kernel(node), group_id))
+      parts[group.members.get_label(node)].push_back(node);
   }
   const auto get_size = [](const auto& entry) { return entry.second.size(); };
   const auto largest = std::ranges::max_element(parts, {}, get_size);
   if (largest == parts.end() || std::ranges::count(parts, get_size(*largest), get_size) > 1) return;
-  LargerPart part{context_.clock.now, group_id, std::move(largest->second)};
+  LargerPart part{context_.clock.now, group_id, largest->second};
   for (const NodeIndex node : group.holders) {
     if (group.members.get_label(node) == largest->first) continue;
     part.smaller_part_holders.push_back(node);
   }
-  for (const NodeIndex node : part.holders)
-    part.prefixes.merge(list_prefixes(context_.mesh.get_kernel(node), group_id));
+  part.prefixes = list_plurality_prefixes(context_.mesh, group_id, parts, largest->first);
   larger_parts_.push_back(std::move(part));
 }
 
@@ -296,11 +322,16 @@ void SplitCheck::check_smaller_parts(LargerPart& part) {
     return;
   std::vector<NodeIndex> nodes;
   const std::string description = describe_group(part.group_id, nodes);
-  context_.verdicts.group_connectivity.add_violation(
-      part.split_time + kSplitRepairLimit, nodes,
-      fmt::format(
-          "a smaller part kept the prefix for {} s after a split at {} s, and the part of size {} left: {}",
-          to_seconds(kSplitRepairLimit), to_seconds(part.split_time), part.holders.size(), description));
+  const std::string message = fmt::format(
+      "a smaller part kept the prefix for {} s after a split at {} s, and the part of size {} left: {}",
+      to_seconds(kSplitRepairLimit), to_seconds(part.split_time), part.holders.size(), description);
+  Verdict& verdict = context_.verdicts.group_connectivity;
+  if (const std::size_t mover_count = part.early_mover_count.value_or(0);
+      mover_count > 0 && part.holders.size() - mover_count <= part.smaller_part_holders.size()) {
+    verdict.add_inconclusive(part.split_time + kSplitRepairLimit, nodes, message);
+  } else {
+    verdict.add_violation(part.split_time + kSplitRepairLimit, nodes, message);
+  }
 }
 
 void SplitCheck::evaluate_larger_part(const LargerPart& part) {
@@ -318,6 +349,14 @@ void SplitCheck::check_deadlines() {
   const Duration now = context_.clock.now;
   std::erase_if(healed_splits_,
                 [now](const auto& entry) { return now > entry.second.heal_time + kFaultRaceInterval; });
+  for (LargerPart& part : larger_parts_ | std::views::reverse) {
+    if (part.early_mover_count) break;
+    if (now <= part.split_time + kMoveRaceInterval) continue;
+    part.early_mover_count = std::ranges::count_if(part.holders, [&](NodeIndex node) {
+      const KernelModel& kernel = context_.mesh.get_kernel(node);
+      return !kernel.get_locators().empty() && !is_preferred(kernel, part.group_id);
+    });
+  }
   if (now >= next_detour_update_) {
     next_detour_update_ = now + kDetourUpdateInterval;
     for (LargerPart& part : larger_parts_) {

@@ -55,10 +55,12 @@ class SplitCheck {
     std::vector<NodeIndex> holders;
     /// The holders of the other parts that must still renumber.
     std::vector<NodeIndex> smaller_part_holders;
-    /// The prefixes of the larger part at the split. A group keeps its ID when it moves to another.
+    /// The prefixes under which this part was the largest. A group keeps its ID when it moves to another.
     std::set<PrefixKey> prefixes;
     /// The nodes that have been on a detour since the split. They reconnect no parts.
     std::set<NodeIndex> detour_nodes;
+    /// The `holders` that switched to another group too soon to have known of the split.
+    std::optional<std::size_t> early_mover_count;
   };
 
   /// A split that an operation ended. Its nodes may give the prefix up before they learn of that.

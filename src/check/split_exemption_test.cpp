@@ -45,6 +45,38 @@ TEST_F(SplitExemptionTest, ALargerPartThatARetirementDividesIsStillTheLargerPart
   EXPECT_PRED_FORMAT2(testing::IsSubstring, "a smaller part kept", get_promise("group_connectivity").dump());
 }
 
+/// Link 0 splits group A at 5 s. Nodes 1 and 2 then leave, and node 0 keeps the prefix.
+class PartSizeTest : public RingFixture {
+ protected:
+  bool has_smaller_part_violation(Duration first_move_time = 6s) {
+    apply_to_link(4s, OperationKind::kLinkUp, 5);
+    apply_to_link(5s, OperationKind::kLinkCut, 0);
+    move_node(first_move_time, 1, make_locator(2, 1), 0xc);
+    move_node(6s, 2, make_locator(2, 2), 0xc);
+    remove_locator(6s, 2, make_locator(3, 2));
+    finish_run(66s);
+    return get_promise("group_connectivity")["violations"].dump().find("a smaller part kept") !=
+           std::string::npos;
+  }
+};
+
+TEST_F(PartSizeTest, IsInconclusiveIfAMoveRacesWithTheSplit) {
+  EXPECT_FALSE(has_smaller_part_violation(5001ms));
+  EXPECT_EQ(get_promise("group_connectivity")["inconclusive_count"], 1);
+}
+
+TEST_F(PartSizeTest, IncludesANodeThatMovesLater) { EXPECT_TRUE(has_smaller_part_violation(5201ms)); }
+
+TEST_F(PartSizeTest, ExcludesANodeThatHasOnlyAnotherPrefixOfTheGroup) {
+  move_node(4s, 2, make_locator(3, 2), kGroupA);
+  EXPECT_FALSE(has_smaller_part_violation());
+}
+
+TEST_F(PartSizeTest, IncludesANodeThatHasBothPrefixes) {
+  add_locator(4s, 2, make_locator(3, 2), kGroupA);
+  EXPECT_TRUE(has_smaller_part_violation());
+}
+
 /// Link 0 splits group A at 6 s. Identities on nodes 3 to 5 connect its parts.
 class GroupRestartTest : public RingFixture {
  protected:
