@@ -1,6 +1,11 @@
 #include "consensus/committee_seat.hpp"
 
 namespace vento {
+namespace {
+
+constexpr Duration kMaxElectionTransitTime = 10s;
+
+}  // namespace
 
 void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& return_path) {
   if (return_path.empty()) return;
@@ -10,6 +15,7 @@ void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& re
   using enum ReplicaMessage::Kind;
   if (message.term == replica_.get_term() && (message.kind == kVoteRequest || message.kind == kAppend))
     election_timer_.reset();
+  if (message.kind == kHandOver) hand_over_delay_ = message.election_delay;
 }
 
 void CommitteeSeat::poll(bool is_shutting_down) {
@@ -62,6 +68,7 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
       replica_.get_role() == Replica::Role::kLeader || coordinator_term == replica_.get_term();
   if (has_leader && election_backoff_ > Duration{})
     initial_backoff_ = std::max(kVoterTimeout, 2 * std::exchange(election_backoff_, {}) / 3);
+  if (has_leader) hand_over_delay_ = {};
 
   const auto& voters = replica_.get_voters();
   const auto own_entry = std::ranges::find(voters, context_.self);
@@ -69,7 +76,12 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
   const auto rank = std::count_if(voters.begin(), own_entry, [&](Incarnation voter) {
     return routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
   });
-  if (election_timer_.has_lasted(context_, kElectionDelay + rank * kElectionRankDelay + election_backoff_)) {
+  // A first candidate has no election to wait for.
+  const Duration filled_link_delay = election_backoff_ > Duration{} ? 2 * relay_.get_filled_round_trip() : 0s;
+  const Duration transit_time =
+      std::min(std::max(hand_over_delay_, filled_link_delay), kMaxElectionTransitTime);
+  if (election_timer_.has_lasted(
+          context_, kElectionDelay + rank * kElectionRankDelay + election_backoff_ + transit_time)) {
     replica_.start_election();
     context_.request_pass();
   }

@@ -38,7 +38,7 @@ class CommitteeSeat {
   /// Passes the coordinator role to `successor`, in a group that has `node_count` nodes.
   void hand_over(Incarnation successor, std::uint32_t node_count) {
     hand_over_node_count_ = node_count;
-    replica_.hand_over(successor);
+    hand_over_delay_ = replica_.hand_over(successor);
   }
   /// Returns whether the group had `node_count` nodes when this node last passed the role on.
   [[nodiscard]] bool has_handed_over(std::uint32_t node_count) const {
@@ -65,6 +65,8 @@ class CommitteeSeat {
   Duration election_backoff_{};
   /// The backoff of the first such term. It stays high after a slow election, or no hand-over would succeed.
   Duration initial_backoff_ = kVoterTimeout;
+  /// Added too, from a hand-over until the next coordinator. An earlier candidate would defeat the successor.
+  Duration hand_over_delay_{};
   std::optional<std::uint32_t> hand_over_node_count_;
   bool is_active_ = true;
   bool is_coordinator_ = false;

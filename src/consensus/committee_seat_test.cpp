@@ -40,6 +40,26 @@ TEST(CommitteeSeat, DoesNotInterruptASlowElectionThatMakesProgress) {
   EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kCandidate);
 }
 
+TEST(CommitteeSeat, FormerCoordinatorWaitsForADistantSuccessor) {
+  for (const Duration round_trip : {10ms, 2000ms}) {
+    TestLayers node;
+    Membership& group = *node.groups.found_group(7, 1);
+    group.routes.set_peer(node.neighbor, 1);
+    group.routes.apply_update(node.neighbor, {.routes = {{{DestinationKind::kVoter, 2}}}});
+    CommitteeSeat seat(node.context, node.groups, node.relay, group.id);
+    seat.get_replica().found_committee({1});
+    seat.get_replica().toggle_voter(2);
+    seat.poll(false);
+    node.context.now += round_trip;
+    seat.handle_message({ReplicaMessage::Kind::kAppendReply, 1, {1, 2}}, {2});
+    seat.hand_over(2, 1);
+    seat.poll(false);
+    node.context.now += 5s;
+    seat.poll(false);
+    EXPECT_EQ(seat.get_replica().get_role() == Replica::Role::kCandidate, round_trip < 1s);
+  }
+}
+
 TEST(CommitteeSeat, InvitationCrossesACongestedLinkOnlyIfAVoterIsDeparting) {
   for (const bool is_departing : {false, true}) {
     TestLayers node;

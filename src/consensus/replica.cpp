@@ -190,11 +190,16 @@ void Replica::dismiss_learner(Incarnation node) {
   context_.request_pass();
 }
 
-void Replica::hand_over(Incarnation voter) {
+Duration Replica::hand_over(Incarnation voter) {
+  Duration delay{};
+  for (const auto& [node, follower] : followers_) {
+    if (has_caught_up(node)) delay = std::max(delay, 2 * (follower.retry_interval - kRetryInterval));
+  }
   for (const auto& [node, follower] : followers_)
-    send_message(node, {.kind = Kind::kHandOver, .voters = {voter}});
+    send_message(node, {.kind = Kind::kHandOver, .voters = {voter}, .election_delay = delay});
   observe_term(term_ + 1);
   context_.request_pass();
+  return delay;
 }
 
 bool Replica::is_committed() const {

@@ -34,10 +34,12 @@ struct ReplicaMessage {
   std::uint64_t base_index = 0;
   std::uint32_t prefix_size = 0;
   std::uint32_t suffix_size = 0;
+  /// For kHandOver: by how much slow paths may delay the election of the successor.
+  Duration election_delay{};
 
   [[nodiscard]] bool is_valid() const { return voters.size() <= kMaxVoters; }
   VENTO_FIELDS(kind, term, stamp.first, stamp.second, voters, value, is_dismissal, base_index, prefix_size,
-               suffix_size)
+               suffix_size, election_delay)
 };
 
 class Replica {
@@ -69,7 +71,8 @@ class Replica {
   void toggle_voter(Incarnation node);
   void add_learner(Incarnation node);
   void dismiss_learner(Incarnation node);
-  void hand_over(Incarnation voter);
+  /// Returns ReplicaMessage::election_delay.
+  Duration hand_over(Incarnation voter);
 
   /// Returns whether this node leads and a majority has its newest state.
   [[nodiscard]] bool is_committed() const;

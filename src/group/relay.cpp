@@ -113,7 +113,9 @@ void Relay::forward_envelope(Envelope envelope) {
       first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
   if (cheapest == last) return;
   const Duration queue_delay = links_.get_queue_delay(cheapest->second, Priority::kControl);
-  if (envelope.type == MessageType::kSlotRequest && is_filled_slow_link(links_, cheapest->second))
+  const bool has_timeout =
+      envelope.type == MessageType::kSlotRequest || envelope.type == MessageType::kConsensus;
+  if (has_timeout && is_filled_slow_link(links_, cheapest->second))
     send_message(envelope.return_path,
                  DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;

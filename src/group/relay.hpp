@@ -64,7 +64,8 @@ struct Envelope {
   VENTO_FIELDS(type, payload, forward_path, return_path, options, redirect_count, replacement_key)
 };
 
-/// Tells the sender of a slot request that the request has reached a link that user traffic fills.
+/// Tells the sender of a slot request or consensus message that it has reached a link that user traffic
+/// fills.
 struct DelayNotice {
   static constexpr MessageType kType = MessageType::kDelayNotice;
   /// Includes the relay's own queue.
@@ -111,7 +112,7 @@ class Relay {
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
 
-  /// Returns the round trip of the filled link that a recent slot request of this node had to cross, or 0.
+  /// Returns the round trip of the filled link that a recent request of this node had to cross, or 0.
   [[nodiscard]] Duration get_filled_round_trip() const {
     return context_.has_reached(notice_expiry_) ? Duration{} : filled_round_trip_;
   }
