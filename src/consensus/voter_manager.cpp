@@ -149,7 +149,15 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
   const auto is_reachable = [&](Incarnation node) {
     return routes.find_route({DestinationKind::kVoter, node}) != nullptr;
   };
-  const Incarnation successor = get_node(selected_paths_.front());
+  Incarnation successor = get_node(selected_paths_.front());
+  // A coordinator cannot remove itself, so a full committee may never have a seat for the preferred
+  // successor.
+  if (voters.size() >= kMaxVoters && !is_selected(context_.self)) {
+    const auto first_voter = std::ranges::find_if(selected_paths_, [&](const Path& path) {
+      return contains(voters, get_node(path)) && is_reachable(get_node(path));
+    });
+    if (first_voter != selected_paths_.end()) successor = get_node(*first_voter);
+  }
   if (successor != context_.self && may_hand_over && contains(voters, successor) && is_reachable(successor)) {
     if (replica_.has_caught_up(successor)) seat_.hand_over(successor, group.view.node_count);
     return;
