@@ -6,7 +6,6 @@
 
 #include "group/move_reason.hpp"
 #include "protocol/context.hpp"
-#include "routing/path.hpp"
 #include "wire/codec.hpp"
 
 namespace vento {
@@ -129,26 +128,12 @@ struct NetworkRank {
   VENTO_FIELDS(node_count, id)
 };
 
-/// A join in progress. The nodes behind the sender may ask for their slots before it has one.
-struct PendingJoin {
-  GroupId group = 0;
-  /// From the sender to a member of `group`.
-  Path path;
-  /// How many further nodes may follow each neighbor.
-  std::uint16_t follower_limit = 0;
-
-  bool operator==(const PendingJoin&) const = default;
-  [[nodiscard]] bool is_valid() const { return path.size() < kMaxPathLength; }
-  VENTO_FIELDS(group, path, follower_limit)
-};
-
-/// What booting nodes tell each other to agree on one founder, and to join together.
+/// What booting nodes tell each other to agree on one founder.
 struct BootState {
   /// The lowest rank that the sender has heard of.
   std::uint64_t founder_rank = 0;
   /// Highest at a node that has an interface without a neighbor, and one less with each hop from there.
   std::uint8_t silence_proximity = 0;
-  std::optional<PendingJoin> pending_join;
 
   bool operator==(const BootState&) const = default;
 };
@@ -156,7 +141,7 @@ struct BootState {
 struct NodeSummary {
   std::vector<MembershipSummary> memberships;
   NetworkRank network;
-  /// Empty once the sender has a slot.
+  /// Zero once the sender has left the election.
   BootState boot;
   /// The sender has one neighbor.
   bool is_leaf = false;
@@ -164,7 +149,7 @@ struct NodeSummary {
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
-  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, boot.pending_join)
+  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

@@ -15,15 +15,6 @@ bool is_filled_link(const GroupSet& groups, const LinkLayer& links, NeighborId n
 
 }  // namespace
 
-JoinTarget make_join_target(const GroupSet& groups, const LinkLayer& links, NeighborId neighbor) {
-  const NeighborInfo& info = links.get_neighbor(neighbor);
-  return {.neighbor = info.incarnation,
-          .summary = &groups.get_summaries().at(neighbor),
-          .round_trip_time = info.round_trip_time,
-          .interface_index = info.interface_index,
-          .is_filled = is_filled_link(groups, links, neighbor)};
-}
-
 std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkLayer& links,
                                              NetworkId excluded_network, GroupId preferred_group,
                                              GroupId avoided_group, Duration max_round_trip) {
@@ -45,10 +36,12 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                      group.is_preferred,
                                      group.free_slot_count};
       if (best && rank <= best_rank) continue;
-      best = make_join_target(groups, links, neighbor);
-      best->group = &group;
-      best->is_filled |= group.is_behind_filled_link;
-
+      best = {info.incarnation,
+              &summary,
+              &group,
+              info.round_trip_time,
+              info.interface_index,
+              is_filled_link(groups, links, neighbor) || group.is_behind_filled_link};
       best_rank = rank;
     }
   }
@@ -59,8 +52,7 @@ bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTar
   return target.round_trip_time >= kSlowRoundTrip &&
          std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
            const NeighborInfo& info = links.get_neighbor(neighbor.first);
-           const NetworkId network_id = neighbor.second.network.id;
-           return (network_id == 0 || network_id != target.summary->network.id) &&
+           return neighbor.second.network.id != target.summary->network.id &&
                   info.interface_index != target.interface_index &&
                   4 * info.round_trip_time < target.round_trip_time;
          });

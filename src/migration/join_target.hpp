@@ -17,9 +17,6 @@ struct JoinTarget {
   bool is_filled = false;
 };
 
-/// Returns a target without a `group`.
-JoinTarget make_join_target(const GroupSet& groups, const LinkLayer& links, NeighborId neighbor);
-
 /// Returns whether the link to `target` is slow, and much slower than one to a neighbor outside its network.
 /// Neighbors on the same interface do not count: their round trips differ by the time spent in one shared
 /// queue.

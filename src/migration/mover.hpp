@@ -64,7 +64,6 @@ class Mover {
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle && !pending_order_; }
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] GroupId get_destination() const { return order_.destination; }
-  [[nodiscard]] const Path& get_path() const { return order_.path; }
   [[nodiscard]] std::string_view get_step_name() const;
   [[nodiscard]] MoveReason get_reason() const { return order_.reason; }
   /// Returns whether the last request ended with an exhausted address space, less than `interval` ago.

@@ -11,12 +11,6 @@ Prefix to_prefix(const Locator& locator) {
 
 }  // namespace
 
-BootState Bootstrap::get_boot_state() const {
-  BootState boot = election_.get_boot_state();
-  boot.pending_join = pipeline_.get_pending_join();
-  return boot;
-}
-
 void Bootstrap::poll() {
   if (!groups_.get_summaries().empty()) contact_time_ = std::min(contact_time_, context_.now);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
@@ -68,11 +62,8 @@ void Bootstrap::poll() {
   const auto target =
       select_join_target(groups_, links_, 0, hint_ ? hint_->group : 0, mover_.get_destination());
   if (!target) {
-    if (!pipeline_.follow_neighbor()) {
-      if (!election_.poll_election()) return;
-      found_network();
-    }
-
+    if (!election_.poll_election()) return;
+    found_network();
     election_.restart_timer();
     return;
   }
@@ -83,7 +74,7 @@ void Bootstrap::poll() {
     return;
   }
   if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
-  pipeline_.start_join(target->group->id, target->neighbor);
+  mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
 }
 
 // The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be

@@ -1,14 +1,13 @@
 // Gets a node without a binding its first one. In order of preference, the node
 //
 //   - reclaims the slot of a locator that a previous daemon left in its kernel;
-//   - joins a neighbor's group, or the group that a neighbor is joining;
+//   - joins a neighbor's group;
 //   - founds a network, if FounderElection selects it.
 #pragma once
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
 #include "node/founder_election.hpp"
-#include "node/join_pipeline.hpp"
 
 namespace vento {
 
@@ -30,8 +29,6 @@ class Bootstrap {
         committees_(committees),
         mover_(mover),
         election_(context_, groups_, links),
-        pipeline_(services, links, mover),
-
         hint_(hint),
         inherited_locators_(std::move(inherited_locators)) {}
 
@@ -39,7 +36,7 @@ class Bootstrap {
   void found_network() { founded_group_ = committees_.found_network(); }
   void poll();
 
-  [[nodiscard]] BootState get_boot_state() const;
+  [[nodiscard]] const BootState& get_boot_state() const { return election_.get_boot_state(); }
   /// Returns the locators of the previous daemon that stay in the kernel for now.
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
@@ -54,8 +51,6 @@ class Bootstrap {
   CommitteeSet& committees_;
   Mover& mover_;
   FounderElection election_;
-  JoinPipeline pipeline_;
-
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.
