@@ -359,3 +359,12 @@ lossy and slow links, groups of 4 and leases from 10 s. No run had a duplicate a
 | A link that drops all multicast in both directions from the start got no adjacency | Discovery needs one multicast hello | Not fixed |
 
 Sixteen of these scenarios, of 9 to 16 nodes, also ran once on real daemons, and passed.
+
+On beff9bb, 2,490 scenarios with fresh seeds passed. Of 1,008 more, which added groups of 2 and full address spaces, 28 failed:
+
+| Runs | Finding |
+|--:|---|
+| 24 | With at least as many nodes as locators, a component kept two network IDs for 120 s |
+| 2 | With groups of 2, a restarted node had no locator after 30 s. One of them was refused in a mesh of 9 nodes, after eight power losses |
+| 1 | Only a detour connected a node 60 s after its restart |
+| 1 | One mover probe looped 3 s after most of a ring resumed |
