@@ -142,6 +142,19 @@ TEST(CongestionScenarioTest, RejectsCompactPacketsOfAnEarlierSession) {
   EXPECT_TRUE(network.right.messages[Priority::kControl].empty());
 }
 
+TEST(CongestionScenarioTest, StopsChallengingTheOldAddressOfARebootedNeighbor) {
+  Network network(1, {.delay = 100ms});
+  network.run_for(5s);
+  const Ipv6Address old_address = network.right.interface.link_local_address;
+  ++network.right.interface.link_local_address.back();
+  network.restart_host(network.right);
+  network.run_for(20s);
+  network.left.sent_packets.clear();
+  network.run_for(20s);
+  EXPECT_EQ(network.left.link->get_neighbors().size(), 1U);
+  for (const auto& [time, packet] : network.left.sent_packets) EXPECT_NE(packet.destination, old_address);
+}
+
 TEST(CongestionScenarioTest, BackgroundMessagesWaitOnANewSlowLink) {
   Network network(1, {.delay = 25ms, .rate_kbit = 64});
   ASSERT_TRUE(network.wait_for_adjacency());

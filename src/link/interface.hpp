@@ -19,6 +19,7 @@ class Interface {
   void remove_neighbor(Instant now);
   /// Spaces hellos and challenges for a while, since the queue of a slow adjacency outlives it.
   void record_slow_round_trip(Instant now, Duration round_trip);
+  [[nodiscard]] bool has_neighbor() const { return neighbor_count_ > 0; }
   [[nodiscard]] bool is_slow(Instant now) const { return now < slow_until_; }
 
   /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.

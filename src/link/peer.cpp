@@ -229,6 +229,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   ++context_.local.counters.neighbor_down_count;
   context_.listener.handle_neighbor_down(session_->id);
   context_.neighbors.erase(session_->id);
+  closed_node_id_ = session_->info.node_id;
   closed_incarnation_ = session_->info.incarnation;
   session_.reset();
   attempt_.reset();
@@ -239,6 +240,20 @@ void Peer::close_session(Instant now, bool is_failure) {
   }
 }
 
+// Each challenge to the old address would draw ICMPv6 errors, which together take 5% of 64 kbit/s.
+bool Peer::has_returned_elsewhere() const {
+  if (session_ || attempt_->tokens.remote != 0 || interface_ == nullptr || !interface_->has_neighbor()) {
+    return false;
+  }
+  return std::ranges::any_of(context_.neighbors, [this](const auto& entry) {
+    const NeighborInfo& info = entry.second->get_info();
+    return info.interface_index == key_.first && info.incarnation != closed_incarnation_ &&
+           (info.node_id == closed_node_id_ ||
+            (info.mac_address != MacAddress{} && info.mac_address == proven_mac_address_)) &&
+           entry.second->get_channel().is_slow();
+  });
+}
+
 bool Peer::poll(Instant now, std::vector<Packet>& packets) {
   if (session_ && session_->channel.has_failed(now)) {
     // Behind a queue, the peer may have opened a session with the token of the attempt already.
@@ -247,7 +262,7 @@ bool Peer::poll(Instant now, std::vector<Packet>& packets) {
     attempt_ = std::move(attempt);
     start_attempt(now, kRedialLifetime);
   }
-  if (attempt_ && now >= attempt_->expires_at) {
+  if (attempt_ && (now >= attempt_->expires_at || has_returned_elsewhere())) {
     attempt_.reset();
   }
   if (!session_ && !attempt_) {

@@ -106,6 +106,9 @@ class Peer {
   void receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Answers a packet that does not prove its freshness.
   void challenge_sender(Instant now, const HandshakeFields& handshake);
+  /// Whether the attempt is unanswered, and the node has restarted with another address on the same slow
+  /// link.
+  [[nodiscard]] bool has_returned_elsewhere() const;
   /// Passes the round trip of a slow session to the interface, and returns it. Otherwise returns 0.
   Duration report_slow_round_trip(Instant now);
   /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.
@@ -128,7 +131,8 @@ class Peer {
   std::unique_ptr<Session> session_;
   std::unique_ptr<Attempt> attempt_;
   FlapDamper damper_;
-  /// The peer's incarnation in the latest session that has ended.
+  /// The peer's IDs in the latest session that has ended.
+  NodeId closed_node_id_ = 0;
   Incarnation closed_incarnation_ = 0;
   Instant session_closed_at_ = Instant::min();
   std::optional<MacAddress> neighbor_entry_;
