@@ -86,7 +86,7 @@ void Coordinator::poll(bool is_shutting_down) {
 void Coordinator::poll_holder() {
   // Each of these acts only on committed bindings, so the first that changes them ends the sequence.
   const auto is_unchanged = [&] { return table_.holder == committed_table_.holder; };
-  NodeCounts counts = split_detector_.get_counts();
+  NodeCounts counts = split_detector_.get_reported_counts();
   counts.full_levels = allocator_.get_full_levels();
   lease_keeper_.poll(counts);
   if (is_unchanged()) mover_.poll(split_detector_.get_counts());
@@ -161,11 +161,13 @@ void Coordinator::add_parent_level() {
 
 void Coordinator::found_parent() {
   must_found_parent_ = false;
+  split_detector_.hide_examined_loss();
+
   const Binding& child = table_.holder.bindings.front();
   const Duration lease = std::max(context_.lease_duration, child.deadline - context_.now);
   host_.found_group(
       child.parent, group_.level + 1,
-      {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_counts()}},
+      {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_reported_counts()}},
        .holder = {{{.network_id = child.network_id, .grant = context_.random.draw_id()}}},
        .next_position = 1});
 }
@@ -202,6 +204,7 @@ GroupView Coordinator::build_view() const {
                  .lease_duration = services_.groups.get_longest_lease(),
                  .was_refused = mover_.was_refused_within(2 * kMoveTimeout)};
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
+  view.split_node_count = split_detector_.get_split_node_count();
   view.holder.merge_deadlines(table_.holder);
   return view;
 }

@@ -91,9 +91,11 @@ struct GroupView {
   std::uint8_t full_levels = 0;
   /// Another network has recently had no slot for the group.
   bool was_refused = false;
+  /// In a minority, the node count before the split, so that a successor coordinator compares with the same.
+  std::uint32_t split_node_count = 0;
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
-               is_closed, lease_duration, full_levels, was_refused)
+               is_closed, lease_duration, full_levels, was_refused, split_node_count)
 };
 
 struct MembershipSummary {

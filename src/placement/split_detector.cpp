@@ -37,6 +37,12 @@ void SplitDetector::update_counts() {
   for (const auto& [grant, loss] : child_losses_) counts_.lost += loss.node_count;
   // A node uses its first locator at once, so a split may come between that and the arrival of its route.
   if (counts_.lost > 0) counts_.lost += newcomer_count;
+  hidden_count_ = std::min(hidden_count_, counts_.lost);
+}
+
+void SplitDetector::hide_examined_loss() {
+  if (state_ != State::kIntact && has_majority_result_ && !is_minority_)
+    hidden_count_ = std::min(examined_counts_.lost, counts_.lost);
 }
 
 void SplitDetector::poll() {
@@ -59,7 +65,8 @@ void SplitDetector::poll() {
     is_minority_ = group_.view.is_minority;
     has_majority_result_ = false;
     reference_time_ = context_.now;
-    reference_count_ = margin_ = std::int64_t{counts_.reachable} + counts_.lost;
+    reference_count_ = margin_ =
+        std::max<std::int64_t>(std::int64_t{counts_.reachable} + counts_.lost, group_.view.split_node_count);
     start_census();
   } else if (state_ == State::kDecided && may_have_changed &&
              context_.has_reached(census_time_ + kCensusInterval)) {
@@ -124,7 +131,6 @@ void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
   if (is_minority_) return;
   has_majority_result_ = true;
   margin_ = margin;
-
   reference_time_ = context_.now;
   reference_count_ = node_count;
 }

@@ -20,8 +20,19 @@ class SplitDetector {
         allocator_(allocator) {}
 
   void poll();
+  /// Call when a root gets a parent, which must not judge a loss again from counts that repairs have
+  /// inflated.
+  void hide_examined_loss();
 
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
+  [[nodiscard]] NodeCounts get_reported_counts() const {
+    return {counts_.reachable, counts_.lost - hidden_count_};
+  }
+  /// See GroupView::split_node_count.
+  [[nodiscard]] std::uint32_t get_split_node_count() const {
+    return is_minority_ ? static_cast<std::uint32_t>(reference_count_) : 0;
+  }
+
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
   [[nodiscard]] bool is_minority() const { return is_minority_; }
 
@@ -54,10 +65,12 @@ class SplitDetector {
   std::map<GrantId, Instant> loss_times_;
   std::map<GrantId, Loss> child_losses_;
   NodeCounts counts_;
+  /// The part of `counts_.lost` that the parent is not told of.
+  std::uint32_t hidden_count_ = 0;
+
   std::size_t reachable_child_count_ = 0;
 
   State state_ = State::kIntact;
-
   ConditionTimer loss_timer_;
   WaveId wave_ = 0;
   Instant census_time_{};

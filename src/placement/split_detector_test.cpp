@@ -122,6 +122,22 @@ TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartLeavesAfterTheCensus) {
   EXPECT_TRUE(is_minority_after_census({{{context.self}, 9, 0}}));
 }
 
+TEST_F(SplitDetectorTest, ASuccessorComparesAMinorityWithTheCountBeforeTheSplit) {
+  group.view = {.is_minority = true, .split_node_count = 17};
+  add_children(2, 2);
+  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}}}));
+  EXPECT_EQ(detector.get_split_node_count(), 17U);
+}
+
+TEST_F(SplitDetectorTest, ANewParentHearsOnlyOfLaterLosses) {
+  add_children(60, 40);
+  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
+  detector.hide_examined_loss();
+  table.slots[0].counts = {55, 5};
+  detector.poll();
+  EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{55, 5}));
+}
+
 TEST_F(SplitDetectorTest, TheCountsDecideIfNoCensusCompletes) {
   add_children(20, 21);
   EXPECT_FALSE(is_minority_after(kMinorityDelay));
