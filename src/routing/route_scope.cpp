@@ -292,21 +292,21 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_hop)
     changed_children_.set(static_cast<Position>(destination.id));
-  std::uint32_t own_origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
+  const bool is_origin =
+      destination.kind == DestinationKind::kNetwork && best != nullptr && best->next_hop == 0;
+  std::uint32_t origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
+  // After an increase, the stale paths would be cheaper than any current one.
+  if (origination != 0 && (!is_origin || cost > entry.best->cost))
+    end_origination(std::exchange(origination, 0), true);
+  if (is_origin && origination == 0)
+    origination = static_cast<std::uint32_t>(context_.self) + ++origination_count_;
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;
+    if (is_origin) entry.best->origination = origination;
   } else {
     entry.best.reset();
   }
-  if (destination.kind == DestinationKind::kNetwork && best != nullptr && best->next_hop == 0) {
-    entry.best->origination = own_origination != 0
-                                  ? own_origination
-                                  : static_cast<std::uint32_t>(context_.self) + ++origination_count_;
-  } else {
-    end_origination(own_origination, true);
-  }
-
   if (destination.kind == DestinationKind::kVoter) select_coordinator();
   context_.request_pass();
 }

@@ -57,7 +57,7 @@ struct Route {
   Bytes detail;
   /// Only on the wire.
   bool is_withdrawn = false;
-  /// Identifies the period for which the last node of `path` originates a network. 0 for other kinds.
+  /// Identifies the period for which the last node of `path` originates a network at no higher cost, or is 0.
   std::uint32_t origination = 0;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
