@@ -158,7 +158,9 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
     if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
     // Another group may have taken the enclosing prefix while no daemon was running.
-    if (prefix && !restart_filter_.is_rejoining() && is_in_remote_group(*prefix)) return false;
+    // A node whose locator has expired rejoins none of its former groups.
+    const bool is_rejoining = context_.is_restarted && restart_filter_.is_rejoining();
+    if (prefix && !is_rejoining && is_in_remote_group(*prefix)) return false;
   } else if (!prefix ||
              (prefix->level < kTopLevel && std::ranges::find(inputs_, prefix->get_ancestor(prefix->level + 1),
                                                              &Input::prefix) == inputs_.end())) {
