@@ -43,3 +43,26 @@ merge was not repeated with real daemons. The limit of 0.25 s counted the round 
 ## Not built
 
 The larger network could forward the request to its new root instead of redirecting it. The reference merge has no redirect.
+
+## A coordinator that dies in mid-merge
+
+Seed 2962975422 took 14.9 s, and 19.2 s in a second run, instead of about 8 s. The coordinator was a hub, and its death cut off a small part
+that contained the end of the bridge. The views of that part still had the size of the whole island, so its nodes did not cross the slow link.
+They had a route to the other island, so they waited 8 s longer before they founded a network, and then 2.5 s for that to stop growing.
+
+The border node now bounds the size of its part by its routes. If that is at most 192 slots, it founds a network after the rejoin delay, and
+crosses once that has not grown for 0.3 s. We rejected a crossing node by node, which would put the bridge inside a level-1 group.
+
+| Simulated 680 + 320, `settled_s` in runs that end 14 s after the kill | Before | After |
+|---|--:|--:|
+| That seed, and the three of seeds 1-40 with such a part | Over 14 | 8.8 to 9.5 |
+| Seeds 101-140, median / worst | 7.6 / 9.6 | 7.6 / 9.6 |
+
+Two causes of a longer time remain:
+
+- A larger part still waits.
+- A part that is cut off from everything founds its network 14 s after it detects the failure, and has two network IDs for a moment. That
+  restarts `settled_s`. In simulated runs of 27 s, 9 of seeds 101-124 therefore report 18 to 21 s.
+
+We did not shorten the failure detection. The nodes behind a dead hub wait for no answer, so only the timeout of every idle link would help.
+That would gain at most 1.4 s, and more restarts of a daemon would become splits.

@@ -217,7 +217,7 @@ Control traffic peaked at 25.8% of the bridge, above the target of 20%.
 - In one such run, a few fast links were paced at 25 kbit/s, with 4 to 8 kB queued.
 - The cold start is no faster. The profile of a mass merge is flat: 55% of the daemons' time is in the kernel, and 11% goes to the
   host-wide list of netlink subscribers, which each route write walks.
-- In 3 of the 8 cold starts of 1,000 above without the deferred subscription, the last tenth of the nodes got a locator 1 to 3 s after the rest. The cause is unknown.
+- In 3 of the 8 cold starts of 1,000 above without the deferred subscription, the last tenth of the nodes got a locator 1 to 3 s after the rest. See [cold-start-stalls.md](cold-start-stalls.md).
 
 ## Five seeds of the reference merge on one host
 
