@@ -32,6 +32,22 @@ trains, so a 2 Mbit/s link with 10% of each stayed at 25 kbit/s for a whole faul
 default rate within 75 s; over 1,000 seeds it is 865. A sixth padded packet gave about 10 points more, and was rejected because it adds
 1.3 kB to every trial of a shaped link. Continuous route updates can still delay waves on a link that is really that slow.
 
+**Broken trials.** With 20% loss on fast links, cold starts of 100 to 210 nodes still missed route convergence. The loss of a train's first
+packet made the idle time before it a slow result, a lost report was never repeated, and the next trial waited 6 s. Seconds until a link under
+10 kB/s of messages leaves the default rate, as median / p99 / worst of 1,000 seeds; the runs end at 75 s:
+
+| Variant | 20% loss | 30% loss | 2 Mbit/s, 25 ms, 20% loss |
+|---|--:|--:|--:|
+| Before | 1.6 / 25 / 37 | 7.1 / 54 / 75 | 6.8 / 75 / 75 |
+| A long gap after a loss restarts the train, reports are sent three times, retries from 250 ms with spare packets | 1.0 / 5.8 / 8.9 | 1.8 / 10 / 19 | 2.7 / 12 / 35 |
+| Retries from three retransmission timeouts (chosen) | 0.4 / 4.1 / 7.7 | 0.6 / 7.0 / 11 | 1.8 / 13 / 31 |
+
+A 256 kbit/s link that serializes its packets keeps its peak of 18%. Behind a shaper with a 4,096-byte burst and 5% loss, the 90th percentile
+rose from 21 to 23%, and the worst run stayed at 26%.
+
+**Acknowledgments.** When only one end had measured the link, the other's acknowledgments took all of its 3.2 kB/s. It then sent no message,
+and therefore started no trial, for as long as the load lasted. They now take at most half the tokens of a low bucket.
+
 **Per neighbor or per interface.** The default capacity was per neighbor at first. With 40 real daemons on one segment with
 256 kbit/s ports, that collapsed: 130 MB and 507,000 retransmissions in 30 s. Dividing it by the neighbor count and sharing
 one trial schedule gave 12 MB and 10,400 in 28 s, with no adjacency lost (one run each).
