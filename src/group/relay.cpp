@@ -72,6 +72,10 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   envelope->return_path =
       join_paths(context_.self, {links_.get_neighbor(neighbor).incarnation}, envelope->return_path);
   groups_.attach_group(envelope->options.attach_group, envelope->options.attach_level, kGrantPinTime);
+  // The message may have passed the summary that shows the sender's membership.
+  if (envelope->options.attach_group != 0 && attachments_.size() < kMaxQueueLength)
+    attachments_.try_emplace({envelope->options.attach_group, neighbor}, context_.now + 2 * kRequestTimeout);
+
   forward_envelope(std::move(*envelope));
   return true;
 }

@@ -9,21 +9,32 @@ namespace {
 
 constexpr GroupId kGroup = 7;
 
-TEST(Retirement, RelayOfAGrantWaitsForASlowReceiverButNotForever) {
-  TestLayers node;
+/// The parameter is whether the slow neighbor receives the grant, or only sent it.
+class GrantRelayTest : public testing::TestWithParam<bool> {};
+
+INSTANTIATE_TEST_SUITE_P(IsReceiver, GrantRelayTest, testing::Bool());
+
+TEST_P(GrantRelayTest, WaitsForASlowNeighborButNotForever) {
+  TestLayers node(2);
+  const auto peers = node.links.get_neighbors();
+  const NeighborStatus& sender = peers.front();
+  const NeighborStatus& receiver = peers.back();
+  node.groups.set_summary(GetParam() ? sender.id : receiver.id, {{{kGroup, 1, 1}}});
   Retirement retirement(node.services, [](GroupId) { return false; });
   const auto is_member_after = [&](Duration duration) {
     node.context.now += duration;
     node.groups.poll();
     node.relay.poll();
+    // A leaf starts to drain in one pass, and leaves in the next.
+    retirement.poll();
     retirement.poll();
     return node.groups.find_group(kGroup) != nullptr;
   };
   const Envelope grant{.type = MessageType::kSlotReply,
-                       .forward_path = {node.links.get_neighbor(node.neighbor).incarnation},
+                       .forward_path = {receiver.info.incarnation},
                        .options = {.attach_group = kGroup, .attach_level = 1}};
-  node.relay.add_neighbor(node.neighbor);
-  ASSERT_TRUE(node.relay.handle_message(node.neighbor, encode_message(grant)));
+  node.relay.add_neighbor(receiver.id);
+  ASSERT_TRUE(node.relay.handle_message(sender.id, encode_message(grant)));
 
   EXPECT_TRUE(is_member_after(kRequestTimeout));
   EXPECT_FALSE(is_member_after(1h));
