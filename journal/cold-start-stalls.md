@@ -35,6 +35,26 @@ The election takes 0.7 s of each. With 1 ms links, `rooftops` went from 4.5 / 5.
 
 None of these three `hubs` starts had a stall before the change either. The `rooftops` start now peaks at 83 to 88% of all processors.
 
+## Five fresh seeds
+
+Real daemons ran alternately on one 32-core virtual machine (seeds 3992817854, 3574065849, 481750102, 519186781 and 829476368). The scenarios
+were those of the benchmark, shortened to 1, 10 and 31 s. The new build also had other changes, among them the pipelined joins that were
+later removed. No run violated a promise or lost a packet.
+
+| Median / worst | `8868a4c` | `094abcc` |
+|---|--:|--:|
+| Cold start of 1,000, s | 3.32 / 7.95 | 2.03 / 7.74 |
+| Cold start of the `rooftops` islands, s | 12.6 / 13.9 | 4.7 / 6.1 |
+| Their merge, `settled_s` | 0.30 / 0.60 | 0.49 / 0.77 |
+| Cold start of 680 + 320, s (10 runs) | 3.09 / 9.44 | 1.88 / 5.94 |
+| Their merge, `reachable_s` | 0.11 / 0.25 | 0.14 / 0.18 |
+| Their merge, `settled_s` | 0.45 / 0.64 | 0.50 / 0.68 |
+| The same with a coordinator killed | 6.0 / 9.1 | 3.8 / 7.7 |
+| Median RSS after the cold start of 1,000, MiB | 2.91 / 2.91 | 3.36 / 3.38 |
+
+In two of the five rounds of each build, the machine waited about 300 s in total for its host's processors. The start of 7.74 s was in one
+of them; we kept no record that could rule out a further stall. The kill hits a different node in each run, so that row shows no gain.
+
 ## Not kept
 
 Simulated with 1 ms links, mean of 8 seeds of 1,000 `rooftops` nodes. The counts end when the last node has a locator.
