@@ -1,6 +1,6 @@
 #include "node/founder_election.hpp"
 
-#include <cmath>
+#include <bit>
 
 namespace vento {
 namespace {
@@ -22,9 +22,10 @@ constexpr Duration kApproachTimeoutSpread = 4s;
 /// The density grows exponentially, so among 10 or 1,000 nodes only a few time out before they hear the
 /// first.
 Duration draw_approach_timeout(Random& random) {
-  constexpr std::uint64_t kNodeCount = 1000;
-  const double fraction = std::log(1 + random.draw_below(kNodeCount)) / std::log(kNodeCount);
-  return kMinApproachTimeout + std::chrono::duration_cast<Duration>(fraction * kApproachTimeoutSpread);
+  constexpr int kSlotCount = 10;
+  constexpr Duration kSlotTime = kApproachTimeoutSpread / kSlotCount;
+  const int slot = static_cast<int>(std::bit_width(random.draw_below(1U << (kSlotCount - 1))));
+  return kMinApproachTimeout + slot * kSlotTime + Duration(random.draw_below(kSlotTime.count()));
 }
 
 }  // namespace
