@@ -158,3 +158,17 @@ With all these changes, campaign seeds 1 to 10,000 and 420 fresh schedules of fa
 | `silent-splits` 4136 | A level-2 group split into 6 and 4 nodes, and both its children were split too. After the evictions, two nodes of the smaller part had the prefix. We did not trace the decision. Only the acceptance case noticed: `SplitCheck` drops a smaller part once a detour connects it, and `DetourCheck` does not ask which part leaves |
 | `silent-splits` 4456 | Two identities of a failed group without holders routed its prefix to each other when the links returned |
 | `splits` 4325 | A withdrawn kernel route led to a neighbor that had just left the group, and that neighbor sent the packets back |
+
+## Rare cases from stricter checks
+
+Each was one failure among hundreds or thousands of simulated runs. Two appeared only once the links had mixed delays and losses.
+
+| Failure | Cause | Change |
+|---|---|---|
+| A part of 4 kept the prefix, and one of 6 left | Two identities that connected the 6 retired 0.12 s after the silent cut, so the census saw 4, 3 and 3 | If a transit node left between a failure and its detection, only a majority is largest |
+| The last 2 of 17 nodes kept the prefix | The third coordinator of a minority compared them with its own count of 4 | The view carries the count before the split |
+| 145 nodes renumbered 42 s after a split that they had won | A new root inherited a loss of 105, which repairs had inflated to 151 | A root does not report a loss that it has judged to a new parent |
+| A part of 3 regained the quorum after the 9 had left | No census followed their departure | One does |
+| A detour stayed for good | Its census ran while its peer rebooted, and found one part | The detour ignores that answer for 6 s after it has lost a peer |
+
+The second to fourth no longer reproduced after unrelated changes, so only unit tests confirm their fixes.

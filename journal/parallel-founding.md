@@ -31,11 +31,11 @@ when every link raised its cost from 16 to 26. With constant costs it sent 126. 
 
 | Also tried | Result |
 |---|---|
-| [Ended originations](overloaded-hosts.md#ended-originations) for children and voters too | 14.5 to 14.4 s; not kept |
+| [Ended originations](stall-recovery.md#ended-originations) for children and voters too | 14.5 to 14.4 s; not kept |
 | Consensus retransmissions after 8 round trips instead of 2 | 14.4 to 13.8 s, within the noise; not kept |
 | A coordinator that steps down tells its queued newcomers | Removes a wait of up to 8 s that one Leipzig start had; kept |
 
 ## Not solved
 
-Leipzig with only slow links takes 23 to 48 s. The links of its hubs carry every table and request at 3.2 kB/s.
+Leipzig with only slow links takes 23 to 49 s. The links of its hubs carry every table and request at 3.2 kB/s.
 A planned partition would avoid the moves of each division, which are most of that traffic.

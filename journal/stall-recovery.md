@@ -55,8 +55,19 @@ A lost route like that of the last row also occurred in the simulator. Two of 8 
 
 Raising the limit of 128 required networks to 512, our first guess, changed nothing.
 
+## Ended originations
+
+A growing hold time only damps stale paths. Now each period in which a node originates a network has a number. When it ends, or its cost rises,
+that number follows the paths, and no node switches to one that carries it. A current path stays, so a hand-over between origins loses no route.
+
+We rejected two alternatives on paper. A check with the origin before each switch is quadratic in the depth of the rerouted subtree.
+A bit that marks a checked path can circulate ahead of its withdrawal.
+
+In the first 35 s of the three simulated meshes, /80 writes after a network's last address change fell from 50, 35 and 46 thousand to 24, 22 and 31.
+The real run with 4 ms links then wrote 446,000 instead of 807,000, and settled into one network after 28 s. It still saturated the host: the relay was up to
+3.9 s behind, 6,228 probes were answered late, and there were 5,847 violations. Its cold start took 31.6 s, before [parallel founding](parallel-founding.md).
+
 ## Not solved
 
-- The real runs precede these two changes. With delayed links, 63% of the /80 writes still came after a network's last address change.
   A flooded notice that a network has ended would remove them; we did not build it.
 - A side that merges across a slow link in several pieces can be slow. One of the 72 runs was reachable after 20 s and one network after 82 s.
