@@ -69,5 +69,4 @@ The real run with 4 ms links then wrote 446,000 instead of 807,000, and settled 
 
 ## Not solved
 
-  A flooded notice that a network has ended would remove them; we did not build it.
 - A side that merges across a slow link in several pieces can be slow. One of the 72 runs was reachable after 20 s and one network after 82 s.
