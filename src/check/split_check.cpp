@@ -327,7 +327,8 @@ void SplitCheck::check_smaller_parts(LargerPart& part) {
       to_seconds(kSplitRepairLimit), to_seconds(part.split_time), part.holders.size(), description);
   Verdict& verdict = context_.verdicts.group_connectivity;
   if (const std::size_t mover_count = part.early_mover_count.value_or(0);
-      mover_count > 0 && part.holders.size() - mover_count <= part.smaller_part_holders.size()) {
+      mover_count > 0 && mover_count < part.holders.size() &&
+      part.holders.size() - mover_count <= part.smaller_part_holders.size()) {
     verdict.add_inconclusive(part.split_time + kSplitRepairLimit, nodes, message);
   } else {
     verdict.add_violation(part.split_time + kSplitRepairLimit, nodes, message);
