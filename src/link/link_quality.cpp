@@ -28,6 +28,8 @@ constexpr Duration kMaxCongestedAckDelay = 900ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr Duration kCostUpdateInterval = 5s;
+/// A link that is merely long must not count as filled for good.
+constexpr int kAssumedCongestionUpdates = 12;
 constexpr int kMaxDeferredUpdates = 12;
 constexpr float kLossDecayPerUpdate = 31.0F / 32;
 constexpr Duration kFreeRoundTrip = 20ms;
@@ -93,7 +95,7 @@ void LinkQuality::record_congestion_sample(Duration sample) {
 void LinkQuality::assume_congestion() {
   latest_round_trip_ = get_min_round_trip();
   congestion_delay_ = to_congestion_delay(latest_round_trip_);
-  min_congestion_delay_ = {};
+  assumed_update_count_ = kAssumedCongestionUpdates;
 }
 
 void LinkQuality::record_round_trip(Instant now, Duration sample) {
@@ -117,6 +119,7 @@ void LinkQuality::update_cost(Instant now, Instant routing_time) {
     return;
   }
   cost_updated_at_ = now;
+  assumed_update_count_ = std::max(assumed_update_count_ - 1, 0);
   const std::uint32_t target = compute_target_cost();
   const auto [lower_cost, higher_cost] = std::minmax({target, cost_});
   const bool is_due = 2 * higher_cost >= 3 * lower_cost || (target == kBaseCost && target != cost_);

@@ -51,7 +51,9 @@ class LinkQuality {
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
   /// Returns the part of the congestion delay that this adjacency has not always had.
   [[nodiscard]] Duration get_queueing_delay() const {
-    return std::max(congestion_delay_ - min_congestion_delay_, Duration::zero());
+    return std::max(
+        congestion_delay_ - (assumed_update_count_ > 0 ? Duration::zero() : min_congestion_delay_),
+        Duration::zero());
   }
   /// Returns by how much a queue may have grown since the latest sample; 0 on a link with a short round trip.
   [[nodiscard]] Duration get_queue_margin() const;
@@ -81,6 +83,8 @@ class LinkQuality {
   Duration congestion_delay_{};
   Duration min_congestion_delay_;
   Instant minimum_period_start_;
+  /// The cost updates until assume_congestion expires.
+  int assumed_update_count_ = 0;
   int deferred_update_count_ = 0;
   Instant cost_updated_at_;
   std::uint32_t period_sample_count_ = 0;

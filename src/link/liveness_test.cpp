@@ -104,6 +104,16 @@ TEST_P(LivenessTest, ProcessStallsChangeNeitherAdjacencyNorCost) {
   EXPECT_EQ(network.left.cost_change_count + network.right.cost_change_count, 0);
 }
 
+TEST(LivenessScenarioTest, RestartOnALongLinkNeedsNoMulticastAndLeavesItUnfilled) {
+  Network network(1, {.delay = 300ms});
+  network.run_busy_for(30s);
+  for (auto& host : network.hosts) host.conditions.multicast_loss_percent = 100;
+  network.restart_host(network.right);
+  EXPECT_TRUE(network.wait_for_adjacency(8s));
+  network.run_busy_for(2min);
+  EXPECT_FALSE(network.left.link->is_filled(network.left.neighbor));
+}
+
 TEST(LivenessScenarioTest, OwnStallDoesNotDelayTheNextFailureDetection) {
   Network network(1, {.delay = 1ms});
   network.run_for(10s);

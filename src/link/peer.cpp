@@ -312,6 +312,11 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
       fields.handshake = make_handshake(now, session_->tokens);
     }
     if (channel.build_packet(now, get_segment_capacity(fields.type), fields.channel)) {
+      // A restarted peer cannot authenticate a compact packet, and so would not challenge this end.
+      if (fields.type == PacketType::kCompact && fields.channel.segments.empty() &&
+          !fields.channel.is_padded && channel.get_liveness().get_retry_count() % 4 == 2) {
+        fields.type = PacketType::kData;
+      }
       const std::size_t size = context_.local.send_packet(*interface_, key_.second, fields, packets);
       channel.record_transmission(now, fields.channel, size);
     }
