@@ -162,7 +162,6 @@ void Coordinator::add_parent_level() {
 void Coordinator::found_parent() {
   must_found_parent_ = false;
   split_detector_.hide_examined_loss();
-
   const Binding& child = table_.holder.bindings.front();
   const Duration lease = std::max(context_.lease_duration, child.deadline - context_.now);
   host_.found_group(

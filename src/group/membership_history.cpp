@@ -56,7 +56,6 @@ void MembershipHistory::record_departure(const Membership& group, Instant now) {
   if (!group.is_detour && !is_unexamined)
     entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
   if (!group.is_detour && group.routes.get_peers().size() > 1) entry.transit_end = now;
-
   const auto get_end = [](const std::vector<Interval>& intervals) {
     return intervals.empty() ? Instant::min() : intervals.back().end;
   };

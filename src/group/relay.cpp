@@ -75,7 +75,6 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   // The message may have passed the summary that shows the sender's membership.
   if (envelope->options.attach_group != 0 && attachments_.size() < kMaxQueueLength)
     attachments_.try_emplace({envelope->options.attach_group, neighbor}, context_.now + 2 * kRequestTimeout);
-
   forward_envelope(std::move(*envelope));
   return true;
 }

@@ -67,7 +67,9 @@ void BorderWatch::poll() {
     const bool is_large = ancestry.failed_group != nullptr &&
                           groups_.list_ancestors(*ancestry.failed_group).back()->view.node_count >
                               context_.get_capacity(1) + 2 * kSmallNetworkSize;
-    if (is_large && !nearby && !is_expiring && is_in_small_part(ancestry)) {
+    // A link that has just returned may end the failure.
+    if (is_large && !nearby && !is_expiring && is_in_small_part(ancestry) &&
+        context_.has_reached(groups_.get_new_neighbor_time() + kUrgentRepairDelay)) {
       unite_part(ancestry, *target);
       return;
     }

@@ -3,7 +3,6 @@
 // Booting nodes flood the lowest rank, and its owner founds a network once nothing new has appeared for a
 // while. Where that network grows too slowly, distant nodes found further ones, which grow in parallel and
 // merge.
-
 #pragma once
 
 #include "group/group_set.hpp"
@@ -45,7 +44,6 @@ class FounderElection {
   std::size_t network_distance_ = SIZE_MAX;
   Instant approach_deadline_{};
   Instant next_probe_time_{};
-
   /// The number of idle probes, less a penalty for each contended one.
   int probe_score_ = 0;
 };

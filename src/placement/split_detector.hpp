@@ -32,7 +32,6 @@ class SplitDetector {
   [[nodiscard]] std::uint32_t get_split_node_count() const {
     return is_minority_ ? static_cast<std::uint32_t>(reference_count_) : 0;
   }
-
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
   [[nodiscard]] bool is_minority() const { return is_minority_; }
 
@@ -67,7 +66,6 @@ class SplitDetector {
   NodeCounts counts_;
   /// The part of `counts_.lost` that the parent is not told of.
   std::uint32_t hidden_count_ = 0;
-
   std::size_t reachable_child_count_ = 0;
 
   State state_ = State::kIntact;

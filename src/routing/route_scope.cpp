@@ -3,8 +3,6 @@
 namespace vento {
 namespace {
 
-constexpr std::size_t kMaxEndedOriginations = 256;
-
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
@@ -176,7 +174,6 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
   std::uint32_t infeasible_cost = kMaxCost;
   bool has_contradiction = false;
-
   for (const Route& candidate : entry.candidates) {
     if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     const bool is_current = candidate.next_hop == previous_hop;
@@ -197,7 +194,6 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
         has_contradiction = true;
         continue;
       }
-
       selected = &candidate;
       selected_cost = cost;
     }
@@ -336,7 +332,6 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     return true;
   ScopeUpdate update{.handle = peer.handle, .ended_originations = std::exchange(peer.ended_originations, {})};
   size += update.ended_originations.size() * sizeof(std::uint32_t);
-
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
     const Route* best = find_route(peer.dirty.back());

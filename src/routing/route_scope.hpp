@@ -11,7 +11,6 @@
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
 // When a node stops originating a network, that fact follows its paths, and no node switches to one of them.
-
 #pragma once
 
 #include <bitset>
@@ -69,6 +68,8 @@ struct Route {
   VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination)
 };
 
+inline constexpr std::size_t kMaxEndedOriginations = 256;
+
 struct ScopeUpdate {
   /// The receiver's handle for the scope. A node that leaves a group and returns has a new one.
   std::uint32_t handle = 0;
@@ -82,6 +83,7 @@ struct ScopeUpdate {
   bool answers_queries = false;
   std::vector<std::uint32_t> ended_originations;
 
+  [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
   VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations)
 };
 
@@ -220,12 +222,10 @@ class RouteScope {
   std::vector<Loss> losses_;
   /// The latest, oldest first.
   std::vector<std::uint32_t> ended_originations_;
-
   NeighborMap<Peer> peers_;
 
   std::uint32_t last_query_ = 0;
   std::uint32_t origination_count_ = 0;
-
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
