@@ -133,8 +133,11 @@ TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
   group.view.node_count = 250;
   set_adjacent_network(kGreaterNetwork);
   group.routes.set_peer(neighbor, 1);
-  set_other_member_count(200);
+  set_other_member_count(10);
   advance_time(kRejoinDelay);
+  EXPECT_FALSE(watch.take_founding_request()) << "the neighbor is new";
+  set_other_member_count(200);
+  advance_time(kUrgentRepairDelay - kRejoinDelay);
   EXPECT_FALSE(watch.take_founding_request());
   set_other_member_count(10);
   advance_time({});
