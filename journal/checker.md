@@ -103,3 +103,6 @@ The same stall could also hide a duplicate: a `groups` line ended a claim before
 that the addition really had. Both now give an inconclusive finding instead of none.
 
 The old record lacks the delays. With them filled in from the stall's start, its 2 violations become inconclusive.
+
+A second review found the 200 ms exemption too wide, because it also excused a larger part that left as a whole. That is a violation again.
+The original record of seed 12114 was such a case. The seed no longer produces it, but no daemon change addresses it.

@@ -368,3 +368,12 @@ On beff9bb, 2,490 scenarios with fresh seeds passed. Of 1,008 more, which added 
 | 2 | With groups of 2, a restarted node had no locator after 30 s. One of them was refused in a mesh of 9 nodes, after eight power losses |
 | 1 | Only a detour connected a node 60 s after its restart |
 | 1 | One mover probe looped 3 s after most of a ring resumed |
+
+## Seed 847880, at commit `83a3ff1`
+
+| Run | Result |
+|---|---|
+| By an independent model, beside a lab run of 1,400 daemons | Inconclusive: no violation, and 221 starved findings, all with 10 s leases. They followed a kernel stall of 8.5 s, 5 s after that lab run had ended and began to delete its namespaces |
+| By the author, alone on the host | All five promises held. One `stable_address.source` violation: 4 packets to a locator had a stable source address for 0.26 s |
+
+The first run had the same symptom while a node had only a deprecated locator. It is not fixed.
