@@ -10,13 +10,16 @@ and three seeds each. Its links have 25 ms, or are *slow*: 256 kbit/s, 25 ms and
 
 ## Options
 
-| Change, cumulative | Geometric mean, s | Violations of 48 |
+| Change, cumulative | Geometric mean, s | Violations |
 |---|--:|--:|
-| None | 36 | 28 |
-| Pipelined joins: the nodes behind a joining node send their requests through it | 22 | 21 |
-| A small group merges as a block over any link of 20 ms or more. Node by node it took 4.5 s each | 19.1 | 18 |
-| Deferred cost changes, and distant nodes found further networks | 13.6 | 6 |
-| The same without pipelined joins. **Chosen** | 18.4 | 4 |
+| None | 32.7 | 28 of 51 |
+| Pipelined joins: the nodes behind a joining node send their requests through it | 20.3 | 21 of 51 |
+| A small group merges as a block over any link of 20 ms or more. Node by node it took 4.5 s each | 19.1 | 18 of 48 |
+| Deferred cost changes, and distant nodes found further networks | 13.6 | 6 of 48 |
+| The same without pipelined joins. **Chosen** | 18.4 | 4 of 48 |
+| The same later, with an integer timeout distribution | 19.1 | 5 of 51 |
+
+The sets of 51 add three `rooftops` runs, so their means are not comparable with the others.
 
 Parallel founding alone took a larger set of 75 runs from 29 violations to 11, and 1,000 `rooftops` nodes at 25 ms from 26-48 s to 14-19 s.
 
@@ -26,7 +29,7 @@ Followers that take only free slots left 224. Real meshes have few long chains, 
 
 ## Route churn
 
-The slow grid sent 530 child routes per link direction for 100 nodes. We suspected path hunting after withdrawals. Most came 10 s after the start,
+The slow grid sent 530 child routes per link direction for 100 nodes. We suspected path hunting after withdrawals. They peaked 10 s after the start,
 when every link raised its cost from 16 to 26. With constant costs it sent 126. A small cost change now waits for stable routes, at most a minute.
 
 | Also tried | Result |
@@ -38,4 +41,4 @@ when every link raised its cost from 16 to 26. With constant costs it sent 126. 
 ## Not solved
 
 Leipzig with only slow links takes 23 to 49 s. The links of its hubs carry every table and request at 3.2 kB/s.
-A planned partition would avoid the moves of each division, which are most of that traffic.
+A planned partition would avoid the moves of each division. We did not measure their share of that traffic.

@@ -47,7 +47,7 @@ class Channel {
   void allow_compact_packets() { allows_compact_packets_ = true; }
   /// See LinkQuality::assume_congestion.
   void assume_congestion() { quality_.assume_congestion(); }
-  /// Whether packets must be of type kCompact. It never becomes false again.
+  /// Whether packets with segments must be of type kCompact. It never becomes false again.
   [[nodiscard]] bool is_compact() const { return is_compact_; }
 
   /// Delivers the messages that `fields` completes. Returns false if the packet was counted and dropped.

@@ -131,7 +131,6 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Join
       std::find_if(ancestry.groups.rbegin(), ancestry.groups.rend(), [&](const Membership* group) {
         const bool avoids_slow_link =
             target.round_trip_time >= kSlowRoundTrip &&
-
             (group->level == 1 ? ancestry.is_complete() && group->view.node_count >= kMinSlowLinkBlockSize
                                : group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize);
         return (!group->view.is_sparse || avoids_slow_link || target.is_filled) && !group->view.was_refused &&
