@@ -157,6 +157,7 @@ void Daemon::wait_for_first_interface() {
 bool Daemon::poll_kernel() {
   const auto failure = kernel_.poll(read_clock());
   if (failure) logger_.log_warning(*failure + "; retrying");
+  node_.set_pending_removals(kernel_.get_locator_table().get_pending_removals());
   link_driver_.update_interfaces(read_clock(), config_);
   return !failure;
 }
@@ -232,8 +233,8 @@ void Daemon::apply_output(Output output) {
     logger_.log_identities(node_.get_status().connectivity_identities, false);
   kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
   node_.set_pending_activations(locator_table.get_pending_activations());
-  // A packet, or its retransmission, may confirm that a locator is gone. The node is silent until it is.
-  if (!locator_table.is_removal_pending()) link_driver_.send_packets(output.packets);
+  node_.set_pending_removals(locator_table.get_pending_removals());
+  link_driver_.send_packets(output.packets);
   if (output.requests_lock_probe && kernel_.is_lock_contended()) node_.report_lock_contention();
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);

@@ -1,5 +1,7 @@
 #include "consensus/replica.hpp"
 
+#include "base/invariant.hpp"
+
 namespace vento {
 
 namespace {
@@ -163,6 +165,7 @@ void Replica::apply_patch(const ReplicaMessage& patch) {
 }
 
 void Replica::propose_value(Bytes value) {
+  assert_invariant(role_ == Role::kLeader, "only a leader proposes a value");
   ++stamp_.second;
   if (value != value_) value_index_ = stamp_.second;
   value_ = std::move(value);

@@ -1,5 +1,7 @@
 #include "consensus/voter_manager.hpp"
 
+#include "base/invariant.hpp"
+
 #include "consensus/voter_placement.hpp"
 
 namespace vento {
@@ -188,6 +190,7 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
       2 * std::ranges::count_if(voters,
                                 [&](Incarnation voter) { return voter != removal && is_reachable(voter); }) >=
       std::ssize(voters);
+  assert_invariant(replica_.is_committed(), "the voters change by one for each committed round");
   if (addition != 0 && voters.size() < kMaxVoters) {
     replica_.toggle_voter(addition);
   } else if (removal != 0 && keeps_quorum && (addition != 0 || !has_learner)) {

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/invariant.hpp"
+
 namespace vento {
 
 Coordinator::Coordinator(const Services& services, CoordinatorHost& host, CommitteeSeat& seat,
@@ -121,6 +123,8 @@ bool Coordinator::needs_round() {
 }
 
 void Coordinator::start_round() {
+  assert_invariant(!round_ && replica_.get_term() == term_,
+                   "a coordinator runs one round at a time, in its own term");
   round_ = {table_, allocator_.take_deferred_replies(), context_.now};
   for (Binding& binding : round_->table.holder.bindings) binding.deadline = {};
   replica_.propose_value(encode_message(round_->table));

@@ -1,6 +1,7 @@
 // The lower layers of one node, as the placement and migration protocols use them.
 #pragma once
 
+#include "group/held_locators.hpp"
 #include "group/relay.hpp"
 #include "group/waves.hpp"
 
@@ -11,6 +12,7 @@ struct Services {
   GroupSet& groups;
   Waves& waves;
   Relay& relay;
+  const HeldLocators& held_locators;
 };
 
 }  // namespace vento

@@ -55,7 +55,8 @@ struct TestLayers {
   GroupSet groups{context, links};
   Gossip gossip{context, links, groups};
   Relay relay{context, links, groups};
-  Services services{context, groups, gossip.get_waves(), relay};
+  HeldLocators held_locators{context, groups};
+  Services services{context, groups, gossip.get_waves(), relay, held_locators};
 };
 
 }  // namespace vento

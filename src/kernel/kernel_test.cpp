@@ -97,11 +97,11 @@ TEST_F(KernelTest, FailedRemovalIsPendingUntilARetrySucceeds) {
   EXPECT_TRUE(kernel->poll(read_clock()).has_value());
   EXPECT_TRUE(kernel->poll(kernel->get_next_deadline()).has_value());
   set_capabilities_effective(true);
-  EXPECT_TRUE(kernel->get_locator_table().is_removal_pending());
+  EXPECT_FALSE(kernel->get_locator_table().get_pending_removals().empty());
   EXPECT_LT(kernel->get_next_deadline(), read_clock() + 1s);
 
   EXPECT_EQ(kernel->poll(kernel->get_next_deadline()), std::nullopt);
-  EXPECT_FALSE(kernel->get_locator_table().is_removal_pending());
+  EXPECT_TRUE(kernel->get_locator_table().get_pending_removals().empty());
   EXPECT_TRUE(dump_locators().empty());
 }
 

@@ -27,8 +27,8 @@ class KernelLocatorTable {
   /// Returns when the kernel may expire the preferred locator, or kNever if no other could replace it.
   [[nodiscard]] Instant get_substitution_time() const;
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
-  /// While true, the kernel may hold a released locator, so the node must not tell anyone that it is gone.
-  [[nodiscard]] bool is_removal_pending() const { return !pending_removals_.empty(); }
+  /// Returns the locators that the kernel may still hold, because their removal has failed so far.
+  [[nodiscard]] const std::set<Ipv6Address>& get_pending_removals() const { return pending_removals_; }
   /// Call when the kernel has added the local route of `address`.
   void record_activation(const Ipv6Address& address) { pending_activations_.erase(address); }
   /// While true, the kernel does not yet deliver packets to a new locator.

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/invariant.hpp"
+
 namespace vento {
 
 using Operation = SlotRequest::Operation;
@@ -93,6 +95,10 @@ bool LeaseKeeper::update_revocations() {
   return expired_count > 0 || revoked_grants.size() > known_count;
 }
 
+bool LeaseKeeper::is_unused(GrantId grant) const {
+  return !held_locators_.is_grant_in_use(grant) && (holder_.level == 0 || have_children_confirmed_(grant));
+}
+
 void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts) {
   lease.earlier_lost_count = binding.state == BindingState::kAnnounced
                                  ? counts.lost
@@ -117,7 +123,7 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   Report report{counts};
 
   for (const Binding* revoked : list_pending_revocations(binding)) {
-    if (!is_confirmed_(revoked->grant)) continue;
+    if (!is_unused(revoked->grant)) continue;
     report.confirmed_revocations.push_back(revoked->grant);
     report.coordinator_term = term;
   }
@@ -150,7 +156,7 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
 bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
   const bool is_new = lease.release_deadline == kNever;
   if (is_new) lease.release_deadline = context_.now + kReleaseTimeout;
-  const bool is_confirmed = is_confirmed_(binding.grant);
+  const bool is_confirmed = is_unused(binding.grant);
   if (std::exchange(lease.is_release_sent, is_confirmed) != is_confirmed || is_new) lease.retry_timer = {};
   if (lease.retry_timer.take_attempt(context_))
     send_request(binding, lease, is_confirmed ? Operation::kRelease : Operation::kLeave);
@@ -159,23 +165,25 @@ bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
 }
 
 void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation operation) {
+  assert_invariant(operation != Operation::kRelease || binding.state == BindingState::kDropped,
+                   "no locator can be derived from a released binding");
   lease.send_time = context_.now;
   const Duration lease_age = context_.now - (binding.deadline - lease.duration);
   const bool is_overdue =
       operation == Operation::kRenewNow && lease_age >= 2 * (lease.duration / kRenewalsPerLease);
   const Membership* parent = groups_.find_group(binding.parent);
   const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
-  relay_.send_message(coordinator != nullptr ? coordinator->path : Path(),
-                      SlotRequest{operation,
-                                  binding.parent,
-                                  holder_.id,
-                                  static_cast<std::uint8_t>(holder_.level),
-                                  binding.grant,
-                                  context_.now,
-                                  {},
-                                  lease.sent_report.counts,
-                                  lease.sent_report.confirmed_revocations},
-                      {.coordinator_of = binding.parent, .is_urgent = is_overdue});
+  sender_.send_request(coordinator != nullptr ? coordinator->path : Path(),
+                       SlotRequest{operation,
+                                   binding.parent,
+                                   holder_.id,
+                                   static_cast<std::uint8_t>(holder_.level),
+                                   binding.grant,
+                                   context_.now,
+                                   {},
+                                   lease.sent_report.counts,
+                                   lease.sent_report.confirmed_revocations},
+                       is_overdue);
 }
 
 }  // namespace vento

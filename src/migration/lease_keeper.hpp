@@ -13,15 +13,18 @@ namespace vento {
 
 class LeaseKeeper {
  public:
-  /// Returns whether no kernel below the holder has a locator under a revoked grant.
+  /// Returns whether every child of a group has confirmed the revocation of a grant.
   using ConfirmationFunction = std::function<bool(GrantId)>;
 
-  LeaseKeeper(const Services& services, const Holder& holder, ConfirmationFunction is_confirmed)
+  /// A node has no children, and so no `have_children_confirmed`.
+  LeaseKeeper(const Services& services, const Holder& holder,
+              ConfirmationFunction have_children_confirmed = {})
       : context_(services.context),
         groups_(services.groups),
-        relay_(services.relay),
+        held_locators_(services.held_locators),
+        sender_(services),
         holder_(holder),
-        is_confirmed_(std::move(is_confirmed)),
+        have_children_confirmed_(std::move(have_children_confirmed)),
         start_time_(context_.now) {}
 
   void handle_reply(const SlotReply& reply);
@@ -59,6 +62,8 @@ class LeaseKeeper {
   /// Returns whether the set of revoked grants changed.
   bool update_revocations();
   [[nodiscard]] std::vector<const Binding*> list_pending_revocations(const Binding& binding) const;
+  /// Returns whether no kernel at or below the holder has a locator under the dropped or revoked `grant`.
+  [[nodiscard]] bool is_unused(GrantId grant) const;
   void poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts);
   /// Returns whether the holder has stopped trying.
   bool poll_release(const Binding& binding, Lease& lease);
@@ -66,9 +71,10 @@ class LeaseKeeper {
 
   Context& context_;
   GroupSet& groups_;
-  Relay& relay_;
+  const HeldLocators& held_locators_;
+  SlotRequestSender sender_;
   Holder holder_;
-  ConfirmationFunction is_confirmed_;
+  ConfirmationFunction have_children_confirmed_;
   Instant start_time_;
   std::map<GrantId, Lease> leases_;
   std::map<GrantId, Instant> revocation_expiries_;

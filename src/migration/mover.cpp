@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/invariant.hpp"
+
 namespace vento {
 
 using Operation = SlotRequest::Operation;
@@ -158,7 +160,7 @@ void Mover::poll_commit(NodeCounts counts) {
     // A group refuses holders of a greater network, but a node whose lease is ending has to enter its own.
     request_.network =
         order_.reason == MoveReason::kSplit ? NetworkRank{} : groups_.get_ancestry(holder_.id).network;
-    relay_.send_message(order_.path, request_, {.coordinator_of = request_.group});
+    sender_.send_request(order_.path, request_);
   }
 }
 
@@ -169,19 +171,20 @@ void Mover::cancel_request() {
 }
 
 void Mover::withdraw_request() {
-  // A reclaimed slot covers a locator that is in the kernel already, so it has to expire instead.
-  if (request_.replaced_grant != 0) return;
+  assert_invariant(state_ == State::kCommit, "only a request without a binding is withdrawn");
   if (withdrawals_.size() == kMaxBindings) withdrawals_.erase(withdrawals_.begin());
   withdrawals_.push_back(
       {Operation::kRelease, request_.group, holder_.id, request_.holder_level, request_.grant});
-  relay_.send_message(order_.path, withdrawals_.back(), {.coordinator_of = request_.group});
+  if (request_.operation == Operation::kReclaim)
+    withdrawals_.back().previous_locator = request_.previous_locator;
+  sender_.send_request(order_.path, withdrawals_.back());
 }
 
 void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
   // The withdrawal may have been lost, and the slot would then stay unused until it expires.
   const auto withdrawal = std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant);
   if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted)
-    relay_.send_message(return_path, *withdrawal, {.coordinator_of = withdrawal->group});
+    sender_.send_request(return_path, *withdrawal);
   if (state_ != State::kCommit || reply.grant != request_.grant) return;
   if (reply.result == Result::kGranted) {
     accept_grant(reply);
@@ -210,6 +213,8 @@ void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
 }
 
 void Mover::accept_grant(const SlotReply& reply) {
+  assert_invariant(std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant) == withdrawals_.end(),
+                   "a holder accepts no grant that it has withdrawn");
   for (const GrantId grant : reply.revoked_grants) {
     if (!contains(holder_.state.revoked_grants, grant)) holder_.state.revoked_grants.push_back(grant);
   }
@@ -236,6 +241,7 @@ void Mover::accept_grant(const SlotReply& reply) {
 }
 
 void Mover::found_network() {
+  assert_invariant(can_start(), "a holder founds a network only between moves");
   order_ = {MoveReason::kSplit};
   holder_.state.add_binding({.network_id = context_.random.draw_id(),
                              .grant = context_.random.draw_id(),
@@ -245,6 +251,7 @@ void Mover::found_network() {
 }
 
 void Mover::replace_active_binding(const Binding& binding) {
+  assert_invariant(can_start(), "a root gets a parent only between moves");
   order_ = {.reason = MoveReason::kRedirect, .destination = binding.parent};
   holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
   holder_.state.add_binding(binding);

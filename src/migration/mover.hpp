@@ -14,7 +14,7 @@
 #pragma once
 
 #include "migration/network_notifier.hpp"
-#include "placement/messages.hpp"
+#include "migration/slot_request_sender.hpp"
 
 namespace vento {
 
@@ -41,6 +41,7 @@ class Mover {
         groups_(services.groups),
         waves_(services.waves),
         relay_(services.relay),
+        sender_(services),
         holder_(holder),
         notifier_(services) {}
 
@@ -101,7 +102,8 @@ class Mover {
   Context& context_;
   GroupSet& groups_;
   Waves& waves_;
-  Relay& relay_;
+  const Relay& relay_;
+  SlotRequestSender sender_;
   Holder holder_;
   NetworkNotifier notifier_;
   State state_ = State::kIdle;

@@ -2,6 +2,7 @@
 
 #include <fmt/core.h>
 
+#include "base/invariant.hpp"
 #include "directory/directory.hpp"
 #include "group/gossip.hpp"
 #include "group/kernel_table.hpp"
@@ -31,9 +32,9 @@ class Node::Components final : public LinkListener {
         stored_hint(config.restart_hint.empty() ? std::nullopt
                                                 : decode_message<RestartHint>(config.restart_hint)),
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
-        kernel_table(context, links, groups, config.inherited_routes),
-        locators(bootstrap.get_inherited_locators()) {
-    context.is_restarted = !locators.empty();
+        kernel_table(context, links, groups, config.inherited_routes) {
+    held_locators.set_installed(bootstrap.get_inherited_locators());
+    context.is_restarted = !held_locators.get_installed().empty();
     if (config.confirms_activation) set_pending_activations({});
     context.probes_lock = config.probes_lock;
     if (config.node_key)
@@ -91,7 +92,7 @@ class Node::Components final : public LinkListener {
 
   void set_pending_activations(const std::set<Ipv6Address>& addresses) {
     std::vector<Ipv6Address> active;
-    for (const Locator& locator : locators) {
+    for (const Locator& locator : held_locators.get_installed()) {
       if (!addresses.contains(locator.address)) active.push_back(locator.address);
     }
     groups.set_active_locators(std::move(active));
@@ -122,8 +123,10 @@ class Node::Components final : public LinkListener {
     output.identities_changed = identities != identity_groups;
     identity_groups = std::move(identities);
 
+    const std::vector<Locator>& locators = held_locators.get_installed();
     std::vector<Locator> current;
     for (const GroupAddress& address : groups.get_own_addresses()) {
+      assert_invariant(context.now < address.deadline, "every lease above a locator is running");
       current.push_back(
           {address.prefix.to_ipv6().address, address.group_ids, address.deadline, current.empty()});
     }
@@ -137,7 +140,9 @@ class Node::Components final : public LinkListener {
     if (!locators.empty() && !current.empty() && locators.front().address != current.front().address)
       context.log_event("renumbered",
                         describe_renumbering(locators.front(), current.front(), holder.state, groups));
-    if (current != locators) output.locators = locators = std::move(current);
+    if (current == locators) return;
+    output.locators = current;
+    held_locators.set_installed(std::move(current));
   }
 
   NodeId node_id;
@@ -146,13 +151,13 @@ class Node::Components final : public LinkListener {
   GroupSet groups{context, links};
   Gossip gossip{context, links, groups};
   Relay relay{context, links, groups};
-  Services services{context, groups, gossip.get_waves(), relay};
+  HeldLocators held_locators{context, groups};
+  Services services{context, groups, gossip.get_waves(), relay, held_locators};
   SurveyResponder survey_responder{services};
   CommitteeSet committees{services};
   Holder holder{context.self, 0, groups.get_own_state()};
   Mover mover{services, holder};
-  // The host removes locators from the kernel before it sends the packets of the same poll.
-  LeaseKeeper lease_keeper{services, holder, [](GrantId) { return true; }};
+  LeaseKeeper lease_keeper{services, holder};
   RepairTimer repair_timer{services, holder, mover};
   DetourBuilder detour_builder{services, links};
   BorderWatch border_watch{services, links, mover};
@@ -161,7 +166,6 @@ class Node::Components final : public LinkListener {
   Bootstrap bootstrap;
   KernelTable kernel_table;
   std::unique_ptr<Directory> directory;
-  std::vector<Locator> locators;
   std::vector<IdentityGroups> identity_groups;
   Instant expected_poll_time = kNever;
 };
@@ -182,6 +186,7 @@ Output Node::poll(Instant now) {
     context.stall_recovery_end = now + kStallRecoveryTime;
     context.request_pass();
   }
+  components_->held_locators.complete_removals();
   Output output;
   int pass_count = 0;
   for (; pass_count < kMaxPassesPerPoll && context.begin_pass(); ++pass_count) components_->run_pass();
@@ -207,6 +212,10 @@ void Node::set_pending_activations(const std::set<Ipv6Address>& addresses) {
   components_->set_pending_activations(addresses);
 }
 
+void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
+  components_->held_locators.set_pending_removals(addresses);
+}
+
 void Node::report_lock_contention() { components_->context.was_lock_contended = true; }
 
 void Node::report_overload(Instant end_time) { components_->context.overload_end = end_time; }
@@ -226,7 +235,7 @@ bool Node::is_shutdown_complete() const { return components_->committees.has_han
 
 NodeStatus Node::get_status() const {
   const Components& parts = *components_;
-  NodeStatus status{parts.node_id, parts.context.self, parts.locators,
+  NodeStatus status{parts.node_id, parts.context.self, parts.held_locators.get_installed(),
                     describe_join_delay(parts.mover, parts.groups),
                     describe_identities(parts.groups, parts.retirement, parts.links)};
   describe_move(parts.mover, parts.holder.id, 0, parts.holder.state, status.migrations);

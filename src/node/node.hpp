@@ -69,6 +69,9 @@ class Node {
 
   /// Reports that the kernel delivers packets to all locators of the latest Output, except for `addresses`.
   void set_pending_activations(const std::set<Ipv6Address>& addresses);
+  /// Reports the locators that the kernel may still hold although the host has tried to remove them. Any
+  /// other removal of an Output counts as complete at the next poll.
+  void set_pending_removals(const std::set<Ipv6Address>& addresses);
   void report_lock_contention();
   /// Postpones the work that no join or repair depends on until `end_time`.
   void report_overload(Instant end_time);

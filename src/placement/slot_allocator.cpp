@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/invariant.hpp"
+
 namespace vento {
 namespace {
 
@@ -109,6 +111,7 @@ std::optional<Position> SlotAllocator::get_previous_position(const SlotRequest& 
 }
 
 void SlotAllocator::grant_slot(const Newcomer& newcomer) {
+  assert_invariant(table_.slots.size() < context_.get_capacity(group_.level), "a full group grants no slot");
   const SlotRequest& request = newcomer.request;
   std::optional<Position> position = get_previous_position(request);
   while (!position || table_.find_slot(&Slot::position, *position) != nullptr) {
