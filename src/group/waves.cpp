@@ -12,6 +12,22 @@ bool awaits_activation(const Context& context, const WaveRequest& request) {
          (request.kind == WaveKind::kSwitch || (request.kind == WaveKind::kBarrier && request.holder == 0));
 }
 
+std::size_t get_heap_size(const WaveResult& result) {
+  std::size_t size = 0;
+  for (const Contact& contact : result.contacts)
+    size += sizeof(contact) + std::span(contact.path).size_bytes();
+  for (const CensusPart& part : result.parts) {
+    size += sizeof(part) + std::span(part.entry_nodes).size_bytes() + std::span(part.positions).size_bytes() +
+            std::span(part.sizes).size_bytes();
+  }
+  return size;
+}
+
+/// Returns 0 for a result without contacts and parts, which takes a few bytes.
+std::size_t get_encoded_size(const WaveResult& result) {
+  return result.contacts.empty() && result.parts.empty() ? 0 : encode_message(result).size();
+}
+
 }  // namespace
 
 WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group, HolderId holder,
@@ -45,7 +61,8 @@ std::optional<WaveResult> Waves::take_result(WaveId id) {
 
 void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
   for (const WaveRequest& request : batch.requests) {
-    const bool is_overloaded = neighbor != 0 && waves_.size() >= kMaxQueueLength;
+    const bool is_overloaded =
+        neighbor != 0 && (waves_.size() >= kMaxQueueLength || seen_ids_.size() >= kMaxRecentWaves);
     if (!is_overloaded && seen_ids_.insert(request.id).second) {
       expiries_.emplace_back(context_.now + 2 * kWaveTimeout, request.id);
       Wave& wave = waves_[request.id] = {request, neighbor,   context_.now + kWaveTimeout,
@@ -55,14 +72,16 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     }
     const auto wave = waves_.find(request.id);
     if (wave != waves_.end() && request.entry_node != 0 && wave->second.request.entry_node != 0 &&
-        request.entry_node != wave->second.request.entry_node)
+        request.entry_node != wave->second.request.entry_node) {
       merge_part(wave->second.result.parts,
                  {.entry_nodes = {request.entry_node, wave->second.request.entry_node},
                   .intact_samples = kAllSamples});
+      update_result_size(wave->second);
+    }
     // Two requests that cross on a link answer each other.
     if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
       continue;
-    get_outbox(neighbor).results.push_back({request.id, is_overloaded});
+    enqueue_result(neighbor, {request.id, is_overloaded});
     if (wave != waves_.end() && !wave->second.is_forwarded) wave->second.neighbors.insert(neighbor);
   }
   for (WaveResult& result : batch.results) {
@@ -79,6 +98,7 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
       ++contact.child_distance;
       merge_contact(total.contacts, std::move(contact));
     }
+    update_result_size(found->second);
   }
 }
 
@@ -87,29 +107,41 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   WaveBatch batch;
   const auto outbox = outboxes_.find(neighbor);
   if (outbox == outboxes_.end()) return batch;
-  auto& [requests, results] = outbox->second;
+  auto& [requests, results] = outbox->second.batch;
   std::size_t record_count = 0;
   for (; !requests.empty() && record_count++ < kMaxRecordCount; requests.pop_back())
     batch.requests.push_back(requests.back());
+  std::size_t taken_size = batch.requests.size() * sizeof(WaveRequest);
+  std::size_t encoded_size = 0;
   for (record_count = 0; !results.empty() && record_count < kMaxContacts; results.pop_back()) {
+    encoded_size += get_encoded_size(results.back());
+    if (encoded_size > kMaxEncodedResultSize) break;
+    taken_size += sizeof(WaveResult) + get_heap_size(results.back());
     record_count += 1 + results.back().contacts.size() + results.back().parts.size();
     batch.results.push_back(std::move(results.back()));
   }
+  outbox->second.size -= taken_size;
+  total_outbox_size_ -= taken_size;
   if (requests.empty() && results.empty()) outboxes_.erase(outbox);
   return batch;
 }
 
 void Waves::add_neighbor(NeighborId neighbor) {
   for (const NetworkChange change : groups_.get_network_routes().list_recent_changes()) {
-    get_outbox(neighbor).requests.push_back(
-        {.id = context_.random.draw_id(), .kind = WaveKind::kNetworkNotice, .change = change});
+    const WaveRequest notice{
+        .id = context_.random.draw_id(), .kind = WaveKind::kNetworkNotice, .change = change};
+    if (!enqueue_request(neighbor, notice)) break;
   }
 }
 
 void Waves::remove_neighbor(NeighborId neighbor) {
-  outboxes_.erase(neighbor);
+  if (const auto outbox = outboxes_.extract(neighbor)) total_outbox_size_ -= outbox.mapped().size;
 
-  std::erase_if(waves_, [&](const auto& wave) { return wave.second.parent == neighbor; });
+  std::erase_if(waves_, [&](const auto& wave) {
+    if (wave.second.parent != neighbor) return false;
+    partial_result_size_ -= wave.second.result_size;
+    return true;
+  });
   for (auto& [id, wave] : waves_) {
     if (wave.neighbors.erase(neighbor) > 0 && wave.is_forwarded) wave.result.has_failed = true;
   }
@@ -134,6 +166,7 @@ void Waves::poll() {
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
     if (is_complete || context_.has_reached(wave.deadline)) {
       wave.result.has_failed |= !is_complete;
+      partial_result_size_ -= wave.result_size;
       finish_wave(wave);
       entry = waves_.erase(entry);
     } else {
@@ -157,7 +190,7 @@ bool Waves::can_forward(const WaveRequest& request) const {
 }
 
 void Waves::forward_wave(Wave& wave) {
-  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
   // The members of a former root belong to its new parent before they have heard of it.
@@ -167,7 +200,7 @@ void Waves::forward_wave(Wave& wave) {
 
 void Waves::forward_census(Wave& wave) {
   WaveRequest& request = wave.request;
-  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   auto [role, part] = answer_census(context_, groups_, request.group, context_.now - request.age);
   using enum CensusAnswer::Role;
@@ -199,16 +232,20 @@ void Waves::poll_network_wave(Wave& wave) {
     networks.remove_confirmations(change.new_network);
     if (networks.require_network(change.new_network) && !networks.has_route(change.new_network)) return;
   }
-  const std::set<NeighborId> senders = std::exchange(wave.neighbors, {});
+  const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   if (is_needed && (wave.parent == 0 || networks.must_notify_neighbors(change)))
     forward_to_peers(wave, groups_.get_global_routes(), senders);
 }
 
-void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const std::set<NeighborId>& senders) {
+void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
   for (const auto& [neighbor, peer] : scope.get_peers()) {
-    if (!senders.contains(neighbor) && wave.neighbors.insert(neighbor).second)
-      get_outbox(neighbor).requests.push_back(wave.request);
+    if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
+    if (enqueue_request(neighbor, wave.request)) {
+      wave.neighbors.insert(neighbor);
+    } else {
+      wave.result.has_failed = true;
+    }
   }
 }
 
@@ -218,7 +255,7 @@ void Waves::finish_wave(Wave& wave) {
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);
   if (wave.parent != 0) {
-    get_outbox(wave.parent).results.push_back(std::move(wave.result));
+    enqueue_result(wave.parent, std::move(wave.result));
   } else {
     results_[wave.request.id] = std::move(wave.result);
     context_.request_pass();
@@ -268,9 +305,38 @@ void Waves::merge_contact(std::vector<Contact>& contacts, Contact contact) {
   }
 }
 
-WaveBatch& Waves::get_outbox(NeighborId neighbor) {
+void Waves::update_result_size(Wave& wave) {
+  partial_result_size_ -= wave.result_size;
+  wave.result_size = get_heap_size(wave.result);
+  if (partial_result_size_ + wave.result_size > kMaxPartialResultSize) {
+    wave.result = {.id = wave.request.id,
+                   .has_failed = true,
+                   .has_established_member = wave.result.has_established_member};
+    wave.result_size = 0;
+  }
+  partial_result_size_ += wave.result_size;
+}
+
+WaveBatch* Waves::reserve_outbox(NeighborId neighbor, std::size_t size) {
   links_.request_transmission(neighbor);
-  return outboxes_[neighbor];
+  Outbox& outbox = outboxes_[neighbor];
+  if (!kWaveOutboxBudget.can_add(size, outbox.size, total_outbox_size_)) return nullptr;
+  outbox.size += size;
+  total_outbox_size_ += size;
+  return &outbox.batch;
+}
+
+bool Waves::enqueue_request(NeighborId neighbor, const WaveRequest& request) {
+  WaveBatch* outbox = reserve_outbox(neighbor, sizeof(request));
+  if (outbox != nullptr) outbox->requests.push_back(request);
+  return outbox != nullptr;
+}
+
+void Waves::enqueue_result(NeighborId neighbor, WaveResult result) {
+  if (get_encoded_size(result) > kMaxEncodedResultSize)
+    result = {.id = result.id, .has_failed = true, .has_established_member = result.has_established_member};
+  if (WaveBatch* outbox = reserve_outbox(neighbor, sizeof(result) + get_heap_size(result)))
+    outbox->results.push_back(std::move(result));
 }
 
 }  // namespace vento

@@ -3,7 +3,11 @@
 // A wave leaves a node only after all its pending views and routes for that neighbor, and a host sends
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
 // applied what the initiator knew when it started the wave.
+//
+// A wave that exceeds a memory limit fails, at once or by its timeout. No limit makes it succeed.
 #pragma once
+
+#include <boost/container/flat_set.hpp>
 
 #include <deque>
 #include <set>
@@ -106,6 +110,8 @@ class Waves {
   void poll();
 
  private:
+  using NeighborSet = boost::container::flat_set<NeighborId>;
+
   struct Wave {
     WaveRequest request;
     /// 0 at the initiator.
@@ -113,21 +119,36 @@ class Waves {
     Instant deadline;
     bool is_forwarded = false;
     /// Before forwarding, the neighbors that have the wave already; afterwards, those yet to answer.
-    std::set<NeighborId> neighbors;
+    NeighborSet neighbors;
     WaveResult result;
+    /// The share of `result` in `partial_result_size_`.
+    std::size_t result_size = 0;
+  };
+
+  struct Outbox {
+    WaveBatch batch;
+    /// The memory of the records in `batch`, in bytes.
+    std::size_t size = 0;
   };
 
   WaveId start_wave(WaveRequest request);
   [[nodiscard]] bool can_forward(const WaveRequest& request) const;
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);
-  void forward_to_peers(Wave& wave, const RouteScope& scope, const std::set<NeighborId>& senders);
+  void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void forward_wave(Wave& wave);
   void forward_census(Wave& wave);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
   void merge_contact(std::vector<Contact>& contacts, Contact contact);
-  WaveBatch& get_outbox(NeighborId neighbor);
+  /// Call after adding to the result of `wave`. Fails the wave if kMaxPartialResultSize is exceeded.
+  void update_result_size(Wave& wave);
+  /// Returns the outbox to which the caller adds a record of `size` bytes, or null if it is full.
+  WaveBatch* reserve_outbox(NeighborId neighbor, std::size_t size);
+  /// Returns false if the outbox is full.
+  [[nodiscard]] bool enqueue_request(NeighborId neighbor, const WaveRequest& request);
+  /// Drops `result` if the outbox is full. The wave then times out at `neighbor`.
+  void enqueue_result(NeighborId neighbor, WaveResult result);
 
   Context& context_;
   LinkLayer& links_;
@@ -138,7 +159,9 @@ class Waves {
   /// Waves seen recently, and the same in order of expiry.
   std::set<WaveId> seen_ids_;
   std::deque<std::pair<Instant, WaveId>> expiries_;
-  std::map<NeighborId, WaveBatch> outboxes_;
+  std::map<NeighborId, Outbox> outboxes_;
+  std::size_t total_outbox_size_ = 0;
+  std::size_t partial_result_size_ = 0;
 };
 
 }  // namespace vento

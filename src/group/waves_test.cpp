@@ -21,6 +21,24 @@ class WavesTest : public testing::Test, public TestLayers {
     waves.poll();
   }
 
+  /// Empties the outbox of `neighbor`, and returns its results.
+  std::vector<WaveResult> take_queued_results() {
+    std::vector<WaveResult> results;
+    while (true) {
+      const WaveBatch batch = waves.take_batch(neighbor);
+      if (batch.requests.empty() && batch.results.empty()) return results;
+      results.insert(results.end(), batch.results.begin(), batch.results.end());
+    }
+  }
+
+  /// Receives requests with the IDs from 1 to `count`, for a group that this node is not in.
+  void receive_requests(std::size_t count) {
+    for (WaveId id = 1; id <= count; ++id) {
+      waves.handle_batch(neighbor, {.requests = {{.id = id, .group = 99}}});
+      waves.poll();
+    }
+  }
+
   Waves& waves = services.waves;
   WaveId wave = 0;
 };
@@ -104,6 +122,45 @@ TEST_F(WavesTest, ExpiredResultReadsAsAFailure) {
   context.now += 1h;
   waves.poll();
   EXPECT_TRUE(waves.take_result(wave).value().has_failed);
+}
+
+TEST_F(WavesTest, BoundsTheOutboxOfANeighborThatDoesNotRead) {
+  take_queued_results();
+  for (int round = 0; round < 10; ++round) {
+    receive_requests(20'000);
+    ASSERT_EQ(take_queued_results().size(), kWaveOutboxBudget.max_queue_size / sizeof(WaveResult));
+  }
+}
+
+TEST_F(WavesTest, FailsIfItsRequestDoesNotFitInTheOutbox) {
+  for (std::size_t size = 0; size <= kWaveOutboxBudget.max_queue_size; size += sizeof(WaveRequest))
+    waves.start_wave(7, WaveKind::kBarrier);
+  waves.poll();
+  wave = waves.start_wave(7, WaveKind::kBarrier);
+  waves.poll();
+  acknowledge_wave();
+  EXPECT_TRUE(waves.take_result(wave).value().has_failed);
+}
+
+TEST_F(WavesTest, RefusesWavesUntilTheRecentOnesExpire) {
+  receive_requests(kMaxRecentWaves);
+  for (const bool is_refused : {true, false}) {
+    take_queued_results();
+    waves.handle_batch(neighbor, {.requests = {{.id = kMaxRecentWaves + 1, .group = 99}}});
+    waves.poll();
+    EXPECT_EQ(take_queued_results().at(0).has_failed, is_refused);
+    context.now += 2 * kWaveTimeout;
+    waves.poll();
+  }
+}
+
+TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
+  const CensusPart part{.entry_nodes = std::vector<Incarnation>(kMaxPartialResultSize / sizeof(Incarnation))};
+  waves.handle_batch(neighbor, {.results = {{.id = wave, .parts = {part}}}});
+  waves.poll();
+  const WaveResult result = waves.take_result(wave).value();
+  EXPECT_TRUE(result.has_failed);
+  EXPECT_TRUE(result.parts.empty());
 }
 
 }  // namespace

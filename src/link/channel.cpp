@@ -325,7 +325,7 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   const bool is_throttled =
       priority == Priority::kDirectory && directory_throttle_.is_active(now, policy_.probing.busy_until);
   sender.fill_batch(batch, is_throttled ? DirectoryThrottle::kBurstSize : kMaxPacketSize);
-  while (priority == Priority::kRouting && sender.is_drained() && produce_at_ <= now) {
+  while (priority == Priority::kRouting && can_produce_message() && produce_at_ <= now) {
     produce_at_ = kNever;
     Bytes message = listener_.produce_message(neighbor_);
     if (message.empty()) {
@@ -333,7 +333,8 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
     }
     produce_at_ = Instant::min();
     backlog_end_ = std::clamp(backlog_end_, now, now + kUnbatchedBacklog) + kBacklogPerMessage;
-    enqueue_message(priority, std::move(message));
+    // The listener considers the message sent. Only a new adjacency makes it send that state again.
+    has_stream_error_ |= !enqueue_message(priority, std::move(message));
     sender.fill_batch(batch);
   }
   const std::size_t size = initial_free_size - batch.free_size;
@@ -418,7 +419,7 @@ Instant Channel::get_data_time(Priority priority) const {
                ? directory_throttle_.get_release_time(sender.has_urgent_segment())
                : Instant::min();
   }
-  return priority == Priority::kRouting && sender.is_drained() ? produce_at_ : kNever;
+  return priority == Priority::kRouting && can_produce_message() ? produce_at_ : kNever;
 }
 
 Instant Channel::get_send_time(Priority priority) const {

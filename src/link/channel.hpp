@@ -32,8 +32,8 @@ class Channel {
   Channel(const Channel&) = delete;
   Channel& operator=(const Channel&) = delete;
 
-  bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key = 0,
-                       bool is_urgent = false);
+  [[nodiscard]] bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key = 0,
+                                     bool is_urgent = false);
   [[nodiscard]] Duration get_queue_delay(Priority priority);
   /// Both return whether the time at which the listener is asked for a message became earlier.
   bool request_transmission(Instant time);
@@ -58,7 +58,9 @@ class Channel {
   void record_transmission(Instant now, const ChannelFields& fields, std::size_t size);
 
   [[nodiscard]] Instant get_deadline() const;
-  /// Whether the neighbor stopped answering or violated the protocol.
+  /// Whether the neighbor violated the protocol, or a message of the listener was refused.
+  [[nodiscard]] bool has_stream_error() const { return has_stream_error_; }
+  /// Whether the neighbor stopped answering or a stream has an error.
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
   /// Whether the round trip is long, and the capacity is not known to exceed kDefaultCapacity.
   [[nodiscard]] bool is_slow() const;
@@ -101,6 +103,9 @@ class Channel {
   /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
   void fill_batch(Instant now, Priority priority, SegmentBatch& batch);
+  [[nodiscard]] bool can_produce_message() const {
+    return !has_stream_error_ && senders_[static_cast<std::size_t>(Priority::kRouting)].is_drained();
+  }
   /// Returns from when `priority` has something to send.
   [[nodiscard]] Instant get_data_time(Priority priority) const;
   /// Returns when `priority` may send its next segment; kNever if it has none or awaits an acknowledgment.

@@ -280,5 +280,19 @@ TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
   EXPECT_FALSE(receiver.receive_segment({.sequence = 1, .ends_message = true, .data = data}, fail_test));
 }
 
+TEST(ChannelScenarioTest, RefusedProducedMessageEndsTheAdjacencyBeforeAnyLaterMessage) {
+  Network network(1);
+  ASSERT_TRUE(network.wait_for_adjacency());
+  network.run_for(1s);
+  network.left.messages_to_produce = {Bytes(kMaxMessageSize + 1), Bytes(1)};
+  network.left.link->request_transmission(network.left.neighbor);
+  network.run_for(1ms);
+  EXPECT_EQ(network.left.down_count, 1);
+  network.run_for(10s);
+  EXPECT_EQ(network.right.down_count, 1);
+  EXPECT_TRUE(network.right.messages[Priority::kRouting].empty());
+  EXPECT_TRUE(network.wait_for_adjacency());
+}
+
 }  // namespace
 }  // namespace vento::link_test

@@ -20,7 +20,7 @@ class LinkListener {
   /// Returns false if `message` is malformed, which the link layer counts.
   virtual bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) = 0;
   /// Called from poll, after request_transmission, whenever the channel can take another kRouting message.
-  /// An empty result ends the request.
+  /// An empty result ends the request. One of more than kMaxMessageSize bytes ends the adjacency.
   virtual Bytes produce_message(NeighborId neighbor) = 0;
 };
 

@@ -38,7 +38,8 @@ class StreamSender {
 
   /// Returns false if `message` exceeds kMaxMessageSize or the queue is full.
   /// With `is_congested`, the message is held back while an earlier one with its key is unacknowledged.
-  bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested, bool is_urgent);
+  [[nodiscard]] bool enqueue_message(Bytes message, std::uint64_t replacement_key, bool is_congested,
+                                     bool is_urgent);
   /// Adds lost segments, then new ones, while they fit. Their data stays valid until it is acknowledged.
   /// With a `target_size`, it stops once it has added that many bytes, and only the first segment may be
   /// non-urgent.

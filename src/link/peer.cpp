@@ -352,6 +352,9 @@ void Peer::refresh_state(Instant now) {
 
 void Peer::update_deadline(Instant now) {
   Instant deadline = session_ ? session_->channel.get_deadline() : kNever;
+  if (session_ && session_->channel.has_stream_error()) {
+    deadline = now;
+  }
   if (attempt_) {
     const Instant challenge_at =
         interface_ != nullptr ? std::max(attempt_->challenge_at, damper_.get_release_time()) : kNever;

@@ -2,6 +2,7 @@
 // bear on address uniqueness; the others affect speed and traffic.
 #pragma once
 
+#include "base/queue_budget.hpp"
 #include "base/types.hpp"
 
 namespace vento {
@@ -71,6 +72,12 @@ inline constexpr Duration kFailureDelay = 700ms;
 /// Delay before a coordinator publishes a change of counts that no decision is waiting for.
 inline constexpr Duration kLazyPublishDelay = 1s;
 inline constexpr Duration kWaveTimeout = 30s;
+/// A node refuses the waves of its neighbors once it has seen this many within 2 * kWaveTimeout.
+inline constexpr std::size_t kMaxRecentWaves = 32768;
+inline constexpr QueueBudget kWaveOutboxBudget{2U << 10, 512U << 10, 4U << 20};
+/// In bytes: the encoded results in one message, and the memory of the results of all unfinished waves.
+inline constexpr std::size_t kMaxEncodedResultSize = 40U << 10;
+inline constexpr std::size_t kMaxPartialResultSize = 2U << 20;
 inline constexpr std::size_t kMaxContacts = 32;
 /// How long a group without slots, and one whose holders are all unreachable, stay open.
 inline constexpr Duration kEmptyGroupTimeout = 300ms;
