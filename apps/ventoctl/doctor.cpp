@@ -137,8 +137,9 @@ void check_daemon(Findings& findings, const Json& status) {
 Json diagnose_node(const Json& host, const Json& status, const Json& interfaces) {
   Findings findings;
   if (host.at("is_forwarding") == false) {
-    findings.add_failure("forwarding",
-                         "another program set net.ipv6.conf.all.forwarding to 0; a reload sets it to 1");
+    findings.add_failure(
+        "forwarding",
+        "another program set net.ipv6.conf.all.forwarding to 0, and ventod could not restore it");
   }
   findings.finish_check("forwarding", "enabled");
   check_interfaces(findings, interfaces);

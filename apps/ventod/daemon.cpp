@@ -66,7 +66,7 @@ Daemon::Daemon(CommandLine command_line, Config config)
 }
 
 Node Daemon::create_node() {
-  InheritedState inherited = kernel_.adopt_state(config_.interface_globs);
+  InheritedState inherited = kernel_.adopt_state(config_.interface_globs, config_.lan_interface);
   const LinkConfig link_config{
       .mesh_keys = config_.mesh_keys,
       .group_sizes = config_.group_sizes,
@@ -103,7 +103,7 @@ void Daemon::reload_config(Instant now) {
     check_reloadable(config_, config);
     apply_config(now, std::move(config));
     // The reconciliation reports every interface as changed, which applies the new rates and costs.
-    kernel_.set_interface_globs(now, config_.interface_globs);
+    kernel_.set_interfaces(now, config_.interface_globs, config_.lan_interface);
     reload_error_.clear();
     logger_.log_event({"reloaded", "the new configuration is in force"});
   } catch (const std::runtime_error& error) {

@@ -44,12 +44,16 @@ const MeshInterface* KernelInterfaceTable::find_interface(InterfaceIndex index) 
   return entry == interfaces_.end() ? nullptr : &entry->second;
 }
 
-void KernelInterfaceTable::update_link(const LinkEntry& link) {
+bool KernelInterfaceTable::matches_link(const LinkEntry& link) const {
   const auto matches_name = [&](const std::string& glob) {
     return fnmatch(glob.c_str(), link.name.c_str(), 0) == 0;
   };
-  const bool is_tunnel = link.name == kLookupDeviceName || link.name == kTunnelDeviceName;
-  if (link.index == kLoopbackIndex || is_tunnel || std::none_of(globs_.begin(), globs_.end(), matches_name)) {
+  return link.index != kLoopbackIndex && !link.is_tunnel_device() &&
+         std::ranges::any_of(globs_, matches_name);
+}
+
+void KernelInterfaceTable::update_link(const LinkEntry& link) {
+  if (!matches_link(link)) {
     if (const MeshInterface* interface = find_interface(link.index))
       queue_address_change(Change::kRemove, *interface);
     remove_link(link.index);

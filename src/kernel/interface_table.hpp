@@ -35,6 +35,7 @@ class KernelInterfaceTable {
 
   /// Takes effect with the next reconcile_interfaces.
   void set_globs(std::vector<std::string> globs) { globs_ = std::move(globs); }
+  [[nodiscard]] bool matches_link(const LinkEntry& link) const;
 
   /// These three apply notifications. Call commit_addresses after them.
   void update_link(const LinkEntry& link);

@@ -1,13 +1,16 @@
 // Keeps the kernel's network state equal to the desired state.
 //
 // Changes are written at once, in batches. A failed write, a foreign change or a lost notification schedules
-// a reconciliation, which dumps the kernel's tables and corrects the differences.
+// a reconciliation, which dumps the kernel's tables and corrects the differences. The few settings for which
+// the kernel sends no notification are polled.
 #pragma once
 
 #include "kernel/interface_table.hpp"
+#include "kernel/ipv6_settings.hpp"
 #include "kernel/locator_table.hpp"
 #include "kernel/neighbor_cache.hpp"
 #include "kernel/route_table.hpp"
+#include "kernel/tunnel_monitor.hpp"
 
 namespace vento {
 
@@ -30,16 +33,14 @@ class Kernel {
 
   /// Enables forwarding, prepares the interfaces and takes over what a previous daemon left.
   /// Throws std::system_error if the process lacks the privilege.
-  InheritedState adopt_state(std::vector<std::string> interface_globs);
-  void set_interface_globs(Instant now, std::vector<std::string> globs);
+  InheritedState adopt_state(std::vector<std::string> interface_globs, const std::string& lan_interface = {});
+  void set_interfaces(Instant now, std::vector<std::string> globs, const std::string& lan_interface);
 
   [[nodiscard]] int get_descriptor() const { return subscription_.get_descriptor(); }
   void receive_notifications(Instant now);
   /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
   std::optional<std::string> poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const {
-    return std::min(reconcile_at_, locator_table_.get_substitution_time());
-  }
+  [[nodiscard]] Instant get_next_deadline() const;
   bool is_lock_contended() { return rtnetlink_.is_lock_contended(); }
 
   KernelInterfaceTable& get_interface_table() { return interface_table_; }
@@ -57,7 +58,8 @@ class Kernel {
 
   /// Returns true if the notification shows a difference that only a reconciliation corrects.
   bool apply_notification(const nlmsghdr& message);
-  void schedule_reconciliation(Instant now);
+  bool apply_link_change(const LinkEntry& link, bool is_present);
+  void schedule_reconciliation(Instant now, Duration max_delay);
   std::optional<Snapshot> dump_tables();
   void reconcile_tables(Instant now, const Snapshot& snapshot);
   void update_transit_rules();
@@ -69,9 +71,12 @@ class Kernel {
   KernelRouteTable route_table_{rtnetlink_};
   KernelLocatorTable locator_table_{rtnetlink_};
   KernelNeighborCache neighbor_cache_{rtnetlink_};
+  KernelIpv6Settings ipv6_settings_{rtnetlink_, interface_table_};
+  KernelTunnelMonitor tunnel_monitor_{rtnetlink_};
   bool has_transit_rules_ = false;
   bool have_links_changed_ = false;
   Instant started_at_;
+  Instant settings_polled_at_ = started_at_;
   Instant reconciled_at_;
   Instant reconcile_at_ = kNever;
   Duration reconcile_delay_{};

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <linux/fib_rules.h>
 #include <linux/if.h>
+#include <linux/if_addrlabel.h>
+#include <linux/ipv6.h>
 #include <linux/netconf.h>
 
 #include "linux/clock.hpp"
@@ -25,6 +27,16 @@ bool is_absence_error(int error) {
   return error == ENOENT || error == ESRCH || error == EADDRNOTAVAIL || error == ENODEV || error == ENXIO;
 }
 
+std::optional<LinkIpv6Settings> parse_ipv6_settings(const NetlinkAttributes& link_attributes) {
+  const NetlinkAttributes families(link_attributes.get_bytes(IFLA_AF_SPEC));
+  const ByteSpan bytes = NetlinkAttributes(families.get_bytes(AF_INET6)).get_bytes(IFLA_INET6_CONF);
+  std::array<std::int32_t, DEVCONF_DISABLE_IPV6 + 1> values{};
+  if (bytes.size() < sizeof(values)) return std::nullopt;
+  std::memcpy(values.data(), bytes.data(), sizeof(values));
+  return LinkIpv6Settings{values[DEVCONF_FORWARDING] != 0, values[DEVCONF_DISABLE_IPV6] != 0,
+                          values[DEVCONF_ACCEPT_RA]};
+}
+
 }  // namespace
 
 std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
@@ -41,7 +53,8 @@ std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
       .is_carrier_pending = (header.ifi_flags & (IFF_RUNNING | IFF_LOWER_UP)) == IFF_LOWER_UP,
       .is_port = attributes.get_value<std::uint32_t>(IFLA_MASTER).has_value(),
       .mtu = *mtu,
-      .mac_address = attributes.get_value<MacAddress>(IFLA_ADDRESS).value_or(MacAddress{})};
+      .mac_address = attributes.get_value<MacAddress>(IFLA_ADDRESS).value_or(MacAddress{}),
+      .ipv6 = parse_ipv6_settings(attributes)};
 }
 
 std::optional<AddressEntry> AddressEntry::parse_message(const nlmsghdr& message) {
@@ -73,13 +86,14 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
 std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
   const auto& header = get_header<fib_rule_hdr>(message);
   const NetlinkAttributes attributes(message, sizeof(header));
-  if (attributes.get_value<std::uint8_t>(FRA_PROTOCOL) != kRouteProtocol) return std::nullopt;
+  if (header.family != AF_INET6) return std::nullopt;
   return RuleEntry{
       .priority = attributes.get_value<std::uint32_t>(FRA_PRIORITY).value_or(0),
       .source = {attributes.get_value<Ipv6Address>(FRA_SRC).value_or(Ipv6Address{}), header.src_len},
       .input_interface = attributes.get_string(FRA_IIFNAME),
       .table = header.table,
-      .ignores_default_route = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN) == 0U};
+      .ignores_default_route = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN) == 0U,
+      .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL).value_or(RTPROT_UNSPEC)};
 }
 
 std::optional<NeighborEntry> NeighborEntry::parse_message(const nlmsghdr& message) {
@@ -97,6 +111,11 @@ void Rtnetlink::queue_link_up(InterfaceIndex index) {
   client_.queue_request(
       RTM_NEWLINK, 0,
       ifinfomsg{.ifi_index = static_cast<int>(index), .ifi_flags = IFF_UP, .ifi_change = IFF_UP});
+}
+
+void Rtnetlink::queue_link_removal(InterfaceIndex index) {
+  queued_changes_.push_back({Change::kRemove, "an interface"});
+  client_.queue_request(RTM_DELLINK, 0, ifinfomsg{.ifi_index = static_cast<int>(index)});
 }
 
 void Rtnetlink::queue_change(Change change, const AddressEntry& entry) {
@@ -144,7 +163,7 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
       fib_rule_hdr{
           .family = AF_INET6, .src_len = entry.source.length, .table = entry.table, .action = FR_ACT_TO_TBL});
   put_attribute(message, FRA_PRIORITY, entry.priority);
-  put_attribute(message, FRA_PROTOCOL, kRouteProtocol);
+  put_attribute(message, FRA_PROTOCOL, entry.protocol);
   put_attribute(message, FRA_SRC, entry.source.address);
   if (!entry.input_interface.empty()) mnl_attr_put_strz(&message, FRA_IIFNAME, entry.input_interface.c_str());
   if (entry.ignores_default_route) put_attribute(message, FRA_SUPPRESS_PREFIXLEN, std::uint32_t{0});
@@ -220,6 +239,19 @@ bool Rtnetlink::is_forwarding_enabled() {
     is_enabled = attributes.get_value<std::int32_t>(NETCONFA_FORWARDING).value_or(0) != 0;
   });
   return is_enabled;
+}
+
+std::optional<std::uint32_t> Rtnetlink::query_address_label(const Ipv6Address& address) {
+  put_attribute(client_.queue_request(RTM_GETADDRLABEL, 0,
+                                      ifaddrlblmsg{.ifal_family = AF_INET6, .ifal_prefixlen = 128}),
+                IFAL_ADDRESS, address);
+  std::optional<std::uint32_t> label;
+  const int error = client_.send_query([&](const nlmsghdr& reply) {
+    label = NetlinkAttributes(reply, sizeof(ifaddrlblmsg)).get_value<std::uint32_t>(IFAL_LABEL);
+  });
+  // The kernel gives this label to an address that matches no entry.
+  if (error == ESRCH) return UINT32_MAX;
+  return label;
 }
 
 bool Rtnetlink::is_lock_contended() {

@@ -10,10 +10,21 @@ namespace vento {
 
 /// Marks the routes and rules of this daemon: `ip -6 route show proto 118`.
 inline constexpr std::uint8_t kRouteProtocol = 118;
+/// Marks the routes to stable addresses: `ip -6 route show proto 119`.
+inline constexpr std::uint8_t kTunnelRouteProtocol = kRouteProtocol + 1;
 inline constexpr const char* kLookupDeviceName = "vento-lookup";
 inline constexpr const char* kTunnelDeviceName = "vento-stable";
 inline constexpr InterfaceIndex kLoopbackIndex = 1;
 inline constexpr std::uint32_t kInfiniteLifetime = UINT32_MAX;
+/// The RFC 6724 label of global addresses.
+inline constexpr std::uint32_t kGlobalLabel = 1;
+
+/// Values of net.ipv6.conf.INTERFACE.
+struct LinkIpv6Settings {
+  bool is_forwarding = false;
+  bool is_disabled = false;
+  int accept_ra = 0;
+};
 
 struct LinkEntry {
   static constexpr std::uint16_t kDumpType = RTM_GETLINK;
@@ -30,6 +41,12 @@ struct LinkEntry {
   std::uint32_t mtu = 0;
   /// All zero unless the link is Ethernet.
   MacAddress mac_address{};
+  /// No value if the link cannot have IPv6, for example because of its MTU.
+  std::optional<LinkIpv6Settings> ipv6;
+
+  [[nodiscard]] bool is_tunnel_device() const {
+    return name == kLookupDeviceName || name == kTunnelDeviceName;
+  }
 };
 
 struct AddressEntry {
@@ -62,7 +79,6 @@ struct RouteEntry {
 
 struct RuleEntry {
   static constexpr std::uint16_t kDumpType = RTM_GETRULE;
-  /// Returns no value unless the rule has kRouteProtocol.
   static std::optional<RuleEntry> parse_message(const nlmsghdr& message);
 
   std::uint32_t priority = 0;
@@ -71,6 +87,7 @@ struct RuleEntry {
   std::string input_interface;
   std::uint8_t table = RT_TABLE_MAIN;
   bool ignores_default_route = false;
+  std::uint8_t protocol = kRouteProtocol;
 
   bool operator==(const RuleEntry&) const = default;
 };
@@ -93,6 +110,7 @@ class Rtnetlink {
   [[nodiscard]] std::uint32_t get_port_id() const { return client_.get_port_id(); }
 
   void queue_link_up(InterfaceIndex index);
+  void queue_link_removal(InterfaceIndex index);
   /// The address skips duplicate address detection.
   void queue_change(Change change, const AddressEntry& entry);
   void queue_change(Change change, const RouteEntry& entry);
@@ -118,9 +136,12 @@ class Rtnetlink {
   bool is_local_address(const Ipv6Address& address);
   /// Returns true if the kernel confirms that it forwards IPv6 packets.
   bool is_forwarding_enabled();
+  /// Returns the RFC 6724 label of `address`, or no value if the query failed.
+  std::optional<std::uint32_t> query_address_label(const Ipv6Address& address);
   /// Takes the RTNL lock once, and returns true if that had to wait.
   bool is_lock_contended();
 
+  void record_failure(int error, const std::string& context);
   /// Returns the first failure since the last call.
   std::optional<std::system_error> take_failure() { return std::exchange(failure_, {}); }
   /// Returns the errno value of that failure, or 0.
@@ -135,7 +156,6 @@ class Rtnetlink {
   };
 
   bool dump_messages(std::uint16_t type, const NetlinkHandler& handler, const std::function<void()>& restart);
-  void record_failure(int error, const std::string& context);
 
   NetlinkClient client_{NETLINK_ROUTE};
   std::vector<QueuedChange> queued_changes_;

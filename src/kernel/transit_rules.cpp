@@ -1,5 +1,7 @@
 #include "kernel/transit_rules.hpp"
 
+#include <algorithm>
+
 #include "kernel/route_table.hpp"
 
 namespace vento {
@@ -8,6 +10,9 @@ namespace {
 /// The rules directly precede the one for the main table, at 32766, so that an operator's rules come first.
 constexpr std::uint32_t kSpecificRoutePriority = 32764;
 constexpr std::uint32_t kTransitPriority = 32765;
+/// The kernel's initial rules, without which no route or address has any effect.
+constexpr std::array<std::pair<std::uint32_t, std::uint8_t>, 2> kInitialRules{
+    {{0, RT_TABLE_LOCAL}, {32766, RT_TABLE_MAIN}}};
 /// fc00::/7 encloses the locator space and the stable space.
 constexpr Ipv6Prefix kUniqueLocalSpace{{0xfc}, 7};
 
@@ -17,6 +22,14 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
   const auto installed = rtnetlink.dump_entries<RuleEntry>();
   if (!installed) return;
   std::vector<RuleEntry> missing;
+  for (const auto& [priority, table] : kInitialRules) {
+    const RuleEntry initial{.priority = priority, .table = table, .protocol = RTPROT_KERNEL};
+    // An operator may have moved or restricted the rule.
+    const bool is_installed = std::ranges::any_of(*installed, [&](const RuleEntry& rule) {
+      return rule.table == initial.table && rule.protocol != kRouteProtocol;
+    });
+    if (!is_installed) missing.push_back(initial);
+  }
   if (!interface_names.empty()) {
     missing.push_back(
         {.priority = kSpecificRoutePriority, .source = kUniqueLocalSpace, .ignores_default_route = true});
@@ -26,7 +39,8 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
   }
   // In reverse order, so that no transit rule is ever in force without the rule for specific routes.
   for (auto rule = installed->rbegin(); rule != installed->rend(); ++rule) {
-    if (std::erase(missing, *rule) == 0) rtnetlink.queue_change(Change::kRemove, *rule);
+    if (rule->protocol == kRouteProtocol && std::erase(missing, *rule) == 0)
+      rtnetlink.queue_change(Change::kRemove, *rule);
   }
   for (const RuleEntry& rule : missing) rtnetlink.queue_change(Change::kReplace, rule);
   rtnetlink.commit_changes();

@@ -10,7 +10,8 @@
 namespace vento {
 
 /// Makes packets from mesh addresses that arrive on `interface_names` use the learned default route, unless
-/// the main table has a longer match. An empty list removes the rules.
+/// the main table has a longer match. An empty list removes the rules. Also restores the kernel's rules for
+/// the local and main tables, if no other rule refers to those.
 void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names);
 
 }  // namespace vento

@@ -127,7 +127,8 @@ NetlinkSubscription::NetlinkSubscription(std::uint32_t groups, std::uint32_t ign
   // Classic BPF loads big-endian values, and netlink headers are in host byte order.
   auto instructions = std::to_array<sock_filter>({
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(nlmsghdr, nlmsg_pid)),
-      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(ignored_port_id), 3, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(ignored_port_id), 4, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, 0, 0, 2),
       BPF_STMT(BPF_LD | BPF_H | BPF_ABS, offsetof(nlmsghdr, nlmsg_type)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htons(ignored_type), 1, 0),
       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX),

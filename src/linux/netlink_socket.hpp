@@ -81,7 +81,8 @@ class NetlinkClient {
 
 class NetlinkSubscription {
  public:
-  /// A socket filter drops the notifications that `ignored_port_id` causes, and those of `ignored_type`.
+  /// A socket filter drops the notifications that `ignored_port_id` causes, and those of `ignored_type`
+  /// that the kernel itself causes.
   NetlinkSubscription(std::uint32_t groups, std::uint32_t ignored_port_id, std::uint16_t ignored_type);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }

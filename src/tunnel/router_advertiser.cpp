@@ -14,6 +14,8 @@ constexpr Duration kMinInterval = 3s;
 constexpr Duration kMaxInterval = 200s;
 constexpr std::uint16_t kLifetimeSeconds = 1800;
 constexpr std::uint8_t kLowPreference = 0x18;
+/// Routes to locators and gateways can be longer than the hosts' default of 64 hops.
+constexpr std::uint8_t kAdvertisedHopLimit = 255;
 
 struct RouteOption {
   std::uint8_t type = 24;
@@ -75,6 +77,7 @@ void RouterAdvertiser::poll(Instant now) {
   Advertisement advertisement{.prefix = make_prefix_option(prefix_, kLifetimeSeconds),
                               .previous_prefix = make_prefix_option(previous_prefix_, 0)};
   advertisement.header.nd_ra_type = ND_ROUTER_ADVERT;
+  advertisement.header.nd_ra_curhoplimit = kAdvertisedHopLimit;
   advertisement.header.nd_ra_flags_reserved = kLowPreference;
   advertisement.header.nd_ra_router_lifetime = htons(kLifetimeSeconds);
   const std::size_t size =

@@ -11,8 +11,6 @@ namespace {
 /// Below the metric of the `unreachable` route to the stable space.
 constexpr std::uint32_t kMetric = 512;
 constexpr std::uint16_t kReplaceFlags = NLM_F_CREATE | NLM_F_REPLACE;
-/// The RFC 6724 label of global addresses.
-constexpr std::uint32_t kGlobalLabel = 1;
 /// The VXLAN network identifier, as a big-endian 64-bit tunnel ID.
 constexpr std::array<std::uint8_t, 8> kTunnelId{0, 0, 0, 0, 0, 0, 0, 1};
 
@@ -29,8 +27,9 @@ void TunnelTable::check_tunnel_device() {
 void TunnelTable::capture_stable_space() {
   queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName));
   // With this label, the stable address and not a locator is the source of packets through a gateway.
-  nlmsghdr& label = client_.queue_request(
-      RTM_NEWADDRLABEL, 0, ifaddrlblmsg{.ifal_family = AF_INET6, .ifal_prefixlen = kStableSpace.length});
+  nlmsghdr& label =
+      client_.queue_request(RTM_NEWADDRLABEL, kReplaceFlags,
+                            ifaddrlblmsg{.ifal_family = AF_INET6, .ifal_prefixlen = kStableSpace.length});
   put_attribute(label, IFAL_ADDRESS, kStableSpace.address);
   put_attribute(label, IFAL_LABEL, kGlobalLabel);
   execute_requests(client_, "cannot route the stable space", EEXIST);

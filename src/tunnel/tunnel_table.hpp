@@ -7,9 +7,6 @@
 
 namespace vento {
 
-/// `ip -6 route show proto 119`.
-inline constexpr std::uint8_t kTunnelRouteProtocol = kRouteProtocol + 1;
-
 class TunnelTable {
  public:
   explicit TunnelTable(NetlinkClient& client) : client_(client) {}

@@ -6,6 +6,7 @@ import shlex
 import signal
 import subprocess
 import time
+from contextlib import contextmanager
 from itertools import permutations
 from pathlib import Path
 
@@ -120,6 +121,14 @@ class Host:
                 f"table inet test {{ chain on_{hook} {{ type filter hook {hook} priority 0; {rule}; }}; }}",
             ]
         )
+
+    @contextmanager
+    def force_ipv6_setting(self, setting, value):
+        """Sets INTERFACE/NAME and makes it read-only, as in a container, so the daemon cannot restore it."""
+        path = f"/proc/sys/net/ipv6/conf/{setting}"
+        self.run_command(["sh", "-ec", f"exec 3> {path}; mount -o bind,ro {path} {path}; echo {value} >&3"])
+        yield
+        self.run_command(["umount", path])
 
     def start_daemon(self, *flags, environment=()):
         arguments = [VENTOD, "--config", self.config_path, "--key-file", self.key_path, "--log-format=json"]

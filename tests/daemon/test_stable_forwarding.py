@@ -204,13 +204,13 @@ def test_clones_of_a_state_file_without_a_restart_hint_are_detected(network):
 def test_node_without_a_locator_sends_nothing_to_locators(network):
     host, peer = network.add_chain(2)
     # Without IPv6 on the loopback interface, the daemon cannot install a locator.
-    host.run_command(["sh", "-c", "echo 1 > /proc/sys/net/ipv6/conf/lo/disable_ipv6"])
-    host.start_daemon()
-    address = wait_until(lambda: get_stable_address(host))
-    host.run_command("ip route add fd76::1 dev mesh-1")
-    wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address)
-    result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
-    assert "Operation not permitted" in result.stderr
+    with host.force_ipv6_setting("lo/disable_ipv6", 1):
+        host.start_daemon()
+        address = wait_until(lambda: get_stable_address(host))
+        host.run_command("ip route add fd76::1 dev mesh-1")
+        wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address)
+        result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
+        assert "Operation not permitted" in result.stderr
 
     host.run_command(["sh", "-c", "echo 0 > /proc/sys/net/ipv6/conf/lo/disable_ipv6"])
     peer.start_daemon()

@@ -139,8 +139,8 @@ def test_doctor_finds_local_faults(pair):
 
 def test_doctor_finds_disabled_forwarding(network):
     [host] = network.start_chain(1)
-    host.run_command("sysctl net.ipv6.conf.all.forwarding=0")
-    assert "forwarding to 0" in get_problems(host, "forwarding")
+    with host.force_ipv6_setting("all/forwarding", 0):
+        assert "forwarding to 0" in get_problems(host, "forwarding")
     host.reload_daemon()
     assert get_problems(host, "forwarding") == ""
 
