@@ -14,6 +14,7 @@ neighbor entries. An inventory of what it relies on found more objects without a
 | A replaced neighbor entry | `RTM_NEWNEIGH` from a process. The socket filter still drops the kernel's own |
 | Replaced routes to the two address spaces; the LAN route; local routes of the stable address | Route notifications |
 | A renamed or enslaved tunnel device, or another MTU | Link notifications |
+| A tunnel port that another program releases later | A failed setup is repeated, unless a kernel feature is missing |
 | `accept_ra`, the address label | Polling, since the kernel sends nothing. Neither query takes the RTNL lock |
 
 The backoff reached 5 s, so it is now capped at 1 s for foreign changes. Failed writes keep 5 s.
@@ -31,6 +32,19 @@ and only the last was built:
 - Raising it on every other interface, always, would make an existing router trust its downstream ports.
 - Chosen: raise it only if Vento enabled forwarding, so the host accepts nothing that it did not accept before.
   `all.accept_ra`, which the kernel ignores, carries that fact across restarts and ends with a reboot, as forwarding does.
+
+## OpenWrt
+
+These were confirmed by reading the sources, not on a router:
+
+- odhcpd (`router.c` at 7f7591a) sends router lifetime 0 without a default route and a prefix outside `fc00::/7`, unless
+  `ra_default` is 2. It also advertises the interface's hop limit, which would undo Vento's 255.
+- firewall4 (0aaebe8) rejects input and forwarding on devices without a zone.
+- netifd (`interface-ip.c`) assigns the generated ULA, of class `local`, unless `ip6class` excludes it. By RFC 6724, it is the
+  longer match for a locator. Deleting `ula_prefix` instead would renumber the operator's other networks.
+- `get_bool` in `functions.sh` accepts five spellings of each boolean, and `ventod` one.
+
+The package's script also ran once with the real `uci`: a second run wrote nothing, and the removal restored every value.
 
 ## Mistakes
 

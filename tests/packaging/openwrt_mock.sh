@@ -21,8 +21,9 @@ procd_close_instance() { :; }
 procd_running() { :; }
 procd_set_param() { echo "$*"; }
 procd_send_signal() { echo "signal $*"; }
+record_system_action() { echo "$1" >>system_actions; }
 start() { start_service; }
 
 . ./vento.init
-export PROGRAM="$1" CONFIG_FILE=generated/ventod.toml
+export PROGRAM="$1" CONFIG_FILE=generated/ventod.toml CONFIGURE_SYSTEM=record_system_action
 "$2"

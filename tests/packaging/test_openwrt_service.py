@@ -49,3 +49,21 @@ def test_invalid_reload_keeps_the_previous_configuration(call_service, tmp_path)
     output = call_service("reload_service", VALID_OPTIONS + "option misspelled_key '1'\n")
     assert "misspelled_key" in output and "command" in output
     assert (tmp_path / "generated/ventod.toml").read_text() == previous_text
+
+
+@pytest.mark.parametrize(
+    "spellings, expected_value", [("1 on true yes enabled", "true"), ("0 off false no disabled", "false")]
+)
+def test_uci_booleans_are_accepted(call_service, tmp_path, spellings, expected_value):
+    for spelling in spellings.split():
+        options = f"option no_stable_address '{spelling}'\noption open '0'\noption group_sizes '1'\n"
+        assert "logger" not in call_service("start", VALID_OPTIONS + options)
+        config = tomllib.loads((tmp_path / "generated/ventod.toml").read_text())
+        assert (config["no_stable_address"], config["group_sizes"]) == (expected_value, "1")
+
+
+def test_system_follows_only_a_valid_configuration(call_service, tmp_path):
+    call_service("start", VALID_OPTIONS)
+    call_service("start", VALID_OPTIONS + "option open 'maybe'\n")
+    call_service("start", VALID_OPTIONS, enabled=0)
+    assert (tmp_path / "system_actions").read_text().split() == ["apply", "remove"]

@@ -33,11 +33,17 @@ define Build/Compile
 endef
 
 define Package/vento/install
-	$(INSTALL_DIR) $(1)/usr/sbin $(1)/etc/config $(1)/etc/init.d $(1)/etc/vento
+	$(INSTALL_DIR) $(1)/usr/sbin $(1)/etc/config $(1)/etc/init.d $(1)/etc/vento $(1)/usr/libexec/vento
 	chmod 0700 $(1)/etc/vento
 	$(INSTALL_BIN) $(PKG_BUILD_DIR)/ventod $(PKG_BUILD_DIR)/ventoctl $(1)/usr/sbin/
 	$(INSTALL_BIN) ./files/vento.init $(1)/etc/init.d/vento
 	$(INSTALL_CONF) ./files/vento.config $(1)/etc/config/vento
+	$(INSTALL_BIN) ./files/configure-system $(1)/usr/libexec/vento/
+endef
+
+define Package/vento/prerm
+#!/bin/sh
+[ -n "$${IPKG_INSTROOT}" ] || [ "$${PKG_UPGRADE}" = 1 ] || /usr/libexec/vento/configure-system remove
 endef
 
 $(eval $(call BuildPackage,vento))

@@ -1,0 +1,90 @@
+"""Runs the OpenWrt package's configure-system in BusyBox's shell, with a mock of uci."""
+
+import subprocess
+from pathlib import Path
+
+import pytest
+
+SCRIPT = Path(__file__).parents[2] / "packaging/openwrt/vento/files/configure-system"
+INITIAL_VALUES = {
+    "network.home": "interface",
+    "network.home.device": "br-lan",
+    "network.wan": "interface",
+    "dhcp.cfg01": "dhcp",
+    "dhcp.cfg01.interface": "home",
+    "dhcp.cfg01.ra_default": "1",
+    "firewall.cfg02": "zone",
+    "firewall.cfg02.name": "lan",
+    "firewall.cfg02.network": "guest home",
+    "vento.main.interfaces": "mesh* eth1 l[o]",
+    "vento.main.lan_interface": "br-lan",
+    "vento.main.announce": "default 2001:db8::/48",
+}
+
+
+class Router:
+    def __init__(self, directory):
+        self.uci_directory = directory / "uci"
+        self.uci_directory.mkdir()
+        for key, value in INITIAL_VALUES.items():
+            self.set_value(key, value)
+
+    def set_value(self, key, value):
+        (self.uci_directory / key).write_text(value + "\n")
+
+    def read_values(self):
+        return {path.name: path.read_text().strip() for path in self.uci_directory.iterdir()}
+
+    def run_script(self, action):
+        command = ["busybox", "ash", Path(__file__).with_name("uci_mock.sh"), SCRIPT, action]
+        return subprocess.check_output(command, cwd=self.uci_directory.parent, text=True).splitlines()
+
+
+@pytest.fixture
+def router(tmp_path):
+    instance = Router(tmp_path)
+    assert instance.run_script("apply") == [
+        "commit firewall",
+        "commit dhcp",
+        "commit network",
+        "reload_config",
+    ]
+    return instance
+
+
+def test_zone_has_the_mesh_and_tunnel_devices(router):
+    values = router.read_values()
+    assert values["firewall.vento.device"] == "mesh+ eth1 lo vento-stable vento-lookup"
+    assert values["firewall.vento.input"] == "REJECT"
+    assert values["firewall.vento_from_lan.src"] == "lan"
+    assert values["firewall.vento_uplink.dest"] == "wan"
+    assert values["firewall.vento_prefixes.dest_ip"] == "2001:db8::/48"
+
+
+def test_odhcpd_agrees_with_the_daemon(router):
+    values = router.read_values()
+    assert (values["dhcp.cfg01.ra_default"], values["dhcp.cfg01.ra_hoplimit"]) == ("2", "255")
+
+
+def test_lan_gets_delegated_prefixes_but_no_ula(router):
+    assert router.read_values()["network.home.ip6class"] == "home home_6 wan wan_6"
+    for classes, expected_classes in [("local wan", "wan"), ("local", "none")]:
+        router.set_value("network.home.ip6class", classes)
+        router.run_script("apply")
+        assert router.read_values()["network.home.ip6class"] == expected_classes
+
+
+def test_second_run_writes_nothing(router):
+    assert router.run_script("apply") == []
+
+
+def test_removed_options_close_the_firewall(router):
+    for option in ("announce", "lan_interface"):
+        (router.uci_directory / f"vento.main.{option}").unlink()
+    router.run_script("apply")
+    assert not [key for key in router.read_values() if key.endswith((".dest", "_before_vento"))]
+
+
+def test_removal_restores_the_initial_values(router):
+    router.run_script("remove")
+    assert router.read_values() == INITIAL_VALUES
