@@ -13,6 +13,12 @@ constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
 
+/// Returns true if another program may cause `error`, unlike a missing kernel feature or privilege.
+bool is_temporary_error(int error) {
+  return error == EADDRINUSE || error == EEXIST || error == EBUSY || error == ENOENT || error == ENODEV ||
+         error == ENETDOWN || error == EACCES;
+}
+
 }  // namespace
 
 TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& kernel, EventLoop& event_loop,
@@ -36,9 +42,9 @@ void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (setup_timer_ && !setup_timer_->poll(now, directory_.is_settled())) return;
   setup_timer_.reset();
-  if (is_active() && now >= next_filter_check_) {
+  if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
-    needs_setup_ |= !filter_->is_installed();
+    needs_setup_ |= is_active() ? !filter_->is_installed() : std::exchange(is_failure_temporary_, false);
   }
   try {
     if (std::exchange(needs_setup_, false) ||
@@ -51,6 +57,7 @@ void TunnelDriver::poll(Instant now) {
   } catch (const std::system_error& error) {
     // A failure of a working tunnel may be a race with another program, so it gets one more attempt.
     needs_setup_ = !std::exchange(has_failed_, true);
+    is_failure_temporary_ = is_temporary_error(error.code().value());
     if (!needs_setup_) disable_tunnel(error.what());
   }
   if (advertiser_) advertiser_->poll(now);

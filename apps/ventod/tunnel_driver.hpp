@@ -1,7 +1,8 @@
 // Connects the directory to the kernel: the devices, the ingress filter, the routes and the UDP socket.
 //
 // If the setup fails, the devices are removed and the node routes locators only. It still stores the records
-// of other nodes. Every reconciliation of the kernel state repeats the setup.
+// of other nodes. Every reconciliation of the kernel state repeats the setup, as does the periodic check
+// after a temporary failure.
 #pragma once
 
 #include "config/config.hpp"
@@ -60,6 +61,7 @@ class TunnelDriver {
   Instant next_filter_check_{};
   bool needs_setup_ = true;
   bool has_failed_ = false;
+  bool is_failure_temporary_ = false;
   std::string error_;
 };
 

@@ -69,7 +69,7 @@ FileDescriptor open_lookup_device(NetlinkClient& client) {
 
 void create_tunnel_device(NetlinkClient& client) {
   const std::optional<LinkEntry> link = find_link(client, kTunnelDeviceName);
-  if (link && link->is_up) return;
+  if (link && link->is_up && link->mtu == kTunnelMtu) return;
   if (!link) {
     nlmsghdr& message = queue_link_request(client, RTM_NEWLINK, kTunnelDeviceName, NLM_F_CREATE);
     nlattr* link_info = mnl_attr_nest_start(&message, IFLA_LINKINFO);

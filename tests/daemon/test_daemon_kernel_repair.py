@@ -90,6 +90,7 @@ FOREIGN_CHANGES = {
     ],
     "devices": [
         "ip link set vento-lookup mtu 9000",
+        "ip link set vento-stable mtu 1300",
         "ip link set vento-stable mtu 1000",
         "ip link set vento-stable down; ip link set vento-stable name renamed up",
     ],
@@ -136,6 +137,15 @@ def test_lan_traffic_recovers(network, pair, kind):
             and all(map(lan_host.send_ping, destinations)),
             REPAIR_TIMEOUT_S,
         )
+
+
+def test_tunnel_port_becomes_free_after_the_start(network):
+    first, second = hosts = network.add_chain(2)
+    first.run_command("ip link add name foreign up type vxlan external dstport 26903")
+    start_mesh(hosts)
+    wait_until(lambda: first.get_report("status")["stable_address_error"])
+    first.run_command("ip link delete foreign")
+    wait_until(lambda: first.send_ping(second.get_report("status")["stable_address"]), REPAIR_TIMEOUT_S)
 
 
 def test_start_with_ipv6_disabled(network):
