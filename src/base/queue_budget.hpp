@@ -1,4 +1,4 @@
-// Limits on a set of queues, one per neighbor, whose total must not grow with the limit of each.
+// Limits on a set of queues, such as one per neighbor, whose total must not grow with the limit of each.
 #pragma once
 
 #include <cstddef>
@@ -7,7 +7,7 @@ namespace vento {
 
 /// All sizes are in bytes.
 struct QueueBudget {
-  /// A queue may always grow to this size, so that the queues of other neighbors cannot starve it.
+  /// A queue may always grow to this size, so that the other queues cannot starve it.
   std::size_t reserved_size = 0;
   std::size_t max_queue_size = 0;
   std::size_t max_total_size = 0;

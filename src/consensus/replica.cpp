@@ -69,7 +69,8 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
         stamp_ = message.stamp;
         newer_voters_.clear();
         voters_ = message.voters;
-        if (!message.value.empty()) value_ = message.value;
+        // Copy assignment would keep the capacity of a larger previous value.
+        if (!message.value.empty()) value_ = Bytes(message.value);
       }
       send_message(sender, {Kind::kAppendReply});
       break;
@@ -93,7 +94,7 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
       }
       break;
     case Kind::kVoteGranted:
-      if (role_ == Role::kCandidate && !contains(received_votes_, sender)) {
+      if (role_ == Role::kCandidate && contains(voters_, sender) && !contains(received_votes_, sender)) {
         received_votes_.push_back(sender);
         count_votes();
       }
@@ -157,6 +158,7 @@ void Replica::apply_patch(const ReplicaMessage& patch) {
     return;
   const auto gap = value_.erase(value_.begin() + patch.prefix_size, value_.end() - patch.suffix_size);
   value_.insert(gap, patch.value.begin(), patch.value.end());
+  value_.shrink_to_fit();
   stamp_ = patch.stamp;
   voters_ = patch.voters;
   newer_voters_.clear();

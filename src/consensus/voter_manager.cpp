@@ -106,7 +106,8 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   std::vector<Incarnation> incumbents;
   for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
     if (VoterState::from_value(route->value).is_departing) {
-      excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_);
+      if (excluded_nodes_.size() < kMaxQueueLength)
+        excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_);
     } else {
       excluded_nodes_.erase(route->destination.id);
       tree.add_path(route->path, 0);

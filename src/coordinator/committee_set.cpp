@@ -10,7 +10,7 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
     const bool is_invitation = message.body.kind == ReplicaMessage::Kind::kAppend &&
                                !message.body.value.empty() &&
                                services_.groups.find_group(message.group) != nullptr;
-    if (is_invitation || entries_.contains(message.group))
+    if ((is_invitation || entries_.contains(message.group)) && has_capacity_for(message))
       add_entry(message.group).seat.handle_message(message.body, return_path);
   });
   relay.set_handler<DetourNotice>([this](const DetourNotice& notice, const Path& return_path) {
@@ -43,6 +43,22 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
   relay.set_handler<ReservationReply>([=](const ReservationReply& reply, const Path& return_path) {
     pass_to_planner(reply.search, reply, return_path);
   });
+}
+
+// Consensus tolerates the loss of any message, but not a voter that forgets a seat early.
+bool CommitteeSet::has_capacity_for(const ConsensusMessage& message) const {
+  const auto get_value_size = [](const Entry& entry) { return entry.seat.get_replica().get_value().size(); };
+  const auto known = entries_.find(message.group);
+  if (known == entries_.end() && entries_.size() >= kMaxCommitteeSeats) return false;
+  const std::size_t old_size = known != entries_.end() ? get_value_size(known->second) : 0;
+  const ReplicaMessage& body = message.body;
+  const auto kept_size =
+      std::min<std::uint64_t>(old_size, std::uint64_t{body.prefix_size} + body.suffix_size);
+  const std::size_t new_size = body.value.size() + static_cast<std::size_t>(kept_size);
+  if (new_size <= old_size) return true;
+  std::size_t total_size = 0;
+  for (const auto& [id, entry] : entries_) total_size += get_value_size(entry);
+  return kReplicaValueBudget.can_add(new_size - old_size, old_size, total_size);
 }
 
 CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
@@ -131,7 +147,7 @@ GroupId CommitteeSet::found_network() {
 
 GroupId CommitteeSet::found_sibling(int level) {
   const GroupId id = context_.random.draw_id();
-  found_group(id, level, {});
+  if (entries_.size() < kMaxCommitteeSeats) found_group(id, level, {});
   return id;
 }
 

@@ -37,6 +37,8 @@ class CommitteeSet final : public CoordinatorHost {
   SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
   SlotAllocator* find_allocator(GroupId group) override;
 
+  /// Returns false if `message` could exceed kMaxCommitteeSeats or kReplicaValueBudget.
+  [[nodiscard]] bool has_capacity_for(const ConsensusMessage& message) const;
   Entry& add_entry(GroupId group);
   void poll_seat(GroupId id, Entry& entry);
 

@@ -47,8 +47,9 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
     allocator_.send_result(request, return_path, SlotReply::Result::kUnavailable);
   } else if (request.holder_level + 1 == group_.level) {
     allocator_.handle_request(request, return_path);
-  } else if (redirected_requests_.size() < kMaxQueueLength) {
-    redirected_requests_.push_back({request, return_path, context_.now + kRequestTimeout});
+  } else if (Newcomer newcomer{request, return_path, context_.now + kRequestTimeout};
+             redirected_requests_.size() < get_max_queue_length(newcomer.count_ids())) {
+    redirected_requests_.push_back(std::move(newcomer));
   }
 }
 

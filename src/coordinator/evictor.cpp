@@ -19,7 +19,7 @@ PositionSet select_evictions(Incarnation coordinator, const std::vector<CensusPa
 }
 
 void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path) {
-  if (detour_nodes_.size() >= kMaxQueueLength) return;
+  if (detour_nodes_.size() >= get_max_queue_length(return_path.size())) return;
   DetourNode& node = detour_nodes_[return_path.empty() ? context_.self : return_path.back()];
   node = {notice.destination,        return_path,
           context_.now - notice.age, context_.now + 2 * kDetourNoticeInterval,

@@ -78,9 +78,22 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     }
     if (scope != nullptr) scope->apply_update(neighbor, std::move(update));
   }
+  // Ignoring further routes would lose them permanently, and the waves behind them would still succeed.
+  if (!message->updates.empty() && get_route_size(neighbor) > kMaxNeighborRouteSize)
+    links_.abort_adjacency(neighbor);
   waves_.handle_batch(neighbor, std::move(message->waves));
   context_.request_pass();
   return true;
+}
+
+std::size_t Gossip::get_route_size(NeighborId neighbor) const {
+  const auto get_size = [neighbor](const RouteScope& scope) {
+    const auto peer = scope.get_peers().find(neighbor);
+    return peer != scope.get_peers().end() ? peer->second.route_size : 0;
+  };
+  std::size_t size = get_size(groups_.get_global_routes());
+  for (const auto& [id, group] : groups_.get_memberships()) size += get_size(group.routes);
+  return size;
 }
 
 Bytes Gossip::produce_message(NeighborId neighbor) {

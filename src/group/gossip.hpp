@@ -55,6 +55,8 @@ class Gossip {
   };
 
   void record_loss(NeighborId neighbor);
+  /// Returns the sum of RouteScope::Peer::route_size over all scopes.
+  [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;
   /// Appends one batch of routes. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates);
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);

@@ -4,6 +4,8 @@ namespace vento {
 namespace {
 
 constexpr Duration kRetention = kMaxCensusAge + kMaxDetectionDelay;
+/// A census cannot tell more intervals apart.
+constexpr std::size_t kMaxIntervalCount = kCensusSampleCount;
 
 }  // namespace
 
@@ -11,11 +13,31 @@ void MembershipHistory::append_interval(std::vector<Interval>& intervals, Interv
   for (; !intervals.empty() && intervals.back().end >= interval.start; intervals.pop_back())
     interval.start = std::min(interval.start, intervals.back().start);
   std::erase_if(intervals, [&](const Interval& old) { return old.end + kRetention < interval.start; });
+  if (intervals.size() == kMaxIntervalCount) {
+    intervals[1].start = intervals[0].start;
+    intervals.erase(intervals.begin());
+  }
   intervals.push_back(interval);
 }
 
+Instant MembershipHistory::Entry::get_end_time() const {
+  const auto get_end = [](const std::vector<Interval>& intervals) {
+    return intervals.empty() ? Instant::min() : intervals.back().end;
+  };
+  return std::max({holder.end, departure_time, get_end(preferences), get_end(link_failures)});
+}
+
+MembershipHistory::Entry& MembershipHistory::add_entry(GroupId group) {
+  if (entries_.size() >= kMaxGroupCount && !entries_.contains(group)) {
+    entries_.erase(std::ranges::min_element(entries_, {}, [&](const auto& item) {
+      return std::pair(contains(preferred_groups_, item.first), item.second.get_end_time());
+    }));
+  }
+  return entries_[group];
+}
+
 void MembershipHistory::set_holder(GroupId group, bool is_holder, Instant time) {
-  Interval& holder = entries_[group].holder;
+  Interval& holder = add_entry(group).holder;
   holder = is_holder ? Interval{time, kNever} : Interval{holder.start, time};
 }
 
@@ -24,16 +46,16 @@ void MembershipHistory::set_preferred_groups(const GroupIds& groups, Instant tim
     const GroupId previous = std::exchange(preferred_groups_[index], groups[index]);
     if (previous == groups[index]) continue;
     if (previous != 0) entries_.at(previous).preferences.back().end = time;
-    if (groups[index] != 0) append_interval(entries_[groups[index]].preferences, {time, kNever});
+    if (groups[index] != 0) append_interval(add_entry(groups[index]).preferences, {time, kNever});
   }
 }
 
 void MembershipHistory::record_link_failure(const Membership& group, const NeighborInfo& peer, Instant now) {
   const auto add_failure = [&](GroupId id) {
-    Entry& entry = entries_[id];
+    Entry& entry = add_entry(id);
     append_interval(entry.link_failures, {now - peer.silence, now});
     std::erase_if(entry.lost_peers, [&](const auto& lost) { return lost.second < now - kRetention; });
-    entry.lost_peers[peer.incarnation] = now;
+    if (entry.lost_peers.size() < kMaxPeerCount) entry.lost_peers[peer.incarnation] = now;
   };
   add_failure(group.id);
 
@@ -44,26 +66,20 @@ void MembershipHistory::record_link_failure(const Membership& group, const Neigh
 }
 
 void MembershipHistory::record_restart(GroupId group, Instant start_time) {
-  std::vector<Interval>& failures = entries_[group].link_failures;
+  std::vector<Interval>& failures = add_entry(group).link_failures;
   if (failures.empty()) failures.push_back({start_time - kFailureDelay, start_time});
 }
 
 void MembershipHistory::record_departure(const Membership& group, Instant now) {
-  Entry& entry = entries_[group.id];
+  Entry& entry = add_entry(group.id);
   entry.departure_time = now;
   // A new identity that retires before its census may have hidden a split, which its successor now hides.
   const bool is_unexamined = group.may_hide_split && group.get_part_entry_time() > now - kNewIdentityDelay;
   if (!group.is_detour && !is_unexamined)
     entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
   if (!group.is_detour && group.routes.get_peers().size() > 1) entry.transit_end = now;
-  const auto get_end = [](const std::vector<Interval>& intervals) {
-    return intervals.empty() ? Instant::min() : intervals.back().end;
-  };
   std::erase_if(entries_, [&](const auto& item) {
-    const Entry& old = item.second;
-    return !contains(preferred_groups_, item.first) &&
-           std::max({old.holder.end, old.departure_time, get_end(old.preferences),
-                     get_end(old.link_failures)}) < now - kRetention;
+    return !contains(preferred_groups_, item.first) && item.second.get_end_time() < now - kRetention;
   });
 }
 

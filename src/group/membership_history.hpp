@@ -10,6 +10,9 @@ namespace vento {
 
 class MembershipHistory {
  public:
+  /// A further group replaces the one whose latest record is the oldest.
+  static constexpr std::size_t kMaxGroupCount = 2 * kMaxMemberships;
+
   explicit MembershipHistory(Incarnation self) : self_(self) {}
 
   /// Call when the node gains or loses its last slot in or below `group`.
@@ -51,8 +54,12 @@ class MembershipHistory {
     std::vector<Interval> link_failures;
     /// When each peer was last lost.
     std::map<Incarnation, Instant> lost_peers;
+
+    /// Returns the latest time that the entry describes.
+    [[nodiscard]] Instant get_end_time() const;
   };
 
+  Entry& add_entry(GroupId group);
   /// Appends or merges `interval`, and removes those that no census refers to any more.
   static void append_interval(std::vector<Interval>& intervals, Interval interval);
 

@@ -20,7 +20,7 @@ std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInf
 void NeighborHistory::remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary,
                                       Instant remote_time, Instant now, Duration lifetime) {
   std::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= now; });
-  if (entries_.size() >= kMaxQueueLength) return;
+  if (entries_.size() >= get_max_queue_length(summary.memberships.size())) return;
   Entry& entry = entries_[get_link_address(neighbor)];
   entry.incarnation = neighbor.incarnation;
   entry.loss_time = now;

@@ -31,6 +31,8 @@ void NetworkRoutes::admit_advertised_networks(std::span<const OwnNetwork> own_ne
       admission.is_published |= network_class == kSmallNetwork;
     } else if (auto& queue = network_class == kMergingNetwork ? merging_networks_ : waiting_networks_;
                !contains(queue, id)) {
+      if (queue.size() >= kMaxQueueLength)
+        std::erase_if(queue, [&](NetworkId queued) { return !is_advertised(queued); });
       queue.push_back(id);
     }
   }

@@ -104,10 +104,16 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   return retry_filter_.admit_attempt(context_.now, neighbor, attempt, timeout);
 }
 
+void Relay::add_to_inbox(Instant expiry, Envelope envelope) {
+  const std::size_t size = envelope.payload.size() + std::span(envelope.return_path).size_bytes();
+  if (inbox_.size() >= kMaxQueueLength || inbox_size_ + size > kMaxInboxSize) return;
+  inbox_size_ += size;
+  inbox_.emplace_back(expiry, std::move(envelope));
+}
+
 void Relay::forward_envelope(Envelope envelope) {
   if (envelope.forward_path.empty()) {
-    if (inbox_.size() < kMaxQueueLength)
-      inbox_.emplace_back(context_.now + kRelayQueueTimeout, std::move(envelope));
+    add_to_inbox(context_.now + kRelayQueueTimeout, std::move(envelope));
     context_.request_pass();
     return;
   }
@@ -156,9 +162,10 @@ void Relay::poll() {
     groups_.attach_group(group->id, group->level, kGrantPinTime);
     return false;
   });
+  inbox_size_ = 0;
   for (auto& [expiry, envelope] : std::exchange(inbox_, {})) {
     if (!deliver_envelope(envelope) && !context_.has_reached(expiry))
-      inbox_.emplace_back(expiry, std::move(envelope));
+      add_to_inbox(expiry, std::move(envelope));
   }
 }
 

@@ -128,6 +128,8 @@ class Relay {
   void poll();
 
  private:
+  /// Drops `envelope` if the inbox is full.
+  void add_to_inbox(Instant expiry, Envelope envelope);
   void forward_envelope(Envelope envelope);
   bool admit_deferrable_message(NeighborId neighbor);
   /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
@@ -151,6 +153,8 @@ class Relay {
   std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;
   /// Envelopes at the end of their path, each with its expiry.
   std::vector<std::pair<Instant, Envelope>> inbox_;
+  /// See kMaxInboxSize.
+  std::size_t inbox_size_ = 0;
 };
 
 }  // namespace vento

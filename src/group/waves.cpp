@@ -61,8 +61,7 @@ std::optional<WaveResult> Waves::take_result(WaveId id) {
 
 void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
   for (const WaveRequest& request : batch.requests) {
-    const bool is_overloaded =
-        neighbor != 0 && (waves_.size() >= kMaxQueueLength || seen_ids_.size() >= kMaxRecentWaves);
+    const bool is_overloaded = neighbor != 0 && !has_capacity();
     if (!is_overloaded && seen_ids_.insert(request.id).second) {
       expiries_.emplace_back(context_.now + 2 * kWaveTimeout, request.id);
       Wave& wave = waves_[request.id] = {request, neighbor,   context_.now + kWaveTimeout,

@@ -45,7 +45,9 @@ struct Contact {
   /// The last link of `path` is slow, so a move would put it inside a group.
   bool is_slow = false;
 
-  [[nodiscard]] bool is_valid() const { return child_distance <= path.size(); }
+  [[nodiscard]] bool is_valid() const {
+    return child_distance <= path.size() && path.size() <= kMaxPathLength;
+  }
   VENTO_FIELDS(group, free_slot_count, path, child, child_distance, needs_identity, is_slow)
 };
 
@@ -99,6 +101,10 @@ class Waves {
   WaveId start_census(GroupId group, Instant time, bool ignores_former_members = false);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
+  /// Returns whether this node accepts a further wave that another node requests.
+  [[nodiscard]] bool has_capacity() const {
+    return waves_.size() < kMaxQueueLength && seen_ids_.size() < kMaxRecentWaves;
+  }
 
   void handle_batch(NeighborId neighbor, WaveBatch batch);
   /// Returns at most what fits in one message.

@@ -58,6 +58,14 @@ bool Channel::enqueue_message(Priority priority, Bytes message, std::uint64_t re
   return is_accepted;
 }
 
+std::size_t Channel::get_queue_size() const {
+  std::size_t size = 0;
+  for (const StreamSender& sender : senders_) {
+    size += sender.get_memory_size();
+  }
+  return size;
+}
+
 bool Channel::may_be_fast() const {
   return policy_.configured_capacity == 0 && policy_.share_count == 1 &&
          capacity_estimator_.may_be_fast(quality_.get_min_round_trip());
@@ -126,14 +134,16 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   is_compact_ |= allows_compact_packets_ && is_slow();
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
+    if (has_stream_error_) return;
     counters_.malformed_message_count += listener_.handle_message(neighbor_, priority, message) ? 0 : 1;
   };
-  has_stream_error_ =
+  const bool is_malformed =
       !std::all_of(fields.segments.begin(), fields.segments.end(), [&](const Segment& segment) {
         return receivers_[static_cast<std::size_t>(segment.priority)].receive_segment(segment,
                                                                                       handle_message);
       });
-  if (has_stream_error_) {
+  if (is_malformed) {
+    has_stream_error_ = true;
     ++counters_.malformed_packet_count;
     flush_at_ = now;
   }

@@ -34,6 +34,13 @@ class Channel {
 
   [[nodiscard]] bool enqueue_message(Priority priority, Bytes message, std::uint64_t replacement_key = 0,
                                      bool is_urgent = false);
+  /// Returns StreamSender::get_memory_size of `priority`, or the sum of all priorities.
+  [[nodiscard]] std::size_t get_queue_size(Priority priority) {
+    return get_sender(priority).get_memory_size();
+  }
+  [[nodiscard]] std::size_t get_queue_size() const;
+  /// Stops the delivery and production of messages, and makes the channel fail.
+  void abort_streams() { has_stream_error_ = true; }
   [[nodiscard]] Duration get_queue_delay(Priority priority);
   /// Both return whether the time at which the listener is asked for a message became earlier.
   bool request_transmission(Instant time);
@@ -58,7 +65,7 @@ class Channel {
   void record_transmission(Instant now, const ChannelFields& fields, std::size_t size);
 
   [[nodiscard]] Instant get_deadline() const;
-  /// Whether the neighbor violated the protocol, or a message of the listener was refused.
+  /// Whether the neighbor violated the protocol, a produced message was refused, or abort_streams was called.
   [[nodiscard]] bool has_stream_error() const { return has_stream_error_; }
   /// Whether the neighbor stopped answering or a stream has an error.
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }

@@ -248,12 +248,26 @@ Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) cons
 bool LinkLayer::send_message(NeighborId neighbor, Priority priority, Bytes message,
                              std::uint64_t replacement_key, bool is_urgent) {
   Peer* peer = state_->find_neighbor(neighbor);
-  if (peer == nullptr ||
-      !peer->get_channel().enqueue_message(priority, std::move(message), replacement_key, is_urgent)) {
+  if (peer == nullptr) {
+    return false;
+  }
+  if (!link_detail::kSendQueueBudget.can_add(message.size(), peer->get_channel().get_queue_size(priority),
+                                             state_->context.total_queue_size)) {
+    ++state_->context.local.counters.refused_message_count;
+    return false;
+  }
+  if (!peer->get_channel().enqueue_message(priority, std::move(message), replacement_key, is_urgent)) {
     return false;
   }
   peer->update_deadline(state_->now);
   return true;
+}
+
+void LinkLayer::abort_adjacency(NeighborId neighbor) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().abort_streams();
+    peer->update_deadline(state_->now);
+  }
 }
 
 void LinkLayer::request_transmission(NeighborId neighbor) {

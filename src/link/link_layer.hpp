@@ -9,7 +9,8 @@
 
 namespace vento {
 
-/// The layer above. Its callbacks may call send_message, request_transmission and get_neighbor.
+/// The layer above. Its callbacks may call send_message, request_transmission, abort_adjacency and
+/// get_neighbor.
 class LinkListener {
  public:
   virtual ~LinkListener() = default;
@@ -80,6 +81,8 @@ class LinkLayer {
   [[nodiscard]] bool is_filled(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
+  /// Delivers no further message of `neighbor`, and ends the adjacency as a failure in the next poll.
+  void abort_adjacency(NeighborId neighbor);
   void request_transmission(NeighborId neighbor);
   /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
   /// busy one it waits for the end of a batch interval, so that many changes share one packet.

@@ -7,6 +7,7 @@
 #include <list>
 #include <map>
 
+#include "base/queue_budget.hpp"
 #include "link/compression_history.hpp"
 #include "link/packet_window.hpp"
 
@@ -17,6 +18,8 @@ inline constexpr std::uint64_t kSegmentWindowSize = 512;
 /// Limits on the unacknowledged messages of one neighbor and priority.
 inline constexpr std::size_t kMaxQueuedByteCount = std::size_t{1} << 20U;
 inline constexpr std::size_t kMaxQueuedMessageCount = 16384;
+/// Limits StreamSender::get_memory_size over all neighbors and priorities.
+inline constexpr QueueBudget kSendQueueBudget{8U << 10U, 4U << 20U, 8U << 20U};
 
 /// The segments of a packet under construction.
 struct SegmentBatch {
@@ -66,6 +69,11 @@ class StreamSender {
   /// Whether a message enqueued now would be the next to be sent.
   [[nodiscard]] bool is_drained() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
+  /// Returns the queued bytes plus an estimate of the memory that each queued message takes besides.
+  [[nodiscard]] std::size_t get_memory_size() const {
+    constexpr std::size_t kMessageOverhead = 128;
+    return queued_byte_count_ + kMessageOverhead * (queue_.size() + held_messages_.size());
+  }
 
  private:
   struct QueuedMessage {

@@ -231,6 +231,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   context_.neighbors.erase(session_->id);
   closed_node_id_ = session_->info.node_id;
   closed_incarnation_ = session_->info.incarnation;
+  context_.total_queue_size -= session_->queue_size;
   session_.reset();
   attempt_.reset();
   session_closed_at_ = now;
@@ -351,6 +352,10 @@ void Peer::refresh_state(Instant now) {
 }
 
 void Peer::update_deadline(Instant now) {
+  if (session_) {
+    context_.total_queue_size -= std::exchange(session_->queue_size, session_->channel.get_queue_size());
+    context_.total_queue_size += session_->queue_size;
+  }
   Instant deadline = session_ ? session_->channel.get_deadline() : kNever;
   if (session_ && session_->channel.has_stream_error()) {
     deadline = now;

@@ -30,6 +30,8 @@ struct PeerContext {
   std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
   Duration max_stall_time{};
   std::vector<PeerAddress> silent_neighbors;
+  /// The sum of Session::queue_size.
+  std::size_t total_queue_size = 0;
 };
 
 class Peer {
@@ -98,6 +100,8 @@ class Peer {
     NeighborInfo info;
     Instant established_at;
     Channel channel;
+    /// Channel::get_queue_size at the latest update_deadline, which follows every change.
+    std::size_t queue_size = 0;
     bool is_closing = false;
   };
 

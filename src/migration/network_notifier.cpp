@@ -25,6 +25,9 @@ bool NetworkNotifier::poll(const HolderState& state, int holder_level) {
 
 bool NetworkNotifier::confirm_change(NetworkChange change, bool has_followers) {
   if (confirmed_changes_.contains(change) || groups_.get_network_routes().is_confirmed(change)) return true;
+  if (pending_waves_.size() >= kMaxAddressesPerGroup * kMaxAddressesPerGroup &&
+      !pending_waves_.contains(change))
+    return false;
   WaveId& wave = pending_waves_[change];
   if (wave != 0) {
     const auto result = waves_.take_result(wave);

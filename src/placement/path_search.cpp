@@ -30,7 +30,8 @@ void PathSearch::handle_reply(const SurveyReply& reply) {
     // While division is possible, it is better than a move that leaves a connectivity identity.
     const bool is_costly = contact.child == 0 || contact.needs_identity || contact.is_slow;
     if ((range_ == Range::kShort && is_costly) || find_index(contact.group) < entries_.size() ||
-        entries_.size() == kMaxSearchedGroups)
+        entries_.size() >=
+            std::min(kMaxSearchedGroups, get_max_queue_length(path.size() + contact.path.size())))
       continue;
     const Path child_path(contact.path.begin(), contact.path.begin() + contact.child_distance);
     entries_.push_back({{contact.group, join_paths(context_.self, path, contact.path), contact.child,
@@ -89,7 +90,7 @@ bool PathSearch::extend_search(std::size_t newcomer_count) {
 
 SurveyResponder::SurveyResponder(const Services& services) : waves_(services.waves), relay_(services.relay) {
   relay_.set_handler<SurveyRequest>([this](const SurveyRequest& request, const Path& return_path) {
-    if (surveys_.size() < kMaxQueueLength)
+    if (waves_.has_capacity() && surveys_.size() < get_max_queue_length(return_path.size()))
       surveys_.push_back({request, return_path, waves_.start_wave(request.group, WaveKind::kSurvey)});
   });
 }

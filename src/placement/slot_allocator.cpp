@@ -18,7 +18,9 @@ constexpr Duration kTimeoutFactorLifetime = 60s;
 }  // namespace
 
 void SlotAllocator::handle_request(const SlotRequest& request, const Path& return_path) {
-  if (deferred_replies_.size() >= kMaxQueueLength) return;
+  const std::size_t reply_id_count =
+      return_path.size() + (request.is_join() ? table_.holder.revoked_grants.size() : 0);
+  if (deferred_replies_.size() >= get_max_queue_length(reply_id_count)) return;
   Slot* slot = table_.find_slot(&Slot::grant, request.grant);
   const SlotReply not_held{Result::kNotHeld, request.holder, request.grant, request.send_time};
   switch (request.operation) {
@@ -72,7 +74,7 @@ void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_p
     send_result(request, return_path, Result::kWaiting);
   } else if (can_grant(request.holder) && (newcomers_.empty() || is_reserved(request.holder))) {
     grant_slot(newcomer);
-  } else if (newcomers_.size() < kMaxQueueLength &&
+  } else if (newcomers_.size() < get_max_queue_length(newcomer.count_ids()) &&
              (request.operation != Operation::kJoinIfFree || is_reserved(request.holder))) {
     newcomers_.push_back(newcomer);
   } else {

@@ -14,6 +14,9 @@ struct Newcomer {
   SlotRequest request;
   Path path;
   Instant expiry;
+
+  /// Returns the argument for get_max_queue_length.
+  [[nodiscard]] std::size_t count_ids() const { return path.size() + request.confirmed_revocations.size(); }
 };
 
 struct Reservation {

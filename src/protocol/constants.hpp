@@ -2,6 +2,8 @@
 // bear on address uniqueness; the others affect speed and traffic.
 #pragma once
 
+#include <algorithm>
+
 #include "base/queue_budget.hpp"
 #include "base/types.hpp"
 
@@ -49,6 +51,8 @@ inline constexpr Duration kStalledMergeDelay = 8s;
 inline constexpr Duration kPublicationDelay = 20s;
 inline constexpr std::size_t kMaxPathLength = 255;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
+/// A neighbor whose routes in all scopes take more bytes loses its adjacency.
+inline constexpr std::size_t kMaxNeighborRouteSize = 4U << 20;
 /// Route updates are added to a message until it has about this size.
 inline constexpr std::size_t kRouteBatchSize = 1000;
 
@@ -60,6 +64,14 @@ inline constexpr Duration kRelayQueueTimeout = 500ms;
 /// A relay drops a request that would wait longer for a link, since its sender has given up by then.
 inline constexpr Duration kMaxQueueDelay = 3s;
 inline constexpr std::size_t kMaxQueueLength = 2048;
+/// Returns the length up to which a queue accepts an entry that has `id_count` IDs, such as the nodes of a
+/// path. The IDs of a queue then take less than 4 MiB, if no entry has more than 1,280.
+constexpr std::size_t get_max_queue_length(std::size_t id_count) {
+  constexpr std::size_t kMaxIdCountAtFullLength = 64;
+  return kMaxQueueLength * kMaxIdCountAtFullLength / std::max(id_count, kMaxIdCountAtFullLength);
+}
+/// The bytes of the payloads and paths that wait for delivery at a node.
+inline constexpr std::size_t kMaxInboxSize = 2U << 20;
 
 // Groups.
 inline constexpr std::size_t kMaxMemberships = 1024;
@@ -99,6 +111,9 @@ inline constexpr Duration kRebalanceIntervalPerNode = 30ms;
 inline constexpr Duration kMaxRebalanceInterval = 30s;
 /// How long a former voter remembers its votes; far longer than any message stays in transit.
 inline constexpr Duration kReplicaRetention = 600s;
+/// Both include the seats within kReplicaRetention. The budget limits the replicated values.
+inline constexpr std::size_t kMaxCommitteeSeats = 2048;
+inline constexpr QueueBudget kReplicaValueBudget{4U << 10, 48U << 10, 2U << 20};
 
 // Moves and placement.
 inline constexpr Duration kRequestTimeout = 3s;

@@ -15,6 +15,16 @@ bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& pe
   return route && is_exportable(*route, peer);
 }
 
+/// A refresh repeats all routes of a peer, so it waits until more than this many further ones fit.
+constexpr std::uint16_t kRefreshMargin = 64;
+
+// Small networks that wait for admission leave entries for large ones and for gateways.
+std::uint16_t get_destination_limit(const Route& route) {
+  const bool is_small_network =
+      route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
+  return kMaxDestinationsPerScope - (is_small_network ? kMaxDestinationsPerScope / 4 : 0);
+}
+
 }  // namespace
 
 bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
@@ -54,7 +64,7 @@ void RouteScope::enable_export() {
 
 void RouteScope::start_export(NeighborId neighbor, Peer& peer) {
   for (const auto& [destination, entry] : entries_) {
-    if (is_exportable(entry->best, peer)) peer.dirty.push_back(destination);
+    if (is_exportable(entry->best, peer)) peer.dirty.try_emplace(destination, false);
   }
   links_.request_transmission(neighbor);
 }
@@ -81,16 +91,25 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   for (const auto& [destination, entry] : entries_) {
     if (!(destination == kAnchorDestination ? anchor_changed : transit_changed)) continue;
     for (auto& [neighbor, peer] : peers_) {
-      if (is_exportable(entry->best, peer)) mark_dirty(neighbor, peer, destination);
+      if (is_exportable(entry->best, peer)) mark_dirty(neighbor, peer, destination, true);
     }
   }
 }
 
-// Small networks that wait for admission leave entries for large ones and for gateways.
-bool RouteScope::has_capacity_for(const Route& route) const {
-  const bool is_small_network =
-      route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
-  return entries_.size() < kMaxDestinationsPerScope - (is_small_network ? kMaxDestinationsPerScope / 4 : 0);
+std::size_t RouteScope::get_route_size(const Route& route) {
+  return sizeof(Entry) + sizeof(route) + std::span(route.path).size_bytes() + route.detail.size();
+}
+
+void RouteScope::request_refreshes() {
+  has_refused_routes_ = false;
+  for (auto& [neighbor, peer] : peers_) {
+    if (entries_.size() < peer.refresh_threshold) {
+      peer.refresh_threshold = 0;
+      peer.is_refresh_due = true;
+      links_.request_batched_transmission(neighbor);
+    }
+    has_refused_routes_ |= peer.refresh_threshold != 0;
+  }
 }
 
 void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
@@ -106,18 +125,35 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     });
     end_origination(origination, has_path, neighbor);
   }
+  if (update.requests_refresh) {
+    for (const auto& [destination, entry] : entries_) {
+      if (is_exportable(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
+    }
+  }
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
-    if (!entries_.contains(destination) && (!is_usable || !has_capacity_for(route))) continue;
+    if (!entries_.contains(destination) && !is_usable) continue;
+    if (const auto limit = get_destination_limit(route);
+        entries_.size() >= limit && !entries_.contains(destination)) {
+      peer->second.refresh_threshold =
+          std::max<std::uint16_t>(peer->second.refresh_threshold, limit - kRefreshMargin);
+      has_refused_routes_ = true;
+      continue;
+    }
     Entry& entry = add_entry(destination);
-    std::erase_if(entry.candidates, [&](const Route& candidate) { return candidate.next_hop == neighbor; });
+    if (const auto previous = std::ranges::find(entry.candidates, neighbor, &Route::next_hop);
+        previous != entry.candidates.end()) {
+      peer->second.route_size -= get_route_size(*previous);
+      entry.candidates.erase(previous);
+    }
     if (is_usable) {
       if (destination.kind == DestinationKind::kNetwork &&
           advertised_networks_.size() < kMaxDestinationsPerScope)
         advertised_networks_.insert(destination.id);
       route.next_hop = neighbor;
       route.path.insert(route.path.begin(), peer->second.incarnation);
+      peer->second.route_size += get_route_size(route);
       entry.candidates.push_back(std::move(route));
     }
     select_route(destination, entry);
@@ -282,8 +318,9 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
       (best->next_hop == 0 || best->origination == entry.best->origination))
     return;
   for (auto& [neighbor, peer] : peers_) {
-    if (is_exportable(entry.best, peer) || (best != nullptr && is_exportable(*best, peer)))
-      mark_dirty(neighbor, peer, destination);
+    const bool was_advertised = is_exportable(entry.best, peer);
+    if (was_advertised || (best != nullptr && is_exportable(*best, peer)))
+      mark_dirty(neighbor, peer, destination, was_advertised);
   }
   if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_hop)
@@ -316,11 +353,31 @@ void RouteScope::select_coordinator() {
   has_quorum_ = state.has_quorum;
 }
 
-void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination) {
+void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised) {
   if (!is_exporting_) return;
   if (peer.dirty.empty()) links_.request_batched_transmission(neighbor);
-  const auto next = std::ranges::lower_bound(peer.dirty, destination);
-  if (next == peer.dirty.end() || *next != destination) peer.dirty.insert(next, destination);
+  peer.dirty.try_emplace(destination, was_advertised);
+}
+
+// Removed destinations go first in a large set. New ones could otherwise pass their withdrawals indefinitely.
+Destination RouteScope::take_dirty_destination(Peer& peer) const {
+  auto next = std::prev(peer.dirty.end());
+  if (peer.dirty.size() > kMaxDestinationsPerScope) {
+    while (next != peer.dirty.begin() && entries_.contains(next->first)) --next;
+  }
+  const Destination destination = next->first;
+  peer.dirty.erase(next);
+  return destination;
+}
+
+// Destinations can come and go faster than a slow link sends them.
+void RouteScope::remove_entry(Destination destination) {
+  entries_.erase(destination);
+  for (auto& [neighbor, peer] : peers_) {
+    if (peer.dirty.size() <= kMaxDestinationsPerScope) continue;
+    const auto pending = peer.dirty.find(destination);
+    if (pending != peer.dirty.end() && !pending->second) peer.dirty.erase(pending);
+  }
 }
 
 bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size) {
@@ -328,19 +385,23 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_exporting_ || found == peers_.end()) return true;
   Peer& peer = found->second;
-  if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0)
+  if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
+      !peer.is_refresh_due)
     return true;
-  ScopeUpdate update{.handle = peer.handle, .ended_originations = std::exchange(peer.ended_originations, {})};
+  ScopeUpdate update{.handle = peer.handle,
+                     .ended_originations = std::exchange(peer.ended_originations, {}),
+                     .requests_refresh = std::exchange(peer.is_refresh_due, false)};
   size += update.ended_originations.size() * sizeof(std::uint32_t);
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
-  for (; !peer.dirty.empty() && size < kRouteBatchSize; peer.dirty.pop_back()) {
-    const Route* best = find_route(peer.dirty.back());
+  while (!peer.dirty.empty() && size < kRouteBatchSize) {
+    const Destination destination = take_dirty_destination(peer);
+    const Route* best = find_route(destination);
     if (best != nullptr && is_exportable(*best, peer)) {
       Route& route = update.routes.emplace_back(*best);
       route.cost =
           add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
     } else {
-      update.routes.push_back({.destination = peer.dirty.back(), .is_withdrawn = true});
+      update.routes.push_back({.destination = destination, .is_withdrawn = true});
     }
     size += kRouteOverhead + update.routes.back().path.size() * sizeof(Incarnation);
   }
@@ -365,8 +426,9 @@ void RouteScope::poll() {
     select_route(destination, entry);
     if (!context_.has_reached(held_[destination])) continue;
     held_.erase(destination);
-    if (!entry.best && entry.candidates.empty()) entries_.erase(destination);
+    if (!entry.best && entry.candidates.empty()) remove_entry(destination);
   }
+  if (has_refused_routes_) request_refreshes();
 }
 
 const Route* RouteScope::find_route(Destination destination) const {

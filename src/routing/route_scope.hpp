@@ -82,9 +82,12 @@ struct ScopeUpdate {
   /// Set together with `is_complete`, except by version 0.1.0.
   bool answers_queries = false;
   std::vector<std::uint32_t> ended_originations;
+  /// Asks the receiver to send all its routes again, because the sender had no capacity for some.
+  bool requests_refresh = false;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
-  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations)
+  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations,
+               requests_refresh)
 };
 
 template <typename Value>
@@ -97,8 +100,13 @@ class RouteScope {
     std::uint32_t handle = 0;
     Incarnation incarnation = 0;
     std::uint32_t link_cost = 0;
-    /// Sorted.
-    std::vector<Destination> dirty;
+    /// The destinations to send, each with whether the peer has a route to it from this node.
+    boost::container::flat_map<Destination, bool> dirty;
+    /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
+    std::size_t route_size = 0;
+    /// After a route of the peer was refused, the number of destinations below which it fits. Otherwise 0.
+    std::uint16_t refresh_threshold = 0;
+    bool is_refresh_due = false;
     /// The peer has been sent all routes, and has sent all of its own.
     bool is_complete = false;
     bool is_synchronized = false;
@@ -205,8 +213,13 @@ class RouteScope {
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
-  void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination);
-  [[nodiscard]] bool has_capacity_for(const Route& route) const;
+  void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised);
+  /// Removes and returns the next destination to send to `peer`, which must have one.
+  Destination take_dirty_destination(Peer& peer) const;
+  void remove_entry(Destination destination);
+  static std::size_t get_route_size(const Route& route);
+  /// Asks the peers whose routes were refused to send them again, once those fit.
+  void request_refreshes();
   void start_export(NeighborId neighbor, Peer& peer);
 
   Context& context_;
@@ -231,6 +244,7 @@ class RouteScope {
   std::uint64_t forwarding_version_ = 0;
   PositionSet changed_children_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
+  bool has_refused_routes_ = false;
   bool is_exporting_ = false;
   bool is_synchronized_ = false;
 };

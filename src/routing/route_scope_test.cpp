@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <set>
+
 #include "link/test_network.hpp"
 
 namespace vento {
@@ -192,6 +194,69 @@ TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
   EXPECT_EQ(get_next_hop_after_hold_time(), 0U);
   scope.remove_peer(peers[0].id);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+TEST_F(RouteScopeTest, SlowPeerHasABoundedBacklogAndMissesNoWithdrawal) {
+  std::set<Destination> received;
+  const auto receive_batch = [&] {
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    const bool is_flushed = scope.collect_updates(peers[1].id, updates, size);
+    for (const Route& route : updates.at(0).routes) {
+      received.erase(route.destination);
+      if (!route.is_withdrawn) received.insert(route.destination);
+    }
+    return is_flushed;
+  };
+  for (std::uint64_t id = 0; id < 20'000;) {
+    ScopeUpdate update;
+    while (update.routes.size() < 100) update.routes.push_back({{DestinationKind::kGateway, ++id}});
+    scope.apply_update(peers[0].id, update);
+    receive_batch();
+    for (Route& route : update.routes) route.is_withdrawn = true;
+    scope.apply_update(peers[0].id, update);
+    context.now += kRouteLossLifetime;
+    scope.poll();
+    ASSERT_LE(scope.get_peers().at(peers[1].id).dirty.size(), 2 * kMaxDestinationsPerScope);
+  }
+  EXPECT_FALSE(received.empty());
+  advertise_path(0, {kOrigin});
+  while (!receive_batch()) {
+  }
+  EXPECT_EQ(received, std::set{kDestination});
+}
+
+TEST_F(RouteScopeTest, RequestsARefreshOnceARefusedRouteFits) {
+  const auto take_refresh_request = [&] {
+    context.now += kMaxRouteHoldTime;
+    scope.poll();
+    std::vector<ScopeUpdate> updates;
+    for (std::size_t size = 0; !scope.collect_updates(peers[1].id, updates, size);) size = 0;
+    return std::ranges::any_of(updates, &ScopeUpdate::requests_refresh);
+  };
+  ScopeUpdate update;
+  for (std::uint64_t id = 0; id < kMaxDestinationsPerScope; ++id)
+    update.routes.push_back({{DestinationKind::kGateway, id}});
+  scope.apply_update(peers[0].id, update);
+  advertise_path(1, {kOrigin});
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  EXPECT_FALSE(take_refresh_request());
+
+  for (Route& route : update.routes) route.is_withdrawn = true;
+  scope.apply_update(peers[0].id, update);
+  EXPECT_EQ(scope.get_peers().at(peers[0].id).route_size, 0U);
+  EXPECT_TRUE(take_refresh_request());
+  EXPECT_FALSE(take_refresh_request());
+}
+
+TEST_F(RouteScopeTest, RepeatsItsRoutesForARefresh) {
+  advertise_path(0, {kOrigin});
+  answer_queries();
+  scope.apply_update(peers[1].id, {.requests_refresh = true});
+  std::vector<ScopeUpdate> updates;
+  std::size_t size = 0;
+  scope.collect_updates(peers[1].id, updates, size);
+  EXPECT_EQ(updates.at(0).routes.at(0).destination, kDestination);
 }
 
 }  // namespace
