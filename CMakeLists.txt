@@ -18,6 +18,7 @@ option(VENTO_FUZZ "Build the libFuzzer targets (requires Clang)" OFF)
 
 include(GNUInstallDirs)
 include(cmake/CompilerOptions.cmake)
+include(cmake/Layers.cmake)
 include(cmake/Modules.cmake)
 
 if(BUILD_TESTING)
@@ -25,7 +26,8 @@ if(BUILD_TESTING)
   find_package(GTest REQUIRED)
 endif()
 
-file(GLOB module_files CONFIGURE_DEPENDS src/*/CMakeLists.txt apps/*/CMakeLists.txt lab/*/CMakeLists.txt)
+file(GLOB module_files CONFIGURE_DEPENDS
+  src/*/*/CMakeLists.txt apps/*/CMakeLists.txt testbed/*/CMakeLists.txt testbed/lab/*/CMakeLists.txt)
 add_custom_target(demo-programs)
 foreach(module_file ${module_files})
   get_filename_component(module_directory ${module_file} DIRECTORY)
@@ -38,4 +40,5 @@ foreach(module_file ${module_files})
   endif()
 endforeach()
 
+vento_check_layers()
 add_subdirectory(packaging)

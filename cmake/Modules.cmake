@@ -4,7 +4,10 @@ function(vento_add_module name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "(_test|_fuzz|/main)\\.cpp$")
   add_library(vento_${name} STATIC ${sources})
-  target_include_directories(vento_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
+  # A module sees the headers of its own layer and of the layers that it links.
+  get_filename_component(layer_directory ${CMAKE_CURRENT_SOURCE_DIR} DIRECTORY)
+  target_include_directories(vento_${name} PUBLIC ${layer_directory})
+  vento_register_layer(vento_${name})
   target_link_libraries(vento_${name} PUBLIC ${ARGN})
 
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)

@@ -1,5 +1,5 @@
 /* Replication of a slot table with committee changes and restarts without persistent state
- * (src/consensus/replica.cpp).
+ * (src/core/consensus/replica.cpp).
  *
  * Property: of any two committed proposals, one descends from the other. No grant is lost, therefore, and a
  * deposed coordinator cannot commit a round that it starts after its successor's first commit.

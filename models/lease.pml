@@ -1,5 +1,5 @@
-/* Grant, renewal, expiry, release and reclaim of slots (src/placement/slot_allocator.cpp and
- * src/migration/{mover,lease_keeper}.cpp), on a table that is replicated as committee.pml shows.
+/* Grant, renewal, expiry, release and reclaim of slots (src/core/placement/slot_allocator.cpp and
+ * src/core/migration/{mover,lease_keeper}.cpp), on a table that is replicated as committee.pml shows.
  *
  * Property: the kernels of two machines never have the same position.
  *

@@ -1,4 +1,4 @@
-/* Release of a group's slot while members are absent (src/migration/lease_keeper.cpp and
+/* Release of a group's slot while members are absent (src/core/migration/lease_keeper.cpp and
  * SlotAllocator::is_confirmed).
  *
  * Property: once the slot is released, no kernel has or gets a locator under it.

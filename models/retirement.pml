@@ -1,4 +1,4 @@
-/* Concurrent retirement of connectivity identities in one group (src/migration/retirement.cpp).
+/* Concurrent retirement of connectivity identities in one group (src/core/migration/retirement.cpp).
  *
  * Property: an identity that leaves disconnects no two holders, unless a link failed during its attempt.
  *

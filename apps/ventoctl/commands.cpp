@@ -10,7 +10,7 @@
 #include "control/control_client.hpp"
 #include "doctor.hpp"
 #include "exports.hpp"
-#include "linux/clock.hpp"
+#include "os/clock.hpp"
 #include "table.hpp"
 #include "trace.hpp"
 

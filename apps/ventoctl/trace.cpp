@@ -10,8 +10,8 @@
 #include <linux/errqueue.h>
 
 #include "address/prefix.hpp"
-#include "linux/clock.hpp"
-#include "linux/sockets.hpp"
+#include "os/clock.hpp"
+#include "os/sockets.hpp"
 
 namespace vento {
 namespace {

@@ -8,7 +8,7 @@
 #include <csignal>
 
 #include "config/loader.hpp"
-#include "linux/clock.hpp"
+#include "os/clock.hpp"
 
 namespace vento {
 namespace {

@@ -3,7 +3,7 @@
 
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
-#include "linux/service_notifier.hpp"
+#include "os/service_notifier.hpp"
 #include "reports.hpp"
 #include "stall_prober.hpp"
 

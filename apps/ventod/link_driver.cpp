@@ -4,8 +4,8 @@
 
 #include <bit>
 
-#include "linux/clock.hpp"
-#include "linux/procfs.hpp"
+#include "os/clock.hpp"
+#include "os/procfs.hpp"
 
 namespace vento {
 namespace {

@@ -4,8 +4,8 @@
 #include "config/config.hpp"
 #include "kernel/interface_table.hpp"
 #include "link/link_layer.hpp"
-#include "linux/link_socket.hpp"
 #include "logger.hpp"
+#include "os/link_socket.hpp"
 
 namespace vento {
 

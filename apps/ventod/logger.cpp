@@ -5,7 +5,7 @@
 #include <cstdio>
 
 #include "control/json.hpp"
-#include "linux/clock.hpp"
+#include "os/clock.hpp"
 
 namespace vento {
 namespace {

@@ -1,9 +1,9 @@
 #include "reports.hpp"
 
 #include "control/json.hpp"
-#include "linux/clock.hpp"
-#include "linux/firewall.hpp"
-#include "linux/procfs.hpp"
+#include "os/clock.hpp"
+#include "os/firewall.hpp"
+#include "os/procfs.hpp"
 
 namespace vento {
 namespace {

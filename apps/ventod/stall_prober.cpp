@@ -4,7 +4,7 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
-#include "linux/sockets.hpp"
+#include "os/sockets.hpp"
 
 namespace vento {
 namespace {

@@ -9,7 +9,7 @@
 #include <set>
 
 #include "link/link_layer.hpp"
-#include "linux/file_descriptor.hpp"
+#include "os/file_descriptor.hpp"
 
 namespace vento {
 

@@ -3,7 +3,7 @@
 #include <net/if.h>
 #include <sodium.h>
 
-#include "linux/clock.hpp"
+#include "os/clock.hpp"
 
 namespace vento {
 namespace {

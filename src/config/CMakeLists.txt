@@ -1,2 +1,0 @@
-vento_add_module(config vento_linux)
-target_compile_definitions(vento_config PRIVATE TOML_ENABLE_FORMATTERS=0)

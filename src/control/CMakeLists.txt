@@ -1,1 +1,0 @@
-vento_add_module(control vento_linux)

@@ -1,1 +1,0 @@
-vento_add_module(kernel vento_linux)

@@ -1,1 +1,0 @@
-vento_add_module(linux vento_address mnl)

@@ -1,0 +1,145 @@
+#include "config/options.hpp"
+
+#include <fmt/format.h>
+
+#include <charconv>
+
+#include "os/special_prefixes.hpp"
+
+namespace vento {
+namespace {
+
+constexpr std::size_t kMaxSocketPathSize = 107;
+constexpr std::size_t kMaxInterfaceNameSize = 15;
+
+std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std::uint32_t maximum) {
+  std::uint32_t value = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), value);
+  if (error != std::errc() || *end != '\0' || value < minimum || value > maximum) {
+    throw ConfigError(fmt::format("expected an integer from {} to {}, got '{}'", minimum, maximum, text));
+  }
+  return value;
+}
+
+/// Returns true for `second`.
+bool parse_choice(const std::string& text, std::string_view first, std::string_view second) {
+  if (text != first && text != second)
+    throw ConfigError(fmt::format("expected {} or {}, got '{}'", first, second, text));
+  return text == second;
+}
+
+Ipv6Address parse_probe_address(const std::string& text) {
+  const auto address = parse_address(text);
+  if (!address || !is_external_prefix({*address, 128})) {
+    throw ConfigError(fmt::format("expected a global IPv6 address outside the mesh, got '{}'", text));
+  }
+  return *address;
+}
+
+Ipv6Prefix parse_announced_prefix(const std::string& text) {
+  if (text == "default") return kDefaultPrefix;
+  const std::size_t slash = text.find('/');
+  const auto address = parse_address(text.substr(0, slash));
+  if (!address || slash == std::string::npos) {
+    throw ConfigError(
+        fmt::format("expected 'default' or an IPv6 prefix such as 2001:db8::/48, got '{}'", text));
+  }
+  const Ipv6Prefix prefix{*address, static_cast<std::uint8_t>(parse_integer(text.substr(slash + 1), 0, 128))};
+  for (int bit = prefix.length; bit < 128; ++bit) {
+    if ((prefix.address[bit / 8] & (0x80 >> (bit % 8))) != 0) {
+      throw ConfigError(fmt::format("'{}' has address bits set beyond its length", text));
+    }
+  }
+  if (!is_external_prefix(prefix)) {
+    throw ConfigError(
+        fmt::format("'{}' is inside the locator ({}), stable ({}), link-local or multicast space", text,
+                    format_prefix(kLocatorSpace), format_prefix(kStableSpace)));
+  }
+  return prefix;
+}
+
+template <std::uint32_t kMaximum>
+InterfaceSetting parse_interface_setting(const std::string& text) {
+  const std::size_t separator = text.rfind('=');
+  if (separator == std::string::npos || separator == 0)
+    throw ConfigError(fmt::format("expected GLOB=NUMBER, got '{}'", text));
+  return {text.substr(0, separator), parse_integer(text.substr(separator + 1), 1, kMaximum)};
+}
+
+GroupSizes parse_group_sizes(const OptionValues& values) {
+  GroupSizes sizes{};
+  if (values.empty() || values.size() > sizes.size()) {
+    throw ConfigError(fmt::format("expected 1 to {} sizes, got {}", sizes.size(), values.size()));
+  }
+  sizes.fill(1);
+  for (std::size_t index = 0; index < values.size(); ++index)
+    sizes[index] = parse_integer(values[index], 1, 256);
+  return sizes;
+}
+
+template <auto kField, auto kParseElement>
+void apply_list(Config& config, const OptionValues& values) {
+  (config.*kField).clear();
+  for (const std::string& value : values) (config.*kField).push_back(kParseElement(value));
+}
+
+using Kind = Option::Kind;
+
+constexpr auto kOptions = std::to_array<Option>({
+    {"interfaces", Kind::kList, "GLOB", "Mesh interfaces, as names or globs. They may appear later",
+     [](Config& config, const OptionValues& values) { config.interface_globs = values; }},
+    {"key-file", Kind::kScalar, "FILE", "Mesh keys from 'ventoctl keygen', one per line. The first signs",
+     [](Config& config, const OptionValues& values) { config.key_file = values[0]; }},
+    {"open", Kind::kSwitch, "", "Run without a mesh key: anyone on a link can join and change routes",
+     [](Config& config, const OptionValues& values) {
+       config.is_open = parse_choice(values[0], "false", "true");
+     }},
+    {"state-dir", Kind::kScalar, "DIR", "Directory of the state file (default /var/lib/vento)",
+     [](Config& config, const OptionValues& values) { config.state_directory = values[0]; }},
+    {"socket", Kind::kScalar, "PATH", "Control socket (default /run/vento/ventod.sock)",
+     [](Config& config, const OptionValues& values) {
+       if (values[0].size() > kMaxSocketPathSize) {
+         throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxSocketPathSize));
+       }
+       config.socket_path = values[0];
+     }},
+    {"group-sizes", Kind::kList, "N,...",
+     "Children per group, level 1 first; equal on all nodes (default 64,32,32,32,32,32)",
+     [](Config& config, const OptionValues& values) { config.group_sizes = parse_group_sizes(values); }},
+    {"lease-seconds", Kind::kScalar, "N",
+     "Lifetime of a locator without renewal; equal on all nodes (default 300)",
+     [](Config& config, const OptionValues& values) {
+       config.lease_duration = std::chrono::seconds(parse_integer(values[0], 5, 86'400));
+     }},
+    {"interface-rate", Kind::kList, "GLOB=KBIT",
+     "Link rate in kbit/s. Control traffic takes at most 20% of it",
+     apply_list<&Config::interface_rates_kbit, parse_interface_setting<100'000'000>>},
+    {"interface-cost", Kind::kList, "GLOB=COST", "Fixed link cost. A clean, fast link measures 16",
+     apply_list<&Config::interface_costs, parse_interface_setting<65'535>>},
+    {"announce", Kind::kList, "PREFIX",
+     "Be a gateway to PREFIX, or to 'default', while its health check passes",
+     apply_list<&Config::announced_prefixes, parse_announced_prefix>},
+    {"health-check", Kind::kList, "ADDRESS",
+     "Address in an announced prefix that must answer ICMPv6 echo requests",
+     apply_list<&Config::health_check_addresses, parse_probe_address>},
+    {"lan-interface", Kind::kScalar, "NAME", "Interface whose hosts get addresses in this node's stable /64",
+     [](Config& config, const OptionValues& values) {
+       if (values[0].size() > kMaxInterfaceNameSize)
+         throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxInterfaceNameSize));
+       config.lan_interface = values[0];
+     }},
+    {"no-stable-address", Kind::kSwitch, "", "Route locators only, and create no tunnel devices",
+     [](Config& config, const OptionValues& values) {
+       config.has_stable_address = parse_choice(values[0], "true", "false");
+     }},
+    {"log-format", Kind::kScalar, "text|json", "Format of the log on standard error (default text)",
+     [](Config& config, const OptionValues& values) {
+       config.log_format = parse_choice(values[0], "text", "json") ? LogFormat::kJson : LogFormat::kText;
+     }},
+});
+
+}  // namespace
+
+std::span<const Option> get_options() { return kOptions; }
+
+}  // namespace vento

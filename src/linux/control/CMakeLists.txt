@@ -1,0 +1,1 @@
+vento_add_module(control vento_os)

@@ -1,0 +1,23 @@
+// The client side of the control socket.
+#pragma once
+
+#include "control/json.hpp"
+#include "os/file_descriptor.hpp"
+
+namespace vento {
+
+/// Every function throws std::runtime_error with a message for the operator.
+class ControlClient {
+ public:
+  /// Connects and sends `command`.
+  ControlClient(const std::string& socket_path, const std::string& command);
+
+  /// Returns the next line. Except after "watch", it fails if the daemon is silent for 5 s.
+  Json read_reply();
+
+ private:
+  FileDescriptor socket_;
+  std::string input_;
+};
+
+}  // namespace vento

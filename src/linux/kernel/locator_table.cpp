@@ -1,0 +1,160 @@
+#include "kernel/locator_table.hpp"
+
+#include <algorithm>
+
+#include "os/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// A lifetime is relative, so a pause between reading the clock and the netlink call extends it. This bound
+/// leaves half of the 30 s reuse margin for clock drift and for late expiry in the kernel.
+constexpr Duration kInstallTimeout = 15s;
+/// A lifetime is extended only by more than this fraction of itself, since each write takes the RTNL lock.
+constexpr int kMinExtensionDivisor = 32;
+/// A lifetime is rounded down to this unit.
+constexpr Duration kLifetimeResolution = 1s;
+
+bool needs_update(const Locator& installed, const Locator& locator) {
+  const Duration extension = locator.deadline - installed.deadline;
+  return installed.preferred != locator.preferred || extension < Duration{} ||
+         extension > std::max((installed.deadline - read_clock()) / kMinExtensionDivisor, Duration{});
+}
+
+bool is_installable(const Locator& locator) { return locator.deadline >= read_clock() + kLifetimeResolution; }
+
+/// If all installed locators were deprecated, the kernel would choose the stable address as the source of
+/// packets to locators.
+void prefer_installable_locator(std::vector<Locator>& locators) {
+  const auto preferred = std::ranges::find(locators, true, &Locator::preferred);
+  if (preferred == locators.end() || is_installable(*preferred)) return;
+  const auto substitute = std::ranges::find_if(locators, is_installable);
+  if (substitute != locators.end()) std::swap(preferred->preferred, substitute->preferred);
+}
+
+}  // namespace
+
+bool KernelLocatorTable::is_locator(const AddressEntry& entry) {
+  return entry.interface_index == kLoopbackIndex && entry.prefix_length == 128 &&
+         kLocatorSpace.contains({entry.address, 128});
+}
+
+std::vector<Locator> KernelLocatorTable::adopt_locators(Instant dumped_at,
+                                                        const std::vector<AddressEntry>& installed) {
+  for (const AddressEntry& entry : installed) {
+    // No daemon installed an address without a lifetime, so it proves no lease.
+    if (!is_locator(entry) || entry.valid_seconds == kInfiniteLifetime || entry.valid_seconds <= 1) continue;
+    // The kernel rounds the remaining lifetime up.
+    const Locator locator{.address = entry.address,
+                          .deadline = dumped_at + std::chrono::seconds(entry.valid_seconds - 1),
+                          .preferred = entry.preferred_seconds > 0};
+    locators_.insert(locator.preferred ? locators_.begin() : locators_.end(), locator);
+  }
+  return locators_;
+}
+
+bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
+  return std::any_of(locators_.begin(), locators_.end(),
+                     [&](const Locator& locator) { return locator.address == address; });
+}
+
+Instant KernelLocatorTable::get_latest_deadline() const {
+  Instant deadline{};
+  for (const Locator& locator : locators_) {
+    if (!pending_activations_.contains(locator.address)) deadline = std::max(deadline, locator.deadline);
+  }
+  return deadline;
+}
+
+Instant KernelLocatorTable::get_substitution_time() const {
+  const auto preferred = std::ranges::find(locators_, true, &Locator::preferred);
+  if (preferred == locators_.end()) return kNever;
+  const bool has_substitute = std::ranges::any_of(locators_, [&](const Locator& other) {
+    return other.deadline > preferred->deadline && is_installable(other);
+  });
+  return has_substitute ? preferred->deadline - kLifetimeResolution : kNever;
+}
+
+void KernelLocatorTable::poll(Instant now) {
+  if (now >= get_substitution_time()) set_locators(locators_);
+}
+
+void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
+  prefer_installable_locator(locators);
+  const std::vector<Locator> previous = std::exchange(locators_, std::move(locators));
+  for (const Locator& locator : previous) {
+    if (has_locator(locator.address)) continue;
+    pending_removals_.insert(locator.address);
+    pending_activations_.erase(locator.address);
+  }
+
+  for (Locator& locator : locators_) {
+    const auto installed = std::ranges::find(previous, locator.address, &Locator::address);
+    if (installed != previous.end() && !needs_update(*installed, locator)) {
+      locator.deadline = installed->deadline;
+      continue;
+    }
+    if (installed == previous.end()) pending_activations_.insert(locator.address);
+    install_locator(locator);
+  }
+
+  remove_pending_locators();
+}
+
+void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& installed) {
+  std::vector<Locator> missing = locators_;
+  for (const AddressEntry& entry : installed) {
+    if (!is_locator(entry)) continue;
+    // Only adding the address again restores a flushed local route. For a tentative address, that would
+    // restart the activation.
+    if (!has_locator(entry.address) || (!entry.is_tentative && !rtnetlink_.is_local_address(entry.address))) {
+      pending_removals_.insert(entry.address);
+    } else if (entry.valid_seconds != kInfiniteLifetime) {
+      std::erase_if(missing, [&](const Locator& locator) {
+        const Instant expires_at = read_clock() + std::chrono::seconds(entry.valid_seconds);
+        return locator.address == entry.address && locator.preferred == (entry.preferred_seconds > 0) &&
+               std::chrono::abs(locator.deadline - expires_at) < 3s;
+      });
+    }
+  }
+  remove_pending_locators();
+  for (const Locator& locator : missing) install_locator(locator);
+  remove_pending_locators();
+  query_activations();
+}
+
+void KernelLocatorTable::install_locator(const Locator& locator) {
+  const KillGuard guard(kInstallTimeout);
+  const auto lifetime = static_cast<std::uint32_t>(
+      std::clamp<std::int64_t>((locator.deadline - read_clock()) / 1s, 0, kInfiniteLifetime - 1));
+  if (lifetime == 0) {
+    pending_activations_.erase(locator.address);
+    pending_removals_.insert(locator.address);
+    return;
+  }
+  pending_removals_.erase(locator.address);
+  rtnetlink_.queue_change(Change::kReplace,
+                          AddressEntry{.interface_index = kLoopbackIndex,
+                                       .address = locator.address,
+                                       .preferred_seconds = locator.preferred ? lifetime : 0,
+                                       .valid_seconds = lifetime});
+  rtnetlink_.commit_changes();
+}
+
+/// The kernel adds the local route of a new address from a work queue, even without duplicate address
+/// detection.
+void KernelLocatorTable::query_activations() {
+  std::erase_if(pending_activations_, [this](const Ipv6Address& address) {
+    const auto locator = std::ranges::find(locators_, address, &Locator::address);
+    return locator == locators_.end() || !is_installable(*locator) || rtnetlink_.is_local_address(address);
+  });
+}
+
+void KernelLocatorTable::remove_pending_locators() {
+  for (const Ipv6Address& address : pending_removals_) {
+    rtnetlink_.queue_change(Change::kRemove, AddressEntry{kLoopbackIndex, address});
+  }
+  if (rtnetlink_.commit_changes()) pending_removals_.clear();
+}
+
+}  // namespace vento

@@ -1,0 +1,106 @@
+#include "kernel/route_table.hpp"
+
+#include <algorithm>
+#include <tuple>
+
+#include "os/special_prefixes.hpp"
+
+namespace vento {
+namespace {
+
+constexpr std::uint32_t kLocatorMetric = 1024;
+/// Far above the metrics of static routes, router advertisements and other routing daemons, so that a learned
+/// route never overrides the node's own uplink.
+constexpr std::uint32_t kExternalMetric = 2'000'000'000;
+
+/// Peers choose the prefixes, so anything that could capture stable, link-local or multicast traffic is
+/// refused.
+bool is_permitted(const Ipv6Prefix& prefix) {
+  return Prefix::from_ipv6(prefix) || is_external_prefix(prefix);
+}
+
+std::vector<RouteEntry> make_entries(const KernelRoute& route) {
+  const bool is_unreachable = route.interface_index == 0;
+  std::vector<RouteEntry> entries{
+      {.prefix = route.prefix,
+       .interface_index = is_unreachable ? kLoopbackIndex : route.interface_index,
+       .gateway = is_unreachable ? Ipv6Address{} : route.gateway,
+       .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
+       .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST)}};
+  if (route.prefix == kDefaultPrefix) {
+    entries.push_back(entries.front());
+    entries.back().table = kTransitTable;
+  }
+  return entries;
+}
+
+auto get_key(const RouteEntry& entry) { return std::tuple(entry.table, entry.prefix, entry.metric); }
+auto get_next_hop(const RouteEntry& entry) {
+  return std::tuple(entry.type, entry.interface_index, entry.gateway);
+}
+
+bool is_owned(const RouteEntry& entry) {
+  return entry.protocol == kRouteProtocol && (entry.table == RT_TABLE_MAIN || entry.table == kTransitTable);
+}
+
+}  // namespace
+
+std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteEntry>& installed) {
+  std::vector<KernelRoute> adopted;
+  for (const RouteEntry& entry : installed) {
+    if (!is_owned(entry) || !is_permitted(entry.prefix)) continue;
+    const KernelRoute route{entry.prefix, entry.type == RTN_UNICAST ? entry.interface_index : 0,
+                            entry.gateway};
+    if (routes_.emplace(route.prefix, route).second) adopted.push_back(route);
+  }
+  return adopted;
+}
+
+// The kernel applies a batch route by route. The `unreachable` route of a group must never exist without the
+// routes of its children, so it is written after them and removed before them.
+void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
+  std::ranges::sort(routes, std::greater(), [](const KernelRoute& route) { return route.prefix.length; });
+  for (const KernelRoute& route : routes) {
+    if (!is_permitted(route.prefix)) continue;
+    routes_[route.prefix] = route;
+    for (const RouteEntry& entry : make_entries(route)) rtnetlink_.queue_change(Change::kReplace, entry);
+  }
+  rtnetlink_.commit_changes();
+}
+
+void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {
+  std::ranges::sort(prefixes, {}, &Ipv6Prefix::length);
+  for (const Ipv6Prefix& prefix : prefixes) {
+    const auto route = routes_.extract(prefix);
+    if (!route) continue;
+    for (const RouteEntry& entry : make_entries(route.mapped()))
+      rtnetlink_.queue_change(Change::kRemove, entry);
+  }
+  rtnetlink_.commit_changes();
+}
+
+void KernelRouteTable::reconcile_routes(const std::vector<RouteEntry>& installed) {
+  std::map<decltype(get_key({})), RouteEntry> missing;
+  const auto expect_route = [&](const KernelRoute& route) {
+    for (const RouteEntry& entry : make_entries(route)) missing.emplace(get_key(entry), entry);
+  };
+  // Without these two, a packet to an unknown mesh address would follow a default route.
+  expect_route({kLocatorSpace});
+  expect_route({kStableSpace});
+  for (const auto& [prefix, route] : routes_) expect_route(route);
+
+  for (const RouteEntry& entry : installed) {
+    if (!is_owned(entry)) continue;
+    const auto expected = missing.find(get_key(entry));
+    if (expected == missing.end()) {
+      rtnetlink_.queue_change(Change::kRemove, entry);
+    } else if (get_next_hop(expected->second) == get_next_hop(entry)) {
+      missing.erase(expected);
+    }
+  }
+  for (auto entry = missing.rbegin(); entry != missing.rend(); ++entry)
+    rtnetlink_.queue_change(Change::kReplace, entry->second);
+  rtnetlink_.commit_changes();
+}
+
+}  // namespace vento

@@ -1,0 +1,1 @@
+vento_add_module(os vento_link mnl)

@@ -1,0 +1,38 @@
+// The one UDP socket that carries the link layer's packets on every interface.
+#pragma once
+
+#include <map>
+
+#include "link/link_types.hpp"
+#include "os/sockets.hpp"
+
+namespace vento {
+
+class LinkSocket {
+ public:
+  /// Binds kLinkPort exclusively, which also limits each network namespace to one daemon.
+  LinkSocket();
+
+  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  /// Joins kLinkMulticastGroup. Returns 0 or an errno value.
+  int join_group(InterfaceIndex index);
+  void leave_group(InterfaceIndex index);
+
+  /// Returns 0 or an errno value.
+  int send_packet(const Packet& packet, const Ipv6Address& source);
+  /// Sends an empty multicast packet that passes the firewall's output and input hooks for the interface and
+  /// returns to this socket without reaching the wire. Returns 0 or an errno value.
+  int send_loopback_probe(InterfaceIndex index, const Ipv6Address& source);
+  /// The payload is valid until the next call.
+  std::optional<Datagram> receive_packet() { return receive_datagram(socket_, buffer_); }
+
+ private:
+  FileDescriptor socket_;
+  /// net.core.optmem_max limits the memberships of one socket, so unbound sockets hold them.
+  std::vector<FileDescriptor> membership_sockets_;
+  std::map<InterfaceIndex, std::size_t> membership_socket_indexes_;
+  /// One spare byte lets the link layer recognize an oversized packet.
+  std::array<std::uint8_t, kMaxPacketSize + 1> buffer_{};
+};
+
+}  // namespace vento

@@ -1,0 +1,51 @@
+#include "os/procfs.hpp"
+
+#include <fcntl.h>
+
+#include <cstdlib>
+
+#include "os/file_descriptor.hpp"
+#include "os/files.hpp"
+
+namespace vento {
+namespace {
+
+constexpr std::size_t kMaxFileSize = 16 << 20;
+/// Eight receive columns and the transmitted bytes precede it.
+constexpr int kTransmittedPacketsColumn = 10;
+
+std::string get_setting_path(const std::string& interface_name, const std::string& setting) {
+  return "/proc/sys/net/ipv6/conf/" + interface_name + "/" + setting;
+}
+
+}  // namespace
+
+int read_ipv6_setting(const std::string& interface_name, const std::string& setting) {
+  return std::stoi(read_file(get_setting_path(interface_name, setting), kMaxFileSize));
+}
+
+void write_ipv6_setting(const std::string& interface_name, const std::string& setting, int value) {
+  const std::string path = get_setting_path(interface_name, setting);
+  const std::string text = std::to_string(value);
+  const FileDescriptor file(check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
+  check_system_call(write(file.get(), text.data(), text.size()), path);
+}
+
+std::map<std::string, std::uint64_t> read_transmit_counters() {
+  const std::string table = read_file("/proc/self/net/dev", kMaxFileSize);
+  std::map<std::string, std::uint64_t> counters;
+  // Each row is "NAME: COLUMN...", and a name contains neither a colon nor white space.
+  for (auto colon = table.find(':'); colon != std::string::npos; colon = table.find(':', colon + 1)) {
+    const std::size_t name_start = table.find_last_of(" \n", colon) + 1;
+    std::uint64_t& counter = counters[table.substr(name_start, colon - name_start)];
+    const char* cursor = &table[colon + 1];
+    for (int column = 0; column < kTransmittedPacketsColumn; ++column) {
+      char* end = nullptr;
+      counter = std::strtoull(cursor, &end, 10);
+      cursor = end;
+    }
+  }
+  return counters;
+}
+
+}  // namespace vento

@@ -1,0 +1,65 @@
+#include "state/state_store.hpp"
+
+#include <gtest/gtest.h>
+
+#include "os/temporary_directory.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Instant kStart{1h};
+constexpr std::size_t kKeySectionSize = 54;
+
+TEST(StateFile, DamageLosesOnlyTheSectionThatContainsIt) {
+  const PersistentState state{{1, 2, 3}, {4, 5, 6, 7}};
+  const Bytes content = encode_state(state);
+  EXPECT_EQ(decode_state(content), state);
+  for (std::size_t offset = 0; offset < content.size(); ++offset) {
+    const auto expected =
+        offset < kKeySectionSize ? std::nullopt : std::optional(PersistentState{state.node_key});
+    Bytes damaged = content;
+    damaged[offset] ^= 1;
+    EXPECT_EQ(decode_state(damaged), expected) << "bit flip at offset " << offset;
+    EXPECT_EQ(decode_state(ByteSpan(content).first(offset)), expected) << "truncation at offset " << offset;
+  }
+}
+
+TEST(StateStore, SavesTheFirstHintPrivatelyWithinOneSecond) {
+  const TemporaryDirectory directory;
+  StateStore store(kStart, directory.get_path("a/b"));
+  store.set_restart_hint(kStart, {1});
+  store.poll(kStart + 1s);
+  EXPECT_EQ(StateStore(kStart, directory.get_path("a/b")).get_state(), store.get_state());
+  EXPECT_EQ(std::filesystem::status(directory.get_path("a/b/state")).permissions(),
+            std::filesystem::perms{0600});
+  store.set_restart_hint(kStart + 2s, {1});
+  EXPECT_EQ(store.get_next_deadline(), kNever);
+}
+
+TEST(StateStore, BoundsTheWritesOfOneDay) {
+  const TemporaryDirectory directory;
+  StateStore store(kStart, directory.get_path());
+  std::uint8_t write_count = 0;
+  for (Instant now = kStart; now < kStart + 24h; now += 1s) {
+    if (store.get_next_deadline() <= now) ++write_count;
+    store.poll(now);
+    store.set_restart_hint(now, {write_count});
+    ASSERT_LE(write_count, 96 + 16);
+  }
+  EXPECT_GE(write_count, 96);
+  store.flush_state();
+  EXPECT_EQ(StateStore(kStart, directory.get_path()).get_state().restart_hint, Bytes{write_count});
+}
+
+TEST(StateStore, KeepsACorruptFile) {
+  TemporaryDirectory directory;
+  directory.write_file("state", "corrupt");
+  StateStore store(kStart, directory.get_path());
+  EXPECT_NE(store.get_error(), "");
+  store.flush_state();
+  EXPECT_EQ(store.get_error(), "");
+  EXPECT_EQ(read_file(directory.get_path("state.damaged"), 100), "corrupt");
+}
+
+}  // namespace
+}  // namespace vento

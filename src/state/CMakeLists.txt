@@ -1,1 +1,0 @@
-vento_add_module(state vento_linux)
