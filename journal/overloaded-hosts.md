@@ -233,3 +233,9 @@ violations were those of the four cold starts above 30 s. Other tenants of the h
 | 88005 | 13, 23 | 22.3, 23.8 | 0.23, 0.22 | 2.1, 2.5 | 15, 19 |
 
 The new commit was slower in both undisturbed pairs, which are too few to show a regression.
+
+## The lab takes over
+
+The lock probes, the overload reports, the postponed neighbor entries and the delayed tunnel set-up served only hosts that run
+thousands of daemons, and are deleted. The largest cost under the lock was the creation of the tunnel devices, so the lab now creates
+those before it starts a large mesh. The daemon adopts them, as after a restart. Meshes that one kernel cannot carry run on several hosts.

@@ -105,9 +105,6 @@ void check_tunnel(Findings& findings, const Json& status) {
   if (!status.at("stable_address_error").is_null())
     findings.add_warning("tunnel", "no stable address: " + get_text(status, "stable_address_error"));
   if (status.at("stable_address").is_null()) return;
-  if (status.at("is_tunnel_postponed") == true)
-    findings.add_warning("tunnel",
-                         "the RTNL lock is contended; the stable address will work within 90 s of the start");
   findings.finish_check("tunnel", get_text(status, "stable_address"));
 }
 

@@ -16,12 +16,6 @@ namespace {
 /// How long the core may take to hand its committee seats over.
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
-constexpr Duration kSlowStartTime = 1s;
-/// A later wakeup shows that the host is overloaded. That counts only during a mass start, so a router that
-/// is always busy postpones nothing indefinitely.
-constexpr Duration kMaxWakeupDelay = 10ms;
-constexpr Duration kOverloadHoldTime = 3s;
-constexpr Duration kOverloadDetectionPeriod = 60s;
 /// A neighbor that never resumes has to be replaced in time for route convergence, and well within a lease.
 constexpr Duration kMaxStallTime = 9500ms;
 constexpr int kStallLeaseDivisor = 16;
@@ -78,7 +72,6 @@ Node Daemon::create_node() {
                          .inherited_locators = std::move(inherited.locators),
                          .inherited_routes = std::move(inherited.routes),
                          .confirms_activation = true,
-                         .probes_lock = true,
                          .node_key = state_store_.get_state().node_key,
                          .is_node_key_stored = state_store_.is_key_loaded()};
   logger_.log_event(
@@ -169,30 +162,18 @@ void Daemon::run_until_stopped() {
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
   wait_for_first_interface();
-  // Neighbor entries would compete for the RTNL lock with the interfaces of other daemons on this host. The
-  // kernel's neighbor discovery needs no lock, and serves until the node has a locator.
-  if (read_clock() - started_at_ > kSlowStartTime)
-    neighbor_entry_time_ = started_at_ + kFirstInterfaceTimeout;
   // The core measures that wait, which must not include the creation of the tunnel devices.
   apply_output(node_.poll(read_clock()));
   poll_components();
   service_notifier_.send_state("READY=1");
   while (shutdown_deadline_ == kNever ||
          (!node_.is_shutdown_complete() && read_clock() < shutdown_deadline_)) {
-    wait_for_events();
+    event_loop_.dispatch_events(get_next_deadline());
     poll_components();
   }
   state_store_.flush_state();
   report_state_error();
   logger_.log_event({"stopped", "routes stay in the kernel, and locators stay until their leases expire"});
-}
-
-void Daemon::wait_for_events() {
-  const Instant deadline = std::max(get_next_deadline(), read_clock());
-  event_loop_.dispatch_events(deadline);
-  const Instant now = read_clock();
-  if (now - kMaxWakeupDelay > deadline && now < started_at_ + kOverloadDetectionPeriod)
-    node_.report_overload(now + kOverloadHoldTime);
 }
 
 void Daemon::poll_components() {
@@ -221,9 +202,7 @@ void Daemon::apply_output(Output output) {
   if (!new_memberships.empty()) logger_.log_identities(new_memberships, true);
   if (output.identities_changed)
     logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
-  if (output.locators) neighbor_entry_time_ = {};
-  if (read_clock() >= neighbor_entry_time_)
-    kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
+  kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
   if (output.locators) {
     logger_.log_new_locators(*output.locators);
@@ -235,7 +214,6 @@ void Daemon::apply_output(Output output) {
   node_.set_pending_activations(locator_table.get_pending_activations());
   node_.set_pending_removals(locator_table.get_pending_removals());
   link_driver_.send_packets(output.packets);
-  if (output.requests_lock_probe && kernel_.is_lock_contended()) node_.report_lock_contention();
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

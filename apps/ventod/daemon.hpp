@@ -27,7 +27,6 @@ class Daemon {
   void wait_for_first_interface();
   /// Returns false after a failed kernel change.
   bool poll_kernel();
-  void wait_for_events();
   void poll_components();
   void apply_output(Output output);
   void report_state_error();
@@ -55,8 +54,6 @@ class Daemon {
   std::string logged_state_error_;
   /// The log may list an identity that has ended, because the locator that replaces it is not active yet.
   bool is_identity_log_stale_ = false;
-  /// No neighbor entry is written before this time.
-  Instant neighbor_entry_time_{};
   Instant shutdown_deadline_ = kNever;
 };
 

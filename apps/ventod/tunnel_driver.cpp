@@ -1,8 +1,5 @@
 #include "tunnel_driver.hpp"
 
-#include <net/if.h>
-#include <sodium.h>
-
 #include "os/clock.hpp"
 
 namespace vento {
@@ -34,14 +31,10 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
   check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
-  if (config_.has_stable_address && if_nametoindex(kTunnelDeviceName) == 0)
-    setup_timer_.emplace(read_clock(), randombytes_random(), [this] { return kernel_.is_lock_contended(); });
 }
 
 void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
-  if (setup_timer_ && !setup_timer_->poll(now, directory_.is_settled())) return;
-  setup_timer_.reset();
   if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
     needs_setup_ |= is_active() ? !filter_->is_installed() : std::exchange(is_failure_temporary_, false);
@@ -64,7 +57,6 @@ void TunnelDriver::poll(Instant now) {
 }
 
 Instant TunnelDriver::get_next_deadline() const {
-  if (setup_timer_) return setup_timer_->get_next_deadline();
   if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   return advertiser_ ? advertiser_->get_next_deadline() : kNever;

@@ -12,7 +12,6 @@
 #include "tunnel/ingress_filter.hpp"
 #include "tunnel/router_advertiser.hpp"
 #include "tunnel/tunnel_table.hpp"
-#include "tunnel_setup_timer.hpp"
 
 namespace vento {
 
@@ -28,7 +27,8 @@ class TunnelDriver {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
-  [[nodiscard]] bool is_postponed() const { return setup_timer_.has_value(); }
+  /// Returns whether the setup has failed and will be repeated.
+  [[nodiscard]] bool is_postponed() const { return !is_active() && (needs_setup_ || is_failure_temporary_); }
   /// Says why the layer is not active although it is enabled.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Directory& get_directory() const { return directory_; }
@@ -48,8 +48,6 @@ class TunnelDriver {
   EventLoop& event_loop_;
   Logger& logger_;
   FileDescriptor socket_;
-  /// Set while the creation of the devices is pending.
-  std::optional<TunnelSetupTimer> setup_timer_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
   TunnelTable table_{client_};

@@ -44,7 +44,7 @@ def wait_until_settled(hosts, timeout_s=30):
 
 
 def wait_for_tunnels(hosts):
-    """A daemon postpones its tunnel while other namespaces contend for the RTNL lock."""
+    """A daemon repeats a tunnel setup that failed."""
     wait_until(lambda: not any(host.get_report("status")["is_tunnel_postponed"] for host in hosts), 70)
 
 

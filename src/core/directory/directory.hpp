@@ -36,8 +36,6 @@ class Directory {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
-  /// Returns whether the record is published and the routes of the home group are not changing.
-  [[nodiscard]] bool is_settled() const { return next_republication_ != kNever && next_placement_ == kNever; }
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:

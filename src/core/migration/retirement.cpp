@@ -119,7 +119,7 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
               : identity.state == State::kRetiring && identity.pending_nonces.empty()) {
     enter_state(group, identity, State::kDraining);
   } else if (identity.state == State::kNeeded && routes.is_bypassed(kAnchorDestination) &&
-             context_.has_reached(identity.deadline) && poll_overload(identity)) {
+             context_.has_reached(identity.deadline)) {
     start_probes(group, identity);
   }
   // Adjacent identities often retire together, and must not each take the other for the remaining origin.
@@ -135,12 +135,6 @@ void Retirement::enter_state(const Membership& group, Identity& identity, State 
   identity.pending_nonces.clear();
   identity.peers.clear();
   for (const auto& [neighbor, peer] : group.routes.get_peers()) identity.peers[neighbor] = peer.handle;
-}
-
-bool Retirement::poll_overload(Identity& identity) {
-  constexpr Duration kMaxOverloadDelay = 9s;
-  identity.overload_deadline = std::min(identity.overload_deadline, context_.now + kMaxOverloadDelay);
-  return context_.has_reached(std::min(context_.overload_end, identity.overload_deadline));
 }
 
 void Retirement::start_probes(const Membership& group, Identity& identity) {

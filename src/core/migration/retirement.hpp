@@ -77,8 +77,6 @@ class Retirement {
     Duration solicit_interval = kMinSolicitInterval;
     /// Doubles with each timeout, or a congested link would make every reply arrive too late.
     int timeout_factor = 1;
-    /// From this time, an overloaded host no longer delays an attempt.
-    Instant overload_deadline = kNever;
     ConditionTimer empty_timer;
   };
 
@@ -88,8 +86,6 @@ class Retirement {
   bool poll_identity(Membership& group, Identity& identity);
   /// `state` is kRetiring or kDraining.
   void enter_state(const Membership& group, Identity& identity, State state);
-  /// Returns false while an attempt is to wait for an overloaded host.
-  bool poll_overload(Identity& identity);
   void start_probes(const Membership& group, Identity& identity);
   [[nodiscard]] std::uint32_t get_anchor_penalty(const Membership& group, Identity& identity);
   void cancel_attempt(Identity& identity);

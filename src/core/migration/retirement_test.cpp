@@ -85,25 +85,12 @@ class RedundantIdentityTest : public testing::Test, public TestLayers {
     }
   }
 
-  /// Returns the time until the identity starts to retire, up to one minute.
-  Duration measure_delay_with_overload(Duration overload_time) {
-    context.overload_end = context.now + overload_time;
-    for (; context.now < context.start_time + 1min; context.now += 100ms) {
-      retirement.poll();
-      if (retirement.get_state(kGroup) == Retirement::State::kRetiring) break;
-    }
-    return context.now - context.start_time;
-  }
-
   Retirement retirement{services, [](GroupId) { return false; }};
 };
 
-TEST_F(RedundantIdentityTest, RetiresAtOnceOnAnIdleHost) { EXPECT_EQ(measure_delay_with_overload(0s), 0s); }
-
-TEST_F(RedundantIdentityTest, WaitsUntilAnOverloadEnds) { EXPECT_EQ(measure_delay_with_overload(4s), 4s); }
-
-TEST_F(RedundantIdentityTest, WaitsForAPermanentOverloadOnlyUntilATimeout) {
-  EXPECT_EQ(measure_delay_with_overload(1h), 9s);
+TEST_F(RedundantIdentityTest, RetiresAtOnce) {
+  retirement.poll();
+  EXPECT_EQ(retirement.get_state(kGroup), Retirement::State::kRetiring);
 }
 
 }  // namespace

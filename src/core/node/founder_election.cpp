@@ -7,11 +7,6 @@ namespace {
 
 /// A kernel that is slow to activate this node's first interface takes far longer for all those of a hub.
 constexpr int kHubDelayFactor = 100;
-constexpr Duration kLockContentionTimeout = 4 * kStartupPeriod;
-constexpr Duration kWinnerContentionTimeout = 2s;
-/// The lock must be idle for long enough that the lowest rank crosses the links that came up last.
-constexpr int kIdleProbeCount = 40;
-constexpr int kContendedProbePenalty = 3;
 /// A network at fewer hops is about to arrive.
 constexpr std::size_t kMinFoundingDistance = 5;
 /// With fewer locators, the growth may have ended in exhaustion, and a further network could never merge.
@@ -68,15 +63,6 @@ bool FounderElection::poll_election() {
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
   if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;
-  // A network that another part of the mesh has founded on this host keeps the lock busy too.
-  const auto has_timed_out = [&] {
-    return context_.has_reached(context_.start_time + kLockContentionTimeout) ||
-           (delay == kFounderDelay && quiet_timer_.has_lasted(context_, kWinnerContentionTimeout));
-  };
-  if (context_.probes_lock && !has_timed_out() &&
-      !(quiet_timer_.has_lasted(context_, delay - kIdleProbeCount * kLockProbeInterval) &&
-        poll_lock_probes()))
-    return false;
   return quiet_timer_.has_lasted(context_, delay);
 }
 
@@ -94,23 +80,7 @@ bool FounderElection::poll_distant_networks(const std::vector<const Route*>& net
     network_distance_ = distance;
     approach_deadline_ = context_.now + draw_approach_timeout(context_.random);
   }
-  // Where processor time limits the growth, further networks would only add to the load.
-  if (context_.now < context_.overload_end && context_.now >= approach_deadline_)
-    approach_deadline_ = context_.now + draw_approach_timeout(context_.random);
   return context_.has_reached(approach_deadline_);
-}
-
-// While other daemons on this host are configuring their interfaces, the election covers only a part of the
-// mesh. Each further network would cost several floods and a move of all its nodes.
-bool FounderElection::poll_lock_probes() {
-  if (!context_.has_reached(next_probe_time_)) return false;
-  if (std::exchange(context_.was_lock_contended, false))
-    probe_score_ = std::max(0, probe_score_ - 1 - kContendedProbePenalty);
-  if (probe_score_ == kIdleProbeCount) return true;
-  ++probe_score_;
-  context_.requests_lock_probe = true;
-  next_probe_time_ = context_.schedule_pass(kLockProbeInterval);
-  return false;
 }
 
 }  // namespace vento

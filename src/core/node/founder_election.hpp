@@ -27,8 +27,6 @@ class FounderElection {
  private:
   /// Returns whether the nearest of `networks` is far away and has not come much closer for a while.
   bool poll_distant_networks(const std::vector<const Route*>& networks);
-  /// Returns true once the kernel's configuration lock is idle.
-  bool poll_lock_probes();
 
   Context& context_;
   const GroupSet& groups_;
@@ -43,9 +41,6 @@ class FounderElection {
   /// In hops. The node founds a network unless this distance halves by the deadline.
   std::size_t network_distance_ = SIZE_MAX;
   Instant approach_deadline_{};
-  Instant next_probe_time_{};
-  /// The number of idle probes, less a penalty for each contended one.
-  int probe_score_ = 0;
 };
 
 }  // namespace vento

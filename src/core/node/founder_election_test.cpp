@@ -20,16 +20,6 @@ class FounderElectionTest : public testing::Test, public TestLayers {
     return std::nullopt;
   }
 
-  /// Returns the uptime at which the node founds a network, if the lock is contended for `contention_time`.
-  Duration measure_delay_with_contention(Duration contention_time) {
-    context.probes_lock = true;
-    for (; !election.poll_election() && context.now < context.start_time + 1min; context.now += 10ms) {
-      if (std::exchange(context.requests_lock_probe, false))
-        context.was_lock_contended = context.now < context.start_time + contention_time;
-    }
-    return context.now - context.start_time;
-  }
-
   void advertise_network_at(std::size_t hop_count) {
     groups.get_global_routes().apply_update(
         neighbor, {.routes = {{{DestinationKind::kNetwork, 9}, 0, kLargeNetwork, Path(hop_count - 1, 5)}}});
@@ -47,12 +37,6 @@ TEST_F(FounderElectionTest, FoundsOnlyIfADistantNetworkStopsApproaching) {
   }
   EXPECT_TRUE(measure_founding_delay());
   advertise_network_at(4);
-  EXPECT_FALSE(measure_founding_delay());
-}
-
-TEST_F(FounderElectionTest, OverloadedHostWaitsForADistantNetwork) {
-  context.overload_end = kNever;
-  advertise_network_at(20);
   EXPECT_FALSE(measure_founding_delay());
 }
 
@@ -100,23 +84,6 @@ TEST_F(FounderElectionTest, ElectionLongAfterTheStartHasNoDelayForASlowHost) {
   context.now += 1min;
   election.leave_election();
   EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay);
-}
-
-TEST_F(FounderElectionTest, IdleKernelLockDoesNotDeferFounding) {
-  EXPECT_EQ(measure_delay_with_contention(0s), kLoneFounderDelay);
-}
-
-TEST_F(FounderElectionTest, FoundsSoonAfterTheKernelLockBecomesIdle) {
-  EXPECT_EQ(measure_delay_with_contention(8s), 8400ms);
-}
-
-TEST_F(FounderElectionTest, ContendedKernelLockDefersFoundingUntilATimeout) {
-  EXPECT_EQ(measure_delay_with_contention(1h), 20s);
-}
-
-TEST_F(FounderElectionTest, WinnerWithoutSilentInterfacesNearbyHasAShorterContentionTimeout) {
-  groups.set_summary(neighbor, {.boot = {UINT64_MAX}});
-  EXPECT_EQ(measure_delay_with_contention(1h), 2s);
 }
 
 TEST_F(FounderElectionTest, DoesNotFoundWhileAWorkingNetworkIsReachable) {

@@ -36,7 +36,6 @@ class Node::Components final : public LinkListener {
     held_locators.set_installed(bootstrap.get_inherited_locators());
     context.is_restarted = !held_locators.get_installed().empty();
     if (config.confirms_activation) set_pending_activations({});
-    context.probes_lock = config.probes_lock;
     if (config.node_key)
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
@@ -195,7 +194,6 @@ Output Node::poll(Instant now) {
   if (pass_count > 0) components_->collect_state(output);
   if (components_->directory) output.directory = components_->directory->poll();
   components_->links.poll(now, output.packets);
-  output.requests_lock_probe = std::exchange(context.requests_lock_probe, false);
   output.events = context.take_events();
   components_->expected_poll_time = get_next_deadline();
 
@@ -215,10 +213,6 @@ void Node::set_pending_activations(const std::set<Ipv6Address>& addresses) {
 void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
   components_->held_locators.set_pending_removals(addresses);
 }
-
-void Node::report_lock_contention() { components_->context.was_lock_contended = true; }
-
-void Node::report_overload(Instant end_time) { components_->context.overload_end = end_time; }
 
 void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
   std::vector<Route> routes(prefixes.size());

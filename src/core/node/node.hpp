@@ -29,8 +29,6 @@ struct NodeConfig {
   std::vector<KernelRoute> inherited_routes;
   /// The host calls Node::set_pending_activations. Otherwise a locator works once it is in an Output.
   bool confirms_activation = false;
-  /// The host acts on Output::requests_lock_probe.
-  bool probes_lock = false;
   /// Without it the node has no stable address and stores no directory records.
   std::optional<NodeKey> node_key;
   /// `node_key` was read from a disk, which may be a copy of another node's.
@@ -51,9 +49,6 @@ struct Output {
   std::optional<Bytes> restart_hint;
   /// NodeStatus::connectivity_identities may have changed.
   bool identities_changed = false;
-  /// The host takes the kernel's configuration lock, and calls Node::report_lock_contention if it had to
-  /// wait.
-  bool requests_lock_probe = false;
 };
 
 class Node {
@@ -72,9 +67,6 @@ class Node {
   /// Reports the locators that the kernel may still hold although the host has tried to remove them. Any
   /// other removal of an Output counts as complete at the next poll.
   void set_pending_removals(const std::set<Ipv6Address>& addresses);
-  void report_lock_contention();
-  /// Postpones the work that no join or repair depends on until `end_time`.
-  void report_overload(Instant end_time);
   /// Sets the prefixes outside the mesh that this node is a gateway to.
   void set_announcements(const std::vector<Ipv6Prefix>& prefixes);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.

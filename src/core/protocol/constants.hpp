@@ -161,9 +161,6 @@ inline constexpr Duration kFounderDelay = 700ms;
 inline constexpr Duration kLoneFounderDelay = 3s;
 inline constexpr int kSilenceRadius = 4;
 inline constexpr Duration kFounderTimeout = 8s;
-/// One probe often succeeds on a busy kernel lock, because a spinning waiter overtakes the sleeping ones.
-inline constexpr int kLockProbeCount = 5;
-inline constexpr Duration kLockProbeInterval = 10ms;
 inline constexpr Duration kSlowRoundTrip = 20ms;
 /// A booting network merges over a slow link once it has not grown for this long.
 inline constexpr Duration kGrowthTimeout = 2500ms;

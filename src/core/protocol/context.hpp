@@ -59,12 +59,6 @@ class Context {
   Instant drain_hold_end{};
   /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
   bool is_activation_pending = false;
-  /// The host probes the kernel's configuration lock on request, and reports a contended one.
-  bool probes_lock = false;
-  bool was_lock_contended = false;
-  bool requests_lock_probe = false;
-  /// The host lacks CPU time until then. A retirement reroutes a whole group, so none starts earlier.
-  Instant overload_end = Instant::min();
   /// Until then, the routes from before a stall of the daemon may be stale, and must not attract traffic.
   Instant stall_recovery_end = Instant::min();
   /// The daemon is about to exit, so nothing new may depend on it.

@@ -41,7 +41,6 @@ class Kernel {
   /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
   std::optional<std::string> poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
-  bool is_lock_contended() { return rtnetlink_.is_lock_contended(); }
 
   KernelInterfaceTable& get_interface_table() { return interface_table_; }
   KernelRouteTable& get_route_table() { return route_table_; }

@@ -7,15 +7,12 @@
 #include <linux/ipv6.h>
 #include <linux/netconf.h>
 
-#include "os/clock.hpp"
-
 namespace vento {
 namespace {
 
 /// Shortest paths reach 52 hops and hierarchical routes are longer, so the default of 64 is too small.
 constexpr std::uint32_t kHopLimit = 255;
 constexpr int kMaxDumpAttempts = 16;
-constexpr Duration kMinLockWait = 100us;
 
 std::uint16_t get_flags(Change change) {
   return change == Change::kReplace ? NLM_F_CREATE | NLM_F_REPLACE : 0;
@@ -252,18 +249,6 @@ std::optional<std::uint32_t> Rtnetlink::query_address_label(const Ipv6Address& a
   // The kernel gives this label to an address that matches no entry.
   if (error == ESRCH) return UINT32_MAX;
   return label;
-}
-
-bool Rtnetlink::is_lock_contended() {
-  const auto measure_request = [this](std::uint16_t type) {
-    client_.queue_request(type, 0, ifinfomsg{.ifi_index = kLoopbackIndex});
-    const Instant start_time = read_clock();
-    client_.send_requests();
-    return read_clock() - start_time;
-  };
-  // Neither request changes anything. The first takes no lock, and scales the threshold for a slow processor.
-  const Duration unlocked_time = measure_request(NLMSG_NOOP);
-  return measure_request(RTM_SETLINK) > kMinLockWait + 2 * unlocked_time;
 }
 
 void Rtnetlink::record_failure(int error, const std::string& context) {

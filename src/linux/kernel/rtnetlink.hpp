@@ -138,8 +138,6 @@ class Rtnetlink {
   bool is_forwarding_enabled();
   /// Returns the RFC 6724 label of `address`, or no value if the query failed.
   std::optional<std::uint32_t> query_address_label(const Ipv6Address& address);
-  /// Takes the RTNL lock once, and returns true if that had to wait.
-  bool is_lock_contended();
 
   void record_failure(int error, const std::string& context);
   /// Returns the first failure since the last call.

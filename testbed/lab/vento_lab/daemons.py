@@ -47,6 +47,8 @@ class Daemon(ABC):
     relay_attributes: Mapping[str, float] = {}
     # Whether a daemon's scheduling weight grows with its number of links.
     has_cpu_share_per_link = False
+    # The `ip` commands that create the devices which the daemon would otherwise create at its start.
+    device_commands: Sequence[str] = ()
 
     @abstractmethod
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -59,6 +61,14 @@ class Daemon(ABC):
 
 class Ventod(Daemon):
     name = "vento"
+    device_commands = (
+        "tuntap add vento-lookup mode tun",
+        "link set vento-lookup txqueuelen 4096 mtu 1444 addrgenmode none",
+        "link set vento-lookup up",
+        "link add vento-stable mtu 1444 type vxlan external gpe nolearning udp6zerocsumrx dstport 26903",
+        "link set vento-stable addrgenmode none",
+        "link set vento-stable up",
+    )
 
     def __init__(
         self, arguments: Sequence[str] = (), program: Path | None = None, key: bytes | None = None

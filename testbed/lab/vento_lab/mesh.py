@@ -61,6 +61,7 @@ class Mesh:
             self.record.write_line("host", t=0, index=host_index, nodes=self.network.nodes)
             raise_descriptor_limit(len(self.network.nodes))
             self.network.create_topology(relayed_links, self.daemon.relay_attributes)
+            self.network.create_daemon_devices(self.daemon.device_commands)
             self._logs = stack.enter_context(closing(LogCollector(self.record)))
             self.nodes = NodeSet(scenario, self.daemon, self._sandbox, self.network, self._logs)
             self.observer = stack.enter_context(

@@ -13,7 +13,7 @@ one host changes but has no attributes, tc filters join its ports in place of th
 import math
 import os
 import time
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
@@ -30,6 +30,7 @@ from .workers import Worker
 
 INTERFACE_PREFIX = "mesh"
 
+_SMALL_MESH_NODE_COUNT = 128
 _LINKS_PER_RELAY = 250
 _CORES_PER_RELAY = 4
 _LINK_LOCAL_TIMEOUT_S = 60
@@ -129,6 +130,20 @@ class Network:
         deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
         for node in self.nodes:
             self._wait_for_link_local_addresses(node, deadline)
+
+    def create_daemon_devices(self, commands: Sequence[str]) -> None:
+        """Runs the `ip` commands in every node of a large mesh.
+
+        A new device holds the host-wide RTNL lock for a time that grows with the number of namespaces. If
+        all daemons create theirs at once, no kernel activates an address meanwhile.
+        """
+
+        def create_devices(node: int) -> None:
+            with self.namespaces[node].enter():
+                self._run_ip(commands)
+
+        if commands and len(self.nodes) > _SMALL_MESH_NODE_COUNT:
+            run_concurrently(create_devices, self.nodes)
 
     def get_local_ends(self, pair: NodePair) -> list[int]:
         return [node for node in pair if node not in self.remote_hosts]
