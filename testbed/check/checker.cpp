@@ -3,7 +3,9 @@
 
 #include "check/detour_check.hpp"
 #include "check/interruption_check.hpp"
+#include "check/loop_metrics.hpp"
 #include "check/migration_metrics.hpp"
+#include "check/outage_check.hpp"
 #include "check/overhead_metrics.hpp"
 #include "check/restart_check.hpp"
 #include "check/route_metrics.hpp"
@@ -43,7 +45,10 @@ bool is_valid_after_end(const EntryBody& body) {
 class Checker::Components {
  public:
   explicit Components(const Scenario& scenario) : mesh_(scenario), verdicts_(scenario) {
-    for (NodeIndex node = 0; node < mesh_.get_node_count(); ++node) convergence_.update_node(node);
+    for (NodeIndex node = 0; node < mesh_.get_node_count(); ++node) {
+      convergence_.update_node(node);
+      restarts_.update_node(node);
+    }
     mesh_.take_relabeled_nodes();
   }
 
@@ -91,6 +96,8 @@ class Checker::Components {
     write_route_metrics(mesh_, report);
     overhead_.finish_run(report);
     traffic_.finish_run(report);
+    outages_.finish_run(report);
+    loops_.finish_run(report);
     verdicts_.write_report(report);
     runner_metrics_.finish_run(report);
     return report;
@@ -98,9 +105,11 @@ class Checker::Components {
 
  private:
   void finish_step() {
+    loops_.finish_step();
     if (!has_step_changes_) return;
     has_step_changes_ = false;
     splits_.finish_step();
+    outages_.finish_step();
     interruptions_.finish_step();
     convergence_.finish_step();
   }
@@ -131,6 +140,8 @@ class Checker::Components {
     membership_.invalidate_node(node);
     convergence_.update_node(node);
     migrations_.update_node(node);
+    restarts_.update_node(node);
+    loops_.invalidate_node(node);
     propagate_component_changes();
   }
 
@@ -139,6 +150,7 @@ class Checker::Components {
   }
 
   void record_node_fault(NodeIndex node) {
+    outages_.record_node_fault(node);
     mesh_.record_fault(node, clock_.now);
     for (const auto& [peer, link] : mesh_.get_graph().get_edges(node)) {
       if (mesh_.get_graph().is_two_way(link)) mesh_.record_fault(peer, clock_.now);
@@ -164,6 +176,7 @@ class Checker::Components {
     if (!mesh_.apply_link_operation(operation, link)) return;
     clock_.last_change = clock_.now;
     if (operation.kind == OperationKind::kLinkUp) runner_metrics_.record_link_up(clock_.now);
+    if (operation.kind != OperationKind::kLinkUp) outages_.record_link_fault(link.link, operation.kind);
     membership_.update_link(link.link);
     const ScenarioLink& ends = mesh_.get_scenario().links[link.link];
     for (const NodeIndex node : {ends.source, ends.target}) {
@@ -176,10 +189,12 @@ class Checker::Components {
   void apply_entry(const Operation& operation) {
     apply_entry(TimeZeroEntry{});
     traffic_.inspect_paths();
+    outages_.record_link_loads();
     for (const NodeIndex node : operation.nodes) apply_node_operation(operation.kind, node);
     for (const DirectedLink link : operation.links) apply_link_operation(operation, link);
     mesh_.propagate_fault_times();
     traffic_.inspect_paths();
+    outages_.finish_operation();
   }
 
   [[nodiscard]] LinkIndex resolve_link(const RouteEntry& entry) const {
@@ -205,6 +220,8 @@ class Checker::Components {
     if (!entry.present) kernel.remove_route(*prefix);
     reachability_.invalidate_prefix(entry.node, *prefix);
     if (entry.present) kernel.replace_route(*prefix, link);
+    loops_.invalidate_node(entry.node);
+    loops_.add_sample(entry.node, *prefix);
     has_step_changes_ = true;
   }
 
@@ -283,7 +300,13 @@ class Checker::Components {
   void apply_entry(const InterfaceEntry& entry) {
     interface_links_[get_interface_key(entry.node, entry.index)] = entry.link;
   }
-  void apply_entry(const FlowEntry& entry) { traffic_.add_packets(entry); }
+  void apply_entry(const FlowEntry& entry) {
+    traffic_.add_packets(entry);
+    outages_.add_packets(entry);
+    const ScenarioFlow& ends = mesh_.get_scenario().flows[entry.flow];
+    const auto locator = mesh_.get_kernel(ends.target).get_preferred_locator();
+    if (entry.lost_count > 0 && locator) loops_.add_sample(ends.source, *locator);
+  }
   void apply_entry(const MoverProbeEntry& entry) { traffic_.add_mover_probe(entry); }
   void apply_entry(const ControlEntry& entry) { overhead_.add_control(entry); }
   void apply_entry(const IdleControlEntry& entry) { overhead_.add_idle_control(entry); }
@@ -317,6 +340,8 @@ class Checker::Components {
   SplitCheck splits_{context_, membership_, detours_};
   InterruptionCheck interruptions_{context_, reachability_, splits_};
   TrafficCheck traffic_{context_, convergence_, splits_};
+  OutageCheck outages_{context_, splits_};
+  LoopMetrics loops_{context_, reachability_};
   MigrationMetrics migrations_{context_};
   OverheadMetrics overhead_{context_, convergence_};
 

@@ -1,8 +1,16 @@
 #include "check/restart_check.hpp"
 
 #include <algorithm>
+#include <unordered_set>
+#include <utility>
 
 namespace vento {
+namespace {
+
+/// Between operations, the nodes without a locator are checked at this interval.
+constexpr Duration kUnaddressedCheckInterval = 100ms;
+
+}  // namespace
 
 RestartCheck::RestartCheck(const CheckContext& context) : context_(context) {
   for (const ScenarioNode& node : context.mesh.get_scenario().nodes) nodes_.push_back({.has_run = node.up});
@@ -49,7 +57,46 @@ void RestartCheck::attribute_conflict(Duration start, const std::vector<NodeInde
                   to_seconds(nodes_[node].restart_time), message));
 }
 
+void RestartCheck::update_node(NodeIndex node) {
+  const MeshState& mesh = context_.mesh;
+  if (mesh.is_running(node) && mesh.get_kernel(node).get_locators().empty() &&
+      !mesh.get_scenario().may_exhaust) {
+    unaddressed_nodes_.try_emplace(node);
+  } else {
+    unaddressed_nodes_.erase(node);
+  }
+}
+
+void RestartCheck::check_unaddressed_nodes() {
+  const auto& [mesh, clock, verdicts] = context_;
+  const Duration step_time = std::exchange(step_time_, clock.now);
+  if (unaddressed_nodes_.empty() || (clock.now < next_check_time_ && clock.last_change != step_time)) return;
+  next_check_time_ = clock.now + kUnaddressedCheckInterval;
+  std::unordered_set<PartLabel> addressed_components;
+  for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (!mesh.get_kernel(node).get_locators().empty()) addressed_components.insert(mesh.get_component(node));
+  }
+  for (auto& [node, start] : unaddressed_nodes_) {
+    if (!addressed_components.contains(mesh.get_component(node))) {
+      start.reset();
+      continue;
+    }
+    start = start.value_or(step_time);
+    if (clock.now <= *start + kConvergenceLimit + clock.tolerance) continue;
+    verdicts.add_strict_violation(
+        verdicts.restart_safety, *start + kConvergenceLimit, {node},
+        fmt::format("node {} has no locator, although it has been connected to an addressed node since {} s",
+                    mesh.get_id(node), to_seconds(*start)));
+    start = clock.now;
+  }
+}
+
 void RestartCheck::check_deadlines() {
+  check_stable_deadline();
+  check_unaddressed_nodes();
+}
+
+void RestartCheck::check_stable_deadline() {
   const auto& [mesh, clock, verdicts] = context_;
   if (clock.get_stable_duration() <= kConvergenceLimit + clock.tolerance ||
       checked_change_ == clock.last_change)

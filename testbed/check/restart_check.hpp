@@ -15,6 +15,8 @@ class RestartCheck {
   void record_start(NodeIndex node);
   /// Must follow each address or `groups` entry of `node`. `address` is the locator that it names.
   void update_locator(NodeIndex node, PrefixKey address);
+  /// Must follow a change to the state or locators of `node`.
+  void update_node(NodeIndex node);
   /// Attributes a violation of `unique_addresses` to a restart, if one of `nodes` has just restarted.
   void attribute_conflict(Duration start, const std::vector<NodeIndex>& nodes, const std::string& message);
   void check_deadlines();
@@ -34,10 +36,17 @@ class RestartCheck {
   };
 
   void complete_restart(NodeIndex node, PrefixKey address);
+  void check_stable_deadline();
+  void check_unaddressed_nodes();
 
   CheckContext context_;
   std::vector<NodeState> nodes_;
   std::map<NodeIndex, PendingStart> pending_starts_;
+  /// The running nodes without a locator, and since when each has been connected to a node with one.
+  std::map<NodeIndex, std::optional<Duration>> unaddressed_nodes_;
+  /// Since when the mesh has had its current state.
+  Duration step_time_{};
+  Duration next_check_time_{};
   /// The topology change whose deadline was last checked.
   Duration checked_change_ = kDistantPast;
   std::vector<Duration> join_latencies_;

@@ -23,6 +23,9 @@ constexpr std::array kPrintedFields{"node_count",
                                     "split_repair_max_s",
                                     "worst_flow_loss_percent",
                                     "max_outage_s",
+                                    "outage_p50_s",
+                                    "undelivered_packet_count",
+                                    "max_loop_s",
                                     "bridge_control_bytes",
                                     "bridge_peak_control_percent",
                                     "idle_control_bytes_per_s",
@@ -67,7 +70,8 @@ std::string format_summary(const Report& report) {
     text += "The host's CPU was saturated, so every time may be too long.\n";
   text += "\n";
   for (const auto& [name, verdict] : report.at("promises").items()) text += format_verdict(name, verdict);
-  return text + format_verdict("end_conditions", report.at("end_conditions"));
+  return text + format_verdict("end_conditions", report.at("end_conditions")) +
+         format_verdict("strict_checks", report.at("strict_checks"));
 }
 
 }  // namespace vento

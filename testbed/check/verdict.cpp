@@ -1,6 +1,7 @@
 #include "check/verdict.hpp"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace vento {
 namespace {
@@ -36,6 +37,13 @@ Report Verdict::to_json() const {
           {"inconclusive", inconclusive_.list}};
 }
 
+void Verdicts::add_strict_violation(Verdict& promise, Duration time, const std::vector<NodeIndex>& nodes,
+                                    const std::string& message) {
+  strict_checks.add_violation(time, nodes, message);
+  const char* const setting = std::getenv("VENTO_STRICT");
+  if (setting != nullptr && setting == std::string_view("1")) promise.add_violation(time, nodes, message);
+}
+
 std::size_t Verdicts::get_violation_count() const {
   std::size_t count = end_conditions.get_violation_count();
   for (const auto& [name, member] : kPromises) count += (this->*member).get_violation_count();
@@ -46,6 +54,7 @@ void Verdicts::write_report(Report& report) const {
   report["passed"] = get_violation_count() == 0;
   for (const auto& [name, member] : kPromises) report["promises"][name] = (this->*member).to_json();
   report["end_conditions"] = end_conditions.to_json();
+  report["strict_checks"] = strict_checks.to_json();
 }
 
 Report get_percentile_seconds(std::vector<Duration> samples, std::size_t percent) {

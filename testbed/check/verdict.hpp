@@ -47,8 +47,12 @@ struct Verdicts {
         traffic_continuity(scenario),
         route_convergence(scenario),
         restart_safety(scenario),
-        end_conditions(scenario) {}
+        end_conditions(scenario),
+        strict_checks(scenario) {}
 
+  /// Adds a violation to `strict_checks`, and to `promise` if the environment has VENTO_STRICT=1.
+  void add_strict_violation(Verdict& promise, Duration time, const std::vector<NodeIndex>& nodes,
+                            const std::string& message);
   [[nodiscard]] std::size_t get_violation_count() const;
   void write_report(Report& report) const;
 
@@ -58,6 +62,8 @@ struct Verdicts {
   Verdict route_convergence;
   Verdict restart_safety;
   Verdict end_conditions;
+  /// The limits of outages and of the time without a locator. They do not count for `passed` themselves.
+  Verdict strict_checks;
 };
 
 /// Returns the nearest-rank percentile of `samples` in seconds, or null if there are none.
