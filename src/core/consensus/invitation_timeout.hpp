@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/backoff.hpp"
 #include "protocol/constants.hpp"
 
 namespace vento {
@@ -14,17 +15,15 @@ class InvitationTimeout {
  public:
   static constexpr Duration kMaxTimeout = 8 * kRequestTimeout;
 
-  void record_timeout() { timeout_ = std::min(2 * timeout_, kMaxTimeout); }
+  void record_timeout() { timeout_.increase(); }
   /// `delay` is the time from an invitation until the route arrived. An answer over a fast link at most
   /// halves the timeout, since other invitations may be crossing a slow one.
-  void record_answer(Duration delay) {
-    timeout_ = std::clamp(std::max(4 * delay, timeout_ / 2), kRequestTimeout, kMaxTimeout);
-  }
+  void record_answer(Duration delay) { timeout_.set_interval(std::max(4 * delay, get_timeout() / 2)); }
 
-  [[nodiscard]] Duration get_timeout() const { return timeout_; }
+  [[nodiscard]] Duration get_timeout() const { return timeout_.get_interval(); }
 
  private:
-  Duration timeout_ = kRequestTimeout;
+  Backoff timeout_{kRequestTimeout, kMaxTimeout};
 };
 
 }  // namespace vento

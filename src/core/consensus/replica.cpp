@@ -4,13 +4,6 @@
 
 namespace vento {
 
-namespace {
-
-/// Above the round trip of a congested link, where retransmissions would delay the acknowledgments further.
-constexpr Duration kMaxAppendInterval = 8s;
-
-}  // namespace
-
 using Kind = ReplicaMessage::Kind;
 
 void Replica::found_committee(Bytes value) {
@@ -115,7 +108,7 @@ void Replica::handle_acknowledgment(Follower& follower, std::uint64_t index) con
   follower.acknowledged_index = index;
   if (index < follower.sent_index || follower.send_time == kNever) return;
   const Duration round_trip_time = context_.now - std::exchange(follower.send_time, kNever);
-  follower.retry_interval = std::clamp(2 * round_trip_time, kRetryInterval, kMaxAppendInterval);
+  follower.retry_backoff.set_interval(2 * round_trip_time);
   // The quorum did not need a follower that lags, so its appends leave most of a slow link to other messages.
   const bool is_lagging = index < stamp_.second;
   follower.next_append =
@@ -126,8 +119,8 @@ void Replica::poll() {
   for (auto& [node, follower] : followers_) {
     if (follower.acknowledged_index == stamp_.second) continue;
     if (!context_.has_reached(follower.next_append)) continue;
-    follower.next_append = context_.schedule_pass(context_.random.add_jitter(follower.retry_interval));
-    follower.retry_interval = std::min(2 * follower.retry_interval, kMaxAppendInterval);
+    follower.next_append =
+        context_.schedule_pass(context_.random.add_jitter(follower.retry_backoff.take_interval()));
     follower.send_time = std::min(follower.send_time, context_.now);
     send_message(node, make_append(follower));
     follower.sent_index = stamp_.second;
@@ -198,7 +191,8 @@ void Replica::dismiss_learner(Incarnation node) {
 Duration Replica::hand_over(Incarnation voter) {
   Duration delay{};
   for (const auto& [node, follower] : followers_) {
-    if (has_caught_up(node)) delay = std::max(delay, 2 * (follower.retry_interval - kRetryInterval));
+    if (has_caught_up(node))
+      delay = std::max(delay, 2 * (follower.retry_backoff.get_interval() - kRetryInterval));
   }
   for (const auto& [node, follower] : followers_)
     send_message(node, {.kind = Kind::kHandOver, .voters = {voter}, .election_delay = delay});

@@ -100,7 +100,7 @@ class Replica {
     Instant send_time = kNever;
     Instant next_append{};
     /// Follows the round-trip time, and doubles with each unanswered append.
-    Duration retry_interval = kRetryInterval;
+    Backoff retry_backoff{kRetryInterval, kMaxAppendInterval};
   };
 
   void count_votes();

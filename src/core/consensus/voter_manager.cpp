@@ -28,11 +28,10 @@ void VoterManager::update_selection(const Membership& group) {
       group.routes.get_forwarding_version() + (std::uint64_t{group.view.node_count} << 32);
   const bool have_routes_changed = std::exchange(route_version_, route_version) != route_version;
   // A connectivity identity declines every invitation, so an unchanged group asks it less and less often.
-  if (exclusion_ended && !selected_paths_.empty())
-    exclusion_time_ = std::min(4 * exclusion_time_, kMaxExclusionTime);
+  if (exclusion_ended && !selected_paths_.empty()) exclusion_time_.increase();
   // A departing coordinator that has no successor keeps asking.
   if (have_routes_changed || selected_paths_.empty()) {
-    exclusion_time_ = kMinExclusionTime;
+    exclusion_time_.reset();
     for (auto& [node, end] : excluded_nodes_) {
       if (end > context_.now + kMinExclusionTime) end = context_.schedule_pass(kMinExclusionTime);
     }
@@ -55,7 +54,7 @@ void VoterManager::update_selection(const Membership& group) {
                                context_, is_voter ? kVoterTimeout : invitation_timeout_.get_timeout())) {
       if (route == nullptr && !is_voter && !excluded_nodes_.contains(node))
         invitation_timeout_.record_timeout();
-      excluded_nodes_[node] = context_.schedule_pass(exclusion_time_);
+      excluded_nodes_[node] = context_.schedule_pass(exclusion_time_.get_interval());
       needs_selection_ = true;
       if (route != nullptr) next_selection_ = {};
     }
@@ -107,7 +106,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   for (const Route* route : group.routes.list_routes(DestinationKind::kVoter)) {
     if (VoterState::from_value(route->value).is_departing) {
       if (excluded_nodes_.size() < kMaxQueueLength)
-        excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_);
+        excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_.get_interval());
     } else {
       excluded_nodes_.erase(route->destination.id);
       tree.add_path(route->path, 0);

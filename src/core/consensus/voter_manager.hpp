@@ -61,7 +61,7 @@ class VoterManager {
   std::vector<Path> selected_paths_;
   /// Nodes that declined or did not answer, until the time given.
   std::map<Incarnation, Instant> excluded_nodes_;
-  Duration exclusion_time_ = kMinExclusionTime;
+  Backoff exclusion_time_{kMinExclusionTime, kMaxExclusionTime, 4};
   std::map<Incarnation, ConditionTimer> absence_timers_;
   std::vector<Incarnation> learners_;
   std::uint64_t route_version_ = 0;

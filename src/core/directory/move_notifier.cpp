@@ -15,7 +15,7 @@ void MoveNotifier::start_updates(bool has_changed_network) {
   for (const StableId id : resolver_.list_correspondents()) pending_.try_emplace(id);
   next_id_ = 0;
   next_batch_ = context_.now;
-  retry_interval_ = kUpdateRetryInterval;
+  retry_backoff_.reset();
   if (!pending_.empty()) context_.drain_hold_end = context_.now + kMaxDrainHold;
 }
 
@@ -32,7 +32,7 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   const Duration max_timeout = std::exchange(update.was_sent, true) ? kMaxRetryTimeout : max_first_timeout_;
   update.retry_time = context_.now + std::min(resolver_.get_retry_timeout(id), max_timeout);
   // After a split, the correspondent may have lost its locator too.
-  if (retry_interval_ > kMaxDrainHold) resolver_.confirm_locator(id);
+  if (retry_backoff_.get_interval() > kMaxDrainHold) resolver_.confirm_locator(id);
 }
 
 void MoveNotifier::poll() {
@@ -52,8 +52,7 @@ void MoveNotifier::poll() {
     next_batch_ = context_.now + kBatchInterval;
   } else {
     next_id_ = 0;
-    next_batch_ = context_.now + retry_interval_;
-    retry_interval_ = std::min(retry_interval_ * 3 / 2, kMaxUpdateRetryInterval);
+    next_batch_ = context_.now + retry_backoff_.take_interval();
   }
 }
 

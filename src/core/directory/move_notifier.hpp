@@ -36,7 +36,7 @@ class MoveNotifier {
   /// The current round continues at this ID.
   StableId next_id_ = 0;
   Instant next_batch_{};
-  Duration retry_interval_{};
+  Backoff retry_backoff_{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
   Duration max_first_timeout_{};
 };
 

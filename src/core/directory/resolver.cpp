@@ -88,7 +88,7 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
     entry.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
   }
   entry.lookup.reset();
-  entry.failure_delay = {};
+  entry.failure_backoff.reset();
   entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
                                                kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
                                                kConfirmInterval, kMaxConfirmInterval));
@@ -217,8 +217,7 @@ void Resolver::send_query(StableId id, Entry& entry) {
 void Resolver::fail_lookup(Entry& entry) {
   ++endpoint_.counters.failed_lookup_count;
   entry.lookup.reset();
-  entry.failure_delay = std::clamp(2 * entry.failure_delay, kLookupTimeout, kConfirmInterval);
-  entry.next_confirmation = context_.now + entry.failure_delay;
+  entry.next_confirmation = context_.now + entry.failure_backoff.take_interval();
   if (!entry.locator) {
     entry.next_confirmation = context_.now + kNegativeCacheLifetime;
     entry.expiry = std::max(entry.next_confirmation, entry.nonce_expiry);

@@ -79,7 +79,7 @@ class Resolver {
     Instant route_expiry = kNever;
     Instant next_confirmation{};
     /// Doubles with each failed confirmation.
-    Duration failure_delay{};
+    Backoff failure_backoff{kLookupTimeout, kConfirmInterval};
     Instant expiry{};
   };
 

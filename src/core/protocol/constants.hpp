@@ -100,6 +100,8 @@ inline constexpr std::size_t kMaxVoters = 7;
 inline constexpr Duration kElectionDelay = 250ms;
 inline constexpr Duration kElectionRankDelay = 100ms;
 inline constexpr Duration kVoterTimeout = 1s;
+/// Above the round trip of a congested link, where retransmissions would delay the acknowledgments further.
+inline constexpr Duration kMaxAppendInterval = 8s;
 inline constexpr Duration kVoterSelectionInterval = 200ms;
 /// How long a node that declined a seat, or did not answer, is not invited again.
 inline constexpr Duration kMinExclusionTime = 5s;

@@ -27,8 +27,7 @@ void Context::log_event(std::string_view kind, std::string detail, std::int64_t 
 
 bool RetryTimer::take_attempt(Context& context) {
   if (!context.has_reached(next_attempt_)) return false;
-  next_attempt_ = context.schedule_pass(interval_);
-  interval_ = std::min(interval_ * 3 / 2, kMaxRetryInterval);
+  next_attempt_ = context.schedule_pass(backoff_.take_interval());
   return true;
 }
 

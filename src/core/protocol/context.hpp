@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "address/prefix.hpp"
+#include "base/backoff.hpp"
 #include "base/event.hpp"
 #include "base/random.hpp"
 #include "protocol/constants.hpp"
@@ -98,7 +99,7 @@ class RetryTimer {
 
  private:
   Instant next_attempt_{};
-  Duration interval_ = kRetryInterval;
+  Backoff backoff_{kRetryInterval, kMaxRetryInterval, 1.5};
 };
 
 inline bool is_group_level(unsigned level) { return level >= 1 && level <= kTopLevel; }

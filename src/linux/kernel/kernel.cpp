@@ -13,8 +13,6 @@ namespace {
 
 /// The delay doubles while reconciliations follow each other, so a lasting failure or another program is
 /// cheap.
-constexpr Duration kMinReconcileDelay = 50ms;
-constexpr Duration kMaxReconcileDelay = 5s;
 /// The limit after a foreign change, which has to be corrected within 3 s.
 constexpr Duration kMaxRepairDelay = 1s;
 constexpr Duration kPeriodicReconcileInterval = 10min;
@@ -142,8 +140,9 @@ Instant Kernel::get_next_deadline() const {
 }
 
 void Kernel::schedule_reconciliation(Instant now, Duration max_delay) {
-  if (now - reconciled_at_ > std::max<Duration>(reconcile_delay_, 1s)) reconcile_delay_ = kMinReconcileDelay;
-  reconcile_at_ = std::min(reconcile_at_, now + std::min(reconcile_delay_, max_delay));
+  if (now - reconciled_at_ > std::max<Duration>(reconcile_backoff_.get_interval(), 1s))
+    reconcile_backoff_.reset();
+  reconcile_at_ = std::min(reconcile_at_, now + std::min(reconcile_backoff_.get_interval(), max_delay));
 }
 
 std::optional<std::string> Kernel::poll(Instant now) {
@@ -194,7 +193,7 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
   ++counters_.reconciliation_count;
   reconciled_at_ = now;
   reconcile_at_ = now + kPeriodicReconcileInterval;
-  reconcile_delay_ = std::clamp(2 * reconcile_delay_, kMinReconcileDelay, kMaxReconcileDelay);
+  reconcile_backoff_.increase();
   tunnel_monitor_.reconcile_tunnel(snapshot.links, snapshot.addresses, snapshot.routes);
   for (const LinkEntry& link : snapshot.links) {
     // The kernel refuses addresses and routes on a link whose IPv6 is disabled.

@@ -5,6 +5,7 @@
 // the kernel sends no notification are polled.
 #pragma once
 
+#include "base/backoff.hpp"
 #include "kernel/interface_table.hpp"
 #include "kernel/ipv6_settings.hpp"
 #include "kernel/locator_table.hpp"
@@ -49,6 +50,8 @@ class Kernel {
   [[nodiscard]] const KernelCounters& get_counters() const { return counters_; }
 
  private:
+  static constexpr Duration kMaxReconcileDelay = 5s;
+
   struct Snapshot {
     std::vector<LinkEntry> links;
     std::vector<AddressEntry> addresses;
@@ -78,7 +81,7 @@ class Kernel {
   Instant settings_polled_at_ = started_at_;
   Instant reconciled_at_;
   Instant reconcile_at_ = kNever;
-  Duration reconcile_delay_{};
+  Backoff reconcile_backoff_{50ms, kMaxReconcileDelay};
   KernelCounters counters_;
 };
 

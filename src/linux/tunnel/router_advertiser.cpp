@@ -9,9 +9,6 @@ namespace vento {
 namespace {
 
 constexpr Ipv6Address kAllNodes{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-/// The interval doubles from the first to the second value.
-constexpr Duration kMinInterval = 3s;
-constexpr Duration kMaxInterval = 200s;
 constexpr std::uint16_t kLifetimeSeconds = 1800;
 constexpr std::uint8_t kLowPreference = 0x18;
 /// Routes to locators and gateways can be longer than the hosts' default of 64 hops.
@@ -62,7 +59,7 @@ RouterAdvertiser::RouterAdvertiser(EventLoop& event_loop, InterfaceIndex index)
 
 void RouterAdvertiser::set_prefix(const Ipv6Prefix& prefix) {
   if (prefix != prefix_) previous_prefix_ = std::exchange(prefix_, prefix);
-  interval_ = kMinInterval;
+  backoff_.reset();
   next_advertisement_ = {};
 }
 
@@ -85,8 +82,7 @@ void RouterAdvertiser::poll(Instant now) {
   send_datagram(socket_,
                 {index_, {}, kAllNodes, {reinterpret_cast<const std::uint8_t*>(&advertisement), size}}, 0);
   last_advertisement_ = now;
-  next_advertisement_ = now + interval_;
-  interval_ = std::min(2 * interval_, kMaxInterval);
+  next_advertisement_ = now + backoff_.take_interval();
 }
 
 }  // namespace vento

@@ -3,6 +3,7 @@
 // router, of low preference.
 #pragma once
 
+#include "base/backoff.hpp"
 #include "os/event_loop.hpp"
 #include "os/sockets.hpp"
 
@@ -24,6 +25,9 @@ class RouterAdvertiser {
   [[nodiscard]] InterfaceIndex get_index() const { return index_; }
 
  private:
+  static constexpr Duration kMinInterval = 3s;
+  static constexpr Duration kMaxInterval = 200s;
+
   void receive_solicitation();
 
   EventLoop& event_loop_;
@@ -31,7 +35,7 @@ class RouterAdvertiser {
   FileDescriptor socket_;
   Ipv6Prefix prefix_;
   Ipv6Prefix previous_prefix_;
-  Duration interval_{};
+  Backoff backoff_{kMinInterval, kMaxInterval};
   Instant last_advertisement_{};
   Instant next_advertisement_ = kNever;
 };
