@@ -224,6 +224,11 @@ Duration LinkLayer::get_retransmission_timeout(NeighborId neighbor) const {
   return peer != nullptr ? peer->get_channel().get_quality().get_retransmission_timeout() : Duration{};
 }
 
+bool LinkLayer::is_suspect(NeighborId neighbor) const {
+  const Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_info().is_suspect;
+}
+
 bool LinkLayer::is_silent(NeighborId neighbor) const {
   constexpr std::uint32_t kMinRetryCount = 6;
   Peer* peer = state_->find_neighbor(neighbor);

@@ -17,6 +17,7 @@ class LinkListener {
   virtual void handle_neighbor_up(NeighborId neighbor) = 0;
   /// get_neighbor still answers for `neighbor` during this call; send_message refuses it.
   virtual void handle_neighbor_down(NeighborId neighbor) = 0;
+  /// NeighborInfo::cost or NeighborInfo::is_suspect has changed.
   virtual void handle_cost_change(NeighborId neighbor) = 0;
   /// Returns false if `message` is malformed, which the link layer counts.
   virtual bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) = 0;
@@ -75,6 +76,8 @@ class LinkLayer {
   /// Returns the round trip that a message sent now can expect, with a margin for a growing queue. 0 on a
   /// link whose round trip is short. Stalls of either process do not count.
   [[nodiscard]] Duration get_slow_round_trip(NeighborId neighbor) const;
+  /// Returns NeighborInfo::is_suspect, or false if `neighbor` is not up.
+  [[nodiscard]] bool is_suspect(NeighborId neighbor) const;
   /// Returns whether the neighbor has left several probes unanswered, although the adjacency is still up.
   [[nodiscard]] bool is_silent(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.

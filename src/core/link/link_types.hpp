@@ -72,6 +72,9 @@ struct NeighborInfo {
   MacAddress mac_address{};
   /// Set for handle_neighbor_down: how long ago the link last worked. Zero if no probe was unanswered.
   Duration silence{};
+  /// The link has probably failed, although the adjacency is still up. This may change routes, and nothing
+  /// that is costly to undo.
+  bool is_suspect = false;
 };
 
 struct Packet {

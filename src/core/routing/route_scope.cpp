@@ -35,6 +35,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
   Peer& peer = peers_[neighbor] = {.handle = handle,
                                    .incarnation = info.incarnation,
                                    .link_cost = info.cost,
+                                   .is_suspect = info.is_suspect,
                                    .preceding_query = last_query_};
   if (is_exporting_) start_export(neighbor, peer);
   return true;
@@ -53,7 +54,9 @@ bool RouteScope::remove_peer(NeighborId neighbor) {
 void RouteScope::update_link_cost(NeighborId neighbor) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
-  peer->second.link_cost = links_.get_neighbor(neighbor).cost;
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  peer->second.link_cost = info.cost;
+  peer->second.is_suspect = info.is_suspect;
   for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }
 
@@ -197,66 +200,76 @@ RouteScope::Entry& RouteScope::add_entry(Destination destination) {
   return *entry;
 }
 
+RouteScope::Metric RouteScope::get_metric(const Route& route) {
+  return route.cost + (route.is_suspect ? kSuspectMetric : 0);
+}
+
+RouteScope::Metric RouteScope::get_metric(const Route& candidate, const Peer& peer) {
+  const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
+  return cost + (candidate.is_suspect || peer.is_suspect || cost == kMaxCost ? kSuspectMetric : 0);
+}
+
 void RouteScope::select_route(Destination destination, Entry& entry) {
-  const std::uint32_t previous_cost = entry.best ? entry.best->cost : kMaxCost;
+  const Metric previous_metric = entry.best ? get_metric(*entry.best) : kInfiniteMetric;
   const NeighborId previous_hop = entry.best ? entry.best->next_hop : 0;
-  if (context_.now >= entry.hold_end) entry.feasible_cost = previous_cost;
+  if (context_.now >= entry.hold_end) entry.feasible_metric = previous_metric;
 
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
   // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
   if (selected == nullptr && entry.best && previous_hop == 0)
-    entry.feasible_cost = entry.lowest_cost = kMaxCost;
-  std::uint32_t selected_cost = selected != nullptr ? selected->cost : kMaxCost;
-  std::uint32_t infeasible_cost = kMaxCost;
+    entry.feasible_metric = entry.lowest_metric = kInfiniteMetric;
+  Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
+  Metric infeasible_metric = kInfiniteMetric;
   bool has_contradiction = false;
   for (const Route& candidate : entry.candidates) {
-    if (selected_cost == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
+    if (selected_metric == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     const bool is_current = candidate.next_hop == previous_hop;
     if (!is_current && contains(ended_originations_, candidate.origination)) continue;
     const Peer& peer = peers_.at(candidate.next_hop);
-    const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
+    const Metric metric = get_metric(candidate, peer);
     // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
-    const bool needs_answer = peer.answered_query < entry.query && candidate.cost >= entry.lowest_cost;
+    const bool needs_answer =
+        peer.answered_query < entry.query && get_metric(candidate) >= entry.lowest_metric;
     const bool has_new_holder =
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
     if (!is_current && !has_new_holder && !is_new_peer &&
-        (candidate.cost >= entry.feasible_cost || needs_answer) && candidate.path.size() > 1) {
-      infeasible_cost = std::min(infeasible_cost, cost);
-    } else if (is_current ? cost <= selected_cost : cost < selected_cost) {
+        (get_metric(candidate) >= entry.feasible_metric || needs_answer) && candidate.path.size() > 1) {
+      infeasible_metric = std::min(infeasible_metric, metric);
+    } else if (is_current ? metric <= selected_metric : metric < selected_metric) {
       if (!is_current && is_contradicted(entry, candidate)) {
         has_contradiction = true;
         continue;
       }
       selected = &candidate;
-      selected_cost = cost;
+      selected_metric = metric;
     }
   }
 
-  if (selected_cost > previous_cost) {
+  if (selected_metric > previous_metric) {
     const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(destination);
     entry.hold_end = context_.now + hold_time;
     entry.query = ++last_query_;
   }
   // Most alternatives are withdrawn early in the hold, and then need no query.
   const Instant query_time = entry.hold_end - kRouteHoldTime / 2;
-  if (infeasible_cost < selected_cost && context_.now < query_time) {
+  if (infeasible_metric < selected_metric && context_.now < query_time) {
     held_[destination] = query_time;
-  } else if (infeasible_cost < selected_cost || selected == nullptr) {
-    if (infeasible_cost < selected_cost) query_peers(entry, selected_cost);
+  } else if (infeasible_metric < selected_metric || selected == nullptr) {
+    if (infeasible_metric < selected_metric) query_peers(entry, selected_metric);
     held_[destination] = entry.hold_end;
   }
   // The peer that contradicts a path may fall silent, long before its adjacency fails.
   if (selected == nullptr && has_contradiction && context_.now >= entry.hold_end)
     held_[destination] = context_.now + kRetryInterval;
   if (selected != nullptr) {
-    entry.feasible_cost = std::min(entry.feasible_cost, selected_cost);
-    entry.lowest_cost = std::min(entry.lowest_cost, selected_cost);
+    entry.feasible_metric = std::min(entry.feasible_metric, selected_metric);
+    entry.lowest_metric = std::min(entry.lowest_metric, selected_metric);
     entry.feasible_value = selected->value;
   }
-  if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_cost);
+  if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_metric);
 }
 
 Duration RouteScope::record_loss(Destination destination) {
@@ -284,11 +297,10 @@ void RouteScope::end_origination(std::uint32_t origination, bool has_path, Neigh
   }
 }
 
-void RouteScope::query_peers(const Entry& entry, std::uint32_t max_cost) {
+void RouteScope::query_peers(const Entry& entry, Metric max_metric) {
   for (const Route& candidate : entry.candidates) {
     Peer& peer = peers_.at(candidate.next_hop);
-    if (add_costs(candidate.cost, peer.link_cost) < max_cost)
-      query_peer(candidate.next_hop, peer, entry.query);
+    if (get_metric(candidate, peer) < max_metric) query_peer(candidate.next_hop, peer, entry.query);
   }
 }
 
@@ -310,9 +322,11 @@ bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) con
          });
 }
 
-void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost) {
+void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, Metric metric) {
+  const bool is_suspect = metric >= kSuspectMetric;
+  const std::uint32_t cost = metric % kSuspectMetric;
   const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
-                            best->value == entry.best->value;
+                            best->value == entry.best->value && is_suspect == entry.best->is_suspect;
   if (has_same_hop && cost == entry.best->cost && best->path == entry.best->path &&
       best->detail == entry.best->detail &&
       (best->next_hop == 0 || best->origination == entry.best->origination))
@@ -336,6 +350,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;
+    entry.best->is_suspect = is_suspect;
     if (is_origin) entry.best->origination = origination;
   } else {
     entry.best.reset();

@@ -58,6 +58,8 @@ struct Route {
   bool is_withdrawn = false;
   /// Identifies the period for which the last node of `path` originates a network at no higher cost, or is 0.
   std::uint32_t origination = 0;
+  /// A link of `path` is suspect. Such a route is selected only if there is no other.
+  bool is_suspect = false;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
 
@@ -65,7 +67,8 @@ struct Route {
   [[nodiscard]] bool is_valid() const {
     return cost <= kMaxCost && path.size() <= kMaxPathLength && detail.size() <= 64;
   }
-  VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination)
+  VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination,
+               is_suspect)
 };
 
 inline constexpr std::size_t kMaxEndedOriginations = 256;
@@ -100,6 +103,7 @@ class RouteScope {
     std::uint32_t handle = 0;
     Incarnation incarnation = 0;
     std::uint32_t link_cost = 0;
+    bool is_suspect = false;
     /// The destinations to send, each with whether the peer has a route to it from this node.
     boost::container::flat_map<Destination, bool> dirty;
     /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
@@ -128,6 +132,7 @@ class RouteScope {
   bool set_peer(NeighborId neighbor, std::uint32_t handle);
   /// Returns whether `neighbor` was a peer.
   bool remove_peer(NeighborId neighbor);
+  /// Reads the cost and the suspicion of the link to `neighbor`.
   void update_link_cost(NeighborId neighbor);
   /// Nothing is advertised before this call.
   void enable_export();
@@ -148,7 +153,8 @@ class RouteScope {
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
-  /// Returns the positions of the children whose next hop or holder has changed since the last call.
+  /// Returns the positions of the children whose next hop, holder or suspicion has changed since the last
+  /// call.
   PositionSet take_changed_children() { return std::exchange(changed_children_, {}); }
   /// Returns the IDs of the networks to which a peer has advertised a path since the last call.
   boost::container::flat_set<std::uint64_t> take_advertised_networks() {
@@ -171,19 +177,24 @@ class RouteScope {
   }
   [[nodiscard]] const NeighborMap<Peer>& get_peers() const { return peers_; }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
-  /// Changes whenever the next hop or holder of a child, network or gateway does.
+  /// Changes whenever the next hop, holder or suspicion of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
 
  private:
+  /// Orders routes: by suspicion, then by cost.
+  using Metric = std::uint32_t;
+  static constexpr Metric kSuspectMetric = 2 * kMaxCost;
+  static constexpr Metric kInfiniteMetric = kSuspectMetric + kMaxCost;
+
   struct Entry {
     /// With the cost that the peer advertised, and the peer as the first node of the path.
     std::vector<Route> candidates;
     std::optional<Route> best;
-    /// The lowest own cost since the last hold time ended, and the `value` of that route.
-    std::uint32_t feasible_cost = kMaxCost;
+    /// The lowest own metric since the last hold time ended, and the `value` of that route.
+    Metric feasible_metric = kInfiniteMetric;
     std::uint64_t feasible_value = 0;
-    /// The lowest own cost so far. A path that is cheaper than this cannot lead back through this node.
-    std::uint32_t lowest_cost = kMaxCost;
+    /// The lowest own metric so far. A path with a lower one cannot lead back through this node.
+    Metric lowest_metric = kInfiniteMetric;
     Instant hold_end{};
     /// The number of the queries that follow the latest worsening.
     std::uint32_t query = 0;
@@ -198,6 +209,9 @@ class RouteScope {
     Instant expiry{};
   };
 
+  static Metric get_metric(const Route& route);
+  /// Includes the link to `peer`, which has advertised `candidate`.
+  static Metric get_metric(const Route& candidate, const Peer& peer);
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
@@ -208,11 +222,11 @@ class RouteScope {
   Duration record_loss(Destination destination);
   /// Records that `origination` has ended. If this node `has_path` from it, so may the peers.
   void end_origination(std::uint32_t origination, bool has_path, NeighborId source = 0);
-  /// Queries the peers whose paths cost less than `max_cost`.
-  void query_peers(const Entry& entry, std::uint32_t max_cost);
+  /// Queries the peers whose paths have a metric below `max_metric`.
+  void query_peers(const Entry& entry, Metric max_metric);
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
-  void replace_best(Destination destination, Entry& entry, const Route* best, std::uint32_t cost);
+  void replace_best(Destination destination, Entry& entry, const Route* best, Metric metric);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised);
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;

@@ -87,6 +87,26 @@ TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
+TEST_F(RouteScopeTest, SuspectRouteIsAdvertisedAndUsedUntilThereIsAnother) {
+  advertise_path(0, {kOrigin});
+  scope.take_changed_children();
+  scope.apply_update(peers[0].id, {.routes = {{.destination = kDestination,
+                                               .cost = 16,
+                                               .value = kOrigin,
+                                               .path = {kOrigin},
+                                               .is_suspect = true}}});
+  EXPECT_TRUE(scope.take_changed_children().test(kDestination.id));
+  std::vector<ScopeUpdate> updates;
+  std::size_t size = 0;
+  scope.collect_updates(peers[1].id, updates, size);
+  EXPECT_TRUE(updates.at(0).routes.at(0).is_suspect);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
+
+  scope.apply_update(peers[1].id, {.routes = {{kDestination, kFailedGroupCost, kOrigin, {1, 2, kOrigin}}}});
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+  EXPECT_FALSE(scope.find_route(kDestination)->is_suspect);
+}
+
 TEST_F(RouteScopeTest, APeerThatIsAddedAfterTheLossOfAChildIsUsedAtOnce) {
   scope.remove_peer(peers[1].id);
   advertise_path(0, {kOrigin});
