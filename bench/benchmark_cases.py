@@ -94,7 +94,7 @@ CASES = [
     *_MERGE_CASES,
     Case(
         "lossless-merge",
-        f"{_MERGE} --shape rooftops --bridge-delay-ms 0 --bridge-loss-percent 0",
+        f"{_MERGE} --link-profile ideal --shape rooftops --bridge-delay-ms 0 --bridge-loss-percent 0",
         _SMALL_ISLANDS,
         ("cold_start_s", *_MERGE_FIELDS),
         (70, 85, 60, 150),
@@ -154,15 +154,16 @@ CASES = [
 
 def _add_bridge_flows(scenario: dict[str, Any]) -> None:
     for link in scenario["links"]:
-        if rate_pps := link["rate_kbit"] * 1000 // _FLOW_FRAME_BITS:
+        if not link["up"]:
+            rate_pps = link["rate_kbit"] * 1000 // _FLOW_FRAME_BITS
             for source, target in (("source", "target"), ("target", "source")):
                 scenario["flows"].append(
                     {"source": link[source], "target": link[target], "rate_pps": rate_pps}
                 )
 
 
-def generate_scenario(generator: Path, case: Case, seed: int, scale: float) -> dict[str, Any]:
-    command = [str(generator), "generate", *case.generator_arguments.split(), f"--seed={seed}"]
+def generate_scenario(generator: Path, case: Case, seed: int, scale: float, *options: str) -> dict[str, Any]:
+    command = [str(generator), "generate", *case.generator_arguments.split(), f"--seed={seed}", *options]
     for option, sizes in case.sizes.items():
         command += [option, ",".join(str(max(1, round(size * scale))) for size in sizes)]
     scenario: dict[str, Any] = json.loads(subprocess.check_output(command))

@@ -26,7 +26,7 @@ def make_chain(node_count: int, steps: Sequence[int] = (1,), is_ring: bool = Fal
 
 
 def generate_topology(kind: str, seed: int, **options: object) -> Document:
-    return generate_scenario(kind, seed, **options) | {"flows": []}
+    return generate_scenario(kind, seed, link_profile="ideal", **options) | {"flows": []}
 
 
 @contextmanager

@@ -69,17 +69,23 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                      "Threads that run the nodes (default 1)");
 }
 
-CLI::Option* add_shape_option(CLI::App& command, Shape& shape) {
-  static const std::map<std::string, Shape> kShapes{{"hubs", Shape::kHubs},
-                                                    {"leaves", Shape::kLeaves},
-                                                    {"dense", Shape::kDense},
-                                                    {"rooftops", Shape::kRooftops},
-                                                    {"star", Shape::kStar}};
+template <typename Value>
+CLI::Option* add_choice_option(CLI::App& command, const std::string& name, Value& value,
+                               const std::map<std::string, Value>& choices, const std::string& description) {
   return command
       .add_option_function<std::string>(
-          "--shape", [&shape](const std::string& name) { shape = kShapes.at(name); },
-          "Graph model (default hubs)")
-      ->check(CLI::IsMember(kShapes));
+          name, [&value, choices](const std::string& choice) { value = choices.at(choice); }, description)
+      ->check(CLI::IsMember(choices));
+}
+
+CLI::Option* add_shape_option(CLI::App& command, Shape& shape) {
+  return add_choice_option(command, "--shape", shape,
+                           {{"hubs", Shape::kHubs},
+                            {"leaves", Shape::kLeaves},
+                            {"dense", Shape::kDense},
+                            {"rooftops", Shape::kRooftops},
+                            {"star", Shape::kStar}},
+                           "Graph model (default hubs)");
 }
 
 void add_graph_options(CLI::App& command, GraphOptions& graph) {
@@ -135,6 +141,31 @@ void add_island_options(CLI::App& command, GeneratorOptions& options) {
   add_attribute("--bridge-loss-percent", options.bridge.loss_percent, 100);
 }
 
+void add_fault_options(CLI::App& command, std::string_view kind_name, GeneratorOptions& options) {
+  const bool has_faults_in_turn = kind_name == "link-faults" || kind_name == "hub-reboots";
+  if (has_faults_in_turn || kind_name == "hub-return")
+    add_seconds_option(command, "--downtime-s", options.downtime, "Length of a fault (default 45)");
+  if (has_faults_in_turn) {
+    add_integer_option(command, "--fault-count", options.fault_count, 1, 1000,
+                       "Number of faults (default 4)");
+    add_seconds_option(command, "--recovery-s", options.recovery_time,
+                       "Time from the end of a fault to the next (default 35)");
+  }
+  if (kind_name == "link-faults") {
+    add_choice_option(command, "--fault", options.link_fault,
+                      {{"silent", LinkFault::kSilentCut},
+                       {"one-way", LinkFault::kOneWayCut},
+                       {"carrier", LinkFault::kCarrierLoss}},
+                      "How a link fails (default silent)");
+  }
+  if (kind_name == "radio-churn") {
+    command.add_option("--churn-rate", options.churn_rate, "1 is mild and 1000 is a storm (default 1)")
+        ->check(create_range_validator(0.0, 1e5));
+    add_seconds_option(command, "--churn-duration-s", options.churn_duration,
+                       "Length of the churn (default 300)");
+  }
+}
+
 void add_generate_options(CLI::App& command, const ScenarioKind& kind, GeneratorOptions& options) {
   add_integer_option(command, "--seed", options.seed, 0, INT64_MAX, "Equal seeds give identical scenarios")
       ->capture_default_str();
@@ -143,6 +174,12 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
   } else {
     add_graph_options(command, options.graph);
   }
+  add_choice_option(command, "--link-profile", options.link_profile,
+                    {{"radio", LinkProfile::kRadio}, {"ideal", LinkProfile::kIdeal}},
+                    "Attributes of the links that have no rate and no delay (default radio)");
+  add_integer_option(command, "--marginal-links", options.marginal_link_count, 0, kMaxNodeCount,
+                     "Redundant links with 60 to 85% loss to add (default 0)");
+  add_fault_options(command, kind.name, options);
   add_seconds_option(command, "--duration-s", options.duration,
                      "Length of the run; later events are dropped (default: 125 s after the last event)");
   if (kind.name == "growth")

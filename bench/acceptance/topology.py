@@ -2,6 +2,7 @@
 
 import json
 import subprocess
+import tempfile
 from collections.abc import Collection, Iterable, Mapping
 from typing import Any
 
@@ -18,6 +19,16 @@ def generate_scenario(kind: str, seed: int, **options: object) -> Document:
     command = [str(get_program_path("vento-sim")), "generate", kind, f"--seed={seed}", *arguments]
     scenario: Document = json.loads(subprocess.check_output(command))
     return scenario
+
+
+def apply_radio_profile(scenario: Document, seed: int) -> None:
+    """Gives radio attributes to the links that have no rate and no delay."""
+    with tempfile.NamedTemporaryFile("w") as file:
+        json.dump(scenario, file)
+        file.flush()
+        radio_links = generate_scenario("cold-start", seed, topology=file.name)["links"]
+    for link, radio_link in zip(scenario["links"], radio_links):
+        link.update({name: radio_link[name] for name in ("rate_kbit", "delay_ms", "loss_percent")})
 
 
 def add_node(scenario: Document, is_up: bool = True) -> int:

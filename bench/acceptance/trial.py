@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .runners import LabRun, Run, Settings, SimulatorRun
-from .topology import Document, generate_scenario
+from .topology import Document, apply_radio_profile, generate_scenario
 
 _COMPARISONS = {"<": operator.lt, "<=": operator.le, "=": operator.eq, ">=": operator.ge}
 
@@ -43,6 +43,8 @@ class Trial:
     # The split cases divide their faults among this many trials, of which this is number `shard_index`.
     shard_count: int = 1
     shard_index: int = 0
+    # See `vento-sim generate --link-profile`.
+    link_profile: str = "radio"
     measurements: list[Measurement] = field(default_factory=list)
     violations: list[str] = field(default_factory=list)
     resources: ExitStack = field(default_factory=ExitStack)
@@ -51,10 +53,12 @@ class Trial:
         self.random = random.Random(self.seed)
 
     def generate_scenario(self, kind: str, **options: object) -> Document:
-        return generate_scenario(kind, self.seed, **options)
+        return generate_scenario(kind, self.seed, link_profile=self.link_profile, **options)
 
     def start_run(self, scenario: Document, settings: Settings = Settings()) -> Run:
         """The run lasts until `resources` is closed."""
+        if self.link_profile == "radio":
+            apply_radio_profile(scenario, self.seed)
         if self.runner == "lab":
             return LabRun(scenario, settings, self.directory, self.resources)
         return SimulatorRun(scenario, settings, self.directory, self.resources, self.seed)

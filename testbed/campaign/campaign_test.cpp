@@ -36,8 +36,8 @@ TEST(ProcessPool, IsolatesACrashAndKeepsItsOutput) {
 }
 
 TEST(Shrink, ReducesToTheCauseThroughValidScenarios) {
-  const Scenario scenario =
-      generate_scenario("three-valleys", {.island_sizes = {15, 10, 8}, .crowd_size = 5});
+  const Scenario scenario = generate_scenario(
+      "three-valleys", {.link_profile = LinkProfile::kIdeal, .island_sizes = {15, 10, 8}, .crowd_size = 5});
   const auto cuts_lossy_link = [](const Scenario& candidate) {
     EXPECT_NO_THROW(parse_scenario(format_scenario(candidate)));
     return std::ranges::any_of(candidate.events, [&](const ScenarioEvent& event) {

@@ -45,8 +45,9 @@ void OutageCheck::record_link_loads() {
     const Walk walk = walk_flow(flow).value_or(Walk{});
     for (const auto [link, sender] : walk.hops) {
       const double rate_kbit = scenario.links[link].rate_kbit;
-      if (rate_kbit > 0 && (loads_kbit[{link, sender}] += flow.rate_pps * kFlowPacketKbit) >= rate_kbit)
-        last_filled_times_[link] = context_.clock.now;
+      double& load_kbit = loads_kbit[{link, sender}];
+      load_kbit += flow.rate_pps * kFlowPacketKbit;
+      if (rate_kbit > 0 && load_kbit >= rate_kbit) last_filled_times_[link] = context_.clock.now;
     }
   }
 }

@@ -10,6 +10,13 @@ constexpr double kSaturatedCpuPercent = 95;
 
 }  // namespace
 
+OverheadMetrics::OverheadMetrics(const CheckContext& context, const ConvergenceCheck& convergence)
+    : context_(context), convergence_(convergence) {
+  for (const ScenarioLink& link : context.mesh.get_scenario().links) {
+    if (link.rate_kbit > 0) bridge_rate_kbit_ = std::min(bridge_rate_kbit_, link.rate_kbit);
+  }
+}
+
 void OverheadMetrics::update_byte_counts(LinkState& link) const {
   if (link.last_entry_time < context_.clock.last_change) link.byte_count = link.byte_count_until_settled = 0;
   if (link.last_entry_time <= convergence_.get_settled_time().value_or(Duration::max())) {
@@ -27,6 +34,7 @@ void OverheadMetrics::add_control(const ControlEntry& entry) {
   update_byte_counts(link);
   link.last_entry_time = now;
   link.byte_count += entry.byte_count;
+  if (attributes.rate_kbit > bridge_rate_kbit_) return;
 
   SlidingWindow& window = link.windows[entry.node == attributes.source ? 0 : 1];
   window.samples.emplace_back(now, entry.byte_count);
@@ -52,11 +60,15 @@ void OverheadMetrics::add_resources(const ResourcesEntry& entry) {
 
 void OverheadMetrics::finish_run(Report& report) {
   std::uint64_t max_byte_count = 0;
+  std::uint64_t bridge_byte_count = 0;
   for (auto& [index, link] : links_) {
     update_byte_counts(link);
     max_byte_count = std::max(max_byte_count, link.byte_count_until_settled);
+    if (context_.mesh.get_scenario().links[index].rate_kbit == bridge_rate_kbit_)
+      bridge_byte_count = std::max(bridge_byte_count, link.byte_count_until_settled);
   }
-  report["bridge_control_bytes"] = links_.empty() ? Report() : Report(max_byte_count);
+  report["bridge_control_bytes"] = links_.empty() ? Report() : Report(bridge_byte_count);
+  report["busiest_link_control_bytes"] = links_.empty() ? Report() : Report(max_byte_count);
   report["bridge_peak_control_percent"] = links_.empty() ? Report() : Report(peak_control_percent_);
   report["idle_control_bytes_per_s"] =
       idle_direction_seconds_ == 0 ? Report() : Report(idle_byte_count_ / idle_direction_seconds_);

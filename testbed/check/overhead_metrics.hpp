@@ -1,6 +1,7 @@
 // Report fields about control traffic and host resources.
 #pragma once
 
+#include <cmath>
 #include <deque>
 
 #include "check/convergence_check.hpp"
@@ -9,8 +10,7 @@ namespace vento {
 
 class OverheadMetrics {
  public:
-  OverheadMetrics(const CheckContext& context, const ConvergenceCheck& convergence)
-      : context_(context), convergence_(convergence) {}
+  OverheadMetrics(const CheckContext& context, const ConvergenceCheck& convergence);
 
   void add_control(const ControlEntry& entry);
   void add_idle_control(const IdleControlEntry& entry);
@@ -37,6 +37,8 @@ class OverheadMetrics {
   CheckContext context_;
   const ConvergenceCheck& convergence_;
   std::unordered_map<LinkIndex, LinkState> links_;
+  /// The lowest rate of any link.
+  double bridge_rate_kbit_ = HUGE_VAL;
   double peak_control_percent_ = 0;
   double idle_byte_count_ = 0;
   double idle_direction_seconds_ = 0;

@@ -110,6 +110,63 @@ TEST(ScenarioKinds, SilentCutLengthensEveryFlowAndDisconnectsNone) {
   }
 }
 
+TEST(ScenarioKinds, RadioProfileChangesOnlyLinkAttributes) {
+  Scenario scenario = generate_scenario("crowd", {});
+  std::vector<double> rates_kbit;
+  double lossy_count = 0;
+  for (ScenarioLink& link : scenario.links) {
+    EXPECT_NEAR(link.delay_ms, 3.5, 2.5);
+    rates_kbit.push_back(link.rate_kbit);
+    if (link.loss_percent > 0) ++lossy_count;
+    link = {link.source, link.target};
+  }
+  std::ranges::sort(rates_kbit);
+  EXPECT_EQ(std::pair(rates_kbit.front(), rates_kbit.back()), std::pair(1000.0, 100'000.0));
+  EXPECT_NEAR(rates_kbit[rates_kbit.size() / 2], 12'000, 1000);
+  EXPECT_NEAR(lossy_count / rates_kbit.size(), 0.4, 0.04);
+  EXPECT_EQ(format_scenario(scenario),
+            format_scenario(generate_scenario("crowd", {.link_profile = LinkProfile::kIdeal})));
+}
+
+TEST(ScenarioKinds, MarginalLinksAreAddedInsideTheIslands) {
+  Scenario scenario = generate_scenario("merge", {.marginal_link_count = 20, .island_sizes = {90, 50}});
+  for (int count = 0; count < 20; ++count) {
+    EXPECT_GE(scenario.links.back().loss_percent, 60);
+    EXPECT_EQ(scenario.links.back().source < 90, scenario.links.back().target < 90);
+    scenario.links.pop_back();
+  }
+  EXPECT_EQ(format_scenario(scenario),
+            format_scenario(generate_scenario("merge", {.island_sizes = {90, 50}})));
+}
+
+TEST(ScenarioKinds, FaultsInTurnDisconnectNoFlow) {
+  for (const char* const kind : {"hub-reboots", "link-faults"}) {
+    const Scenario scenario = generate_scenario(kind, {.graph = {.node_count = 300}});
+    ASSERT_EQ(std::pair(scenario.events.size(), scenario.flows.size()), std::pair(8UL, 20UL));
+    for (const auto& [at, operation] : scenario.events) {
+      Graph graph = extract_graph(scenario);
+      for (const DirectedLink link : operation.links) graph.edges.erase(graph.edges.begin() + link.link);
+      for (const NodeIndex node : operation.nodes)
+        std::erase_if(graph.edges, [&](Edge edge) { return edge.first == node || edge.second == node; });
+      const SearchTree tree = search_breadth_first(build_adjacency_lists(graph), scenario.flows[0].source);
+      for (const ScenarioFlow& flow : scenario.flows)
+        EXPECT_NE(std::max(tree.distances[flow.source], tree.distances[flow.target]), kUnreached) << kind;
+    }
+  }
+}
+
+TEST(ScenarioKinds, ChurnStormRebootsEachNodeOnceInTenMinutes) {
+  const Scenario scenario = generate_scenario("radio-churn", {.churn_rate = 1000, .churn_duration = 6850s});
+  const auto count_events = [&](OperationKind kind) {
+    return std::ranges::count(scenario.events, kind, [](const auto& event) { return event.operation.kind; });
+  };
+  // A cycle has 605 s of uptime and 80 s of downtime.
+  EXPECT_NEAR(count_events(OperationKind::kPowerOff), 10'000, 400);
+  EXPECT_EQ(count_events(OperationKind::kPowerOff), count_events(OperationKind::kStart));
+  EXPECT_EQ(count_events(OperationKind::kLinkDown) + count_events(OperationKind::kLinkCut),
+            count_events(OperationKind::kLinkUp));
+}
+
 TEST(ScenarioKinds, RejectImpossibleOptions) {
   EXPECT_THROW(generate_scenario("silent-cut", {.graph = {Shape::kStar, 10}}), InputError);
   EXPECT_THROW(generate_scenario("three-valleys", {.island_sizes = {5, 5}}), InputError);

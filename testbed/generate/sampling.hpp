@@ -1,6 +1,8 @@
 // Distributions over Random. Those of <random> differ between standard libraries, which would break seeds.
 #pragma once
 
+#include <cmath>
+#include <numbers>
 #include <numeric>
 #include <vector>
 
@@ -19,6 +21,17 @@ inline bool draw_chance(Random& random, double percent) {
 /// Returns a value in [minimum, maximum].
 inline std::uint32_t draw_between(Random& random, std::uint32_t minimum, std::uint32_t maximum) {
   return minimum + static_cast<std::uint32_t>(random.draw_below(maximum - minimum + 1));
+}
+
+/// Returns a value of the standard normal distribution.
+inline double draw_normal(Random& random) {
+  const double radius = std::sqrt(-2 * std::log1p(-draw_fraction(random)));
+  return radius * std::cos(2 * std::numbers::pi * draw_fraction(random));
+}
+
+/// Returns an index below `size`. A log-uniform rank approximates Zipf's law.
+inline std::size_t draw_zipf_rank(Random& random, std::size_t size) {
+  return static_cast<std::size_t>(std::pow(size, draw_fraction(random))) - 1;
 }
 
 /// Returns a whole number of milliseconds in [minimum, maximum].

@@ -7,6 +7,12 @@
 
 namespace vento::sim {
 
+NodeList list_all_nodes(const Scenario& scenario) {
+  NodeList nodes(scenario.nodes.size());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  return nodes;
+}
+
 Graph extract_graph(const Scenario& scenario) {
   Graph graph{static_cast<Vertex>(scenario.nodes.size()), {}};
   for (const ScenarioLink& link : scenario.links) graph.edges.emplace_back(link.source, link.target);
@@ -55,9 +61,7 @@ void add_uneven_flows(Scenario& scenario, const NodeList& nodes, std::size_t flo
   if (nodes.size() < 2) return;
   const std::vector<std::uint32_t> indexes_by_popularity = draw_permutation(random, nodes.size());
   for (std::size_t flow = 0; flow < flow_count; ++flow) {
-    // A log-uniform rank approximates Zipf's law.
-    const auto rank = static_cast<std::size_t>(std::pow(nodes.size(), draw_fraction(random))) - 1;
-    const std::size_t target_index = indexes_by_popularity[rank];
+    const std::size_t target_index = indexes_by_popularity[draw_zipf_rank(random, nodes.size())];
     const std::size_t source_index =
         (target_index + draw_between(random, 1, nodes.size() - 1)) % nodes.size();
     const double rate_percent = std::round(25 + 225 * std::pow(draw_fraction(random), 2));

@@ -9,6 +9,7 @@ namespace vento::sim {
 using NodeList = std::vector<NodeIndex>;
 using LinkList = std::vector<DirectedLink>;
 
+NodeList list_all_nodes(const Scenario& scenario);
 /// Returns the graph of all nodes and links, whether up or down. Edge i is link i.
 Graph extract_graph(const Scenario& scenario);
 /// Returns `node_count` connected nodes at the periphery of the component of `start`, or all of the

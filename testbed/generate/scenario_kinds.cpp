@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "generate/failover_kinds.hpp"
+#include "generate/radio_links.hpp"
 #include "generate/sampling.hpp"
 #include "generate/scenario_edits.hpp"
 
@@ -25,12 +27,6 @@ struct Islands {
   /// Bridge i joins islands i and i + 1. With three or more islands a last bridge closes the ring.
   LinkList bridges;
 };
-
-NodeList list_all_nodes(const Scenario& scenario) {
-  NodeList nodes(scenario.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return nodes;
-}
 
 NodeList list_other_nodes(const Scenario& scenario, NodeList excluded) {
   std::ranges::sort(excluded);
@@ -193,7 +189,7 @@ Scenario build_three_valleys(const GeneratorOptions& options, Random& random) {
   return scenario;
 }
 
-constexpr std::array<ScenarioKind, 9> kKinds{{
+constexpr std::array<ScenarioKind, 13> kKinds{{
     {"cold-start", "All nodes start at once", false, build_cold_start},
     {"growth", "Nodes start one by one, in a random connected order", false, build_growth},
     {"crowd", "New leaves start within 2 s, at hubs or scattered", false, build_crowd},
@@ -201,6 +197,11 @@ constexpr std::array<ScenarioKind, 9> kKinds{{
     {"partition", "A third of the mesh is cut off, both sides admit nodes, and the cut heals", false,
      build_partition},
     {"power-loss", "A third of the mesh loses power and returns", false, build_power_loss},
+    {"link-faults", "The redundant links that the most flows cross fail in turn", false, build_link_faults},
+    {"hub-reboots", "Large hubs lose power in turn, under flows that keep a physical path", false,
+     build_hub_reboots},
+    {"hub-return", "The largest hub loses power and returns", false, build_hub_return},
+    {"radio-churn", "Nodes reboot and links flap at random times", false, build_radio_churn},
     {"merge", "Islands meet within 200 ms; by default the reference merge", true, build_merge},
     {"flapping-bridge", "A bridge has outages of 1 to 90 s, some of them one-way", true,
      build_flapping_bridge},
@@ -234,6 +235,8 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   if (kind == kKinds.end()) throw InputError(fmt::format("unknown scenario kind \"{}\"", kind_name));
   Random random(options.seed);
   Scenario scenario = kind->build_scenario(options, random);
+  if (options.link_profile == LinkProfile::kRadio) apply_radio_profile(scenario, random);
+  add_marginal_links(scenario, options.marginal_link_count, random);
   scenario.duration = options.duration.value_or(get_default_duration(scenario));
   std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at > scenario.duration; });
   return scenario;

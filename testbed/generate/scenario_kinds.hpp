@@ -16,9 +16,20 @@ struct GraphOptions {
   std::optional<std::string> topology_path;
 };
 
+enum class LinkProfile : std::uint8_t {
+  /// See apply_radio_profile.
+  kRadio,
+  /// Links without attributes keep an unlimited rate, no delay and no loss.
+  kIdeal,
+};
+
+enum class LinkFault : std::uint8_t { kSilentCut, kOneWayCut, kCarrierLoss };
+
 struct GeneratorOptions {
   std::uint64_t seed = 1;
   GraphOptions graph;
+  LinkProfile link_profile = LinkProfile::kRadio;
+  std::uint32_t marginal_link_count = 0;
   /// Empty for the default of the kind.
   std::vector<std::uint32_t> island_sizes;
   /// The attributes of each link between islands.
@@ -27,6 +38,14 @@ struct GeneratorOptions {
   /// The crowd attaches to this many nodes of the highest degree; 0 scatters it over all nodes.
   std::uint32_t hub_count = 3;
   Duration join_interval = 200ms;
+  /// For the kinds with faults in turn. Each lasts `downtime`, and the next follows after `recovery_time`.
+  std::uint32_t fault_count = 4;
+  Duration downtime = 45s;
+  Duration recovery_time = 35s;
+  LinkFault link_fault = LinkFault::kSilentCut;
+  /// At 1, each node reboots once a week and 2% of the links flap. At 1000, once in 10 minutes and 20%.
+  double churn_rate = 1;
+  Duration churn_duration = 300s;
   std::uint32_t flow_count = 20;
   double flow_rate_pps = 20;
   /// No value for kStableTail after the last event.

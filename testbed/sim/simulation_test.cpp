@@ -75,7 +75,9 @@ TEST_F(ChainOfThree, StateOperationsApplyAfterAStoppingDaemonExits) {
 
 std::string record_merge(std::uint64_t seed, bool dumps_state, std::uint32_t thread_count = 1) {
   Simulation simulation(
-      {generate_scenario("merge", {.island_sizes = {8, 5}, .flow_count = 2, .duration = 15s}),
+      {generate_scenario(
+           "merge",
+           {.link_profile = LinkProfile::kIdeal, .island_sizes = {8, 5}, .flow_count = 2, .duration = 15s}),
        {.seed = seed, .thread_count = thread_count}});
   Mesh& mesh = simulation.get_mesh();
   std::string record;
@@ -99,7 +101,9 @@ TEST(Simulation, RecordIsTheSameWithAnyThreadCountAboveOne) {
 
 TEST(Simulation, SeveralThreadsRecordInTimeOrder) {
   Simulation simulation(
-      {generate_scenario("merge", {.island_sizes = {30, 20}, .duration = 15s}), {.thread_count = 2}});
+      {generate_scenario("merge",
+                         {.link_profile = LinkProfile::kIdeal, .island_sizes = {30, 20}, .duration = 15s}),
+       {.thread_count = 2}});
   std::vector<Duration> times;
   simulation.get_mesh().get_recorder().add_observer(
       [&](const RecordEntry& entry) { times.push_back(entry.time); });

@@ -25,10 +25,11 @@ LAB_CASES = {
 }
 
 
-def run_trial(case, runner, directory):
+def run_trial(case, runner, directory, link_profile="ideal"):
     trial = Trial(
         runner, seed=1, node_count=MESH_SIZE, directory=directory / "trial", is_quick=True, stable_s=31
     )
+    trial.link_profile = link_profile
     with trial.resources:
         case(trial)
     return trial

@@ -10,7 +10,9 @@ from vento_lab.stable_probe import read_stable_address
 
 def test_control_traffic_yields_to_flows_that_fill_the_bridge(tmp_path):
     case = next(case for case in CASES if case.name == "slow-merge")
-    scenario = parse_scenario(generate_scenario(get_program_path("vento-sim"), case, 3, 0.1))
+    scenario = parse_scenario(
+        generate_scenario(get_program_path("vento-sim"), case, 3, 0.1, "--link-profile=ideal")
+    )
     bridge = next(link for link in scenario.links if "rate_kbit" in link.attributes)
     neighbor_down_counts = []
 

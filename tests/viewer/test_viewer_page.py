@@ -225,7 +225,16 @@ def test_run_with_one_node_and_no_duration(page):
 
 
 def generate_merge(island_sizes):
-    command = [VENTO_SIM, "generate", "merge", "--island-sizes", island_sizes, "--duration-s", "40"]
+    command = [
+        VENTO_SIM,
+        "generate",
+        "merge",
+        "--link-profile=ideal",
+        "--island-sizes",
+        island_sizes,
+        "--duration-s",
+        "40",
+    ]
     return subprocess.check_output(command)
 
 

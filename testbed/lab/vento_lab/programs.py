@@ -9,7 +9,7 @@ from .errors import LabError
 
 def get_program_path(name: str) -> Path:
     """Returns a Vento program in $VENTO_BIN_DIR, by default build/bin of the source tree."""
-    directory = Path(os.environ.get("VENTO_BIN_DIR", Path(__file__).parents[2] / "build" / "bin"))
+    directory = Path(os.environ.get("VENTO_BIN_DIR", Path(__file__).parents[3] / "build" / "bin"))
     path = (directory / name).resolve()
     if not path.is_file():
         raise LabError(f"{path} does not exist; run 'make build'")

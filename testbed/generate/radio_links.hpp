@@ -1,0 +1,17 @@
+// Link attributes of real radio meshes, applied to a finished scenario. Nodes, events and flows stay the
+// same, so that runs with and without them are comparable.
+#pragma once
+
+#include "base/random.hpp"
+#include "scenario/scenario.hpp"
+
+namespace vento::sim {
+
+/// Gives each link without a rate and a delay 1 to 6 ms and about 12 Mbit/s. Two in five lose 1% or 3%.
+void apply_radio_profile(Scenario& scenario, Random& random);
+
+/// Adds up to `link_count` radio links with 60 to 85% loss. Their ends are not neighbors, and are connected
+/// by links that no event changes.
+void add_marginal_links(Scenario& scenario, std::size_t link_count, Random& random);
+
+}  // namespace vento::sim
