@@ -47,7 +47,7 @@ void CommitteeSeat::poll(bool is_shutting_down) {
     last_quorum_time_ = context_.now;
     context_.schedule_pass(kReplicaRetention / 3);
   }
-  const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real,
+  const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real(),
                          has_quorum};
   routes.set_origin({{DestinationKind::kVoter, context_.self}, 0, state.to_value()}, is_active_);
 }

@@ -125,7 +125,7 @@ bool CommitteeSet::has_handed_over() const {
   return std::ranges::all_of(entries_, [&](const auto& item) {
     const auto& [id, entry] = item;
     const Membership* group = services_.groups.find_group(id);
-    return !entry.seat.is_active() || group == nullptr || group->is_failed ||
+    return !entry.seat.is_active() || group == nullptr || group->is_failed() ||
            (entry.coordinator && entry.coordinator->is_irreplaceable());
   });
 }

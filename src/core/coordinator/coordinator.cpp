@@ -40,7 +40,7 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
   }
   const NetworkRank network = services_.groups.get_ancestry(group_.id).network;
   const bool is_open = !table_.is_closed && table_.holder.find_binding(BindingState::kActive) != nullptr &&
-                       network.id != 0 && !group_.is_failed;
+                       network.id != 0 && !group_.is_failed();
   // Each of two networks may briefly rank itself as the lesser.
   if (!is_open || (request.network.id != network.id && request.network > network) ||
       request.holder_level + 1 < group_.level) {
@@ -93,7 +93,7 @@ void Coordinator::poll_holder() {
   counts.full_levels = allocator_.get_full_levels();
   lease_keeper_.poll(counts);
   if (is_unchanged()) mover_.poll(split_detector_.get_counts());
-  if (is_unchanged() && !group_.is_failed && !table_.slots.empty() && repair_timer_.poll())
+  if (is_unchanged() && !group_.is_failed() && !table_.slots.empty() && repair_timer_.poll())
     mover_.found_network();
   if (is_unchanged()) poll_closure();
 }

@@ -29,7 +29,7 @@ void Evictor::handle_notice(const DetourNotice& notice, const Path& return_path)
 void Evictor::poll() {
   // In a working group no notice expires. A detour retires as soon as another identity bypasses it or the
   // larger part has left, and neither ends the split.
-  if (group_.is_failed) {
+  if (group_.is_failed()) {
     std::erase_if(detour_nodes_,
                   [&](const auto& entry) { return context_.has_reached(entry.second.expiry); });
     state_ = State::kWaiting;

@@ -159,14 +159,14 @@ void Gossip::update_summary(const BootState& boot) {
     // A newcomer behind a connectivity identity would keep it from retiring, unless a leaf does so already.
     const bool is_joinable = ancestry.is_complete() && !context_.is_shutting_down && has_locator &&
                              !is_expiring &&
-                             (is_preferred || (group.is_ready && !group.is_failed && !group.is_detour &&
+                             (is_preferred || (group.is_ready && !group.is_failed() && !group.is_detour &&
                                                groups_.has_dependent_leaf(group) &&
                                                groups_.get_ancestry(id).network.id == ancestry.network.id));
     const Route* coordinator = group.level == 1 ? group.routes.find_coordinator() : nullptr;
     const bool is_behind_filled_link =
         coordinator != nullptr && is_filled_slow_link(links_, coordinator->next_hop);
     summary.memberships.push_back({id, static_cast<std::uint8_t>(group.level), group.handle, group.is_ready,
-                                   group.is_failed, is_preferred, is_joinable,
+                                   group.is_failed(), is_preferred, is_joinable,
                                    is_joinable ? group.view.free_slot_count : std::uint16_t{0},
                                    group.is_detour, is_behind_filled_link});
   }

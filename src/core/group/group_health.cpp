@@ -32,6 +32,24 @@ bool has_failed_peer(const GroupSet& groups, const Membership& group) {
   });
 }
 
+QuorumState get_quorum_state(const Membership& group) {
+  if (group.routes.has_quorum()) return QuorumState::kReachable;
+  // Without peers there is no route or election to wait for.
+  const bool is_isolated = group.is_ready && group.routes.get_peers().empty();
+  return is_isolated || group.quorum_state == QuorumState::kIsolated ? QuorumState::kIsolated
+                                                                     : QuorumState::kUnreachable;
+}
+
+GroupHealth get_failed_health(const Context& context, const GroupSet& groups, const Membership& group) {
+  if (!group.routes.list_routes(DestinationKind::kChild).empty()) return GroupHealth::kFailed;
+  // Children that disappear together with the quorum may only be restarting.
+  const bool is_old_failure =
+      group.view.is_minority || group.failure_timer.get_duration(context) >= kRejoinDelay;
+  const bool is_abandoned = group.health == GroupHealth::kAbandoned ||
+                            (!group.is_empty() && is_old_failure) || has_outside_route(groups, group);
+  return is_abandoned ? GroupHealth::kAbandoned : GroupHealth::kEmpty;
+}
+
 }  // namespace
 
 // A node that forwards in a group must know every prefix that its peers route by.
@@ -65,25 +83,20 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   const bool has_quorum = group.routes.has_quorum();
   group.failure_timer.update(context, !is_synchronizing && !has_quorum);
   group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
-  // Without peers there is no route or election to wait for.
-  const bool is_isolated = group.is_ready && !has_quorum && group.routes.get_peers().empty();
-  group.was_isolated = is_isolated || (group.was_isolated && !has_quorum);
-  group.is_failed =
-      group.was_isolated || group.view.is_minority || group.view.is_closed ||
+  group.quorum_state = get_quorum_state(group);
+  const bool has_failed =
+      group.quorum_state == QuorumState::kIsolated || group.view.is_minority || group.view.is_closed ||
       group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
   // A new member of a failed part has that part's routes before its own timer has expired.
-  const bool is_in_failed_part = group.is_failed || (!has_quorum && has_failed_peer(groups, group));
+  const bool is_in_failed_part = has_failed || (!has_quorum && has_failed_peer(groups, group));
   if (is_in_failed_part) group.recovery_end = kNever;
   if (!is_in_failed_part && group.recovery_end == kNever) group.recovery_end = context.now + kRecoveryTime;
-  group.is_recovering = !context.has_reached(group.recovery_end);
-  // Children that disappear together with the quorum may only be restarting.
-  const bool was_empty = std::exchange(
-      group.is_empty, group.is_failed && group.routes.list_routes(DestinationKind::kChild).empty());
-  const bool is_old_failure =
-      group.view.is_minority || group.failure_timer.get_duration(context) >= kRejoinDelay;
-  group.is_abandoned = group.is_empty && (group.is_abandoned || (!was_empty && is_old_failure) ||
-                                          has_outside_route(groups, group));
+  if (has_failed) {
+    group.health = get_failed_health(context, groups, group);
+  } else {
+    group.health = context.has_reached(group.recovery_end) ? GroupHealth::kWorking : GroupHealth::kRecovering;
+  }
 }
 
 }  // namespace vento

@@ -7,7 +7,7 @@ namespace vento {
 
 /// Sets `group.is_ready` and starts to export its routes, once they and its prefixes are known.
 void update_readiness(Context& context, const GroupSet& groups, Membership& group);
-/// Updates `group.is_failed` and the timers that it depends on.
+/// Updates `group.health` and the timers that it depends on.
 void update_failure(Context& context, const GroupSet& groups, Membership& group);
 
 }  // namespace vento

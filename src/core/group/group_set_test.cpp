@@ -144,7 +144,7 @@ TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
   groups.set_summary(neighbor, {{{root, 3, 1}, {8, 3, 2}}});
   groups.poll();
   ASSERT_NE(groups.find_group(root), nullptr);
-  EXPECT_TRUE(groups.find_group(root)->is_implied);
+  EXPECT_EQ(groups.find_group(root)->role, MemberRole::kReal);
   EXPECT_NE(groups.find_group(root)->routes.find_route({DestinationKind::kChild, 0}), nullptr);
   EXPECT_EQ(groups.find_group(8), nullptr);
 }
@@ -156,7 +156,7 @@ TEST_F(GroupSetTest, GroupDoesNotFailWhileAWorkingPeerIsSendingItsRoutes) {
     groups.poll();
     context.now += 2 * kFailureDelay;
     groups.poll();
-    EXPECT_EQ(group.is_failed, has_peer_failed);
+    EXPECT_EQ(group.is_failed(), has_peer_failed);
   }
 }
 

@@ -18,6 +18,28 @@ struct GroupAddress {
   bool is_draining = false;
 };
 
+/// Why the node is a member. Each role includes the previous.
+enum class MemberRole : std::uint8_t {
+  kIdentity,  ///< Only for the connectivity of the group.
+  kImplied,   ///< A binding of this node or of another membership names the group.
+  kReal,      ///< The node's own bindings lead to the group.
+};
+
+/// The state of the part of a group that this node is in, from best to worst.
+enum class GroupHealth : std::uint8_t {
+  kWorking,
+  kRecovering,  ///< The part failed until just now, or is about to, so other members have better routes.
+  kFailed,      ///< No quorum is reachable, or the coordinator has given up the prefix.
+  kEmpty,       ///< The part has failed, and no child is reachable.
+  kAbandoned,   ///< The holders of the empty part have moved away. Its stale routes would loop.
+};
+
+enum class QuorumState : std::uint8_t {
+  kReachable,
+  kUnreachable,
+  kIsolated,  ///< The node has had no quorum since it last had no peers.
+};
+
 struct Membership {
   GroupId id = 0;
   int level = 0;
@@ -31,22 +53,11 @@ struct Membership {
   std::vector<GroupAddress> addresses;
   /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
   bool is_ready = false;
-  /// The node's own bindings lead to this group.
-  bool is_real = false;
-  /// A binding of this node or of another membership names this group.
-  bool is_implied = false;
-  /// No quorum is reachable, or the coordinator has given up the prefix.
-  bool is_failed = false;
-  /// The group has failed, or did until just now, so other members have better routes.
-  bool is_recovering = false;
+  MemberRole role = MemberRole::kIdentity;
+  GroupHealth health = GroupHealth::kWorking;
+  QuorumState quorum_state = QuorumState::kReachable;
+  /// The end of GroupHealth::kRecovering.
   Instant recovery_end{};
-  /// The node has had no quorum since it last had no peers.
-  bool was_isolated = false;
-  /// The group failed while this part had holders, and they have moved away since. Its stale routes would
-  /// loop.
-  bool is_abandoned = false;
-  /// The group has failed, and no child is reachable.
-  bool is_empty = false;
   /// The group is real, or contains an inherited locator.
   bool is_holder = false;
   /// `is_holder` has been set since the node attached.
@@ -67,7 +78,10 @@ struct Membership {
   ConditionTimer election_timer;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
-  [[nodiscard]] bool is_forwarding() const { return is_ready && !is_abandoned; }
+  [[nodiscard]] bool is_real() const { return role == MemberRole::kReal; }
+  [[nodiscard]] bool is_failed() const { return health >= GroupHealth::kFailed; }
+  [[nodiscard]] bool is_empty() const { return health >= GroupHealth::kEmpty; }
+  [[nodiscard]] bool is_forwarding() const { return is_ready && health != GroupHealth::kAbandoned; }
   /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only
   /// connects.
   [[nodiscard]] Instant get_part_entry_time() const {

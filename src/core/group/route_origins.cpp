@@ -19,13 +19,13 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 }
 
 std::uint32_t get_origin_cost(const Membership& group) {
-  if (group.is_failed || is_cut_off_from_holders(group.routes))
+  if (group.is_failed() || is_cut_off_from_holders(group.routes))
     return get_failed_part_cost(group.routes) + (group.is_draining ? kFailedGroupCost : 0);
-  return group.is_draining || group.is_recovering ? kDrainPenalty : 0;
+  return group.is_draining || group.health == GroupHealth::kRecovering ? kDrainPenalty : 0;
 }
 
 // A failed part without holders would only attract the traffic of the other parts.
-bool can_originate(const Membership& group) { return group.is_ready && !group.is_empty; }
+bool can_originate(const Membership& group) { return group.is_ready && !group.is_empty(); }
 
 }  // namespace
 

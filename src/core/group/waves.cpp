@@ -184,7 +184,7 @@ bool Waves::can_forward(const WaveRequest& request) const {
   return required == nullptr ||
          std::ranges::all_of(groups_.list_ancestors(*required), [&](const Membership* group) {
            return group->is_ready ||
-                  (group->is_failed && group != required && group->routes.get_peers().empty());
+                  (group->is_failed() && group != required && group->routes.get_peers().empty());
          });
 }
 

@@ -98,7 +98,7 @@ bool BorderWatch::is_in_small_part(const Ancestry& ancestry) const {
   for (const Membership* group :
        groups_.list_ancestors(ancestry.groups.empty() ? *ancestry.failed_group : *ancestry.groups.front())) {
     const std::size_t child_count = group->routes.list_routes(DestinationKind::kChild).size();
-    if (!group->is_ready || child_count == 0 || (!group->is_failed && !contains(ancestry.groups, group)))
+    if (!group->is_ready || child_count == 0 || (!group->is_failed() && !contains(ancestry.groups, group)))
       return false;
     max_node_count += (child_count - 1) * context_.get_node_capacity(group->level - 1);
   }
@@ -182,7 +182,8 @@ void BorderWatch::announce_urgency() {
   std::map<GroupId, ConditionTimer> timers;
   for (auto& [id, group] : groups_.get_memberships()) {
     bool is_urgent = false;
-    if (group.is_failed && (is_joining || group.routes.get_peers().size() < groups_.get_summaries().size())) {
+    if (group.is_failed() &&
+        (is_joining || group.routes.get_peers().size() < groups_.get_summaries().size())) {
       ConditionTimer& timer = timers[id] = urgency_timers_[id];
       timer.update(context_, true);
       is_urgent = timer.has_lasted(context_, kRejoinDelay);

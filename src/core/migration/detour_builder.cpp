@@ -79,7 +79,7 @@ void DetourBuilder::send_requests() {
 }
 
 const Route* DetourBuilder::find_outside_route(const Membership& group) const {
-  if (!group.is_failed || !group.is_ready || group.view.is_closed ||
+  if (!group.is_failed() || !group.is_ready || group.view.is_closed ||
       group.routes.list_routes(DestinationKind::kChild).empty())
     return nullptr;
   const Binding* active = group.view.holder.find_binding(BindingState::kActive);

@@ -161,7 +161,7 @@ bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
   if (lease.retry_timer.take_attempt(context_))
     send_request(binding, lease, is_confirmed ? Operation::kRelease : Operation::kLeave);
   const Membership* parent = groups_.find_group(binding.parent);
-  return parent == nullptr || parent->is_failed || context_.has_reached(lease.release_deadline);
+  return parent == nullptr || parent->is_failed() || context_.has_reached(lease.release_deadline);
 }
 
 void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation operation) {

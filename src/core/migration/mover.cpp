@@ -7,20 +7,12 @@
 namespace vento {
 
 using Operation = SlotRequest::Operation;
-using Result = SlotReply::Result;
-
-namespace {
-
-/// A request, its quorum round and a retransmission of each may all cross the filled link.
-constexpr int kFilledLinkRoundTrips = 4;
-
-}  // namespace
 
 void Mover::handle_order(MoveOrder order, const Path& return_path) {
   // The group that a node has founded for itself closes unless the node joins it at once.
   if (order.reason == MoveReason::kSplit) {
     cancel_request();
-    next_request_ = {};
+    acquirer_.clear_backoff();
   }
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   if (order.reason == MoveReason::kEviction && active != nullptr && active->parent == order.source) {
@@ -51,7 +43,7 @@ void Mover::poll(NodeCounts counts) {
   if (holder_.state.find_binding(BindingState::kRemoving) != nullptr) poll_removal();
   if (state_ == State::kIdle && holder_.state.find_binding(BindingState::kAnnounced) != nullptr) {
     enter_state(State::kAttach);
-  } else if (state_ == State::kIdle && drain_end_ == kNever &&
+  } else if (state_ == State::kIdle && drain_state_ == DrainState::kNone &&
              holder_.state.find_binding(BindingState::kDraining) != nullptr) {
     enter_state(State::kSwitch);
   }
@@ -81,13 +73,13 @@ void Mover::poll(NodeCounts counts) {
 
 void Mover::poll_order() {
   const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
-  if (!redirects_request && !(can_start() && context_.has_reached(next_request_))) {
+  if (!redirects_request && !(can_start() && context_.has_reached(acquirer_.get_next_request_time()))) {
     if (!was_ordered_within(kRequestTimeout)) pending_order_.reset();
     return;
   }
   MoveOrder order = *std::exchange(pending_order_, std::nullopt);
   if (redirects_request) {
-    withdraw_request();
+    acquirer_.withdraw_request();
     order.reason = order_.reason;
   } else if (!is_applicable(order)) {
     return;
@@ -96,14 +88,10 @@ void Mover::poll_order() {
 
   const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge ||
                          order_.reason == MoveReason::kEviction;
-  request_ = {must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
-              static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
-  request_.source = get_source();
-  if (const auto previous = std::exchange(next_previous_locator_, std::nullopt)) {
-    request_.previous_locator = previous->address;
-    reclaim_deadline_ = previous->kernel_deadline;
-    if (context_.now < reclaim_deadline_) request_.operation = Operation::kReclaim;
-  }
+  SlotRequest request{must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
+                      static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
+  request.source = get_source();
+  acquirer_.start_request(std::move(request), order_.path);
   enter_state(State::kCommit);
 }
 
@@ -139,82 +127,30 @@ bool Mover::is_applicable(const MoveOrder& order) const {
 }
 
 void Mover::poll_commit(NodeCounts counts) {
-  // A withdrawal voids a grant that is only delayed.
-  const Duration transit_time =
-      std::min(kRequestRoundTrips * relay_.estimate_round_trip(order_.path, request_.group),
-               2 * kRequestTimeout) +
-      kFilledLinkRoundTrips * relay_.get_filled_round_trip();
-  if (!relay_.can_send(order_.path)) {
-    cancel_request();
-    next_request_ = context_.now + kRetryInterval / 4;
-  } else if (context_.has_reached(deadline_ + transit_time)) {
-    withdraw_request();
-    request_timeout_ = std::min(2 * request_timeout_, kMoveTimeout);
-    enter_state(State::kIdle);
-  } else if (context_.has_reached(request_.send_time + request_.retry_delay) &&
-             retry_timer_.take_attempt(context_)) {
-    request_.send_time = context_.now;
-    request_.retry_delay = std::exchange(retry_delay_, {});
-    request_.lease_duration = context_.lease_duration;
-    request_.counts = {counts.reachable};
-    // A group refuses holders of a greater network, but a node whose lease is ending has to enter its own.
-    request_.network =
-        order_.reason == MoveReason::kSplit ? NetworkRank{} : groups_.get_ancestry(holder_.id).network;
-    sender_.send_request(order_.path, request_);
-  }
+  // A group refuses holders of a greater network, but a node whose lease is ending has to enter its own.
+  acquirer_.poll(counts.reachable, [&] {
+    return order_.reason == MoveReason::kSplit ? NetworkRank{} : groups_.get_ancestry(holder_.id).network;
+  });
+  if (acquirer_.get_state() == SlotAcquirer::State::kIdle) enter_state(State::kIdle);
 }
 
 void Mover::cancel_request() {
   if (state_ != State::kCommit) return;
-  withdraw_request();
+  acquirer_.withdraw_request();
   enter_state(State::kIdle);
 }
 
-void Mover::withdraw_request() {
-  assert_invariant(state_ == State::kCommit, "only a request without a binding is withdrawn");
-  if (withdrawals_.size() == kMaxBindings) withdrawals_.erase(withdrawals_.begin());
-  withdrawals_.push_back(
-      {Operation::kRelease, request_.group, holder_.id, request_.holder_level, request_.grant});
-  if (request_.operation == Operation::kReclaim)
-    withdrawals_.back().previous_locator = request_.previous_locator;
-  sender_.send_request(order_.path, withdrawals_.back());
-}
-
 void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
-  // The withdrawal may have been lost, and the slot would then stay unused until it expires.
-  const auto withdrawal = std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant);
-  if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted)
-    sender_.send_request(return_path, *withdrawal);
-  if (state_ != State::kCommit || reply.grant != request_.grant) return;
-  if (reply.result == Result::kGranted) {
-    accept_grant(reply);
-  } else if (reply.result == Result::kWaiting) {
-    // The member at the end of the original path may leave the group before the slot is free.
-    order_.path = return_path;
-    // The repeated requests of a crowd can fill a slow link, and displace the messages that would place it.
-    if (reply.send_time != Instant{})
-      retry_delay_ = std::min(kJoinRetryRoundTrips * (context_.now - reply.send_time), kMaxJoinRetryDelay);
-    deadline_ =
-        std::min(context_.now + request_.retry_delay + request_timeout_, state_time_ + 2 * kMoveTimeout);
-  } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
-    request_.replaced_grant = reply.current_grant;
-    retry_timer_ = {};
-  } else {
-    if (reply.result == Result::kExhausted) {
-      if (!refusal_time_) context_.log_event("join_refused", "the address space is exhausted");
-      refusal_time_ = context_.now;
-    }
-    withdraw_request();
-    next_request_ =
-        context_.now + context_.random.add_jitter(reply.result == Result::kExhausted ? kRefusalLifetime
-                                                                                     : kRetryInterval / 4);
+  const bool had_refusal = was_refused();
+  if (acquirer_.handle_reply(reply, return_path)) {
+    accept_grant(reply, had_refusal);
+  } else if (state_ == State::kCommit && acquirer_.get_state() == SlotAcquirer::State::kIdle) {
     enter_state(State::kIdle);
   }
 }
 
-void Mover::accept_grant(const SlotReply& reply) {
-  assert_invariant(std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant) == withdrawals_.end(),
-                   "a holder accepts no grant that it has withdrawn");
+void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
+  const SlotRequest& request = acquirer_.get_request();
   for (const GrantId grant : reply.revoked_grants) {
     if (!contains(holder_.state.revoked_grants, grant)) holder_.state.revoked_grants.push_back(grant);
   }
@@ -222,18 +158,16 @@ void Mover::accept_grant(const SlotReply& reply) {
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A delayed node is admitted long after the last topology change, when every locator has to be routed.
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
-  const bool is_late_join = was_refused() || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
-                            (groups_.has_inherited_locators() && request_.operation != Operation::kReclaim);
+  const bool is_late_join = had_refusal || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
+                            (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
   const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
-  holder_.state.add_binding({.parent = request_.group,
+  holder_.state.add_binding({.parent = request.group,
                              .position = reply.position,
                              .grant = reply.grant,
                              .state = is_immediate ? BindingState::kActive : BindingState::kAnnounced,
                              .reason = is_split_repair ? MoveReason::kSplit : order_.reason,
                              .deadline = reply.send_time + reply.lease_duration});
-  refusal_time_.reset();
-  request_timeout_ = kRequestTimeout;
   // User traffic starts to fill the link of a merge only after the commit.
   const Duration base_timeout = is_merging() ? 3 * kMoveTimeout : kMoveTimeout;
   move_timeout_ = std::min(base_timeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
@@ -316,7 +250,7 @@ bool Mover::can_prefer(const Membership* destination) const {
 
 bool Mover::has_destination_failed(const Membership& destination) const {
   const auto has_failed = [](const Membership* group) {
-    return group != nullptr && group->is_failed && (group->is_ready || group->routes.get_peers().empty());
+    return group != nullptr && group->is_failed() && (group->is_ready || group->routes.get_peers().empty());
   };
   // A holder whose address works must not exchange it for one below a failed group.
   return has_failed(&destination) || (has_failed(groups_.get_ancestry(destination.id).failed_group) &&
@@ -326,10 +260,11 @@ bool Mover::has_destination_failed(const Membership& destination) const {
 void Mover::poll_switch() {
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
-  if (active == nullptr || (parent != nullptr && parent->is_failed) || run_wave(holder_.id, active->parent) ||
-      context_.has_reached(deadline_)) {
-    drain_end_ = context_.now + get_drain_time();
-    switch_check_time_ = context_.now + kKernelUpdateTime;
+  if (active == nullptr || (parent != nullptr && parent->is_failed()) ||
+      run_wave(holder_.id, active->parent) || context_.has_reached(deadline_)) {
+    drain_state_ = DrainState::kApplying;
+    drain_time_ = get_drain_time();
+    drain_start_ = context_.now;
     enter_state(State::kIdle);
   }
 }
@@ -345,16 +280,20 @@ Duration Mover::get_drain_time() const {
 }
 
 // The holder of a split repair has no network.
-bool Mover::is_merging() const { return order_.reason == MoveReason::kMerge && request_.network.id != 0; }
+bool Mover::is_merging() const {
+  return order_.reason == MoveReason::kMerge && acquirer_.get_request().network.id != 0;
+}
 
 void Mover::poll_drain() {
   // Only a later poll proves that the kernel prefers the new locator. A stall before it is no drain time.
-  if (context_.has_reached(switch_check_time_))
-    drain_end_ += context_.now - std::exchange(switch_check_time_, kNever);
-  if (!context_.has_reached(drain_end_)) return;
+  if (drain_state_ == DrainState::kApplying && context_.has_reached(drain_start_ + kKernelUpdateTime)) {
+    drain_state_ = DrainState::kDraining;
+    drain_start_ = context_.now - kKernelUpdateTime;
+  }
+  if (drain_state_ == DrainState::kNone || !context_.has_reached(drain_start_ + drain_time_)) return;
   // If the new binding has failed meanwhile, an old locator may be the only one that works.
   if (!groups_.get_ancestry(holder_.id).is_complete() && holder_.state.bindings.size() < kMaxBindings) return;
-  drain_end_ = kNever;
+  drain_state_ = DrainState::kNone;
   drop_bindings(BindingState::kDraining);
 }
 
@@ -406,16 +345,14 @@ void Mover::enter_state(State state) {
   state_time_ = context_.now;
   wave_ = state == State::kConfirm ? early_confirm_wave_ : 0;
   early_confirm_wave_ = 0;
-  retry_delay_ = {};
   has_established_member_ = true;
-  retry_timer_ = {};
-  deadline_ = context_.now + (state == State::kCommit ? request_timeout_ : move_timeout_);
+  deadline_ = context_.now + move_timeout_;
   if (state == State::kAttach) {
     grant_time_ = context_.now;
     failure_timer_.reset();
     notifier_.reset();
   }
-  if (state == State::kSwitch) drain_end_ = switch_check_time_ = kNever;
+  if (state == State::kSwitch) drain_state_ = DrainState::kNone;
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event(
@@ -426,7 +363,7 @@ void Mover::enter_state(State state) {
 }
 
 bool Mover::was_refused_within(Duration interval) const {
-  return refusal_time_ && !context_.has_reached(*refusal_time_ + interval);
+  return was_refused() && !context_.has_reached(*acquirer_.get_refusal_time() + interval);
 }
 
 std::string_view Mover::get_step_name() const {

@@ -14,7 +14,7 @@
 #pragma once
 
 #include "migration/network_notifier.hpp"
-#include "migration/slot_request_sender.hpp"
+#include "migration/slot_acquirer.hpp"
 
 namespace vento {
 
@@ -25,13 +25,6 @@ struct Holder {
   HolderState& state;
 };
 
-/// The locator that a restarted node would like back.
-struct PreviousLocator {
-  Ipv6Address address{};
-  /// Until this time the locator is in the node's own kernel.
-  Instant kernel_deadline{};
-};
-
 class Mover {
  public:
   enum class State : std::uint8_t { kIdle, kCommit, kAttach, kAnnounce, kConfirm, kNotify, kSwitch };
@@ -40,8 +33,7 @@ class Mover {
       : context_(services.context),
         groups_(services.groups),
         waves_(services.waves),
-        relay_(services.relay),
-        sender_(services),
+        acquirer_(services),
         holder_(holder),
         notifier_(services) {}
 
@@ -49,7 +41,7 @@ class Mover {
   void handle_order(MoveOrder order, const Path& return_path);
   void handle_reply(const SlotReply& reply, const Path& return_path);
   /// Applies to the next request only.
-  void set_previous_locator(const PreviousLocator& locator) { next_previous_locator_ = locator; }
+  void set_previous_locator(const PreviousLocator& locator) { acquirer_.set_previous_locator(locator); }
   /// Moves the group to a new network ID, which needs no grant. Requires can_start().
   void found_network();
   /// Switches at once to a binding that gives the same prefix as the active one. Requires can_start().
@@ -74,16 +66,22 @@ class Mover {
   }
   /// Returns whether the holder is still being evicted from its parent after kEvictionTimeout.
   [[nodiscard]] bool is_eviction_overdue() const;
-  [[nodiscard]] bool was_refused() const { return refusal_time_.has_value(); }
+  [[nodiscard]] bool was_refused() const { return acquirer_.get_refusal_time().has_value(); }
 
  private:
+  /// Runs beside the next move.
+  enum class DrainState : std::uint8_t {
+    kNone,
+    kApplying,  ///< The host is making the kernel prefer the new locator.
+    kDraining,
+  };
+
   void poll_order();
   /// Returns the parent of the active binding, or else the group of an inherited locator, or 0.
   [[nodiscard]] GroupId get_source() const;
   [[nodiscard]] bool is_applicable(const MoveOrder& order) const;
   void poll_commit(NodeCounts counts);
-  void accept_grant(const SlotReply& reply);
-  void withdraw_request();
+  void accept_grant(const SlotReply& reply, bool had_refusal);
   void poll_announcement();
   [[nodiscard]] bool has_destination_failed(const Membership& destination) const;
   /// `destination` is null for a new network.
@@ -102,8 +100,7 @@ class Mover {
   Context& context_;
   GroupSet& groups_;
   Waves& waves_;
-  const Relay& relay_;
-  SlotRequestSender sender_;
+  SlotAcquirer acquirer_;
   Holder holder_;
   NetworkNotifier notifier_;
   State state_ = State::kIdle;
@@ -114,14 +111,6 @@ class Mover {
   GrantId evicted_grant_ = 0;
   Instant first_eviction_time_{};
   Instant last_eviction_time_{};
-  SlotRequest request_;
-  /// The releases of the latest requests that ended without a grant.
-  std::vector<SlotRequest> withdrawals_;
-  std::optional<PreviousLocator> next_previous_locator_;
-  Instant reclaim_deadline_{};
-  RetryTimer retry_timer_;
-  /// For the next transmission of the request.
-  Duration retry_delay_{};
   ConditionTimer failure_timer_;
   WaveId wave_ = 0;
   /// The wave of kConfirm, if it started during kAnnounce.
@@ -133,15 +122,11 @@ class Mover {
   Instant state_time_{};
   /// The timeout of the current state.
   Instant deadline_{};
-  /// Doubles with each timeout, or a congested link would make every grant arrive too late.
-  Duration request_timeout_ = kRequestTimeout;
   /// The timeout of each later step. It grows with the round-trip time of the grant.
   Duration move_timeout_ = kMoveTimeout;
-  Instant drain_end_ = kNever;
-  /// When the first poll after kSwitch is due. Its delay extends `drain_end_`.
-  Instant switch_check_time_ = kNever;
-  Instant next_request_{};
-  std::optional<Instant> refusal_time_;
+  DrainState drain_state_ = DrainState::kNone;
+  Instant drain_start_{};
+  Duration drain_time_{};
 };
 
 }  // namespace vento

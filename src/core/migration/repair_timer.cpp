@@ -29,7 +29,7 @@ bool RepairTimer::poll() {
 
   const Membership* parent = ancestry.failed_group;
   const bool is_urgent =
-      parent == nullptr || parent->view.is_closed || (parent->is_failed && !parent->is_ready) ||
+      parent == nullptr || parent->view.is_closed || (parent->is_failed() && !parent->is_ready) ||
       parent->routes.find_route(kUrgentDestination) != nullptr || groups_.is_address_expiring(holder_.id);
   if (founding_time_ == kNever &&
       failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
@@ -55,7 +55,7 @@ bool RepairTimer::poll() {
 // detected.
 bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
   if (groups_.is_address_expiring(holder_.id, {})) return false;
-  if (ancestry.groups.empty() && ancestry.failed_group != nullptr && ancestry.failed_group->is_failed)
+  if (ancestry.groups.empty() && ancestry.failed_group != nullptr && ancestry.failed_group->is_failed())
     return groups_.is_address_expiring(holder_.id,
                                        kLastRepairMargin + (holder_.level + 1) * kLastRepairLevelMargin);
   return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);

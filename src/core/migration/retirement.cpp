@@ -10,6 +10,40 @@ bool is_bypassed(const RouteScope& routes, DestinationKind kind) {
                              [&](const Route* route) { return routes.is_bypassed(route->destination); });
 }
 
+/// Returns whether neighbors have confirmed the routes by which this node will reach the draining `group`.
+bool confirm_outside_routes(GroupSet& groups, const Membership& group) {
+  if (!group.is_ready) return true;
+  bool is_confirmed = true;
+  const auto confirm_route = [&](RouteScope& scope, Destination destination) {
+    // A failed group may have no other origin.
+    const Route* route = scope.find_route(destination);
+    is_confirmed &=
+        (group.is_failed() || (route != nullptr && route->next_hop != 0)) && scope.confirm_route(destination);
+  };
+  for (const Binding& binding : group.view.holder.bindings) {
+    if (!groups.is_usable(binding, group.level)) continue;
+    if (binding.is_root()) {
+      confirm_route(groups.get_global_routes(), {DestinationKind::kNetwork, binding.network_id});
+    } else if (Membership* parent = groups.find_group(binding.parent);
+               parent != nullptr && parent->is_ready) {
+      confirm_route(parent->routes, {DestinationKind::kChild, binding.position});
+    }
+  }
+  return is_confirmed;
+}
+
+/// Returns whether a peer in `group` is still learning its routes or those of a group above it, and so
+/// does not originate its prefix yet.
+bool has_unready_peer(const GroupSet& groups, const Membership& group) {
+  const std::vector<const Membership*> ancestors = groups.list_ancestors(group);
+  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+    return std::ranges::any_of(ancestors, [&](const Membership* ancestor) {
+      const MembershipSummary* other = groups.get_summaries().at(peer.first).find_membership(ancestor->id);
+      return ancestor->is_ready && !ancestor->is_failed() && (other == nullptr || !other->is_ready);
+    });
+  });
+}
+
 }  // namespace
 
 Retirement::Retirement(const Services& services, std::function<bool(GroupId)> has_seat)
@@ -56,7 +90,7 @@ void Retirement::poll() {
   const std::uint32_t stall_penalty = context_.has_reached(context_.stall_recovery_end) ? 0 : kDetourPenalty;
 
   for (auto& [id, group] : groups_.get_memberships()) {
-    if (group.is_implied) {
+    if (group.role != MemberRole::kIdentity) {
       identities_.erase(id);
       set_draining(group, false);
       group.routes.set_penalties(0, stall_penalty);
@@ -68,7 +102,7 @@ void Retirement::poll() {
           kIdentityPenalty + static_cast<std::uint32_t>(context_.random.draw_below(kIdentityPenalty));
       identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
     }
-    if (poll_identity(group, identity) && !groups_.has_unready_peer(group)) {
+    if (poll_identity(group, identity) && !has_unready_peer(groups_, group)) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {
@@ -91,7 +125,7 @@ void Retirement::set_draining(Membership& group, bool is_draining) {
 bool Retirement::poll_identity(Membership& group, Identity& identity) {
   const RouteScope& routes = group.routes;
   // A failed group without holders has no nodes to connect.
-  identity.empty_timer.update(context_, group.is_empty);
+  identity.empty_timer.update(context_, group.is_empty());
   const bool is_pinned = !context_.has_reached(group.pinned_until);
   // The levels of a split part empty one after another, but wait for their lost holders only once.
   const bool is_abandoned = group.view.is_closed || group.view.is_minority ||
@@ -123,7 +157,7 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
     start_probes(group, identity);
   }
   // Adjacent identities often retire together, and must not each take the other for the remaining origin.
-  return identity.state == State::kDraining && group.is_draining && groups_.confirm_outside_routes(group) &&
+  return identity.state == State::kDraining && group.is_draining && confirm_outside_routes(groups_, group) &&
          (is_leaf ||
           (is_bypassed(routes, DestinationKind::kChild) && is_bypassed(routes, DestinationKind::kVoter)));
 }

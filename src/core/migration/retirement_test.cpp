@@ -44,7 +44,7 @@ TEST_P(GrantRelayTest, WaitsForASlowNeighborButNotForever) {
 class StallPenaltyTest : public testing::TestWithParam<bool>, public TestLayers {
  public:
   StallPenaltyTest() {
-    group.is_implied = GetParam();
+    group.role = GetParam() ? MemberRole::kImplied : MemberRole::kIdentity;
     groups.set_summary(neighbor, {{{kGroup, 1, 1}}});
   }
 

@@ -109,7 +109,7 @@ void Bootstrap::restore_memberships() {
 bool Bootstrap::try_reclaim() {
   if (inherited_locators_.empty() || has_tried_reclaim_) return false;
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (group.level != 1 || group.is_failed || group.routes.find_coordinator() == nullptr ||
+    if (group.level != 1 || group.is_failed() || group.routes.find_coordinator() == nullptr ||
         !groups_.get_ancestry(id).is_complete())
       continue;
     for (const Locator& locator : inherited_locators_) {
