@@ -35,7 +35,7 @@ std::string get_text(const Json& object, const char* key) {
   return object.at(key).is_string() ? object.at(key).get<std::string>() : format_value(object.at(key));
 }
 
-void check_interfaces(Findings& findings, const Json& interfaces) {
+void check_interfaces(Findings& findings, const Json& status, const Json& interfaces) {
   const std::map<std::string, std::string_view> explanations{
       {"down", "is administratively down"},
       {"no_carrier", "has no carrier"},
@@ -49,6 +49,19 @@ void check_interfaces(Findings& findings, const Json& interfaces) {
     findings.add_warning("interfaces",
                          fmt::format("{} {}", get_text(interface, "name"), explanation->second));
   }
+  for (const Json& entry : status.value("unmatched_interfaces", Json::array())) {
+    const auto glob = entry.get<std::string>();
+    const std::string detail = fmt::format("no interface matches '{}'", glob);
+    // A wildcard may be meant for interfaces that are created later.
+    if (glob.find_first_of("*?[") == std::string::npos) {
+      findings.add_failure("interfaces", detail);
+    } else {
+      findings.add_warning("interfaces", detail);
+    }
+  }
+  if (const Json name = status.value("missing_lan_interface", Json()); name.is_string())
+    findings.add_failure("interfaces",
+                         fmt::format("lan-interface '{}' does not exist", name.get<std::string>()));
   if (usable_count == 0)
     findings.add_failure("interfaces", "no usable interface matches the configured globs");
   findings.finish_check("interfaces", fmt::format("{} usable", usable_count));
@@ -61,7 +74,8 @@ void check_mtu(Findings& findings, const Json& interfaces) {
     if (interface.at("state") == "small_mtu") {
       findings.add_failure("mtu", subject + "; IPv6 needs 1280");
     } else if (interface.at("mtu") < kRecommendedMtu) {
-      findings.add_warning("mtu", fmt::format("{}; encapsulated packets need {}", subject, kRecommendedMtu));
+      findings.add_warning("mtu", fmt::format("{}; below {}, packets to stable addresses are fragmented",
+                                              subject, kRecommendedMtu));
     }
   }
   findings.finish_check("mtu", fmt::format("at least {} on every interface", kRecommendedMtu));
@@ -139,7 +153,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces)
         "another program set net.ipv6.conf.all.forwarding to 0, and ventod could not restore it");
   }
   findings.finish_check("forwarding", "enabled");
-  check_interfaces(findings, interfaces);
+  check_interfaces(findings, status, interfaces);
   check_mtu(findings, interfaces);
   check_firewall(findings, host, interfaces);
   check_peers(findings, status);

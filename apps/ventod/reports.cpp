@@ -1,5 +1,10 @@
 #include "reports.hpp"
 
+#include <fnmatch.h>
+#include <net/if.h>
+
+#include <algorithm>
+
 #include "control/json.hpp"
 #include "os/clock.hpp"
 #include "os/firewall.hpp"
@@ -144,6 +149,17 @@ Json describe_counters(const ReportSources& sources) {
   return counters;
 }
 
+Json list_unmatched_globs(const ReportSources& sources) {
+  Json globs = Json::array();
+  for (const std::string& glob : sources.config.interface_globs) {
+    const auto matches_glob = [&](const auto& entry) {
+      return fnmatch(glob.c_str(), entry.second.link.name.c_str(), 0) == 0;
+    };
+    if (std::ranges::none_of(sources.interface_table.get_interfaces(), matches_glob)) globs.push_back(glob);
+  }
+  return globs;
+}
+
 Json describe_status(const ReportSources& sources) {
   const NodeStatus status = sources.node.get_status();
   Json report;
@@ -175,6 +191,10 @@ Json describe_status(const ReportSources& sources) {
   report["uptime_s"] = sources.uptime / 1s;
   report["group_sizes"] = sources.config.group_sizes;
   report["mesh_key_count"] = sources.config.mesh_keys.size();
+  report["unmatched_interfaces"] = list_unmatched_globs(sources);
+  const std::string& lan_name = sources.config.lan_interface;
+  report["missing_lan_interface"] =
+      lan_name.empty() || if_nametoindex(lan_name.c_str()) != 0 ? Json() : Json(lan_name);
   report["neighbor_count"] = sources.link_layer.get_neighbors().size();
   report["route_count"] = sources.node.get_routes().size();
   report["correspondent_count"] = directory.get_status().correspondent_count;

@@ -1,6 +1,7 @@
 #include "tunnel_driver.hpp"
 
 #include "os/clock.hpp"
+#include "os/link_socket.hpp"
 
 namespace vento {
 namespace {
@@ -27,10 +28,13 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
       logger_(logger),
       socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  set_control_priority(socket_);
   set_buffer_sizes(socket_, kSocketBufferSize);
   check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
+  if (fragmenter_.get_descriptor() >= 0)
+    event_loop_.set_watch(fragmenter_.get_descriptor(), POLLIN, [this] { receive_mtu_errors(); });
 }
 
 void TunnelDriver::poll(Instant now) {
@@ -78,7 +82,12 @@ void TunnelDriver::configure_kernel() {
   table_.check_tunnel_device();
   update_address();
   table_.capture_stable_space();
-  for (const auto& [prefix, locator] : table_.read_routes()) directory_.adopt_route(prefix, locator);
+  std::map<Ipv6Prefix, std::optional<Ipv6Address>> adopted_routes;
+  for (const auto& [prefix, locator] : table_.read_routes()) {
+    directory_.adopt_route(prefix, locator);
+    if (!fragmenter_.has_route(prefix)) adopted_routes[prefix] = locator;
+  }
+  table_.change_routes(adopted_routes);
   has_failed_ = false;
   error_.clear();
 }
@@ -124,7 +133,8 @@ void TunnelDriver::receive_user_packets() {
       needs_setup_ |= errno != EAGAIN;
       return;
     }
-    directory_.receive_user_packet(read_clock(), ByteSpan(buffer).first(size));
+    const ByteSpan packet = ByteSpan(buffer).first(size);
+    if (!fragmenter_.send_packet(packet)) directory_.receive_user_packet(read_clock(), packet);
   }
 }
 
@@ -135,6 +145,12 @@ void TunnelDriver::receive_datagrams() {
     if (!datagram) return;
     if (is_active()) directory_.receive_datagram(read_clock(), datagram->payload);
   }
+}
+
+void TunnelDriver::receive_mtu_errors() {
+  DirectoryOutput output;
+  output.routes = fragmenter_.receive_errors();
+  apply_output(output);
 }
 
 void TunnelDriver::apply_output(const DirectoryOutput& output) {

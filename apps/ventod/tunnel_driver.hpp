@@ -41,6 +41,7 @@ class TunnelDriver {
   void disable_tunnel(const std::string& error);
   void receive_user_packets();
   void receive_datagrams();
+  void receive_mtu_errors();
 
   Directory& directory_;
   const Config& config_;
@@ -50,7 +51,8 @@ class TunnelDriver {
   FileDescriptor socket_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
-  TunnelTable table_{client_};
+  Fragmenter fragmenter_;
+  TunnelTable table_{client_, fragmenter_};
   std::unique_ptr<IngressFilter> filter_;
   std::unique_ptr<RouterAdvertiser> advertiser_;
   /// The values at the last poll.

@@ -158,6 +158,18 @@ def test_doctor_finds_a_firewall_and_a_one_way_link(network, hook, direction):
     assert get_problems(second, "firewall") == ""
 
 
+@pytest.mark.parametrize(
+    "flags, expected_result",
+    [(["wlna0"], "failed"), (["wlna*"], "warning"), (["--lan-interface", "br-lna"], "failed")],
+)
+def test_doctor_finds_a_misspelled_interface_name(network, flags, expected_result):
+    host, _ = network.add_chain(2)
+    host.start_daemon(*flags)
+    wait_until(lambda: host.get_report("interfaces")[0]["state"] == "up")
+    [row] = [row for row in host.get_report("doctor") if row["check"] == "interfaces"]
+    assert row["result"] == expected_result and f"'{flags[-1]}'" in row["detail"]
+
+
 def test_doctor_finds_another_key(network):
     first, second = network.add_chain(2)
     second.key_path.write_text(generate_key())

@@ -1,6 +1,7 @@
 #include "os/link_socket.hpp"
 
 #include <fmt/format.h>
+#include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
 #include <bit>
@@ -23,9 +24,15 @@ void set_multicast_loopback(const FileDescriptor& socket, bool is_enabled) {
 
 }  // namespace
 
+void set_control_priority(const FileDescriptor& socket) {
+  set_socket_option(socket, IPPROTO_IPV6, IPV6_TCLASS, int{IPTOS_CLASS_CS6});
+  set_socket_option(socket, SOL_SOCKET, SO_PRIORITY, int{TC_PRIO_INTERACTIVE});
+}
+
 LinkSocket::LinkSocket() : socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_TCLASS, int{IPTOS_CLASS_CS6});
+  set_control_priority(socket_);
+  set_socket_option(socket_, SOL_SOCKET, SO_MARK, kLinkPacketMark);
   set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
   set_multicast_loopback(socket_, false);
   set_buffer_sizes(socket_, kBufferSize);

@@ -8,6 +8,13 @@
 
 namespace vento {
 
+/// The firewall mark of link packets. A kernel tunnel keeps it on the outer packet, so the output filter can
+/// drop a link packet that would cross the mesh. No adjacency then depends on the routes that it provides.
+inline constexpr std::uint32_t kLinkPacketMark = 0x76;
+
+/// Sets DSCP CS6 for other devices, and the socket priority for this host's queueing disciplines.
+void set_control_priority(const FileDescriptor& socket);
+
 class LinkSocket {
  public:
   /// Binds kLinkPort exclusively, which also limits each network namespace to one daemon.

@@ -10,8 +10,11 @@ namespace vento {
 
 inline constexpr std::uint16_t kDirectoryPort = kLinkPort + 1;
 inline constexpr std::uint16_t kTunnelPort = kLinkPort + 2;
-/// An Ethernet MTU less the IPv6, UDP and VXLAN headers. Path MTU discovery handles smaller links.
-inline constexpr std::uint32_t kTunnelMtu = 1500 - 56;
+inline constexpr std::uint8_t kVxlanNetworkId = 1;
+/// The outer IPv6, UDP and VXLAN headers.
+inline constexpr std::uint32_t kTunnelOverhead = 56;
+/// Fits an Ethernet MTU. Path MTU discovery and the Fragmenter handle smaller links.
+inline constexpr std::uint32_t kTunnelMtu = 1500 - kTunnelOverhead;
 
 /// Executes the queued requests. Throws std::system_error with `context` on any error but `ignored_error`.
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error = 0);

@@ -6,6 +6,7 @@
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
 
+#include "os/link_socket.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -216,6 +217,17 @@ void IngressFilter::queue_output_chain() {
   rule.load_metadata(NFT_META_NFPROTO);
   rule.exclude_set(kLocatorSetName);
   rule.drop_packet();
+
+  for (const Ipv6Prefix& space : {kStableSpace, kLocatorSpace}) {
+    RuleWriter recursion_rule(queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE), kOutputChainName);
+    recursion_rule.match_metadata(NFT_META_MARK, kLinkPacketMark);
+    recursion_rule.match_metadata(NFT_META_NFPROTO, std::uint8_t{NFPROTO_IPV6});
+    for (std::uint32_t index = 0; index < space.length / 8U; ++index) {
+      recursion_rule.load_payload(NFT_PAYLOAD_NETWORK_HEADER, kDestinationAddressOffset + index, 1);
+      recursion_rule.compare_value(NFT_CMP_EQ, space.address.at(index));
+    }
+    recursion_rule.drop_packet();
+  }
 }
 
 nlmsghdr& IngressFilter::queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size) {

@@ -8,6 +8,7 @@
 //     # In both chains, because VXLAN-GPE can also carry IPv4:
 //     meta nfproto ipv4 iifname "vento-stable" drop
 //     chain output  { ip6 saddr fc00::/8 ip6 daddr fd76::/16 meta nfproto != @addressed drop }
+//     chain output  { meta mark 0x76 ip6 daddr { fc00::/8, fd76::/16 } drop }  # See kLinkPacketMark.
 //   }
 #pragma once
 

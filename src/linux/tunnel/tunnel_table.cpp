@@ -12,11 +12,12 @@ namespace {
 constexpr std::uint32_t kMetric = 512;
 constexpr std::uint16_t kReplaceFlags = NLM_F_CREATE | NLM_F_REPLACE;
 /// The VXLAN network identifier, as a big-endian 64-bit tunnel ID.
-constexpr std::array<std::uint8_t, 8> kTunnelId{0, 0, 0, 0, 0, 0, 0, 1};
+constexpr std::array<std::uint8_t, 8> kTunnelId{0, 0, 0, 0, 0, 0, 0, kVxlanNetworkId};
 
 }  // namespace
 
 void TunnelTable::check_tunnel_device() {
+  lookup_index_ = find_device(client_, kLookupDeviceName);
   tunnel_index_ = find_device(client_, kTunnelDeviceName);
   // A kernel without encapsulating routes must fail now, and not at the first packet.
   const Ipv6Prefix test_prefix{kStableSpace.address, 128};
@@ -76,8 +77,10 @@ std::map<Ipv6Prefix, Ipv6Address> TunnelTable::read_routes() {
 void TunnelTable::change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators) {
   if (locators.empty()) return;
   for (const auto& [prefix, locator] : locators) {
-    nlmsghdr& message = queue_route(locator ? RTM_NEWROUTE : RTM_DELROUTE, prefix, tunnel_index_);
+    const InterfaceIndex index = fragmenter_.update_route(prefix, locator) ? lookup_index_ : tunnel_index_;
+    nlmsghdr& message = queue_route(locator ? RTM_NEWROUTE : RTM_DELROUTE, prefix, locator ? index : 0);
     if (!locator) continue;
+    // The lookup device ignores the encapsulation, which stores the locator for the next daemon.
     put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
     nlattr* encapsulation = mnl_attr_nest_start(&message, RTA_ENCAP);
     put_attribute(message, LWTUNNEL_IP6_ID, kTunnelId);

@@ -4,12 +4,13 @@
 #include <map>
 
 #include "tunnel/devices.hpp"
+#include "tunnel/fragmenter.hpp"
 
 namespace vento {
 
 class TunnelTable {
  public:
-  explicit TunnelTable(NetlinkClient& client) : client_(client) {}
+  TunnelTable(NetlinkClient& client, Fragmenter& fragmenter) : client_(client), fragmenter_(fragmenter) {}
 
   /// Finds the tunnel device and tests a route through it. Call it before the other members.
   void check_tunnel_device();
@@ -19,7 +20,7 @@ class TunnelTable {
   void set_address(const Ipv6Address& address, InterfaceIndex lan_index);
   /// Returns the locator of each installed route.
   std::map<Ipv6Prefix, Ipv6Address> read_routes();
-  /// No value removes a route.
+  /// No value removes a route. A route that requires fragmentation leads to the lookup device.
   void change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators);
 
  private:
@@ -27,6 +28,8 @@ class TunnelTable {
   void queue_address(std::uint16_t type, const AddressEntry& entry);
 
   NetlinkClient& client_;
+  Fragmenter& fragmenter_;
+  InterfaceIndex lookup_index_ = 0;
   InterfaceIndex tunnel_index_ = 0;
 };
 

@@ -1,0 +1,42 @@
+// Encapsulates packets in user space where the kernel's tunnel cannot carry them.
+//
+// An IPv6 link must carry 1,280 bytes, and no sender accepts a smaller path MTU. If the path MTU to a locator
+// is below 1,280 plus the tunnel's headers, the outer packet must be fragmented (RFC 2473, section 7.1). A
+// VXLAN device drops it instead, whereas a UDP socket fragments it.
+#pragma once
+
+#include <map>
+
+#include "os/sockets.hpp"
+
+namespace vento {
+
+class Fragmenter {
+ public:
+  /// Throws std::system_error if it cannot open a UDP socket.
+  Fragmenter();
+
+  /// Records the route of `prefix`, or its removal if `locator` has no value. Returns true if the path MTU
+  /// requires fragmentation, so that the packets to `prefix` must be passed to send_packet.
+  bool update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6Address>& locator);
+  [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
+  /// Returns false, and sends nothing, unless the route of the IPv6 `packet` requires fragmentation.
+  bool send_packet(ByteSpan packet);
+
+  /// Readable after an ICMPv6 Packet Too Big error. -1 without CAP_NET_RAW.
+  [[nodiscard]] int get_descriptor() const { return error_socket_.get(); }
+  /// Reads those errors, and returns the routes that have begun to require fragmentation.
+  std::map<Ipv6Prefix, std::optional<Ipv6Address>> receive_errors();
+
+ private:
+  struct Route {
+    Ipv6Address locator{};
+    bool is_fragmented = false;
+  };
+
+  FileDescriptor data_socket_;
+  FileDescriptor error_socket_;
+  std::map<Ipv6Prefix, Route> routes_;
+};
+
+}  // namespace vento
