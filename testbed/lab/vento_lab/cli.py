@@ -69,6 +69,12 @@ def _add_mesh_options(parser: argparse.ArgumentParser) -> None:
     add_option("--lease-seconds", metavar="N", help="ventod's lease duration")
     add_option("--ventod", type=_parse_program_path, metavar="FILE", help="run another ventod binary")
     add_option(
+        "--upgrade-from",
+        type=_parse_program_path,
+        metavar="FILE",
+        help="run this ventod binary for the first start of each node",
+    )
+    add_option(
         "--settle-timeout",
         type=_parse_seconds,
         default=RunOptions.settle_timeout_s,
@@ -208,6 +214,7 @@ def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Sha
             "--group-sizes",
             "--lease-seconds",
             "--ventod",
+            "--upgrade-from",
             "--kill-coordinator",
         )
     if arguments.daemon == "babeld":
@@ -219,6 +226,7 @@ def _create_ventod(arguments: argparse.Namespace, shard: Shard | None) -> Ventod
     options = _get_given_options(arguments, "--group-sizes", "--lease-seconds")
     key = shard.derive_mesh_key() if shard else None
     daemon = Ventod([f"{option}={value}" for option, value in options.items()], arguments.ventod, key)
+    daemon.first_program = arguments.upgrade_from
     if options:
         daemon.check_arguments()
     return daemon

@@ -74,6 +74,9 @@ class Ventod(Daemon):
         self, arguments: Sequence[str] = (), program: Path | None = None, key: bytes | None = None
     ) -> None:
         self._command: Command = [program or get_program_path("ventod"), *arguments]
+        # If set, it replaces `program` for the first start of each node.
+        self.first_program: Path | None = None
+        self._started_nodes: set[int] = set()
         self._key = base64.b64encode(key or secrets.token_bytes(32))
 
     def check_arguments(self) -> None:
@@ -87,8 +90,13 @@ class Ventod(Daemon):
         key_path = files.directory / "mesh.key"
         key_path.touch(0o600)
         key_path.write_bytes(self._key + b"\n")
+        program, *arguments = self._command
+        if self.first_program and node not in self._started_nodes:
+            program = self.first_program
+        self._started_nodes.add(node)
         return [
-            *self._command,
+            program,
+            *arguments,
             f"--key-file={key_path}",
             f"--state-dir={files.state_directory}",
             f"--socket={files.socket_path}",
