@@ -206,6 +206,15 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
   add_integer_option(command, "--seeds", options.seeds, 0, INT64_MAX / 2, "Run these seeds instead")
       ->default_str("")
       ->excludes("--first-seed", "--seed-count");
+  const std::map<std::string, TrialKind> kinds{{"mixed", TrialKind::kMixed},
+                                               {"move-timeouts", TrialKind::kMoveTimeouts},
+                                               {"move-restarts", TrialKind::kMoveRestarts},
+                                               {"failed-removals", TrialKind::kFailedRemovals}};
+  command
+      .add_option_function<std::string>(
+          "--kind", [&options, kinds](const std::string& name) { options.kind = kinds.at(name); },
+          "Kind of trial (default mixed)")
+      ->check(CLI::IsMember(kinds));
   add_integer_option(command, "--max-nodes", options.max_node_count, kMinTrialNodeCount, 1000,
                      "Size of the largest mesh");
   add_integer_option(command, "--jobs", options.limits.job_count, 1, 256, "Parallel processes");

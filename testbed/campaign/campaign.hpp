@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "campaign/process_pool.hpp"
+#include "campaign/trial.hpp"
 
 namespace vento::sim {
 
@@ -15,6 +16,7 @@ struct CampaignOptions {
   /// If not empty, replaces the consecutive seeds.
   std::vector<std::uint64_t> seeds;
   std::uint32_t max_node_count = 40;
+  TrialKind kind = TrialKind::kMixed;
   PoolLimits limits{.cpu_timeout_s = 60};
   /// The smallest failures of each class that are shrunk.
   std::size_t shrink_count = 2;

@@ -13,7 +13,8 @@ namespace {
 
 TEST(Trial, IsAValidScenarioFile) {
   for (std::uint64_t seed = 1; seed <= 300; ++seed) {
-    const std::string text = format_run_input(draw_trial(seed, kMinTrialNodeCount + seed % 40).input);
+    const std::string text = format_run_input(
+        draw_trial(seed, kMinTrialNodeCount + seed % 40, static_cast<TrialKind>(seed / 40 % 4)).input);
     ASSERT_EQ(format_run_input(parse_run_input(text)), text);
   }
 }

@@ -36,16 +36,15 @@ void FaultInjector::handle_move_step(const EventEntry& event) {
   const Duration offset = simulation_.get_mesh().get_time() - *simulation_.get_time_zero();
   std::erase_if(trial_.aimed_faults, [&](const AimedFault& fault) {
     return offset >= fault.armed_at && event.detail.starts_with(fault.step) &&
-           inject_fault(fault, event.node, offset + fault.delay);
+           event.value >= fault.min_level && inject_fault(fault, event, offset + fault.delay);
   });
 }
 
-bool FaultInjector::inject_fault(const AimedFault& fault, NodeIndex mover, Duration at) {
-  const NodeList targets = find_targets(fault.target, mover);
+bool FaultInjector::inject_fault(const AimedFault& fault, const EventEntry& step, Duration at) {
+  const NodeList targets = find_targets(fault.target, step);
   if (targets.empty()) return false;
   Scenario& scenario = trial_.input.scenario;
-  for (const ScenarioEvent& event :
-       draw_node_fault(trial_.input, {draw_element(random_, targets)}, at, random_)) {
+  for (const ScenarioEvent& event : draw_events(fault.pattern, targets, at)) {
     simulation_.schedule_event(event);
     add_event(scenario, event);
   }
@@ -55,7 +54,23 @@ bool FaultInjector::inject_fault(const AimedFault& fault, NodeIndex mover, Durat
   return true;
 }
 
-NodeList FaultInjector::find_targets(FaultTarget target, NodeIndex mover) const {
+std::vector<ScenarioEvent> FaultInjector::draw_events(FaultPattern pattern, const NodeList& targets,
+                                                      Duration at) {
+  switch (pattern) {
+    case FaultPattern::kOverlappingPauses:
+      return draw_overlapping_pauses(targets, at, random_);
+    case FaultPattern::kRepeatedRestarts:
+      return draw_repeated_restarts(draw_element(random_, targets), at, random_);
+    case FaultPattern::kIsolation:
+      return draw_link_fault(trial_.input, find_boundary_links(trial_.input.scenario, targets), at, random_);
+    case FaultPattern::kSingle:
+      break;
+  }
+  return draw_node_fault(trial_.input, {draw_element(random_, targets)}, at, random_);
+}
+
+NodeList FaultInjector::find_targets(FaultTarget target, const EventEntry& step) const {
+  const NodeIndex mover = step.node;
   Mesh& mesh = simulation_.get_mesh();
   const NodeStatus mover_status = mesh.get_host(mover).get_node()->get_status();
   std::set<GroupId> group_ids;
@@ -70,12 +85,22 @@ NodeList FaultInjector::find_targets(FaultTarget target, NodeIndex mover) const 
       for (const Locator& locator : mover_status.locators)
         group_ids.insert(locator.group_ids.begin(), locator.group_ids.end());
       break;
+    case FaultTarget::kSourceMember:
+      for (const Locator& locator : mover_status.locators)
+        group_ids.insert(locator.group_ids.at(std::max<std::int64_t>(step.value, 1) - 1));
+      break;
+    case FaultTarget::kDestinationMember:
     case FaultTarget::kDestinationCoordinator:
       for (const MigrationStatus& migration : mover_status.migrations)
         group_ids.insert(migration.destination_group_id);
       break;
   }
   return find_running_nodes(mesh, [&](const NodeStatus& status) {
+    if (target == FaultTarget::kSourceMember || target == FaultTarget::kDestinationMember) {
+      return std::ranges::any_of(status.locators, [&](const Locator& locator) {
+        return std::ranges::find_first_of(locator.group_ids, group_ids) != locator.group_ids.end();
+      });
+    }
     return std::ranges::any_of(status.committees, [&](const CommitteeStatus& committee) {
       return committee.is_coordinator && group_ids.contains(committee.group_id);
     });

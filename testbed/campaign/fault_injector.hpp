@@ -18,8 +18,9 @@ class FaultInjector {
  private:
   void handle_move_step(const EventEntry& event);
   /// Returns false if no node has the role of the target now.
-  bool inject_fault(const AimedFault& fault, NodeIndex mover, Duration at);
-  [[nodiscard]] NodeList find_targets(FaultTarget target, NodeIndex mover) const;
+  bool inject_fault(const AimedFault& fault, const EventEntry& step, Duration at);
+  [[nodiscard]] NodeList find_targets(FaultTarget target, const EventEntry& step) const;
+  std::vector<ScenarioEvent> draw_events(FaultPattern pattern, const NodeList& targets, Duration at);
 
   Trial trial_;
   Simulation& simulation_;

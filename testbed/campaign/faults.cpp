@@ -1,6 +1,7 @@
 #include "campaign/faults.hpp"
 
 #include "generate/sampling.hpp"
+#include "protocol/constants.hpp"
 
 namespace vento::sim {
 namespace {
@@ -56,6 +57,34 @@ std::vector<ScenarioEvent> draw_node_fault(const RunInput& input, const NodeList
     if (damage.kind != kCloneState || damage.nodes.size() > 1) events.push_back({repair_time, damage});
   }
   events.push_back({repair_time, {kind == kPause ? kResume : kStart, nodes}});
+  return events;
+}
+
+std::vector<ScenarioEvent> draw_overlapping_pauses(const NodeList& nodes, Duration at, Random& random) {
+  // The steps of a merge have three times the timeout.
+  const Duration end = at + kMoveTimeout * draw_element(random, std::array{2, 4});
+  const Duration pause_time = draw_duration(random, 4s, 7s);
+  const Duration interval =
+      std::max(draw_duration(random, 2s, 3s), Duration(pause_time / std::ssize(nodes) + 1ms));
+  std::vector<ScenarioEvent> events;
+  for (std::size_t index = random.draw_below(nodes.size()); at < end; at += interval, ++index) {
+    const NodeIndex node = nodes[index % nodes.size()];
+    events.push_back({at, {kPause, {node}}});
+    events.push_back({at + pause_time, {kResume, {node}}});
+  }
+  return events;
+}
+
+std::vector<ScenarioEvent> draw_repeated_restarts(NodeIndex node, Duration at, Random& random) {
+  const Duration max_interval = draw_element(random, std::array<Duration, 3>{100ms, 700ms, 2s});
+  std::vector<ScenarioEvent> events;
+  for (std::uint32_t count = draw_between(random, 1, 5); count > 0; --count) {
+    events.push_back({at, {kKill, {node}}});
+    at += draw_duration(random, 1ms, count == 1 && draw_chance(random, 30) ? 30s : max_interval);
+    if (draw_chance(random, 20)) events.push_back({at, {kWipeState, {node}}});
+    events.push_back({at, {kStart, {node}}});
+    at += draw_duration(random, 1ms, max_interval);
+  }
   return events;
 }
 

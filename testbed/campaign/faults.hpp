@@ -12,4 +12,10 @@ std::vector<ScenarioEvent> draw_node_fault(const RunInput& input, const NodeList
 std::vector<ScenarioEvent> draw_link_fault(const RunInput& input, LinkList links, Duration at,
                                            Random& random);
 
+/// Pauses `nodes` in turn for longer than the timeout of a move step. Each pause is too short to end an
+/// adjacency.
+std::vector<ScenarioEvent> draw_overlapping_pauses(const NodeList& nodes, Duration at, Random& random);
+/// Kills and starts `node` one to five times. The last outage may outlast the move.
+std::vector<ScenarioEvent> draw_repeated_restarts(NodeIndex node, Duration at, Random& random);
+
 }  // namespace vento::sim

@@ -34,12 +34,14 @@ void impair_link(ScenarioLink& link, Random& random) {
   link.duplicate_percent = draw_element(random, std::array{0, 0, 5});
 }
 
-/// Adds one to three islands, and the bridges that merge them.
-void add_islands(Scenario& scenario, std::uint32_t node_count, Random& random) {
+/// Adds `min_island_count` to three islands, and the bridges that merge them.
+void add_islands(Scenario& scenario, std::uint32_t node_count, std::uint32_t min_island_count,
+                 Random& random) {
   constexpr std::array kShapes{Shape::kHubs,   Shape::kHubs,     Shape::kDense, Shape::kDense,
                                Shape::kLeaves, Shape::kRooftops, Shape::kStar};
-  for (std::uint32_t island_count = draw_element(random, std::array{1, 1, 2, 3}); island_count > 0;
-       --island_count) {
+  for (std::uint32_t island_count =
+           std::max(min_island_count, draw_element(random, std::array{1U, 1U, 2U, 3U}));
+       island_count > 0; --island_count) {
     const std::uint32_t size =
         island_count == 1 ? node_count : draw_between(random, 1, node_count - island_count + 1);
     node_count -= size;
@@ -103,13 +105,41 @@ AimedFault draw_aimed_fault(const Scenario& scenario, Random& random) {
                                           FaultTarget::kDestinationCoordinator, FaultTarget::kWaitingNode})};
 }
 
+void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
+  using enum FaultTarget;
+  using enum FaultPattern;
+  // A slow link prolongs every wave, so that a restart fits between two steps.
+  for (ScenarioLink& link : trial.input.scenario.links) {
+    if (draw_chance(random, 10)) link.delay_ms = draw_element(random, std::array{100, 300});
+  }
+  for (std::uint32_t count = draw_between(random, 1, 2); count > 0; --count) {
+    const std::string_view step = draw_element(random, kMoveSteps);
+    const int min_level = draw_chance(random, 75) ? 1 : 0;
+    const auto add_fault = [&](FaultPattern pattern, FaultTarget target, Duration max_delay) {
+      trial.aimed_faults.push_back(
+          {step, 0s, 1us + draw_duration(random, 0s, max_delay), target, pattern, min_level});
+    };
+    add_fault(kRepeatedRestarts, kSourceMember, 4s);
+    if (kind == TrialKind::kMoveRestarts) {
+      add_fault(kRepeatedRestarts, kSourceMember, 4s);
+      add_fault(kRepeatedRestarts, draw_element(random, std::array{kMover, kSourceMember}), 1s);
+      continue;
+    }
+    add_fault(kOverlappingPauses,
+              draw_element(random, std::array{kSourceMember, kDestinationMember, kMoverNeighbor}), 1us);
+    if (draw_chance(random, 50)) add_fault(kIsolation, kSourceMember, 10s);
+  }
+}
+
 }  // namespace
 
-Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count) {
+Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kind) {
+  const bool targets_moves = kind == TrialKind::kMoveTimeouts || kind == TrialKind::kMoveRestarts;
   Random random(seed);
   Trial trial{{{}, draw_settings(seed, random)}, {}};
   Scenario& scenario = trial.input.scenario;
-  add_islands(scenario, draw_between(random, kMinTrialNodeCount, max_node_count), random);
+  add_islands(scenario, draw_between(random, kMinTrialNodeCount, max_node_count), targets_moves ? 2 : 1,
+              random);
   add_bypass_links(scenario, random);
   const double impaired_percent = draw_element(random, std::array{0, 0, 10, 50});
   for (ScenarioLink& link : scenario.links) {
@@ -125,6 +155,9 @@ Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count) {
   for (std::uint32_t count = draw_between(random, 0, 3); count > 0; --count) {
     trial.aimed_faults.push_back(draw_aimed_fault(scenario, random));
   }
+  if (targets_moves) add_move_faults(trial, kind, random);
+  if (kind == TrialKind::kFailedRemovals)
+    trial.input.settings.max_removal_delay = draw_element(random, std::array<Duration, 3>{200ms, 5s, 40s});
   scenario.may_exhaust = trial.input.settings.group_sizes.back() == 1;
   scenario.duration = get_default_duration(scenario);
   return trial;

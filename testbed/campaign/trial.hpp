@@ -13,6 +13,20 @@ enum class FaultTarget : std::uint8_t {
   kDestinationCoordinator,
   /// A node that waits for a slot, such as the beneficiary of a migration path.
   kWaitingNode,
+  /// A member of the group that moves, or of the level 1 group of a node that moves.
+  kSourceMember,
+  kDestinationMember,
+};
+
+enum class FaultPattern : std::uint8_t { kSingle, kOverlappingPauses, kRepeatedRestarts, kIsolation };
+
+enum class TrialKind : std::uint8_t {
+  kMixed,
+  /// Overlapping pauses delay a step of a move beyond its timeout, while members restart.
+  kMoveTimeouts,
+  kMoveRestarts,
+  /// kMixed with Settings::max_removal_delay.
+  kFailedRemovals,
 };
 
 /// A fault whose time and target are known only during the run.
@@ -23,6 +37,9 @@ struct AimedFault {
   Duration armed_at{};
   Duration delay{};
   FaultTarget target = FaultTarget::kMover;
+  FaultPattern pattern = FaultPattern::kSingle;
+  /// Moves of holders below this level do not trigger the fault.
+  int min_level = 0;
 };
 
 struct Trial {
@@ -32,6 +49,6 @@ struct Trial {
 
 inline constexpr std::uint32_t kMinTrialNodeCount = 4;
 
-Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count);
+Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kind = TrialKind::kMixed);
 
 }  // namespace vento::sim

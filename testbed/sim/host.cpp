@@ -153,6 +153,7 @@ void Host::exit_daemon() {
   call_core([&] { node_.reset(); });
   shutdown_timer_.set_deadline(Duration::max());
   recorded_identities_.clear();
+  failed_removals_ = {};
   unread_packets_.clear();
   unread_carrier_changes_.clear();
   for (const auto& [kind, clone_source] : std::exchange(operations_after_exit_, {}))
@@ -208,11 +209,13 @@ void Host::poll_node() {
   if (!is_executing()) return;
   const Duration now = scheduler_.get_time();
   input_timer_.set_deadline(Duration::max());
+  if (failed_removals_.get_next_retry() <= now) activate_locators();
   Output output;
   Duration deadline{};
   call_core([&] {
     if (settings_.max_activation_delay > Duration{})
       node_->set_pending_activations(activation_queue_.list_pending_addresses());
+    node_->set_pending_removals(failed_removals_.list_addresses());
     output = node_->poll(get_local_time());
     deadline = clock_.to_simulated(node_->get_next_deadline());
   });
@@ -220,6 +223,7 @@ void Host::poll_node() {
   const std::string spin =
       spin_detector_.count_poll(now, deadline <= now, network_.get_interface_count(index_));
   if (!spin.empty()) throw_failure("spin", spin);
+  deadline = std::min(deadline, failed_removals_.get_next_retry());
   deadline_timer_.set_deadline(std::max(deadline, now + kMinPollInterval));
   if (state_ == ProcessState::kStopping && node_->is_shutdown_complete()) exit_daemon();
 }
@@ -276,7 +280,10 @@ void Host::record_identities() {
 }
 
 void Host::activate_locators() {
-  kernel_.set_locators(get_local_time(), activation_queue_.activate_locators(scheduler_.get_time()));
+  const Duration now = scheduler_.get_time();
+  kernel_.set_locators(get_local_time(), failed_removals_.attempt_removals(
+                                             now, kernel_.get_locators(),
+                                             activation_queue_.activate_locators(now), settings_, random_));
   activation_timer_.set_deadline(activation_queue_.get_next_activation());
   schedule_expiry();
 }

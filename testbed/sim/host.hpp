@@ -8,6 +8,7 @@
 #include "node/node.hpp"
 #include "sim/activation_queue.hpp"
 #include "sim/core_guard.hpp"
+#include "sim/failed_removals.hpp"
 #include "sim/model_clock.hpp"
 #include "sim/model_disk.hpp"
 #include "sim/model_kernel.hpp"
@@ -83,6 +84,7 @@ class Host final : public NetworkListener {
   ModelClock clock_;
   ModelKernel kernel_;
   ActivationQueue activation_queue_;
+  FailedRemovals failed_removals_;
   Duration expiry_delay_;
   ModelDisk disk_;
   ModelDisk disk_snapshot_;

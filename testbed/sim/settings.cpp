@@ -19,6 +19,7 @@ Settings parse_settings(std::string_view text) {
                                                                     settings.lease_duration / 1s);
   settings.max_expiry_delay = field["max_expiry_delay_s"].get_duration(settings.max_expiry_delay);
   settings.max_activation_delay = field["max_activation_delay_s"].get_duration(settings.max_activation_delay);
+  settings.max_removal_delay = field["max_removal_delay_s"].get_duration(settings.max_removal_delay);
   if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
     const std::vector<JsonField> elements = sizes.get_elements(kTopLevel);
     settings.group_sizes.fill(1);
@@ -49,7 +50,8 @@ std::string format_run_input(const RunInput& input) {
                            {"group_sizes", input.settings.group_sizes},
                            {"lease_seconds", input.settings.lease_duration / 1s},
                            {"max_expiry_delay_s", to_seconds(input.settings.max_expiry_delay)},
-                           {"max_activation_delay_s", to_seconds(input.settings.max_activation_delay)}};
+                           {"max_activation_delay_s", to_seconds(input.settings.max_activation_delay)},
+                           {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)}};
   document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));
   return document.dump();
 }

@@ -19,6 +19,8 @@ struct Settings {
   Duration max_expiry_delay{};
   /// A kernel activates each new locator after a random delay of at most this much.
   Duration max_activation_delay{};
+  /// A quarter of the removals of a locator fail, for a random time of at most this much.
+  Duration max_removal_delay{};
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.

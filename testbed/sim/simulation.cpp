@@ -9,6 +9,8 @@
 namespace vento::sim {
 namespace {
 
+constexpr std::string_view kSlotFailureClass = "slot_freed_in_use";
+
 void record_unfinished_work(Mesh& mesh) {
   std::size_t reservation_count = 0;
   std::size_t move_count = 0;
@@ -26,7 +28,10 @@ void record_unfinished_work(Mesh& mesh) {
 }  // namespace
 
 Simulation::Simulation(RunInput input) : input_(std::move(input)) {
-  mesh_.get_recorder().add_observer([this](const RecordEntry& entry) { checker_.add_entry(entry); });
+  mesh_.get_recorder().add_observer([this](const RecordEntry& entry) {
+    checker_.add_entry(entry);
+    slot_monitor_.add_entry(entry);
+  });
 }
 
 void Simulation::schedule_event(const ScenarioEvent& event) {
@@ -45,6 +50,8 @@ Report Simulation::run_scenario() {
     failure = {{"class", error.get_class()}, {"message", error.what()}};
   }
   mesh_.get_recorder().record_entry(EndEntry{});
+  if (!slot_monitor_.get_violation().empty())
+    failure = {{"class", kSlotFailureClass}, {"message", slot_monitor_.get_violation()}};
   Report report = checker_.finish_run();
   report["seed"] = input_.settings.seed;
   if (!failure.is_null()) {
@@ -56,6 +63,7 @@ Report Simulation::run_scenario() {
 
 bool Simulation::run_step(Duration end_time) {
   mesh_.run_until(std::min(mesh_.get_time() + kProgressInterval, end_time));
+  check_freed_slots();
   progress_ = checker_.get_progress();
   return progress_.settled && progress_.moving_count == 0;
 }
@@ -85,6 +93,11 @@ void Simulation::run_events() {
   }
   meter.record_metrics();
   record_unfinished_work(mesh_);
+}
+
+void Simulation::check_freed_slots() const {
+  if (!slot_monitor_.get_violation().empty())
+    throw RunFailure(kSlotFailureClass, slot_monitor_.get_violation());
 }
 
 bool Simulation::should_continue(Duration time_zero) {

@@ -3,6 +3,7 @@
 
 #include "check/checker.hpp"
 #include "sim/mesh.hpp"
+#include "sim/slot_monitor.hpp"
 #include "sim/traffic.hpp"
 
 namespace vento::sim {
@@ -38,10 +39,12 @@ class Simulation {
   bool run_step(Duration end_time);
   void run_cold_start();
   void run_events();
+  void check_freed_slots() const;
   bool should_continue(Duration time_zero);
 
   RunInput input_;
   Checker checker_{input_.scenario};
+  SlotMonitor slot_monitor_{input_.scenario};
   Mesh mesh_{input_};
   Traffic traffic_{mesh_, input_.settings.seed};
   Progress progress_;

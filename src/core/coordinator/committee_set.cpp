@@ -1,6 +1,6 @@
 #include "coordinator/committee_set.hpp"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 namespace vento {
 
@@ -90,11 +90,13 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
   group->routes.set_origin({kAnchorDestination}, entry.seat.is_coordinator());
   if (entry.coordinator || !entry.seat.is_coordinator()) return;
   if (auto table = decode_message<SlotTable>(replica.get_value())) {
+    std::vector<Position> positions(table->slots.size());
+    std::ranges::transform(table->slots, positions.begin(), &Slot::position);
     entry.coordinator =
         std::make_unique<Coordinator>(services_, *this, entry.seat, *group, std::move(*table));
     entry.handle = group->handle;
-    context_.log_event("coordinator",
-                       fmt::format("level {} group {:016x}, term {}", group->level, id, replica.get_term()));
+    context_.log_event("coordinator", fmt::format("level {} group {:016x}, term {}, slots [{}]", group->level,
+                                                  id, replica.get_term(), fmt::join(positions, " ")));
   }
 }
 

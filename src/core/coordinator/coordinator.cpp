@@ -132,6 +132,11 @@ void Coordinator::start_round() {
 }
 
 void Coordinator::finish_round(Round round) {
+  for (const Slot& slot : committed_table_.slots) {
+    if (round.table.find_slot(&Slot::position, slot.position) != nullptr) continue;
+    context_.log_event("slot_freed", fmt::format("level {} group {:016x}, term {}, slot {}", group_.level,
+                                                 group_.id, term_, slot.position));
+  }
   committed_table_ = std::move(round.table);
   // A root has a lease too, from its own quorum, so that it ends in every kernel once the root gets a parent.
   const Instant deadline = round.start_time + context_.lease_duration;
