@@ -173,7 +173,8 @@ void Coordinator::found_parent() {
   must_found_parent_ = false;
   split_detector_.hide_examined_loss();
   const Binding& child = table_.holder.bindings.front();
-  const Duration lease = std::max(context_.lease_duration, child.deadline - context_.now);
+  // An earlier coordinator, or a former root below this group, may have had a longer root lease.
+  const Duration lease = std::max(services_.groups.get_longest_lease(), child.deadline - context_.now);
   host_.found_group(
       child.parent, group_.level + 1,
       {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_reported_counts()}},

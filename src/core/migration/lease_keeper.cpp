@@ -81,10 +81,9 @@ bool LeaseKeeper::update_revocations() {
   auto& revoked_grants = holder_.state.revoked_grants;
   // Once the last lease under a grant has ended, no view can make it usable.
   const auto expired_count = std::erase_if(revoked_grants, [&](GrantId grant) {
-    const auto entry =
-        revocation_expiries_.try_emplace(grant, context_.now + get_reuse_delay(groups_.get_longest_lease()))
-            .first;
-    return context_.has_reached(entry->second) && revocation_expiries_.erase(grant) > 0;
+    const Instant revocation_time = revocation_times_.try_emplace(grant, context_.now).first->second;
+    return context_.has_reached(revocation_time + get_reuse_delay(groups_.get_longest_lease())) &&
+           revocation_times_.erase(grant) > 0;
   });
   const std::size_t known_count = revoked_grants.size();
   for (const Binding& binding : holder_.state.bindings) {

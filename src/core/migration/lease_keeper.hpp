@@ -77,7 +77,7 @@ class LeaseKeeper {
   ConfirmationFunction have_children_confirmed_;
   Instant start_time_;
   std::map<GrantId, Lease> leases_;
-  std::map<GrantId, Instant> revocation_expiries_;
+  std::map<GrantId, Instant> revocation_times_;
 };
 
 }  // namespace vento

@@ -145,6 +145,20 @@ TEST_F(SlotReleaseTest, ReclaimIsWithdrawnOnlyAfterTheRemovalOfItsLocator) {
   EXPECT_TRUE(was_sent(Operation::kRelease));
 }
 
+// A newcomer gets the revoked grants with its slot, before any view tells it the longest lease.
+TEST_F(SlotReleaseTest, RevocationOutlastsALongerLeaseThatIsLearnedLater) {
+  holder.state.revoked_grants = {kRevokedGrant};
+  advance_time({});
+  GroupView view = groups.find_group(kGroup)->view;
+  ++view.version.second;
+  view.lease_duration = 10 * kLease;
+  groups.accept_view(view, 0);
+  advance_time(2 * kLease);
+  EXPECT_TRUE(contains(holder.state.revoked_grants, kRevokedGrant));
+  advance_time(9 * kLease);
+  EXPECT_FALSE(contains(holder.state.revoked_grants, kRevokedGrant));
+}
+
 TEST_F(SlotReleaseTest, SenderFreesNoSlotInUseWhateverItsCallerAsks) {
   held_locators.set_installed({make_locator(1, 3)});
   add_own_binding(BindingState::kActive);
