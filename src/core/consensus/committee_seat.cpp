@@ -49,7 +49,9 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   }
   const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real(),
                          has_quorum};
-  routes.set_origin({{DestinationKind::kVoter, context_.self}, 0, state.to_value()}, is_active_);
+  Route origin{{DestinationKind::kVoter, context_.self}, 0, state.to_value()};
+  if (is_coordinator_) origin.detail = encode_committee(replica_.get_voters());
+  routes.set_origin(origin, is_active_);
 }
 
 void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {

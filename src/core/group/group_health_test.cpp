@@ -64,13 +64,15 @@ TEST_F(GroupHealthTest, AMemberWithoutQuorumYieldsAtOnceNextToAFailedPeer) {
   groups.set_summary(neighbor, {{{.id = group.id, .level = 1, .is_failed = true}, {root.id, 2}}});
   EXPECT_EQ(get_cost_after({}), 0);
   set_quorum(false);
+  EXPECT_EQ(get_cost_after({}), kFallbackCost);
+  set_quorum(true);
   EXPECT_EQ(get_cost_after({}), kDrainPenalty);
 }
 
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);
-  EXPECT_EQ(get_cost_after({}), 0);
+  EXPECT_EQ(get_cost_after({}), kFallbackCost);
   EXPECT_GE(get_cost_after(kFailureDelay), kFailedGroupCost);
   set_quorum(true);
   EXPECT_EQ(get_cost_after(900ms), kDrainPenalty);

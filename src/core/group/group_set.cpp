@@ -127,6 +127,7 @@ void GroupSet::poll() {
       derive_addresses(group.view.holder, id, level, group.addresses);
       update_readiness(context_, *this, group);
       update_failure(context_, *this, group);
+      if (group.is_ready) group.ownership.update(context_, group.routes, group.is_failed());
       update_history(group);
     }
   }
@@ -163,7 +164,7 @@ void GroupSet::update_history(Membership& group) {
 }
 
 void GroupSet::originate_routes() {
-  RouteOrigins origins(context_.self);
+  RouteOrigins origins(context_.self, memberships_, global_routes_);
   for (const Binding& binding : own_state_.bindings) {
     if (is_usable(binding, 0)) origins.add_own_binding(binding);
   }
@@ -179,7 +180,7 @@ void GroupSet::originate_routes() {
       if (group.contains_locator(locator)) origins.add_inherited_locator(group, locator);
     }
   }
-  origins.apply_origins(memberships_, network_routes_);
+  origins.apply_origins(network_routes_);
 }
 
 bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
@@ -191,6 +192,12 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
 bool GroupSet::has_route_to_working_network() const {
   return std::ranges::any_of(global_routes_.list_routes(DestinationKind::kNetwork),
                              [](const Route* route) { return route->cost < kFailedGroupCost; });
+}
+
+bool GroupSet::has_export_overflow() const {
+  return global_routes_.has_export_overflow() || std::ranges::any_of(memberships_, [](const auto& entry) {
+           return entry.second.routes.has_export_overflow();
+         });
 }
 
 bool GroupSet::has_dependent_leaf(const Membership& group) const {

@@ -75,6 +75,8 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;
   /// Returns whether this node has a route to a network whose root has not failed.
   [[nodiscard]] bool has_route_to_working_network() const;
+  /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.
+  [[nodiscard]] bool has_export_overflow() const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include "group/export_route.hpp"
+
 namespace vento {
 namespace {
 
@@ -44,8 +46,12 @@ KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& gro
 }
 
 KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route& route) const {
-  return {make_kernel_route(links_, prefix, route.next_hop), route.cost,
-          route.path.size() == 1 ? route.next_hop : 0};
+  return {{.route = make_kernel_route(links_, prefix, route.next_hop),
+           .origin = route.path.size() == 1 ? route.next_hop : 0,
+           .is_last_resort = route.is_suspect || route.cost >= kFallbackCost,
+           .is_export = route.destination.kind == DestinationKind::kExport},
+          route.cost,
+          route.is_suspect};
 }
 
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
@@ -61,8 +67,17 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
     if (const auto prefix = parse_gateway_route(*route); prefix && route->next_hop != 0)
       add_entry(*prefix, *route);
   }
+  const auto add_export = [&](const std::optional<Prefix>& prefix, const Route& route) {
+    if (prefix && route.next_hop != 0) add_entry(prefix->to_ipv6(), route);
+  };
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kExport))
+    add_export(parse_global_export_route(*route), *route);
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_forwarding()) continue;
+    for (const Route* route : group.routes.list_routes(DestinationKind::kExport)) {
+      for (const GroupAddress& address : group.addresses)
+        add_export(parse_export_route(*route, address.prefix), *route);
+    }
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (group.level == 1 && route->next_hop == 0) continue;
       for (const GroupAddress& address : group.addresses) {
@@ -70,7 +85,8 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
       }
     }
   }
-  std::ranges::sort(entries, {}, [](const Entry& entry) { return std::tie(entry.route.prefix, entry.cost); });
+  std::ranges::sort(entries, {},
+                    [](const Entry& entry) { return std::pair(entry.route.prefix, entry.get_rank()); });
   const auto have_same_prefix = [](const Entry& first, const Entry& second) {
     return first.route.prefix == second.route.prefix;
   };
@@ -81,13 +97,14 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
   const bool has_filter_changed = restart_filter_.poll();
-  const bool needs_full_update = update_inputs() || has_filter_changed || next_expiry_ <= context_.now;
+  bool needs_full_update = update_inputs() || has_filter_changed || next_expiry_ <= context_.now;
   bool has_changed = aggregator_.update_default_hops() || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {
     const PositionSet changed = group.routes.take_changed_children();
     if (needs_full_update || !group.is_forwarding() || changed.none()) continue;
     has_changed = true;
-    for (std::size_t position = 0; position < changed.size(); ++position) {
+    needs_full_update = has_exports_;
+    for (std::size_t position = 0; !needs_full_update && position < changed.size(); ++position) {
       if (!changed[position]) continue;
       for (const GroupAddress& address : group.addresses)
         update_child(address.prefix, static_cast<Position>(position));
@@ -99,13 +116,15 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
 }
 
 bool KernelTable::update_inputs() {
-  const std::uint64_t version = groups_.get_global_routes().get_forwarding_version();
+  const RouteScope& global_routes = groups_.get_global_routes();
+  const std::uint64_t version = global_routes.get_forwarding_version() + global_routes.get_export_version();
   bool has_changed = std::exchange(global_version_, version) != version;
   std::size_t count = 0;
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_forwarding()) continue;
     for (const GroupAddress& address : group.addresses) {
-      const Input input{address.prefix, id, group.handle};
+      const Input input{address.prefix, id, group.handle, group.ownership.is_owner(),
+                        group.routes.get_export_version()};
       if (count == inputs_.size()) inputs_.emplace_back();
       has_changed |= std::exchange(inputs_[count++], input) != input;
     }
@@ -115,14 +134,16 @@ bool KernelTable::update_inputs() {
   return has_changed;
 }
 
-const Route* KernelTable::find_child_route(const Prefix& parent, Position position) const {
-  const Route* best = nullptr;
+std::optional<KernelTable::Entry> KernelTable::find_child_entry(const Prefix& parent,
+                                                                Position position) const {
+  std::optional<Entry> best;
   for (const Input& input : inputs_) {
     if (input.prefix != parent) continue;
     const Route* route =
         groups_.find_group(input.group)->routes.find_route({DestinationKind::kChild, position});
     if (route == nullptr || (parent.level == 1 && route->next_hop == 0)) continue;
-    if (best == nullptr || route->cost < best->cost) best = route;
+    const Entry entry = make_entry(parent.get_child(position).to_ipv6(), *route);
+    if (!best || entry.get_rank() < best->get_rank()) best = entry;
   }
   return best;
 }
@@ -131,11 +152,10 @@ void KernelTable::update_child(const Prefix& parent, Position position) {
   const Ipv6Prefix prefix = parent.get_child(position).to_ipv6();
   auto known = std::ranges::lower_bound(entries_, prefix, {}, kGetPrefix);
   const bool is_known = known != entries_.end() && known->route.prefix == prefix;
-  const Route* best = find_child_route(parent, position);
-  const Entry entry = best != nullptr ? make_entry(prefix, *best) : Entry{};
-  if (best != nullptr && !restart_filter_.is_postponed(entry.route, entry.origin)) {
+  const std::optional<Entry> entry = find_child_entry(parent, position);
+  if (entry && !restart_filter_.is_postponed(entry->route, entry->origin)) {
     if (!is_known) known = entries_.emplace(known);
-    *known = {.route = entry.route, .origin = entry.origin};
+    *known = *entry;
   } else if (is_known && !retain_entry(*known)) {
     entries_.erase(known);
   }
@@ -153,7 +173,7 @@ bool KernelTable::is_in_remote_group(const Prefix& prefix) const {
 
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
-  if (entry.expiry <= context_.now) return false;
+  if (entry.expiry <= context_.now || entry.is_export) return false;
   if (entry.is_inherited) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
     if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
@@ -180,6 +200,10 @@ void KernelTable::update_all_routes() {
   const std::vector<Entry> current_entries = compute_routes();
   const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
   entries_.reserve(current_entries.size());
+  has_exports_ = !groups_.get_global_routes().list_routes(DestinationKind::kExport).empty() ||
+                 std::ranges::any_of(groups_.get_memberships(), [](const auto& entry) {
+                   return !entry.second.routes.list_routes(DestinationKind::kExport).empty();
+                 });
   const auto withdraw_entry = [&](ForwardingEntry entry) {
     if (retain_entry(entry)) entries_.push_back(entry);
   };
@@ -189,7 +213,7 @@ void KernelTable::update_all_routes() {
     for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_entry(*previous);
     if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
-    entries_.push_back({.route = entry.route, .origin = entry.origin});
+    entries_.push_back(entry);
   }
   std::for_each(previous, previous_entries.end(), withdraw_entry);
 }

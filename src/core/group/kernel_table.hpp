@@ -12,11 +12,12 @@ Route make_gateway_route(const Ipv6Prefix& prefix);
 
 class KernelTable {
  public:
-  struct Entry {
-    KernelRoute route;
+  struct Entry : ForwardingEntry {
     std::uint32_t cost = 0;
-    /// See ForwardingEntry::origin.
-    NeighborId origin = 0;
+    bool is_suspect = false;
+
+    /// Of several entries for one prefix, that with the lowest rank is installed.
+    [[nodiscard]] auto get_rank() const { return std::tuple(is_suspect, is_last_resort, is_export, cost); }
   };
 
   KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
@@ -33,6 +34,8 @@ class KernelTable {
     Prefix prefix;
     GroupId group = 0;
     std::uint32_t handle = 0;
+    bool is_owner = false;
+    std::uint64_t export_version = 0;
 
     bool operator==(const Input&) const = default;
   };
@@ -44,8 +47,8 @@ class KernelTable {
   bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.
   bool update_inputs();
-  /// Returns the cheapest route to the child `position` of `parent` in any group that has this prefix.
-  [[nodiscard]] const Route* find_child_route(const Prefix& parent, Position position) const;
+  /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.
+  [[nodiscard]] std::optional<Entry> find_child_entry(const Prefix& parent, Position position) const;
   void update_child(const Prefix& parent, Position position);
   void update_all_routes();
 
@@ -58,6 +61,8 @@ class KernelTable {
   std::vector<ForwardingEntry> entries_;
   std::vector<Input> inputs_;
   std::uint64_t global_version_ = 0;
+  /// An export may have the prefix of a child, so the table is then updated only as a whole.
+  bool has_exports_ = false;
   Instant next_expiry_{};
 };
 

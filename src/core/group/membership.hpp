@@ -2,7 +2,7 @@
 #pragma once
 
 #include "group/group_view.hpp"
-#include "routing/route_scope.hpp"
+#include "group/prefix_ownership.hpp"
 
 namespace vento {
 
@@ -76,6 +76,7 @@ struct Membership {
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
+  PrefixOwnership ownership;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool is_real() const { return role == MemberRole::kReal; }

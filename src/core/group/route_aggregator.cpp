@@ -46,28 +46,38 @@ bool RouteAggregator::update_default_hops() {
   return has_changed;
 }
 
-KernelRoute RouteAggregator::get_default_route(const Ipv6Prefix& prefix) const {
+const Membership* RouteAggregator::find_group(const Ipv6Prefix& prefix) const {
   const Prefix origin = Prefix::from_ipv6(prefix).value_or(Prefix{});
-  KernelRoute route;
-  int level = 0;
+  const Membership* highest = nullptr;
   for (const auto& [id, hop] : default_hops_) {
-    for (const GroupAddress& address : groups_.find_group(id)->addresses) {
-      // The root stands for its whole network.
+    const Membership* group = groups_.find_group(id);
+    for (const GroupAddress& address : group->addresses) {
       const bool is_match = origin.level == kTopLevel ? address.prefix.network_id == origin.network_id
                                                       : address.prefix == origin;
-      if (!is_match || address.prefix.level <= level) continue;
-      level = address.prefix.level;
-      route = hop.route;
+      if (is_match && (highest == nullptr || group->level > highest->level)) highest = group;
     }
   }
+  return highest;
+}
+
+KernelRoute RouteAggregator::get_default_route(const Ipv6Prefix& prefix) const {
+  const Membership* group = find_group(prefix);
+  KernelRoute route = group != nullptr ? default_hops_.at(group->id).route : KernelRoute{};
   route.prefix = prefix;
   return route;
+}
+
+bool RouteAggregator::leads_to_other_part(const ForwardingEntry& entry) const {
+  if (entry.route.interface_index == 0 || entry.expiry != kNever || entry.is_last_resort) return false;
+  const Membership* group = find_group(entry.route.prefix);
+  return group != nullptr && !group->ownership.is_owner();
 }
 
 std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const ForwardingEntry> entries) const {
   struct Enclosure {
     KernelRoute route;
     bool is_originated = false;
+    const ForwardingEntry* entry = nullptr;
   };
   std::vector<KernelRoute> routes;
   std::vector<Enclosure> enclosures;
@@ -76,13 +86,18 @@ std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const Forwa
     while (!enclosures.empty() && !enclosures.back().route.prefix.contains(prefix)) enclosures.pop_back();
     const bool is_originated = entry.route.interface_index == 0;
     const bool is_current = entry.expiry == kNever;
+    // Longest prefix match would prefer this entry to the route that still works.
+    if ((entry.is_last_resort || !is_current) && !entry.is_inherited && !entry.is_export &&
+        !enclosures.empty() && leads_to_other_part(*enclosures.back().entry))
+      continue;
     // A former origin stays `unreachable` only to keep the stale routes of others from meeting a default hop.
     if (is_originated && !is_current && !entry.is_inherited &&
         (enclosures.empty() || !enclosures.back().is_originated))
       continue;
     const KernelRoute route = is_originated && is_current ? get_default_route(prefix) : entry.route;
     if (enclosures.empty() || !has_same_next_hop(route, enclosures.back().route)) routes.push_back(route);
-    if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back({route, is_originated});
+    if (prefix.length < 128 && kLocatorSpace.contains(prefix))
+      enclosures.push_back({route, is_originated, &entry});
   }
   return routes;
 }

@@ -20,6 +20,9 @@ struct ForwardingEntry {
   bool is_inherited = false;
   /// The neighbor that originates the route, or 0 if its path is longer.
   NeighborId origin = 0;
+  /// The route is suspect, or leads to a part that does not own the prefix.
+  bool is_last_resort = false;
+  bool is_export = false;
 };
 
 class RouteAggregator {
@@ -39,6 +42,10 @@ class RouteAggregator {
     ConditionTimer outdated_timer;
   };
 
+  /// Returns the ready group that has `prefix`, or null. A root stands for its whole network.
+  [[nodiscard]] const Membership* find_group(const Ipv6Prefix& prefix) const;
+  /// Returns whether `entry` leads out of this node's part of a split group, to the owner of the prefix.
+  [[nodiscard]] bool leads_to_other_part(const ForwardingEntry& entry) const;
   /// Returns the route for the unassigned addresses in `prefix`, which this node originates.
   [[nodiscard]] KernelRoute get_default_route(const Ipv6Prefix& prefix) const;
   [[nodiscard]] std::vector<KernelRoute> aggregate_routes(std::span<const ForwardingEntry> entries) const;

@@ -1,5 +1,7 @@
 #include "group/route_origins.hpp"
 
+#include "group/export_route.hpp"
+
 namespace vento {
 namespace {
 
@@ -21,16 +23,74 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 std::uint32_t get_origin_cost(const Membership& group) {
   if (group.is_failed() || is_cut_off_from_holders(group.routes))
     return get_failed_part_cost(group.routes) + (group.is_draining ? kFailedGroupCost : 0);
+  if (!group.ownership.is_owner()) return kFallbackCost + (group.is_draining ? kDrainPenalty : 0);
   return group.is_draining || group.health == GroupHealth::kRecovering ? kDrainPenalty : 0;
 }
 
 // A failed part without holders would only attract the traffic of the other parts.
 bool can_originate(const Membership& group) { return group.is_ready && !group.is_empty(); }
 
+/// Originates in `scope` the first of the `origins` of `group` for each destination.
+void set_origins(RouteScope& scope, DestinationKind kind, GroupId group,
+                 std::span<const std::pair<GroupId, Route>> origins) {
+  std::vector<Route> selected;
+  for (const auto& [id, route] : origins) {
+    if (id == group && std::ranges::find(selected, route.destination, &Route::destination) == selected.end())
+      selected.push_back(route);
+  }
+  scope.set_origins(kind, selected);
+}
+
 }  // namespace
+
+RouteOrigins::RouteOrigins(Incarnation self, std::map<GroupId, Membership>& memberships,
+                           RouteScope& global_routes)
+    : self_(self),
+      memberships_(memberships),
+      global_routes_(global_routes),
+      has_exporting_group_(std::ranges::any_of(
+          memberships, [](const auto& entry) { return entry.second.ownership.exports_children(); })) {
+  children_.reserve(kTopLevel + kMaxBindings);
+}
+
+const Membership* RouteOrigins::find_group(GroupId id) const {
+  const auto group = memberships_.find(id);
+  return group != memberships_.end() ? &group->second : nullptr;
+}
+
+int RouteOrigins::find_exported_level(const Prefix& prefix, const GroupIds& group_ids) const {
+  if (global_routes_.find_route(make_export_route(prefix, kGlobalLevel).destination) != nullptr)
+    return kGlobalLevel;
+  for (int level = kTopLevel; level > prefix.level; --level) {
+    const Membership* group = find_group(group_ids[level - 1]);
+    if (group != nullptr && group->routes.find_route(make_export_route(prefix, level).destination) != nullptr)
+      return level;
+  }
+  return 0;
+}
+
+void RouteOrigins::add_exports(const GroupAddress& parent, Position position) {
+  if (!has_exporting_group_) return;
+  const Prefix locator = parent.prefix.get_child(position);
+  std::vector<EnclosingGroup> groups;
+  for (int level = kTopLevel; level >= 1; --level) {
+    const Membership* group = find_group(parent.group_ids[level - 1]);
+    if (group == nullptr || !group->is_ready) continue;
+    groups.push_back({level, group->ownership.is_owner(), group->ownership.exports_children(),
+                      find_exported_level(locator.get_ancestor(level), parent.group_ids)});
+  }
+  if (groups.empty() || groups.back().level != 1) return;
+  for (const auto [prefix_level, scope_level] : select_exports(groups)) {
+    exports_.emplace_back(scope_level == kGlobalLevel ? 0 : parent.group_ids[scope_level - 1],
+                          make_export_route(locator.get_ancestor(prefix_level), scope_level));
+  }
+}
 
 void RouteOrigins::add_own_binding(const Binding& binding) {
   children_.emplace_back(binding.parent, Route{{DestinationKind::kChild, binding.position}, 0, self_});
+  const Membership* parent = find_group(binding.parent);
+  if (parent == nullptr || parent->level != 1) return;
+  for (const GroupAddress& address : parent->addresses) add_exports(address, binding.position);
 }
 
 void RouteOrigins::add_group_binding(const Membership& group, const Binding& binding, bool has_moved) {
@@ -59,24 +119,22 @@ void RouteOrigins::add_inherited_locator(const Membership& group, const Prefix& 
   children_.emplace_back(group.id, Route{{DestinationKind::kChild, locator.get_position(group.level - 1)},
                                          group.level == 1 ? 0 : 2 * kFailedGroupCost,
                                          self_});
+  for (const GroupAddress& address : group.addresses) {
+    if (address.prefix == locator.get_ancestor(1)) add_exports(address, locator.get_position(0));
+  }
 }
 
-void RouteOrigins::apply_origins(std::map<GroupId, Membership>& memberships, NetworkRoutes& network_routes) {
+void RouteOrigins::apply_origins(NetworkRoutes& network_routes) {
   network_routes.poll(networks_);
   // Of several origins for one destination, the cheapest counts.
   std::ranges::sort(children_, {}, [](const auto& origin) {
     return std::tuple(origin.second.cost, origin.second.destination, ~origin.second.value);
   });
-  std::vector<Route> selected;
-  for (auto& [id, group] : memberships) {
-    selected.clear();
-    for (const auto& [parent, route] : children_) {
-      if (parent == id &&
-          std::ranges::find(selected, route.destination, &Route::destination) == selected.end())
-        selected.push_back(route);
-    }
-    group.routes.set_origins(DestinationKind::kChild, selected);
+  for (auto& [id, group] : memberships_) {
+    set_origins(group.routes, DestinationKind::kChild, id, children_);
+    set_origins(group.routes, DestinationKind::kExport, id, exports_);
   }
+  set_origins(global_routes_, DestinationKind::kExport, 0, exports_);
 }
 
 }  // namespace vento

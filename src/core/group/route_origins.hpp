@@ -8,7 +8,7 @@ namespace vento {
 
 class RouteOrigins {
  public:
-  explicit RouteOrigins(Incarnation self) : self_(self) { children_.reserve(kTopLevel + kMaxBindings); }
+  RouteOrigins(Incarnation self, std::map<GroupId, Membership>& memberships, RouteScope& global_routes);
 
   void add_own_binding(const Binding& binding);
   /// `has_moved` is whether `group` has failed and the node has a working address elsewhere.
@@ -18,12 +18,24 @@ class RouteOrigins {
   /// `locator` is inside `group`, and was left in the kernel by a previous daemon.
   void add_inherited_locator(const Membership& group, const Prefix& locator);
   /// Replaces the origins of every scope.
-  void apply_origins(std::map<GroupId, Membership>& memberships, NetworkRoutes& network_routes);
+  void apply_origins(NetworkRoutes& network_routes);
 
  private:
+  /// Each route with the group in which it is originated, or 0 for the global scope.
+  using ScopedRoutes = std::vector<std::pair<GroupId, Route>>;
+
+  /// Adds the exports for this node's locator at `position` of the level-1 group with the address `parent`.
+  void add_exports(const GroupAddress& parent, Position position);
+  /// Returns the level of the highest scope above `prefix` that has an export of it, or 0.
+  [[nodiscard]] int find_exported_level(const Prefix& prefix, const GroupIds& group_ids) const;
+  [[nodiscard]] const Membership* find_group(GroupId id) const;
+
   Incarnation self_;
-  /// Each with the group in which it is originated.
-  std::vector<std::pair<GroupId, Route>> children_;
+  std::map<GroupId, Membership>& memberships_;
+  RouteScope& global_routes_;
+  bool has_exporting_group_;
+  ScopedRoutes children_;
+  ScopedRoutes exports_;
   std::vector<OwnNetwork> networks_;
 };
 

@@ -35,6 +35,10 @@ inline constexpr Duration kRouteLossLifetime = 8s;
 /// How long the kernel keeps a route without a replacement, so that a daemon restart loses no traffic.
 inline constexpr Duration kStaleRouteLifetime = 4s;
 inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
+/// Cost at which a member that does not own its group's prefix advertises it.
+inline constexpr std::uint32_t kFallbackCost = 1U << 22;
+/// How long the children of a group stay exported after its quorum has returned.
+inline constexpr Duration kExportOverlap = 1s;
 /// Cost at which the part of a group without a coordinator advertises the group's prefix.
 inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
 inline constexpr std::uint32_t kMaxCost = 1U << 30;

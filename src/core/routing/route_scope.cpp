@@ -18,11 +18,14 @@ bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& pe
 /// A refresh repeats all routes of a peer, so it waits until more than this many further ones fit.
 constexpr std::uint16_t kRefreshMargin = 64;
 
-// Small networks that wait for admission leave entries for large ones and for gateways.
+// Exports, and small networks that wait for admission, leave entries for all other destinations.
+constexpr std::uint16_t kOptionalDestinationLimit = kMaxDestinationsPerScope / 4 * 3;
+
 std::uint16_t get_destination_limit(const Route& route) {
   const bool is_small_network =
       route.destination.kind == DestinationKind::kNetwork && route.value != kLargeNetwork;
-  return kMaxDestinationsPerScope - (is_small_network ? kMaxDestinationsPerScope / 4 : 0);
+  return is_small_network || route.destination.kind == DestinationKind::kExport ? kOptionalDestinationLimit
+                                                                                : kMaxDestinationsPerScope;
 }
 
 }  // namespace
@@ -133,6 +136,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
       if (is_exportable(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
     }
   }
+  std::ranges::move(update.exports, back_inserter(update.routes));
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
@@ -336,8 +340,11 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     if (was_advertised || (best != nullptr && is_exportable(*best, peer)))
       mark_dirty(neighbor, peer, destination, was_advertised);
   }
-  if (destination.kind <= DestinationKind::kGateway && !has_same_hop) ++forwarding_version_;
-  if (destination.kind == DestinationKind::kChild && !has_same_hop)
+  const bool has_same_forwarding =
+      has_same_hop && (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost);
+  if (destination.kind <= DestinationKind::kGateway && !has_same_forwarding) ++forwarding_version_;
+  if (destination.kind == DestinationKind::kExport && !has_same_forwarding) ++export_version_;
+  if (destination.kind == DestinationKind::kChild && !has_same_forwarding)
     changed_children_.set(static_cast<Position>(destination.id));
   const bool is_origin =
       destination.kind == DestinationKind::kNetwork && best != nullptr && best->next_hop == 0;
@@ -411,14 +418,15 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   while (!peer.dirty.empty() && size < kRouteBatchSize) {
     const Destination destination = take_dirty_destination(peer);
     const Route* best = find_route(destination);
+    auto& routes = destination.kind == DestinationKind::kExport ? update.exports : update.routes;
     if (best != nullptr && is_exportable(*best, peer)) {
-      Route& route = update.routes.emplace_back(*best);
+      Route& route = routes.emplace_back(*best);
       route.cost =
           add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);
     } else {
-      update.routes.push_back({.destination = destination, .is_withdrawn = true});
+      routes.push_back({.destination = destination, .is_withdrawn = true});
     }
-    size += kRouteOverhead + update.routes.back().path.size() * sizeof(Incarnation);
+    size += kRouteOverhead + routes.back().path.size() * sizeof(Incarnation);
   }
   if (peer.dirty.empty()) {
     peer.dirty.shrink_to_fit();
@@ -426,7 +434,8 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
   }
-  if (peer.dirty.empty() || !update.routes.empty()) updates.push_back(std::move(update));
+  if (peer.dirty.empty() || !update.routes.empty() || !update.exports.empty())
+    updates.push_back(std::move(update));
   return peer.dirty.empty();
 }
 
@@ -459,6 +468,11 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
     if (entry->second->best) routes.push_back(&*entry->second->best);
   }
   return routes;
+}
+
+bool RouteScope::has_export_overflow() const {
+  return entries_.size() + kRefreshMargin >= kOptionalDestinationLimit &&
+         !list_routes(DestinationKind::kExport).empty();
 }
 
 std::span<const Route> RouteScope::get_candidates(Destination destination) const {

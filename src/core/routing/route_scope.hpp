@@ -34,6 +34,7 @@ enum class DestinationKind : std::uint8_t {
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
   kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
+  kExport,   ///< A prefix inside a split group. See group/export_route.hpp.
 };
 
 /// A small network that is not published. Earlier versions treat it as kSmallNetwork.
@@ -87,10 +88,12 @@ struct ScopeUpdate {
   std::vector<std::uint32_t> ended_originations;
   /// Asks the receiver to send all its routes again, because the sender had no capacity for some.
   bool requests_refresh = false;
+  /// The kExport routes. Version 0.1.0 would advertise those in `routes` without installing them.
+  std::vector<Route> exports;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
   VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations,
-               requests_refresh)
+               requests_refresh, exports)
 };
 
 template <typename Value>
@@ -179,6 +182,10 @@ class RouteScope {
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Changes whenever the next hop, holder or suspicion of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
+  /// The same for the exports.
+  [[nodiscard]] std::uint64_t get_export_version() const { return export_version_; }
+  /// Returns whether the scope has exports, and so many destinations that members may refuse further ones.
+  [[nodiscard]] bool has_export_overflow() const;
 
  private:
   /// Orders routes: by suspicion, then by cost.
@@ -256,6 +263,7 @@ class RouteScope {
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
+  std::uint64_t export_version_ = 0;
   PositionSet changed_children_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
   bool has_refused_routes_ = false;
