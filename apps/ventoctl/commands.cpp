@@ -92,7 +92,8 @@ bool run_doctor(const Invocation& invocation) {
   // The "host" request also starts the firewall probes, whose results are in the later "interfaces" report.
   const Json host = fetch_report(invocation, "host");
   const Json status = fetch_report(invocation, "status");
-  const Json findings = diagnose_node(host, status, fetch_report(invocation, "interfaces"));
+  const Json findings = diagnose_node(host, status, fetch_report(invocation, "interfaces"),
+                                      fetch_report(invocation, "neighbors"));
   print_table(invocation, findings);
   return std::none_of(findings.begin(), findings.end(),
                       [](const Json& row) { return row.at("result") == "failed"; });

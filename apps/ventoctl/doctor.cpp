@@ -67,7 +67,15 @@ void check_interfaces(Findings& findings, const Json& status, const Json& interf
   findings.finish_check("interfaces", fmt::format("{} usable", usable_count));
 }
 
-void check_mtu(Findings& findings, const Json& interfaces) {
+void check_mtu(Findings& findings, const Json& interfaces, const Json& neighbors) {
+  for (const Json& neighbor : neighbors) {
+    if (neighbor.value("reduced_mtu", Json()).is_null()) continue;
+    findings.add_warning("mtu",
+                         fmt::format("the link to {} on {} drops packets of over {} bytes, which is below "
+                                     "the MTU of the interface; its routes are limited to that size",
+                                     get_text(neighbor, "address"), get_text(neighbor, "interface"),
+                                     get_text(neighbor, "reduced_mtu")));
+  }
   for (const Json& interface : interfaces) {
     const std::string subject =
         fmt::format("{} has MTU {}", get_text(interface, "name"), get_text(interface, "mtu"));
@@ -145,7 +153,7 @@ void check_daemon(Findings& findings, const Json& status) {
 
 }  // namespace
 
-Json diagnose_node(const Json& host, const Json& status, const Json& interfaces) {
+Json diagnose_node(const Json& host, const Json& status, const Json& interfaces, const Json& neighbors) {
   Findings findings;
   if (host.at("is_forwarding") == false) {
     findings.add_failure(
@@ -154,7 +162,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces)
   }
   findings.finish_check("forwarding", "enabled");
   check_interfaces(findings, status, interfaces);
-  check_mtu(findings, interfaces);
+  check_mtu(findings, interfaces, neighbors);
   check_firewall(findings, host, interfaces);
   check_peers(findings, status);
   check_daemon(findings, status);

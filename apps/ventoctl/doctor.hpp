@@ -6,6 +6,6 @@
 namespace vento {
 
 /// Returns rows of "check", "result" ("ok", "warning" or "failed") and "detail", from the daemon's reports.
-Json diagnose_node(const Json& host, const Json& status, const Json& interfaces);
+Json diagnose_node(const Json& host, const Json& status, const Json& interfaces, const Json& neighbors);
 
 }  // namespace vento

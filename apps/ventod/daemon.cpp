@@ -125,6 +125,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .link_driver = link_driver_,
                                 .tunnel_driver = tunnel_driver_,
                                 .interface_table = kernel_.get_interface_table(),
+                                .route_table = kernel_.get_route_table(),
                                 .kernel_counters = kernel_.get_counters(),
                                 .gateway_monitor = gateway_monitor_,
                                 .state_store = state_store_,
@@ -180,6 +181,7 @@ void Daemon::poll_components() {
   if (gateway_monitor_.poll(read_clock())) update_announcements();
   link_driver_.poll(read_clock());
   stall_prober_.poll(read_clock());
+  mtu_prober_.poll(read_clock());
   tunnel_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();
@@ -239,7 +241,7 @@ Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    tunnel_driver_.get_next_deadline(), gateway_monitor_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   shutdown_deadline_});
+                   mtu_prober_.get_next_deadline(), shutdown_deadline_});
 }
 
 }  // namespace vento

@@ -3,6 +3,7 @@
 
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
+#include "mtu_prober.hpp"
 #include "os/service_notifier.hpp"
 #include "reports.hpp"
 #include "stall_prober.hpp"
@@ -47,6 +48,7 @@ class Daemon {
   Node node_;
   LinkDriver link_driver_;
   StallProber stall_prober_{node_.get_link_layer()};
+  MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   GatewayMonitor gateway_monitor_{event_loop_};
   ServiceNotifier service_notifier_;

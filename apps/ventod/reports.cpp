@@ -61,12 +61,15 @@ Json describe_item(const Announcement& announcement, const ReportSources& /*sour
 }
 
 Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources) {
+  const std::uint32_t mtu =
+      sources.route_table.get_next_hop_mtu({neighbor.info.interface_index, neighbor.info.address});
   return {{"node_id", format_id(neighbor.info.node_id)},
           {"interface", get_interface_name(neighbor.info.interface_index, sources)},
           {"address", format_address(neighbor.info.address)},
           {"cost", neighbor.info.cost},
           {"rtt_ms", to_seconds(1000 * neighbor.info.round_trip_time)},
           {"loss_percent", neighbor.loss_percent},
+          {"reduced_mtu", mtu == 0 ? Json() : Json(mtu)},
           {"pacing_kbit", neighbor.pacing_rate_kbit},
           {"queued_bytes", neighbor.queued_byte_count},
           {"is_busy", neighbor.is_busy},

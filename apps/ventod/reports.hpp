@@ -17,6 +17,7 @@ struct ReportSources {
   const LinkDriver& link_driver;
   const TunnelDriver& tunnel_driver;
   const KernelInterfaceTable& interface_table;
+  const KernelRouteTable& route_table;
   const KernelCounters& kernel_counters;
   const GatewayMonitor& gateway_monitor;
   const StateStore& state_store;

@@ -148,9 +148,9 @@ void TunnelDriver::receive_datagrams() {
 }
 
 void TunnelDriver::receive_mtu_errors() {
-  DirectoryOutput output;
-  output.routes = fragmenter_.receive_errors();
-  apply_output(output);
+  fragmenter_.receive_errors([this](const Ipv6Prefix& prefix, const Ipv6Address& locator) {
+    apply_output({.routes = {{prefix, locator}}});
+  });
 }
 
 void TunnelDriver::apply_output(const DirectoryOutput& output) {

@@ -44,8 +44,13 @@ def wait_until_settled(hosts, timeout_s=30):
 
 
 def wait_for_tunnels(hosts):
-    """A daemon repeats a tunnel setup that failed."""
-    wait_until(lambda: not any(host.get_report("status")["is_tunnel_postponed"] for host in hosts), 70)
+    """Waits until each tunnel setup has succeeded or reported an error."""
+
+    def is_pending(host):
+        status = host.get_report("status")
+        return status["is_tunnel_postponed"] and not status["stable_address_error"]
+
+    wait_until(lambda: not any(map(is_pending, hosts)), 70)
 
 
 def start_mesh(hosts, *flags):

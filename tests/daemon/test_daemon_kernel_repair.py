@@ -139,6 +139,40 @@ def test_lan_traffic_recovers(network, pair, kind):
         )
 
 
+def test_locator_lifetimes_are_restored(pair):
+    host, peer = pair
+    locator = host.get_locator()
+    for lifetimes in [
+        "{lease} preferred_lft 0",
+        "{lease} preferred_lft 9",
+        "9 preferred_lft 9",
+        "999999 preferred_lft 999999",
+    ]:
+        lease_s = host.get_report("status")["lease_remaining_s"]
+
+        def is_restored():
+            [address] = [
+                entry
+                for entry in host.query_ip("address show dev lo")[0]["addr_info"]
+                if entry["local"] == locator
+            ]
+            lease_s = host.get_report("status")["lease_remaining_s"]
+            return all(0.9 < address[f"{kind}_life_time"] / lease_s < 1.1 for kind in ("valid", "preferred"))
+
+        change_kernel(host, f"ip address change {locator} dev lo valid_lft {lifetimes.format(lease=lease_s)}")
+        wait_until(lambda: is_restored() and host.send_ping(peer.get_locator()), REPAIR_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("metrics", ["", "hoplimit 255 mtu 1280"])
+def test_route_metrics_are_restored(pair, metrics):
+    host, peer = pair
+    peer.add_firewall_rule("input", "icmpv6 type echo-request ip6 hoplimit < 70 drop")
+    [route] = host.query_ip(f"route get fibmatch {peer.get_locator()}")
+    next_hop = f"via {route['gateway']} dev mesh-1"
+    change_kernel(host, f"ip -6 route replace {route['dst']} {next_hop} proto 118 {metrics}")
+    wait_until(lambda: host.send_ping(f"-M do -s 1452 {peer.get_locator()}"), REPAIR_TIMEOUT_S)
+
+
 def test_tunnel_port_becomes_free_after_the_start(network):
     first, second = hosts = network.add_chain(2)
     first.run_command("ip link add name foreign up type vxlan external dstport 26903")

@@ -4,7 +4,7 @@ import subprocess
 import sys
 
 import pytest
-from daemon_network import start_mesh
+from daemon_network import start_mesh, wait_until
 
 TRANSFER_SIZE = 2_000_000
 SERVER = f"""
@@ -52,3 +52,58 @@ def test_stable_addresses_work_over_a_link_with_a_small_mtu(network, link_index,
     last.stop_daemon()
     last.start_daemon()
     assert count_downloaded_bytes(first, last, get_stable_address(last)) == TRANSFER_SIZE
+
+
+def add_bridged_chain(network):
+    """Returns four hosts in a line, and the switch between the middle two."""
+    hosts = network.add_chain(2) + network.add_chain(2)
+    switch = network.add_segment(hosts[1:3])
+    disable_segmentation_offload(hosts)
+    return hosts, switch
+
+
+def list_mtu_problems(host):
+    return [
+        row["detail"] for row in host.get_report("doctor") if row["check"] == "mtu" and row["result"] != "ok"
+    ]
+
+
+@pytest.mark.parametrize("bridge_mtu, uses_stable_address", [(1400, False), (1400, True), (1300, True)])
+def test_transfer_crosses_a_bridge_with_a_smaller_mtu(network, bridge_mtu, uses_stable_address):
+    hosts, switch = add_bridged_chain(network)
+    first, second, _, last = hosts
+    switch.run_command(f"ip link set mesh0-1 mtu {bridge_mtu}")
+    start_mesh(hosts)
+    for client, server in [(first, last), (last, first)]:
+        address = get_stable_address(server) if uses_stable_address else server.get_locator()
+        assert count_downloaded_bytes(client, server, address) == TRANSFER_SIZE
+    [problem] = list_mtu_problems(second)
+    assert f"on mesh0-{switch.name} drops packets of over {bridge_mtu} bytes" in problem
+    assert list_mtu_problems(first) == []
+
+    second.stop_daemon()
+    second.start_daemon()
+    assert f"mtu lock {bridge_mtu}" in second.run_command("ip -6 route show proto 118").stdout
+
+
+def test_routes_follow_the_mtu_of_a_bridge(network):
+    first, second = hosts = [network.add_host(), network.add_host()]
+    switch = network.add_segment(hosts)
+    first.add_firewall_rule("input", "icmpv6 type echo-reply ip6 length 1460 counter")
+    start_mesh(hosts)
+    first.start_process(["ping", "-q", "-i", "0.02", second.get_locator()])
+    wait_until(lambda: "packets 0 " not in first.run_command("nft list table inet test").stdout)
+    switch.run_command("ip link set mesh0-0 mtu 1400")
+    wait_until(lambda: first.send_ping(f"-s 1452 {second.get_locator()}"))
+    switch.run_command("ip link set mesh0-0 mtu 1500")
+    wait_until(lambda: first.send_ping(f"-M do -s 1452 {second.get_locator()}"))
+    assert list_mtu_problems(first) == []
+
+
+def test_first_large_packet_to_a_stable_address_gets_an_error(network):
+    first, second, last = hosts = network.add_chain(3)
+    set_link_mtu(second, last, 1400)
+    start_mesh(hosts)
+    address = get_stable_address(last)
+    wait_until(lambda: first.send_ping(address))
+    assert "mtu=1344" in first.run_command(f"ping -c 1 -W 5 -s 1396 {address}", check=False).stdout

@@ -91,8 +91,8 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
         return !is_present || (entry->preferred_seconds != kInfiniteLifetime &&
                                tunnel_monitor_.has_device(entry->interface_index));
       return KernelLocatorTable::is_locator(*entry) &&
-             (is_present != locator_table_.has_locator(entry->address) ||
-              (is_present && entry->valid_seconds == kInfiniteLifetime));
+             (is_present ? !locator_table_.is_entry_expected(*entry)
+                         : locator_table_.has_locator(entry->address));
     }
     case RTM_NEWROUTE:
     case RTM_DELROUTE: {

@@ -14,6 +14,8 @@ constexpr Duration kInstallTimeout = 15s;
 constexpr int kMinExtensionDivisor = 32;
 /// A lifetime is rounded down to this unit.
 constexpr Duration kLifetimeResolution = 1s;
+/// Covers the rounding of a lifetime when it is written and when it is read.
+constexpr Duration kMaxLifetimeError = 3s;
 
 bool needs_update(const Locator& installed, const Locator& locator) {
   const Duration extension = locator.deadline - installed.deadline;
@@ -56,6 +58,14 @@ std::vector<Locator> KernelLocatorTable::adopt_locators(Instant dumped_at,
 bool KernelLocatorTable::has_locator(const Ipv6Address& address) const {
   return std::any_of(locators_.begin(), locators_.end(),
                      [&](const Locator& locator) { return locator.address == address; });
+}
+
+bool KernelLocatorTable::is_entry_expected(const AddressEntry& entry) const {
+  const auto locator = std::ranges::find(locators_, entry.address, &Locator::address);
+  const Instant expires_at = read_clock() + std::chrono::seconds(entry.valid_seconds);
+  return locator != locators_.end() && entry.valid_seconds != kInfiniteLifetime &&
+         entry.preferred_seconds == (locator->preferred ? entry.valid_seconds : 0) &&
+         std::chrono::abs(locator->deadline - expires_at) < kMaxLifetimeError;
 }
 
 Instant KernelLocatorTable::get_latest_deadline() const {
@@ -109,12 +119,8 @@ void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& ins
     // restart the activation.
     if (!has_locator(entry.address) || (!entry.is_tentative && !rtnetlink_.is_local_address(entry.address))) {
       pending_removals_.insert(entry.address);
-    } else if (entry.valid_seconds != kInfiniteLifetime) {
-      std::erase_if(missing, [&](const Locator& locator) {
-        const Instant expires_at = read_clock() + std::chrono::seconds(entry.valid_seconds);
-        return locator.address == entry.address && locator.preferred == (entry.preferred_seconds > 0) &&
-               std::chrono::abs(locator.deadline - expires_at) < 3s;
-      });
+    } else if (is_entry_expected(entry)) {
+      std::erase_if(missing, [&](const Locator& locator) { return locator.address == entry.address; });
     }
   }
   remove_pending_locators();

@@ -27,6 +27,8 @@ class KernelLocatorTable {
   /// Returns when the kernel may expire the preferred locator, or kNever if no other could replace it.
   [[nodiscard]] Instant get_substitution_time() const;
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
+  /// Returns true if `entry` is one of the locators, with the expected lifetimes.
+  [[nodiscard]] bool is_entry_expected(const AddressEntry& entry) const;
   /// Returns the locators that the kernel may still hold, because their removal has failed so far.
   [[nodiscard]] const std::set<Ipv6Address>& get_pending_removals() const { return pending_removals_; }
   /// Call when the kernel has added the local route of `address`.

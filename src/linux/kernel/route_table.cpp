@@ -12,6 +12,8 @@ constexpr std::uint32_t kLocatorMetric = 1024;
 /// Far above the metrics of static routes, router advertisements and other routing daemons, so that a learned
 /// route never overrides the node's own uplink.
 constexpr std::uint32_t kExternalMetric = 2'000'000'000;
+/// Shortest paths reach 52 hops and hierarchical routes are longer, so the default of 64 is too small.
+constexpr std::uint32_t kHopLimit = 255;
 
 /// Peers choose the prefixes, so anything that could capture stable, link-local or multicast traffic is
 /// refused.
@@ -19,24 +21,9 @@ bool is_permitted(const Ipv6Prefix& prefix) {
   return Prefix::from_ipv6(prefix) || is_external_prefix(prefix);
 }
 
-std::vector<RouteEntry> make_entries(const KernelRoute& route) {
-  const bool is_unreachable = route.interface_index == 0;
-  std::vector<RouteEntry> entries{
-      {.prefix = route.prefix,
-       .interface_index = is_unreachable ? kLoopbackIndex : route.interface_index,
-       .gateway = is_unreachable ? Ipv6Address{} : route.gateway,
-       .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
-       .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST)}};
-  if (route.prefix == kDefaultPrefix) {
-    entries.push_back(entries.front());
-    entries.back().table = kTransitTable;
-  }
-  return entries;
-}
-
 auto get_key(const RouteEntry& entry) { return std::tuple(entry.table, entry.prefix, entry.metric); }
 auto get_next_hop(const RouteEntry& entry) {
-  return std::tuple(entry.type, entry.interface_index, entry.gateway);
+  return std::tuple(entry.type, entry.interface_index, entry.gateway, entry.hop_limit, entry.mtu);
 }
 
 bool is_owned(const RouteEntry& entry) {
@@ -45,6 +32,40 @@ bool is_owned(const RouteEntry& entry) {
 
 }  // namespace
 
+std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route) const {
+  const bool is_unreachable = route.interface_index == 0;
+  std::vector<RouteEntry> entries{
+      {.prefix = route.prefix,
+       .interface_index = is_unreachable ? kLoopbackIndex : route.interface_index,
+       .gateway = is_unreachable ? Ipv6Address{} : route.gateway,
+       .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
+       .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST),
+       .hop_limit = is_unreachable ? 0 : kHopLimit,
+       .mtu = get_next_hop_mtu({route.interface_index, route.gateway})}};
+  if (route.prefix == kDefaultPrefix) {
+    entries.push_back(entries.front());
+    entries.back().table = kTransitTable;
+  }
+  return entries;
+}
+
+std::uint32_t KernelRouteTable::get_next_hop_mtu(const PeerAddress& next_hop) const {
+  const auto entry = next_hop_mtus_.find(next_hop);
+  return entry == next_hop_mtus_.end() ? 0 : entry->second;
+}
+
+bool KernelRouteTable::set_next_hop_mtu(const PeerAddress& next_hop, std::uint32_t mtu) {
+  if (get_next_hop_mtu(next_hop) == mtu) return false;
+  next_hop_mtus_.erase(next_hop);
+  if (mtu != 0) next_hop_mtus_[next_hop] = mtu;
+  std::vector<KernelRoute> routes;
+  for (const auto& [prefix, route] : routes_) {
+    if (PeerAddress(route.interface_index, route.gateway) == next_hop) routes.push_back(route);
+  }
+  replace_routes(std::move(routes));
+  return true;
+}
+
 std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteEntry>& installed) {
   std::vector<KernelRoute> adopted;
   for (const RouteEntry& entry : installed) {
@@ -52,6 +73,8 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
     const KernelRoute route{entry.prefix, entry.type == RTN_UNICAST ? entry.interface_index : 0,
                             entry.gateway};
     if (routes_.emplace(route.prefix, route).second) adopted.push_back(route);
+    if (entry.mtu != 0 && route.interface_index != 0)
+      next_hop_mtus_[{route.interface_index, route.gateway}] = entry.mtu;
   }
   return adopted;
 }

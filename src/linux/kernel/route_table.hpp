@@ -22,10 +22,17 @@ class KernelRouteTable {
   /// Corrects every difference from `installed`, a dump of the kernel's routes.
   void reconcile_routes(const std::vector<RouteEntry>& installed);
 
+  /// Limits the routes through `next_hop` to `mtu`; 0 removes the limit. Returns true if that is a change.
+  bool set_next_hop_mtu(const PeerAddress& next_hop, std::uint32_t mtu);
+  /// Returns 0 if there is no limit.
+  [[nodiscard]] std::uint32_t get_next_hop_mtu(const PeerAddress& next_hop) const;
   [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
 
  private:
+  [[nodiscard]] std::vector<RouteEntry> make_entries(const KernelRoute& route) const;
+
   Rtnetlink& rtnetlink_;
+  std::map<PeerAddress, std::uint32_t> next_hop_mtus_;
   std::map<Ipv6Prefix, KernelRoute> routes_;
 };
 

@@ -10,8 +10,6 @@
 namespace vento {
 namespace {
 
-/// Shortest paths reach 52 hops and hierarchical routes are longer, so the default of 64 is too small.
-constexpr std::uint32_t kHopLimit = 255;
 constexpr int kMaxDumpAttempts = 16;
 
 std::uint16_t get_flags(Change change) {
@@ -69,6 +67,7 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
   const auto& header = get_header<rtmsg>(message);
   const NetlinkAttributes attributes(message, sizeof(header));
   if (header.rtm_family != AF_INET6 || (header.rtm_flags & RTM_F_CLONED) != 0) return std::nullopt;
+  const NetlinkAttributes metrics(attributes.get_bytes(RTA_METRICS));
   return RouteEntry{
       .prefix = {attributes.get_value<Ipv6Address>(RTA_DST).value_or(Ipv6Address{}), header.rtm_dst_len},
       .interface_index = attributes.get_value<InterfaceIndex>(RTA_OIF).value_or(0),
@@ -77,7 +76,9 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
       .table = header.rtm_table,
       .protocol = header.rtm_protocol,
       .type = header.rtm_type,
-      .has_carrier = (header.rtm_flags & (RTNH_F_LINKDOWN | RTNH_F_DEAD)) == 0};
+      .has_carrier = (header.rtm_flags & (RTNH_F_LINKDOWN | RTNH_F_DEAD)) == 0,
+      .hop_limit = metrics.get_value<std::uint32_t>(RTAX_HOPLIMIT).value_or(0),
+      .mtu = metrics.get_value<std::uint32_t>(RTAX_MTU).value_or(0)};
 }
 
 std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
@@ -149,7 +150,11 @@ void Rtnetlink::queue_change(Change change, const RouteEntry& entry) {
   if (entry.gateway == Ipv6Address{}) return;
   put_attribute(message, RTA_GATEWAY, entry.gateway);
   nlattr* metrics = mnl_attr_nest_start(&message, RTA_METRICS);
-  put_attribute(message, RTAX_HOPLIMIT, kHopLimit);
+  put_attribute(message, RTAX_HOPLIMIT, entry.hop_limit);
+  if (entry.mtu != 0) {
+    put_attribute(message, RTAX_MTU, entry.mtu);
+    put_attribute(message, RTAX_LOCK, std::uint32_t{1U << RTAX_MTU});
+  }
   mnl_attr_nest_end(&message, metrics);
 }
 

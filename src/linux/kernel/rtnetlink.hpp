@@ -75,6 +75,10 @@ struct RouteEntry {
   std::uint8_t protocol = kRouteProtocol;
   std::uint8_t type = RTN_UNICAST;
   bool has_carrier = true;
+  /// 0 for the default of the interface.
+  std::uint32_t hop_limit = 0;
+  /// 0 for that of the interface. It is locked, since older kernels otherwise ignore it when they forward.
+  std::uint32_t mtu = 0;
 };
 
 struct RuleEntry {

@@ -4,13 +4,17 @@
 #include <netinet/ip6.h>
 
 #include <algorithm>
+#include <bit>
+#include <cstring>
 
 #include "tunnel/devices.hpp"
 
 namespace vento {
 namespace {
 
-constexpr std::uint32_t kMinUnfragmentedPathMtu = 1280 + kTunnelOverhead;
+constexpr std::uint32_t kMinInnerMtu = 1280;
+/// The inner headers that a relayed error quotes.
+constexpr std::size_t kMaxQuoteSize = 256;
 constexpr std::uint8_t kStablePrefixLength = 64;
 constexpr int kMaxErrorsPerDispatch = 64;
 /// VXLAN-GPE: the flags I and P, the next protocol IPv6, and the network identifier.
@@ -25,14 +29,14 @@ Ipv6Prefix parse_destination_prefix(ByteSpan packet) {
   return prefix;
 }
 
-/// Reads the kernel's path MTU. Returns false if `locator` has no route.
-bool requires_fragmentation(const Ipv6Address& locator) {
+/// Returns the kernel's path MTU less the tunnel's headers, or kTunnelMtu if `locator` has no route.
+std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
   const FileDescriptor query_socket(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   std::uint32_t path_mtu = 0;
   socklen_t size = sizeof(path_mtu);
-  return connect_socket(query_socket, make_ipv6_address(locator, kTunnelPort)) == 0 &&
-         getsockopt(query_socket.get(), IPPROTO_IPV6, IPV6_MTU, &path_mtu, &size) == 0 &&
-         path_mtu < kMinUnfragmentedPathMtu;
+  const bool has_route = connect_socket(query_socket, make_ipv6_address(locator, kTunnelPort)) == 0 &&
+                         getsockopt(query_socket.get(), IPPROTO_IPV6, IPV6_MTU, &path_mtu, &size) == 0;
+  return has_route ? path_mtu - kTunnelOverhead : kTunnelMtu;
 }
 
 }  // namespace
@@ -53,7 +57,7 @@ bool Fragmenter::update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6
     routes_.erase(prefix);
     return false;
   }
-  const bool is_fragmented = requires_fragmentation(*locator);
+  const bool is_fragmented = query_inner_mtu(*locator) < kMinInnerMtu;
   routes_[prefix] = {*locator, is_fragmented};
   return is_fragmented;
 }
@@ -68,22 +72,38 @@ bool Fragmenter::send_packet(ByteSpan packet) {
   return true;
 }
 
-std::map<Ipv6Prefix, std::optional<Ipv6Address>> Fragmenter::receive_errors() {
+void Fragmenter::receive_errors(const RouteHandler& reinstall_route) {
   constexpr std::size_t kInnerHeaderOffset = sizeof(icmp6_hdr) + kTunnelOverhead;
-  std::array<std::uint8_t, kInnerHeaderOffset + sizeof(ip6_hdr)> buffer{};
-  std::map<Ipv6Prefix, std::optional<Ipv6Address>> locators;
+  std::array<std::uint8_t, kInnerHeaderOffset + kMaxQuoteSize> buffer{};
   for (int count = 0; count < kMaxErrorsPerDispatch; ++count) {
     const std::optional<Datagram> error = receive_datagram(error_socket_, buffer);
-    if (!error) break;
-    if (error->payload.size() < buffer.size()) continue;
+    if (!error) return;
+    if (error->payload.size() < kInnerHeaderOffset + sizeof(ip6_hdr)) continue;
+    const ByteSpan packet = error->payload.subspan(kInnerHeaderOffset);
+    const auto route = routes_.find(parse_destination_prefix(packet));
+    if (route == routes_.end()) continue;
     // The error only selects the route to check. The kernel validates it and stores its MTU.
-    const auto route = routes_.find(parse_destination_prefix(error->payload.subspan(kInnerHeaderOffset)));
-    if (route != routes_.end() && !route->second.is_fragmented &&
-        requires_fragmentation(route->second.locator)) {
-      locators[route->first] = route->second.locator;
-    }
+    const auto [prefix, entry] = *route;
+    const std::uint32_t inner_mtu = query_inner_mtu(entry.locator);
+    if (!entry.is_fragmented && inner_mtu < kMinInnerMtu) reinstall_route(prefix, entry.locator);
+    relay_error(packet, std::max(inner_mtu, kMinInnerMtu));
   }
-  return locators;
+}
+
+// The kernel would tell the sender only at its next packet, which may follow a long retransmission timeout.
+void Fragmenter::relay_error(ByteSpan packet, std::uint32_t inner_mtu) {
+  ip6_hdr inner_header{};
+  std::memcpy(&inner_header, packet.data(), sizeof(inner_header));
+  if (sizeof(inner_header) + ntohs(inner_header.ip6_plen) <= inner_mtu ||
+      IN6_IS_ADDR_MULTICAST(&inner_header.ip6_src))
+    return;
+  icmp6_hdr header{.icmp6_type = ICMP6_PACKET_TOO_BIG};
+  header.icmp6_mtu = htonl(inner_mtu);
+  Bytes error(sizeof(header) + packet.size());
+  std::memcpy(error.data(), &header, sizeof(header));
+  std::ranges::copy(packet, &error[sizeof(header)]);
+  send_datagram(error_socket_,
+                {.destination = std::bit_cast<Ipv6Address>(inner_header.ip6_src), .payload = error}, 0);
 }
 
 }  // namespace vento

@@ -5,6 +5,7 @@
 // VXLAN device drops it instead, whereas a UDP socket fragments it.
 #pragma once
 
+#include <functional>
 #include <map>
 
 #include "os/sockets.hpp"
@@ -13,6 +14,8 @@ namespace vento {
 
 class Fragmenter {
  public:
+  using RouteHandler = std::function<void(const Ipv6Prefix& prefix, const Ipv6Address& locator)>;
+
   /// Throws std::system_error if it cannot open a UDP socket.
   Fragmenter();
 
@@ -25,14 +28,17 @@ class Fragmenter {
 
   /// Readable after an ICMPv6 Packet Too Big error. -1 without CAP_NET_RAW.
   [[nodiscard]] int get_descriptor() const { return error_socket_.get(); }
-  /// Reads those errors, and returns the routes that have begun to require fragmentation.
-  std::map<Ipv6Prefix, std::optional<Ipv6Address>> receive_errors();
+  /// Reads those errors, and relays them to the senders of the inner packets. Before that, it calls
+  /// `reinstall_route` for a route that has begun to require fragmentation.
+  void receive_errors(const RouteHandler& reinstall_route);
 
  private:
   struct Route {
     Ipv6Address locator{};
     bool is_fragmented = false;
   };
+
+  void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
   FileDescriptor data_socket_;
   FileDescriptor error_socket_;
