@@ -6,6 +6,9 @@
 
 namespace vento {
 
+/// The kind of address to which the packets of a flow are sent.
+enum class AddressKind : std::uint8_t { kLocator, kStable };
+
 struct CheckContext {
   const MeshState& mesh;
   const RunClock& clock;

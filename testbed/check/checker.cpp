@@ -96,6 +96,7 @@ class Checker::Components {
     write_route_metrics(mesh_, report);
     overhead_.finish_run(report);
     traffic_.finish_run(report);
+    stable_traffic_.finish_run(report);
     outages_.finish_run(report);
     loops_.finish_run(report);
     verdicts_.write_report(report);
@@ -125,6 +126,17 @@ class Checker::Components {
     convergence_.check_deadlines();
     restarts_.check_deadlines();
     traffic_.check_deadlines();
+    stable_traffic_.check_deadlines();
+  }
+
+  void record_migration_activity() {
+    traffic_.record_migration_activity();
+    stable_traffic_.record_migration_activity();
+  }
+
+  void inspect_flow_paths() {
+    traffic_.inspect_paths();
+    stable_traffic_.inspect_paths();
   }
 
   void propagate_component_changes() {
@@ -188,12 +200,12 @@ class Checker::Components {
 
   void apply_entry(const Operation& operation) {
     apply_entry(TimeZeroEntry{});
-    traffic_.inspect_paths();
+    inspect_flow_paths();
     outages_.record_link_loads();
     for (const NodeIndex node : operation.nodes) apply_node_operation(operation.kind, node);
     for (const DirectedLink link : operation.links) apply_link_operation(operation, link);
     mesh_.propagate_fault_times();
-    traffic_.inspect_paths();
+    inspect_flow_paths();
     outages_.finish_operation();
   }
 
@@ -229,7 +241,7 @@ class Checker::Components {
     const auto address = PrefixKey::from_address(entry.address);
     if (!address || is_powered_off(entry.node)) return;
     KernelModel& kernel = mesh_.get_kernel(entry.node);
-    if (entry.present != kernel.is_inside(*address)) traffic_.record_migration_activity();
+    if (entry.present != kernel.is_inside(*address)) record_migration_activity();
     if (!entry.present) {
       interruptions_.prepare_locator_removal(entry.node, *address);
       kernel.remove_locator(*address);
@@ -262,7 +274,7 @@ class Checker::Components {
     }
     if (!membership_.set_identities(entry.node, entry.identities)) return;
     detours_.add_identities(entry);
-    traffic_.record_migration_activity();
+    record_migration_activity();
     has_step_changes_ = true;
   }
 
@@ -287,7 +299,7 @@ class Checker::Components {
   }
 
   void apply_entry(const EventEntry& entry) {
-    if (entry.kind == "move_step") traffic_.record_migration_activity();
+    if (entry.kind == "move_step") record_migration_activity();
     migrations_.add_event(entry);
     detours_.add_event(entry);
   }
@@ -301,7 +313,7 @@ class Checker::Components {
     interface_links_[get_interface_key(entry.node, entry.index)] = entry.link;
   }
   void apply_entry(const FlowEntry& entry) {
-    traffic_.add_packets(entry);
+    (entry.is_stable ? stable_traffic_ : traffic_).add_packets(entry);
     outages_.add_packets(entry);
     const ScenarioFlow& ends = mesh_.get_scenario().flows[entry.flow];
     const auto locator = mesh_.get_kernel(ends.target).get_preferred_locator();
@@ -339,7 +351,8 @@ class Checker::Components {
   DetourCheck detours_{context_, membership_};
   SplitCheck splits_{context_, membership_, detours_};
   InterruptionCheck interruptions_{context_, reachability_, splits_};
-  TrafficCheck traffic_{context_, convergence_, splits_};
+  TrafficCheck traffic_{context_, convergence_, splits_, AddressKind::kLocator};
+  TrafficCheck stable_traffic_{context_, convergence_, splits_, AddressKind::kStable};
   OutageCheck outages_{context_, splits_};
   LoopMetrics loops_{context_, reachability_};
   MigrationMetrics migrations_{context_};

@@ -141,6 +141,11 @@ std::string MeshState::describe_walk(NodeIndex source, PrefixKey address) const 
                      kOutcomeNames.at(static_cast<std::size_t>(walk.outcome)), path);
 }
 
+std::string MeshState::describe_flow(const ScenarioFlow& flow, bool is_stable) const {
+  return fmt::format("the flow from node {} to {}node {}", get_id(flow.source),
+                     is_stable ? "the stable address of " : "", get_id(flow.target));
+}
+
 std::string MeshState::describe_walks(NodeIndex source, NodeIndex target) const {
   std::vector<std::string> walks;
   for (const auto& locator : get_kernel(target).get_locators())

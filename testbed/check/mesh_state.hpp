@@ -67,6 +67,7 @@ class MeshState {
   [[nodiscard]] std::string describe_walk(NodeIndex source, PrefixKey address) const;
   /// Describes the walk to each locator of `target`.
   [[nodiscard]] std::string describe_walks(NodeIndex source, NodeIndex target) const;
+  [[nodiscard]] std::string describe_flow(const ScenarioFlow& flow, bool is_stable) const;
 
  private:
   struct NodeState {

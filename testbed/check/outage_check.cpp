@@ -7,6 +7,8 @@ namespace {
 
 constexpr Duration kCarrierLossOutageLimit = 3s;
 constexpr Duration kOutageLimit = 12s;
+/// A move may cost a converged flow some packets, which the limit on loss judges.
+constexpr Duration kMaxConvergedOutage = 1s;
 constexpr double kDegradedLossPercent = 30;
 /// 100 bytes of payload, with the UDP, IPv6 and Ethernet headers.
 constexpr double kFlowPacketKbit = (100 + 8 + 40 + 14) * 8 / 1000.0;
@@ -93,7 +95,7 @@ void OutageCheck::finish_operation() {
   for (std::size_t flow = 0; flow < flows_.size(); ++flow) {
     add_path_faults(flow);
     const ScenarioFlow& ends = mesh.get_scenario().flows[flow];
-    if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].outage.reset();
+    if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].outages = {};
     for (const NodeIndex node : {ends.source, ends.target}) {
       const auto faults = operation_group_faults_.find(find_lowest_group(mesh, node).value_or(0));
       if (faults != operation_group_faults_.end()) flows_[flow].faults.merge_times(faults->second);
@@ -132,8 +134,9 @@ bool OutageCheck::needs_degraded_link(const ScenarioFlow& flow) const {
   return !is_visited[flow.target];
 }
 
-void OutageCheck::check_outage(std::size_t flow, Outage& outage) {
+void OutageCheck::check_outage(const FlowEntry& entry, Outage& outage) {
   const auto& [mesh, clock, verdicts] = context_;
+  const std::size_t flow = entry.flow;
   add_path_faults(flow);
   const auto [carrier_loss_time, other_fault_time] = flows_[flow].faults;
   const Duration start = std::max({outage.start, carrier_loss_time, other_fault_time});
@@ -150,35 +153,54 @@ void OutageCheck::check_outage(std::size_t flow, Outage& outage) {
   outage.is_reported = true;
   verdicts.add_strict_violation(
       verdicts.traffic_continuity, start + limit, {ends.source, ends.target},
-      fmt::format(
-          "the flow from node {} to node {} has lost every packet since {} s, for over {} s after {}; {}",
-          mesh.get_id(ends.source), mesh.get_id(ends.target), to_seconds(outage.start), to_seconds(limit),
-          follows_carrier_loss ? "a carrier loss" : "the last fault",
-          mesh.describe_walks(ends.source, ends.target)));
+      fmt::format("{} has lost every packet since {} s, for over {} s after {}; {}",
+                  mesh.describe_flow(ends, entry.is_stable), to_seconds(outage.start), to_seconds(limit),
+                  follows_carrier_loss ? "a carrier loss" : "the last fault",
+                  mesh.describe_walks(ends.source, ends.target)));
+}
+
+void OutageCheck::check_convergence(const ScenarioFlow& flow, Outage& outage) {
+  const auto& [mesh, clock, verdicts] = context_;
+  const Duration deadline = std::max(clock.last_change, start_time_.value_or(0s)) + kConvergenceLimit;
+  if (clock.now <= std::max(deadline, outage.start + kMaxConvergedOutage) + clock.tolerance) return;
+  outage.is_reported_as_unconverged = true;
+  verdicts.add_strict_violation(verdicts.route_convergence, clock.now, {flow.source, flow.target},
+                                fmt::format("after {} stable seconds, {} has lost every packet since {} s",
+                                            to_seconds(clock.get_stable_duration()),
+                                            mesh.describe_flow(flow, true), to_seconds(outage.start)));
 }
 
 void OutageCheck::add_packets(const FlowEntry& entry) {
   const auto& [mesh, clock, verdicts] = context_;
   const ScenarioFlow& ends = mesh.get_scenario().flows[entry.flow];
   FlowState& flow = flows_[entry.flow];
+  start_time_ = start_time_.value_or(clock.now);
   if (!mesh.are_connected(ends.source, ends.target)) {
     // The operation that connects the ends gets the limit of a fault.
     flow.faults.other = clock.now;
-    flow.outage.reset();
+    flow.outages = {};
     return;
   }
-  sent_count_ += entry.sent_count;
-  undelivered_count_ += entry.lost_count;
+  if (entry.is_stable) {
+    stable_undelivered_count_ = stable_undelivered_count_.value_or(0) + entry.lost_count + entry.late_count;
+  } else {
+    sent_count_ += entry.sent_count;
+    undelivered_count_ += entry.lost_count;
+  }
   verdicts.strict_checks.add_checks(entry.sent_count);
-  if (entry.lost_count < entry.sent_count) flow.outage.reset();
-  if (entry.lost_count == 0) return;
-  if (!flow.outage) flow.outage = Outage{clock.now};
-  if (!flow.outage->is_reported) check_outage(entry.flow, *flow.outage);
+  std::optional<Outage>& outage = flow.outages[entry.is_stable ? 1 : 0];
+  const std::uint32_t missing_count = entry.lost_count + entry.late_count;
+  if (missing_count < entry.sent_count) outage.reset();
+  if (missing_count == 0) return;
+  if (!outage) outage = Outage{clock.now};
+  if (!outage->is_reported) check_outage(entry, *outage);
+  if (entry.is_stable && !outage->is_reported_as_unconverged) check_convergence(ends, *outage);
 }
 
 void OutageCheck::finish_run(Report& report) const {
   report["connected_packet_count"] = sent_count_;
   report["undelivered_packet_count"] = undelivered_count_;
+  if (stable_undelivered_count_) report["stable_undelivered_packet_count"] = *stable_undelivered_count_;
   report["delivered_percent"] =
       sent_count_ == 0
           ? Report()

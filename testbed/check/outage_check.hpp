@@ -36,18 +36,22 @@ class OutageCheck {
   struct Outage {
     Duration start{};
     bool is_reported = false;
+    bool is_reported_as_unconverged = false;
   };
 
   struct FlowState {
     FaultTimes faults;
-    std::optional<Outage> outage;
+    /// Of the packets to the locator, and of those to the stable address.
+    std::array<std::optional<Outage>, 2> outages;
   };
 
   [[nodiscard]] std::optional<Walk> walk_flow(const ScenarioFlow& flow) const;
   void add_path_faults(std::size_t flow);
   /// True if only links that are filled or lose many packets connect the ends of `flow`.
   [[nodiscard]] bool needs_degraded_link(const ScenarioFlow& flow) const;
-  void check_outage(std::size_t flow, Outage& outage);
+  void check_outage(const FlowEntry& entry, Outage& outage);
+  /// For a stable address, whose routes no walk shows.
+  void check_convergence(const ScenarioFlow& flow, Outage& outage);
 
   CheckContext context_;
   const SplitCheck& splits_;
@@ -61,6 +65,9 @@ class OutageCheck {
   std::optional<FaultTimes> step_faults_;
   std::uint64_t sent_count_ = 0;
   std::uint64_t undelivered_count_ = 0;
+  std::optional<std::uint64_t> stable_undelivered_count_;
+  /// The time of the first packet.
+  std::optional<Duration> start_time_;
 };
 
 }  // namespace vento

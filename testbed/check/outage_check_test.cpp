@@ -71,11 +71,42 @@ TEST_F(OutageTest, NeededLossyLinkAllowsThirtySeconds) {
   EXPECT_EQ(report["strict_checks"]["violations"][0]["t"], 40);
 }
 
+TEST_F(OutageTest, NeededLinkThatTheFlowFillsAllowsThirtySeconds) {
+  break_path(OperationKind::kLinkDown);
+  set_route(10s, 0, get_initial_locator(5), kToPrevious);
+  lose_packets(10s, 39s);
+  EXPECT_EQ(count_violations(39s), 0);
+}
+
 TEST_F(OutageTest, PacketsBetweenDisconnectedNodesDoNotCount) {
   apply_to_link(4s, OperationKind::kLinkDown, 2);
   lose_packets(4s, 50s);
   EXPECT_EQ(count_violations(50s), 0);
   EXPECT_EQ(report["undelivered_packet_count"], 0);
+}
+
+TEST_F(OutageTest, StableAddressHasItsOwnOutageAndTheSameLimit) {
+  scenario.flows[0].rate_pps = 1;
+  add_entry(3s, FlowEntry{0, 1, 0, 1, true});
+  add_entry(4s, FlowEntry{0, 1, 0, 0, true});
+  break_path(OperationKind::kLinkDown);
+  set_route(10100ms, 0, get_initial_locator(5), kToPrevious);
+  for (Duration time = 10100ms; time < 16s; time += 100ms) {
+    add_entry(time, FlowEntry{0, 1, 0});
+    const bool is_late = time >= 12s && time < 14100ms;
+    add_entry(time, FlowEntry{0, 1, time < 12s ? 1U : 0U, is_late ? 1U : 0U, true});
+  }
+  EXPECT_EQ(count_violations(20s), 1);
+  EXPECT_EQ(report["max_outage_s"], 0);
+  EXPECT_EQ(report["stable_max_outage_s"], 4);
+  EXPECT_EQ(report["undelivered_packet_count"], 0);
+}
+
+TEST_F(OutageTest, StableAddressThatFailsInAConvergedMeshViolatesTwoPromises) {
+  add_entry(4s, FlowEntry{0, 100, 0, 0, true});
+  for (Duration time = 40s; time < 42s; time += 100ms) add_entry(time, FlowEntry{0, 1, 1, 0, true});
+  EXPECT_EQ(count_violations(50s), 2);
+  EXPECT_EQ(report["stable_lost_packet_count"], 20);
 }
 
 TEST_F(OutageTest, LoopLastsUntilOneOfItsRoutesChanges) {

@@ -77,6 +77,10 @@ struct FlowEntry {
   std::uint32_t sent_count = 1;
   /// Excludes packets dropped by a link's configured loss.
   std::uint32_t lost_count = 0;
+  /// Further packets that waited for a lookup for longer than kMaxStableDelay. They prolong an outage.
+  std::uint32_t late_count = 0;
+  /// The packets went to the target's stable address, and not to its locator.
+  bool is_stable = false;
 };
 
 /// One probe round from `source` to all locators of the migrating node `target`.

@@ -86,10 +86,12 @@ IdentitiesEntry read_identities(NodeIndex node, const JsonField& line) {
   return entry;
 }
 
-FlowEntry read_flow(const Scenario& scenario, const JsonField& line) {
+FlowEntry read_flow(const Scenario& scenario, const JsonField& line, bool is_stable) {
   const std::uint32_t sent_count = line["sent_count"].get_index(UINT32_MAX);
-  return {line["flow"].get_index(scenario.flows.size()), sent_count,
-          line["lost_count"].get_index(sent_count + 1)};
+  const std::uint32_t lost_count = line["lost_count"].get_index(sent_count + 1);
+  return {line["flow"].get_index(scenario.flows.size()), sent_count, lost_count,
+          static_cast<std::uint32_t>(line["late_count"].get_integer(0, sent_count - lost_count, 0)),
+          is_stable};
 }
 
 /// Reads the entry types that have a `node` field.
@@ -147,7 +149,7 @@ std::optional<EntryBody> read_host_body(std::string_view type, const JsonField& 
 }
 
 std::optional<EntryBody> read_body(const ScenarioIndex& index, std::string_view type, const JsonField& line) {
-  if (type == "flow") return read_flow(index.get_scenario(), line);
+  if (type == "flow" || type == "stable_flow") return read_flow(index.get_scenario(), line, type != "flow");
   if (type == "probe") return read_probe<ProbeEntry>(index, line);
   if (type == "mover_probe") return read_probe<MoverProbeEntry>(index, line);
   if (type == "operation") return index.parse_operation(line);

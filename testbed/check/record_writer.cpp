@@ -72,10 +72,12 @@ class BodyFormatter {
             {"value", entry.value}};
   }
   Json operator()(const FlowEntry& entry) const {
-    return {{"type", "flow"},
-            {"flow", entry.flow},
-            {"sent_count", entry.sent_count},
-            {"lost_count", entry.lost_count}};
+    Json object{{"type", entry.is_stable ? "stable_flow" : "flow"},
+                {"flow", entry.flow},
+                {"sent_count", entry.sent_count},
+                {"lost_count", entry.lost_count}};
+    if (entry.late_count > 0) object["late_count"] = entry.late_count;
+    return object;
   }
   Json operator()(const MoverProbeEntry& entry) const { return format_probe("mover_probe", entry); }
   Json operator()(const ProbeEntry& entry) const { return format_probe("probe", entry); }

@@ -31,10 +31,11 @@ void TrafficCheck::FlowState::close_window() {
 }
 
 TrafficCheck::TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence,
-                           const SplitCheck& splits)
+                           const SplitCheck& splits, AddressKind address_kind)
     : context_(context),
       convergence_(convergence),
       splits_(splits),
+      is_stable_(address_kind == AddressKind::kStable),
       flows_(context.mesh.get_scenario().flows.size()) {}
 
 void TrafficCheck::inspect_path(std::size_t flow) {
@@ -103,8 +104,12 @@ void TrafficCheck::update_recovery(const FlowEntry& entry) {
   }
 }
 
-void TrafficCheck::add_packets(const FlowEntry& entry) {
+void TrafficCheck::add_packets(FlowEntry entry) {
   const Duration now = context_.clock.now;
+  // The first packets to a stable address wait for a lookup.
+  if (!std::exchange(flows_[entry.flow].has_started, true) && is_stable_)
+    flows_[entry.flow].last_disconnected_time = now;
+  if (entry.late_count > 0 && is_outage(entry.flow, now)) entry.lost_count += entry.late_count;
   const ScenarioFlow& ends = context_.mesh.get_scenario().flows[entry.flow];
   QueuedPackets packets{.time = now,
                         .entry = entry,
@@ -117,8 +122,8 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
   if (!std::exchange(flows_[entry.flow].was_connected, packets.is_connected) &&
       context_.mesh.get_scenario().may_exhaust)
     last_disconnected_time = now;
-  if (convergence_.get_last_reachable_time() >
-      std::max(last_disconnected_time, context_.clock.last_change + kMaxFlightTime)) {
+  if (!is_stable_ && convergence_.get_last_reachable_time() >
+                         std::max(last_disconnected_time, context_.clock.last_change + kMaxFlightTime)) {
     last_disconnected_time = kDistantPast;
   }
   update_recovery(entry);
@@ -131,18 +136,21 @@ void TrafficCheck::add_packets(const FlowEntry& entry) {
 }
 
 void TrafficCheck::classify_packets(const QueuedPackets& packets) {
-  const auto [flow_index, sent_count, lost_count] = packets.entry;
+  const auto [flow_index, sent_count, lost_count, late_count, is_stable] = packets.entry;
   FlowState& flow = flows_[flow_index];
   if (std::exchange(flow.window_index, packets.window_index) != packets.window_index) flow.close_window();
   LossCounter& counter = packets.is_during_migration ? flow.current_window : flow.outside_migration;
   const bool has_outage = lost_count > 0 && (packets.walk.empty() || is_outage(flow_index, packets.time));
 
   if (flow.outage_start) flow.max_outage = std::max(flow.max_outage, packets.time - *flow.outage_start);
-  if (has_outage && packets.is_connected) {
+  // The first lookup of a stable address interrupts nothing.
+  if (has_outage && packets.is_connected && (flow.has_delivered || !is_stable)) {
     flow.outage_start = flow.outage_start.value_or(packets.time);
   } else if (sent_count > 0) {
     flow.outage_start.reset();
   }
+
+  flow.has_delivered |= lost_count + late_count < sent_count;
 
   if (has_outage) {
     flow.outage_packet_count += lost_count;
@@ -205,11 +213,16 @@ void TrafficCheck::check_deadlines() { classify_entries_before(context_.clock.no
 
 void TrafficCheck::check_loss(const ScenarioFlow& flow, const LossCounter& counter, std::string_view period) {
   if (counter.get_loss_percent() < kLossLimitPercent) return;
-  context_.verdicts.traffic_continuity.add_violation(
-      counter.first_loss_time, {flow.source, flow.target},
-      fmt::format("the flow from node {} to node {} lost {} of {} packets {}; at the first loss, {}",
-                  context_.mesh.get_id(flow.source), context_.mesh.get_id(flow.target), counter.lost_count,
-                  counter.sent_count, period, counter.first_loss_walk));
+  const auto& [mesh, clock, verdicts] = context_;
+  const std::string message =
+      fmt::format("{} lost {} of {} packets {}; at the first loss, {}", mesh.describe_flow(flow, is_stable_),
+                  counter.lost_count, counter.sent_count, period, counter.first_loss_walk);
+  if (is_stable_) {
+    verdicts.add_strict_violation(verdicts.traffic_continuity, counter.first_loss_time,
+                                  {flow.source, flow.target}, message);
+  } else {
+    verdicts.traffic_continuity.add_violation(counter.first_loss_time, {flow.source, flow.target}, message);
+  }
 }
 
 void TrafficCheck::finish_run(Report& report) {
@@ -222,8 +235,9 @@ void TrafficCheck::finish_run(Report& report) {
   for (FlowState& flow : flows_) {
     const ScenarioFlow& ends = context_.mesh.get_scenario().flows[rows.size()];
     flow.close_window();
-    context_.verdicts.traffic_continuity.add_checks(flow.during_migration.sent_count +
-                                                    flow.outside_migration.sent_count);
+    if (!is_stable_)
+      context_.verdicts.traffic_continuity.add_checks(flow.during_migration.sent_count +
+                                                      flow.outside_migration.sent_count);
     check_loss(ends, flow.worst_window, "during migrations in one window");
     check_loss(ends, flow.outside_migration, "outside migrations");
     worst_loss_percent = std::max({worst_loss_percent, flow.worst_window.get_loss_percent(),
@@ -241,13 +255,16 @@ void TrafficCheck::finish_run(Report& report) {
                     {"outage_packet_count", flow.outage_packet_count},
                     {"max_outage_s", to_seconds(flow.max_outage)}});
   }
-  report["worst_flow_loss_percent"] = worst_loss_percent;
-  report["lost_packet_count"] = total_lost_count;
-  report["max_outage_s"] = outages.empty() ? 0 : to_seconds(std::ranges::max(outages));
-  report["outage_p50_s"] = get_percentile_seconds(outages, 50);
+  if (is_stable_ && std::ranges::none_of(flows_, &FlowState::has_started)) return;
+  const std::string prefix = is_stable_ ? "stable_" : "";
+  report[prefix + "worst_flow_loss_percent"] = worst_loss_percent;
+  report[prefix + "lost_packet_count"] = total_lost_count;
+  report[prefix + "max_outage_s"] = outages.empty() ? 0 : to_seconds(std::ranges::max(outages));
+  report[prefix + "outage_p50_s"] = get_percentile_seconds(outages, 50);
+  report[prefix + "flows"] = std::move(rows);
+  if (is_stable_) return;
   report["mover_probe_count"] = mover_probe_count_;
   report["mover_probe_failure_count"] = mover_probe_failure_count_;
-  report["flows"] = std::move(rows);
 }
 
 }  // namespace vento

@@ -13,13 +13,14 @@ namespace vento {
 
 class TrafficCheck {
  public:
-  TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence, const SplitCheck& splits);
+  TrafficCheck(const CheckContext& context, const ConvergenceCheck& convergence, const SplitCheck& splits,
+               AddressKind address_kind);
 
   /// Opens or extends the migration window.
   void record_migration_activity();
   /// Finds the flows whose path is broken. Must be called both before and after an operation.
   void inspect_paths();
-  void add_packets(const FlowEntry& entry);
+  void add_packets(FlowEntry entry);
   void add_mover_probe(const MoverProbeEntry& probe);
   void check_deadlines();
   void finish_run(Report& report);
@@ -36,6 +37,8 @@ class TrafficCheck {
   };
 
   struct FlowState {
+    bool has_started = false;
+    bool has_delivered = false;
     bool was_connected = true;
     /// The open migration window, the closed one with the highest loss, and the sum of the closed ones.
     LossCounter current_window;
@@ -45,7 +48,7 @@ class TrafficCheck {
     LossCounter outside_migration;
     /// When the path last used a failed link or a node that was not running.
     Duration last_broken_time = kDistantPast;
-    /// When the ends were last disconnected; reset by a delivery, or once all pairs have routes.
+    /// When the ends were last disconnected; reset by a delivery, or for locators once all pairs have routes.
     Duration last_disconnected_time{};
     /// Since when all packets have been delivered, over a path that no fault affects.
     std::optional<Duration> delivery_start;
@@ -90,6 +93,7 @@ class TrafficCheck {
   CheckContext context_;
   const ConvergenceCheck& convergence_;
   const SplitCheck& splits_;
+  bool is_stable_;
   std::vector<FlowState> flows_;
   std::deque<QueuedPackets> queued_packets_;
   std::deque<UnansweredProbe> unanswered_probes_;

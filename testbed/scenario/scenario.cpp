@@ -80,6 +80,8 @@ Scenario parse_scenario(std::string_view text) {
   const nlohmann::json document = parse_json(text);
   const JsonField root(document);
   Scenario scenario{.nodes = parse_nodes(root["nodes"]), .may_exhaust = root["may_exhaust"].get_bool(false)};
+  scenario.stable_pair_count =
+      root["stable_pair_count"].get_integer(0, kMaxFlowCount, scenario.stable_pair_count);
 
   const ScenarioIndex node_index(scenario);
   for (const JsonField& link : root["links"].get_elements(kMaxLinkCount)) {
@@ -121,7 +123,8 @@ std::string format_scenario(const Scenario& scenario) {
             {"events", Json::array()},
             {"flows", Json::array()},
             {"duration_s", to_seconds(scenario.duration)},
-            {"may_exhaust", scenario.may_exhaust}};
+            {"may_exhaust", scenario.may_exhaust},
+            {"stable_pair_count", scenario.stable_pair_count}};
   for (const auto& node : scenario.nodes) root["nodes"].push_back({{"id", node.id}, {"up", node.up}});
   for (const auto& link : scenario.links) {
     root["links"].push_back({{"source", get_id(link.source)},

@@ -79,6 +79,11 @@ struct ScenarioEvent {
   Operation operation;
 };
 
+/// Each flow is also sent to its target's stable address, at this rate at most.
+inline constexpr double kMaxStableRatePps = 100;
+/// A packet to a stable address is late if its lookup takes longer.
+inline constexpr Duration kMaxStableDelay = 250ms;
+
 struct ScenarioFlow {
   NodeIndex source = 0;
   NodeIndex target = 0;
@@ -94,6 +99,8 @@ struct Scenario {
   /// From time 0 to the end of the run.
   Duration duration{};
   bool may_exhaust = false;
+  /// The pairs whose stable addresses are probed if the last event joins two islands.
+  std::size_t stable_pair_count = 4;
 };
 
 /// Returns the name used in files, such as "link_up".

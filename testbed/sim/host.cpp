@@ -74,6 +74,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
     case OperationKind::kPowerOff:
       exit_daemon();
       kernel_.clear_state();
+      tunnel_.clear_state();
       activation_queue_ = {};
       clock_ = ModelClock(random_);
       break;
@@ -124,6 +125,7 @@ void Host::start_daemon() {
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
   deliver_input([&] { node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed); });
+  call_core([&] { tunnel_.attach_directory(node_->get_directory()); });
   state_ = ProcessState::kRunning;
   for (InterfaceIndex index = 1; index <= network_.get_interface_count(index_); ++index) {
     if (network_.get_port(index_, index).interface.has_carrier()) update_interface(index);
@@ -195,6 +197,23 @@ void Host::count_user_packet(InterfaceIndex index) {
   if (std::ranges::find(busy_interfaces_, index) == busy_interfaces_.end()) busy_interfaces_.push_back(index);
 }
 
+void Host::handle_datagram(const RoutedDatagram& datagram) {
+  if (!kernel_.has_address(datagram.destination)) {
+    tunnel_.forward_datagram(datagram);
+  } else if (is_executing()) {
+    deliver_input([&] { node_->get_directory().receive_datagram(get_local_time(), datagram.payload); });
+  }
+}
+
+void Host::capture_user_packet(const Ipv6Address& destination) {
+  if (!is_executing()) return;
+  // An IPv6 header without a payload.
+  Bytes packet{0x60, 0, 0, 0, 0, 0, 59, 255};
+  for (const Ipv6Address& address : {tunnel_.get_address().value_or(Ipv6Address{}), destination})
+    packet.insert(packet.end(), address.begin(), address.end());
+  deliver_input([&] { node_->get_directory().receive_user_packet(get_local_time(), packet); });
+}
+
 void Host::report_user_traffic() {
   if (is_executing()) {
     deliver_input([&] {
@@ -245,6 +264,7 @@ void Host::apply_output(Output output) {
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
   if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
+  tunnel_.apply_output(node_->get_directory(), std::move(output.directory));
   if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
 }
 

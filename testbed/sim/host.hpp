@@ -13,6 +13,7 @@
 #include "sim/model_disk.hpp"
 #include "sim/model_kernel.hpp"
 #include "sim/model_network.hpp"
+#include "sim/model_tunnel.hpp"
 #include "sim/settings.hpp"
 
 namespace vento::sim {
@@ -39,11 +40,15 @@ class Host final : public NetworkListener {
   void handle_carrier_change(InterfaceIndex index) override;
   /// Notes that the kernel sent a user packet on the interface `index`.
   void count_user_packet(InterfaceIndex index);
+  void handle_datagram(const RoutedDatagram& datagram) override;
+  /// Passes a packet to the daemon, because its stable `destination` has no route.
+  void capture_user_packet(const Ipv6Address& destination);
 
   [[nodiscard]] ProcessState get_state() const { return state_; }
   [[nodiscard]] bool is_running() const { return state_ == ProcessState::kRunning; }
   [[nodiscard]] const ModelKernel& get_kernel() const { return kernel_; }
   [[nodiscard]] ModelKernel& get_kernel() { return kernel_; }
+  [[nodiscard]] const ModelTunnel& get_tunnel() const { return tunnel_; }
   [[nodiscard]] const ModelDisk& get_disk() const { return disk_; }
   [[nodiscard]] Instant get_local_time() const { return clock_.to_local(scheduler_.get_time()); }
   /// Returns null in the state kExited.
@@ -83,6 +88,7 @@ class Host final : public NetworkListener {
 
   ModelClock clock_;
   ModelKernel kernel_;
+  ModelTunnel tunnel_{index_, kernel_, network_};
   ActivationQueue activation_queue_;
   FailedRemovals failed_removals_;
   Duration expiry_delay_;

@@ -62,6 +62,22 @@ void ModelNetwork::schedule_delivery(Duration time, NodeIndex sender, const Port
       });
 }
 
+void ModelNetwork::send_datagram(NodeIndex sender, InterfaceIndex index, RoutedDatagram datagram) {
+  Port& port = get_port(sender, index);
+  if (!port.interface.has_carrier()) return;
+  const std::size_t byte_count = datagram.payload.size() + kPacketOverhead;
+  if (scenario_.links[port.link].rate_kbit > 0)
+    executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
+  const Duration now = executor_.get_scheduler(sender).get_time();
+  const auto arrivals = port.interface.transmit_frame(now, byte_count, false);
+  if (arrivals.empty()) return;
+  executor_.schedule_arrival(sender, port.peer, arrivals.front(),
+                             [this, &port, datagram = std::move(datagram)] {
+                               if (port.interface.is_delivering())
+                                 endpoints_[port.peer].listener->handle_datagram(datagram);
+                             });
+}
+
 ControlTotals ModelNetwork::get_totals() const {
   ControlTotals totals;
   for (const Endpoint& endpoint : endpoints_) {

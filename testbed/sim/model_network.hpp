@@ -21,6 +21,13 @@ struct ReceivedPacket {
   Duration arrival_time{};
 };
 
+/// A directory datagram on its way to a locator.
+struct RoutedDatagram {
+  Ipv6Address destination{};
+  Bytes payload;
+  std::uint8_t hop_limit = 255;
+};
+
 struct ControlTotals {
   std::uint64_t packet_count = 0;
   /// Ethernet headers included.
@@ -32,6 +39,7 @@ class NetworkListener {
   virtual ~NetworkListener() = default;
   virtual void handle_packet(ReceivedPacket packet) = 0;
   virtual void handle_carrier_change(InterfaceIndex index) = 0;
+  virtual void handle_datagram(const RoutedDatagram& /*datagram*/) {}
 };
 
 class ModelNetwork {
@@ -42,6 +50,7 @@ class ModelNetwork {
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
   void send_packet(NodeIndex sender, Packet packet);
   void apply_operation(const Operation& operation);
+  void send_datagram(NodeIndex sender, InterfaceIndex index, RoutedDatagram datagram);
 
   [[nodiscard]] InterfaceIndex get_interface_count(NodeIndex node) const {
     return endpoints_[node].ports.size();

@@ -83,7 +83,14 @@ void Simulation::run_cold_start() {
 void Simulation::run_events() {
   time_zero_ = mesh_.get_time();
   mesh_.get_recorder().record_entry(TimeZeroEntry{});
-  for (const ScenarioEvent& event : input_.scenario.events) schedule_event(event);
+  for (const ScenarioEvent& event : input_.scenario.events) {
+    if (&event == &input_.scenario.events.back()) {
+      mesh_.get_scheduler().schedule_priority_action(
+          *time_zero_ + event.at,
+          [this, operation = event.operation] { traffic_.start_merge_probes(operation); });
+    }
+    schedule_event(event);
+  }
   traffic_.start_sending();
   ControlMeter meter(mesh_);
   for (bool was_settled = true; should_continue(*time_zero_);) {

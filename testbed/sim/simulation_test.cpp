@@ -137,7 +137,7 @@ TEST(Simulation, FlowLosesExactlyThePacketsAfterACut) {
   Simulation simulation(input);
   FlowEntry total{0, 0, 0};
   simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
-    if (const auto* flow = std::get_if<FlowEntry>(&entry.body)) {
+    if (const auto* flow = std::get_if<FlowEntry>(&entry.body); flow != nullptr && !flow->is_stable) {
       total.sent_count += flow->sent_count;
       total.lost_count += flow->lost_count;
     }
@@ -158,7 +158,7 @@ TEST(Traffic, LoopingPacketIsLostWithoutFillingTheQueue) {
   std::size_t lost_count = 0;
   mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
     const auto* flow = std::get_if<FlowEntry>(&entry.body);
-    if (flow == nullptr) return;
+    if (flow == nullptr || flow->is_stable) return;
     lost_count += flow->lost_count;
     EXPECT_TRUE(mesh.get_network().get_port(0, 1).interface.enqueue_frame(entry.time, 1000));
   });

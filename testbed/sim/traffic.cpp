@@ -2,10 +2,16 @@
 
 #include <cmath>
 
+#include "generate/sampling.hpp"
+
 namespace vento::sim {
 namespace {
 
 constexpr std::size_t kHopLimit = 255;
+
+Duration get_packet_interval(double rate_pps) {
+  return Duration(std::llround(std::clamp(1e6 / rate_pps, 1.0, 1e15)));
+}
 
 }  // namespace
 
@@ -22,9 +28,11 @@ void Traffic::start_sending() {
   const std::vector<ScenarioFlow>& flows = mesh_.get_scenario().flows;
   for (std::uint32_t index = 0; index < flows.size(); ++index) {
     if (flows[index].rate_pps <= 0) continue;
-    const Duration interval(std::llround(std::clamp(1e6 / flows[index].rate_pps, 1.0, 1e15)));
-    scheduler.schedule_periodic_action(mesh_.get_time() + Duration(random_.draw_below(interval.count())),
-                                       interval, [this, index] { send_flow_packet(index); });
+    const Duration interval = get_packet_interval(flows[index].rate_pps);
+    const Duration start = mesh_.get_time() + Duration(random_.draw_below(interval.count()));
+    scheduler.schedule_periodic_action(start, interval, [this, index] { send_flow_packet(index); });
+    scheduler.schedule_periodic_action(start, std::max(interval, get_packet_interval(kMaxStableRatePps)),
+                                       [this, index] { send_stable_packet(index); });
   }
   scheduler.schedule_periodic_action(mesh_.get_time() + kProbeInterval, kProbeInterval, [this] {
     probe_movers();
@@ -61,6 +69,86 @@ void Traffic::send_flow_packet(std::uint32_t flow_index) {
   const bool is_delivered = !locators.empty() && forward_packet(flow.source, flow.target,
                                                                 locators.front().address, PacketKind::kFlow);
   mesh_.get_recorder().record_entry(FlowEntry{flow_index, 1, is_delivered ? 0U : 1U});
+}
+
+std::optional<bool> Traffic::forward_through_tunnel(NodeIndex source, NodeIndex target) {
+  const Host& sender = mesh_.get_host(source);
+  const ModelTunnel& receiver = mesh_.get_host(target).get_tunnel();
+  if (!sender.get_tunnel().is_configured() || !receiver.get_address()) return false;
+  const auto locator = sender.get_tunnel().find_locator(*receiver.get_address());
+  if (!locator) return std::nullopt;
+  return !sender.get_kernel().get_locators().empty() && receiver.is_configured() &&
+         forward_packet(source, target, *locator, PacketKind::kProbe);
+}
+
+std::optional<bool> Traffic::send_to_stable_address(NodeIndex source, NodeIndex target) {
+  const std::optional<bool> is_delivered = forward_through_tunnel(source, target);
+  const auto& address = mesh_.get_host(target).get_tunnel().get_address();
+  if (!is_delivered && address) mesh_.get_host(source).capture_user_packet(*address);
+  return is_delivered;
+}
+
+void Traffic::send_stable_packet(std::uint32_t flow_index) {
+  const ScenarioFlow& flow = mesh_.get_scenario().flows[flow_index];
+  const auto record_outcome = [this, flow_index](std::optional<bool> is_delivered) {
+    mesh_.get_recorder().record_entry(FlowEntry{.flow = flow_index,
+                                                .lost_count = is_delivered == false ? 1U : 0U,
+                                                .late_count = is_delivered.has_value() ? 0U : 1U,
+                                                .is_stable = true});
+  };
+  if (const auto is_delivered = send_to_stable_address(flow.source, flow.target); is_delivered.has_value()) {
+    record_outcome(is_delivered);
+    return;
+  }
+  // The daemon releases its buffered packets when it installs the route.
+  mesh_.get_scheduler().schedule_action(mesh_.get_time() + kMaxStableDelay, [this, flow, record_outcome] {
+    record_outcome(forward_through_tunnel(flow.source, flow.target));
+  });
+}
+
+std::vector<NodeIndex> Traffic::list_island(NodeIndex start) const {
+  std::vector<NodeIndex> nodes{start};
+  std::vector<bool> is_listed(mesh_.get_hosts().size());
+  is_listed[start] = true;
+  ModelNetwork& network = mesh_.get_network();
+  for (std::size_t node_index = 0; node_index < nodes.size(); ++node_index) {
+    const NodeIndex node = nodes[node_index];
+    for (InterfaceIndex index = 1; index <= network.get_interface_count(node); ++index) {
+      const Port& port = network.get_port(node, index);
+      if (is_listed[port.peer] || !port.interface.is_delivering() || !mesh_.get_host(port.peer).is_running())
+        continue;
+      is_listed[port.peer] = true;
+      nodes.push_back(port.peer);
+    }
+  }
+  return nodes;
+}
+
+void Traffic::start_merge_probes(const Operation& operation) {
+  if (operation.kind != OperationKind::kLinkUp || operation.links.empty()) return;
+  const ScenarioLink& link = mesh_.get_scenario().links[operation.links.front().link];
+  const std::vector<NodeIndex> first = list_island(link.source);
+  const std::vector<NodeIndex> second = list_island(link.target);
+  if (std::ranges::count(first, link.target) + std::ranges::count(second, link.source) > 0) return;
+  const std::vector<std::uint32_t> first_order = draw_permutation(random_, first.size());
+  const std::vector<std::uint32_t> second_order = draw_permutation(random_, second.size());
+  const std::size_t pair_count =
+      std::min({first.size(), second.size(), mesh_.get_scenario().stable_pair_count});
+  for (std::size_t index = 0; index < pair_count; ++index) {
+    StableProbeEntry probe{first[first_order[index]], second[second_order[index]]};
+    if (index % 2 == 1) std::swap(probe.source, probe.target);
+    mesh_.get_recorder().record_entry(probe);
+    send_merge_probe(probe.source, probe.target);
+  }
+}
+
+void Traffic::send_merge_probe(NodeIndex source, NodeIndex target) {
+  if (send_to_stable_address(source, target).value_or(false)) {
+    mesh_.get_recorder().record_entry(StableProbeEntry{source, target, true});
+    return;
+  }
+  mesh_.get_scheduler().schedule_action(mesh_.get_time() + kMergeProbeInterval,
+                                        [this, source, target] { send_merge_probe(source, target); });
 }
 
 bool Traffic::can_probe(NodeIndex node) const {

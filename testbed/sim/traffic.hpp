@@ -11,11 +11,14 @@ class Traffic {
  public:
   static constexpr std::size_t kFlowPayloadSize = 100;
   static constexpr Duration kProbeInterval = 50ms;
+  static constexpr Duration kMergeProbeInterval = 10ms;
 
   Traffic(Mesh& mesh, std::uint64_t seed);
 
   /// Starts the scenario's flows, the mover probes and the probes of sampled pairs.
   void start_sending();
+  /// Measures `stable_reachable_s` if `operation`, which is about to be applied, joins two islands.
+  void start_merge_probes(const Operation& operation);
 
  private:
   /// Flow packets occupy transmit queues and mark interfaces as busy. Probes only observe.
@@ -26,6 +29,13 @@ class Traffic {
   bool forward_to_any_locator(NodeIndex source, NodeIndex target);
   bool probe_round_trip(NodeIndex first, NodeIndex second);
   void send_flow_packet(std::uint32_t flow_index);
+  /// Returns no value if the packet has no tunnel route, and waits in the daemon of `source`.
+  std::optional<bool> send_to_stable_address(NodeIndex source, NodeIndex target);
+  /// Returns no value if `source` has no tunnel route to `target`.
+  std::optional<bool> forward_through_tunnel(NodeIndex source, NodeIndex target);
+  void send_stable_packet(std::uint32_t flow_index);
+  void send_merge_probe(NodeIndex source, NodeIndex target);
+  [[nodiscard]] std::vector<NodeIndex> list_island(NodeIndex start) const;
   void probe_movers();
   void probe_sampled_pair();
   [[nodiscard]] bool can_probe(NodeIndex node) const;

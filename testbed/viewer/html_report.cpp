@@ -20,7 +20,7 @@ void HtmlReport::add_entry(const RecordEntry& entry) {
   current_time_ = std::max(current_time_, entry.time);
   history_.add_entry(current_time_, entry.body);
 
-  if (const auto* flow = std::get_if<FlowEntry>(&entry.body)) {
+  if (const auto* flow = std::get_if<FlowEntry>(&entry.body); flow != nullptr && !flow->is_stable) {
     sent_packets_.add_sample(current_time_, flow->sent_count);
     lost_packets_.add_sample(current_time_, flow->lost_count);
   } else if (const auto* control = std::get_if<ControlEntry>(&entry.body)) {

@@ -42,6 +42,15 @@ std::optional<std::string> format_address_event(const nlmsghdr& message, const E
                      (header.ifa_flags & IFA_F_DEPRECATED) == 0, context.delay_s, context.is_ordered);
 }
 
+std::optional<std::string> format_stable_address_event(const nlmsghdr& message, const EventContext& context) {
+  constexpr Ipv6Prefix kStableAddresses{{0xfc}, 8};
+  if (message.nlmsg_type != RTM_NEWADDR) return std::nullopt;
+  const auto address = get_attribute<ifaddrmsg, Ipv6Address>(message, IFA_ADDRESS);
+  if (!kStableAddresses.contains({address, 128})) return std::nullopt;
+  return fmt::format(R"({{"type":"stable_address","node":{},"address":"{}"}})", context.node,
+                     format_address(address));
+}
+
 std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context) {
   const bool is_present = message.nlmsg_type == RTM_NEWROUTE;
   if (!is_present && message.nlmsg_type != RTM_DELROUTE) return std::nullopt;

@@ -20,6 +20,7 @@ struct EventContext {
 
 /// Each returns no value if `message` is of another type or is not recorded.
 std::optional<std::string> format_address_event(const nlmsghdr& message, const EventContext& context);
+std::optional<std::string> format_stable_address_event(const nlmsghdr& message, const EventContext& context);
 std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context);
 
 }  // namespace vento::lab

@@ -99,6 +99,8 @@ class Recorder {
       } else if (const auto address_line = format_address_event(*notification->message, context)) {
         record_.write_line(*address_line);
         address_feed_.write_line(*address_line);
+      } else if (const auto stable_line = format_stable_address_event(*notification->message, context)) {
+        address_feed_.write_line(*stable_line);
       }
     }
   }

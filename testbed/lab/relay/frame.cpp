@@ -17,6 +17,14 @@ std::uint16_t get_udp_port(const ip6_hdr& header, std::span<const std::uint8_t> 
   return header.ip6_nxt == IPPROTO_UDP ? ntohs(take_header<udphdr>(payload).uh_dport) : 0;
 }
 
+FrameKind classify_tunneled_packet(std::span<const std::uint8_t> datagram) {
+  using UdpAndVxlanHeaders = std::array<std::uint8_t, 16>;
+  take_header<UdpAndVxlanHeaders>(datagram);
+  const auto header = take_header<ip6_hdr>(datagram);
+  const auto port = get_udp_port(header, datagram);
+  return port == kFlowPort || port == kStableProbePort ? FrameKind::kProbe : FrameKind::kOther;
+}
+
 FrameKind classify_packet(std::span<const std::uint8_t> packet) {
   const auto header = take_header<ip6_hdr>(packet);
   if (IN6_IS_ADDR_LINKLOCAL(&header.ip6_dst) || IN6_IS_ADDR_MULTICAST(&header.ip6_dst)) {
@@ -31,6 +39,7 @@ FrameKind classify_packet(std::span<const std::uint8_t> packet) {
   }
   const auto port = get_udp_port(header, packet);
   if (port == kDirectoryPort) return FrameKind::kControl;
+  if (port == kTunnelPort) return classify_tunneled_packet(packet);
   if (port == kFlowPort) return FrameKind::kFlow;
   return port == kProbePort ? FrameKind::kProbe : FrameKind::kOther;
 }

@@ -21,7 +21,8 @@ enum class FrameKind : std::uint8_t {
   kControl,
   /// A packet of a scenario flow. It is exempt from configured loss, so every missing packet counts.
   kFlow,
-  /// A probe or the ICMPv6 error for one. It is also exempt from the rate limit, so probing is no load.
+  /// A probe, the ICMPv6 error for one, or the copy of a flow to a stable address. It is also exempt from the
+  /// rate limit, so probing is no load.
   kProbe,
   kOther,
 };

@@ -7,7 +7,9 @@
 namespace vento::lab {
 namespace {
 
-constexpr double kBatchDurationS = 0.1;
+constexpr double kBatchDurationS = 0.01;
+/// See kMaxStableDelay.
+constexpr double kMaxStableDelayS = 0.25;
 /// Bounds the burst after a stall, so that it cannot overflow the target's socket.
 constexpr int kMaxBurstSize = 64;
 
@@ -16,13 +18,22 @@ constexpr int kMaxBurstSize = 64;
 FlowGenerator::FlowGenerator(Worker& worker, const LocatorTable& locators)
     : locators_(locators),
       output_(worker.get_config().at("flow_counts")),
-      sockets_(worker, kFlowPort, [this](const Payload& payload) {
-        ++counts_[{payload.flow, payload.batch}].received_count;
-      }) {
+      sockets_(worker, kFlowPort,
+               [this, &worker](const Payload& payload) { count_arrival(payload, worker.get_time()); }) {
   for (const Json& flow : worker.get_config().at("flows")) {
-    flows_.push_back(
-        {flow.at("index"), flow.at("source"), flow.at("target"), 1 / flow.at("rate_pps").get<double>()});
+    flows_.push_back({flow.at("index"), flow.at("source"), flow.at("target"),
+                      1 / flow.at("rate_pps").get<double>(), flow.at("is_stable")});
   }
+}
+
+void FlowGenerator::count_arrival(const Payload& payload, double now_s) {
+  BatchCounts& counts = counts_[{payload.flow, payload.is_stable, payload.batch}];
+  ++counts.received_count;
+  if (!payload.is_stable) return;
+  const double delay_s = now_s - payload.batch * kBatchDurationS;
+  double& min_delay_s = min_delays_s_.try_emplace(payload.flow, delay_s).first->second;
+  min_delay_s = std::min(min_delay_s, delay_s);
+  if (delay_s > min_delay_s + kMaxStableDelayS) ++counts.late_count;
 }
 
 void FlowGenerator::start_flows(double now_s) {
@@ -42,20 +53,22 @@ void FlowGenerator::send_due_packets(double now_s) {
                             .target = flow.target,
                             .source = flow.source,
                             .flow = flow.index,
-                            .batch = batch};
-      BatchCounts& counts = counts_[{flow.index, batch}];
+                            .batch = batch,
+                            .is_stable = flow.is_stable};
+      BatchCounts& counts = counts_[{flow.index, flow.is_stable, batch}];
       if (counts.sent_count++ == 0) counts.first_send_s = now_s;
-      if (const auto locator = locators_.get_preferred_locator(flow.target)) {
-        sockets_.send_payload(*locator, payload);
-      }
+      const auto destination = flow.is_stable ? locators_.get_stable_address(flow.target)
+                                              : locators_.get_preferred_locator(flow.target);
+      if (destination) sockets_.send_payload(*destination, payload);
     }
   }
 }
 
 void FlowGenerator::write_counts() {
   for (const auto& [key, counts] : counts_) {
-    output_.write_line(fmt::format("{},{},{:.6f},{},{}", key.first, key.second, counts.first_send_s,
-                                   counts.sent_count, counts.received_count));
+    const auto [flow, is_stable, batch] = key;
+    output_.write_line(fmt::format("{},{:d},{},{:.6f},{},{},{}", flow, is_stable, batch, counts.first_send_s,
+                                   counts.sent_count, counts.received_count, counts.late_count));
   }
   counts_.clear();
   output_.flush_lines();

@@ -1,6 +1,7 @@
-// The scenario's flows. Each packet goes to the locator that its target prefers at that moment.
+// The scenario's flows. Each packet goes to the locator that its target prefers at that moment, or to its
+// stable address.
 //
-// Source and target may be on different hosts, so each side logs its own packet count per batch (100 ms of
+// Source and target may be on different hosts, so each side logs its own packet count per batch (10 ms of
 // one flow). vento_lab/verdict.py joins the counts into the record's `flow` lines.
 #pragma once
 
@@ -24,6 +25,7 @@ class FlowGenerator {
     ScenarioNodeId source;
     ScenarioNodeId target;
     double interval_s;
+    bool is_stable;
     double next_send_s = std::numeric_limits<double>::infinity();
     std::uint64_t sent_count = 0;
   };
@@ -32,14 +34,20 @@ class FlowGenerator {
     double first_send_s = 0;
     int sent_count = 0;
     int received_count = 0;
+    /// Included in `received_count`.
+    int late_count = 0;
   };
+
+  void count_arrival(const Payload& payload, double now_s);
 
   const LocatorTable& locators_;
   LineWriter output_;
   NodeSockets sockets_;
   std::vector<Flow> flows_;
-  /// By flow and batch, since the previous call of write_counts.
-  std::map<std::pair<std::uint32_t, std::uint32_t>, BatchCounts> counts_;
+  /// By flow, address kind and batch, since the previous call of write_counts.
+  std::map<std::tuple<std::uint32_t, bool, std::uint32_t>, BatchCounts> counts_;
+  /// By flow to a stable address. It includes the offset between the clocks of the two hosts.
+  std::map<std::uint32_t, double> min_delays_s_;
 };
 
 }  // namespace vento::lab

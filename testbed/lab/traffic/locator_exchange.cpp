@@ -25,7 +25,8 @@ void LocatorExchange::publish_locator(ScenarioNodeId node) {
   const auto subscribers = subscribers_.find(node);
   if (subscribers == subscribers_.end()) return;
   const Ipv6Address locator = locators_.get_preferred_locator(node).value_or(Ipv6Address{});
-  const Announcement announcement{node, static_cast<std::int64_t>(worker_.get_time() * 1e6), locator};
+  const Announcement announcement{node, static_cast<std::int64_t>(worker_.get_time() * 1e6), locator,
+                                  locators_.get_stable_address(node).value_or(Ipv6Address{})};
   for (const auto& endpoint : subscribers->second) {
     std::error_code ignored_error;
     socket_.send_to(asio::buffer(&announcement, sizeof announcement), endpoint, 0, ignored_error);
@@ -42,6 +43,8 @@ void LocatorExchange::handle_announcement(const Announcement& announcement) {
   newest->second = announcement.time_us;
   if (announcement.locator != Ipv6Address{})
     locators_.set_remote_locator(announcement.node, announcement.locator);
+  if (announcement.stable_address != Ipv6Address{})
+    locators_.set_stable_address(announcement.node, announcement.stable_address);
 }
 
 }  // namespace vento::lab

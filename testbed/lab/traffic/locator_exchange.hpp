@@ -22,6 +22,7 @@ class LocatorExchange {
     boost::endian::big_int64_t time_us{};
     /// All zero if the node has none. Such announcements open the paths between the hosts before the start.
     Ipv6Address locator{};
+    Ipv6Address stable_address{};
   };
 
   void handle_announcement(const Announcement& announcement);

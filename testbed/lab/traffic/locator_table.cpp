@@ -40,6 +40,11 @@ std::optional<Ipv6Address> LocatorTable::get_preferred_locator(std::int64_t node
   return locators.empty() ? std::nullopt : std::optional(locators.front());
 }
 
+std::optional<Ipv6Address> LocatorTable::get_stable_address(std::int64_t node) const {
+  const auto state = nodes_.find(node);
+  return state == nodes_.end() ? std::nullopt : state->second.stable_address;
+}
+
 double LocatorTable::get_addressed_duration(std::int64_t node, double now_s) const {
   const auto state = nodes_.find(node);
   return state == nodes_.end() || state->second.entries.empty() ? 0 : now_s - state->second.addressed_since_s;

@@ -17,7 +17,12 @@ class LocatorTable {
                       double now_s);
   /// For a node of another shard, of which only the preferred locator is known.
   void set_remote_locator(std::int64_t node, const Ipv6Address& address);
+  void set_stable_address(std::int64_t node, const Ipv6Address& address) {
+    nodes_[node].stable_address = address;
+  }
 
+  /// Returns the one that `node` had last, because its correspondents keep using it.
+  [[nodiscard]] std::optional<Ipv6Address> get_stable_address(std::int64_t node) const;
   /// Returns the preferred locator first.
   [[nodiscard]] std::vector<Ipv6Address> get_locators(std::int64_t node) const;
   /// Returns the oldest locator that is not deprecated, or else the oldest one.
@@ -36,6 +41,7 @@ class LocatorTable {
   struct Node {
     /// Oldest first.
     std::vector<Entry> entries;
+    std::optional<Ipv6Address> stable_address;
     double addressed_since_s = 0;
     std::optional<double> move_ended_s;
   };

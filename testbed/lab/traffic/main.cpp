@@ -1,5 +1,5 @@
 // vento-lab-traffic sends and receives the flows and probes of all nodes on this host. Its input carries the
-// recorder's `address` lines and the lab's `running`, `time_zero` and `end` commands.
+// recorder's `address` and `stable_address` lines and the lab's `running`, `time_zero` and `end` commands.
 #include "traffic/flow_generator.hpp"
 #include "traffic/locator_exchange.hpp"
 #include "traffic/prober.hpp"
@@ -42,6 +42,9 @@ void run_traffic(Worker& worker) {
     if (type == "address") {
       locators.update_address(command.at("node"), parse_address(command.at("address")).value(),
                               command.at("present"), command.at("preferred"), command.at("t"));
+      exchange.publish_locator(command.at("node"));
+    } else if (type == "stable_address") {
+      locators.set_stable_address(command.at("node"), parse_address(command.at("address")).value());
       exchange.publish_locator(command.at("node"));
     } else if (type == "running") {
       prober.set_running(command.at("node"), command.at("running"));

@@ -23,7 +23,8 @@ struct Payload {
   boost::endian::big_uint32_t batch{};
   /// Where to answer a probe. All zero in an answer.
   Ipv6Address reply_address{};
-  std::array<std::uint8_t, 52> padding{};
+  bool is_stable = false;
+  std::array<std::uint8_t, 51> padding{};
 };
 static_assert(sizeof(Payload) == 100);
 

@@ -36,6 +36,8 @@ class Daemon(ABC):
     name: str
     # The recorder ignores other addresses and routes.
     address_space = IPv6Network("fd76::/16")
+    # Whether each flow is also sent to its target's stable address.
+    has_stable_addresses = False
     # The size of the sample of pairs, and the probes per second that all hosts together send to it.
     probe_pair_count = 5000
     probe_rate_pps = 100
@@ -61,6 +63,7 @@ class Daemon(ABC):
 
 class Ventod(Daemon):
     name = "vento"
+    has_stable_addresses = True
     device_commands = (
         "tuntap add vento-lookup mode tun",
         "link set vento-lookup txqueuelen 4096 mtu 1444 addrgenmode none",

@@ -11,9 +11,8 @@ from .mesh import Mesh
 from .scenario import NodePair, Operation
 from .stable_probe import StableProber, list_connected_nodes, read_stable_address
 
-_PAIR_COUNT = 4
-# The daemon buffers a packet during its lookup, so this interval does not limit the resolution.
-_SEND_INTERVAL_S = 1.0
+# The daemon buffers a packet during its lookup, so this interval matters only after a failed one.
+_SEND_INTERVAL_S = 0.1
 _ANNOUNCEMENT_INTERVAL_S = 0.25
 # A target node and its stable address, which its host sends to the host of the source.
 _ANNOUNCEMENT = struct.Struct("!q16s")
@@ -23,7 +22,10 @@ def _sample_nodes(mesh: Mesh, nodes: list[int]) -> list[int]:
     """All shards must draw the same nodes. A single host can skip those without a stable address."""
     shuffled = random.Random(0).sample(nodes, len(nodes))
     return list(
-        islice((node for node in shuffled if mesh.shard or read_stable_address(mesh, node)), _PAIR_COUNT)
+        islice(
+            (node for node in shuffled if mesh.shard or read_stable_address(mesh, node)),
+            mesh.scenario.stable_pair_count,
+        )
     )
 
 

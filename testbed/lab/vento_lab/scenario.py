@@ -49,6 +49,7 @@ class Scenario:
         document = json.loads(validated_text)
         self.text = validated_text
         self.duration_s: float = document["duration_s"]
+        self.stable_pair_count: int = document["stable_pair_count"]
         self.nodes: list[int] = [node["id"] for node in document["nodes"]]
         self.initial_nodes: list[int] = [node["id"] for node in document["nodes"] if node["up"]]
         self.flows = [Flow(index, **flow) for index, flow in enumerate(document["flows"])]

@@ -9,6 +9,7 @@ from .scenario import NodePair, Scenario
 from .shard import Shard
 
 _MIN_PROBE_TIMEOUT_S = 2.0
+_MAX_STABLE_RATE_PPS = 100
 # The assumed upper bound on the links of a path.
 _MAX_PATH_LENGTH = 64
 # The relay's queue for one direction of a rate-limited link.
@@ -56,8 +57,16 @@ def plan_traffic(
             "subscribers": [{"node": node, "address": address} for node, address in subscribers],
             "remote_targets": list(remote_targets),
         }
+    flows = [
+        asdict(flow) | {"is_stable": False} for flow in scenario.flows if flow.source not in remote_hosts
+    ]
+    if daemon.has_stable_addresses:
+        flows += [
+            flow | {"is_stable": True, "rate_pps": min(flow["rate_pps"], _MAX_STABLE_RATE_PPS)}
+            for flow in flows
+        ]
     return {
-        "flows": [asdict(flow) for flow in scenario.flows if flow.source not in remote_hosts],
+        "flows": flows,
         "probe_pairs": [pair for pair in probe_pairs if pair[0] not in remote_hosts],
         "probe_interval_ms": 1000 // daemon.probe_rate_pps * (len(shard.host_addresses) if shard else 1),
         "mover_probe_rate": daemon.mover_probe_rate,

@@ -23,8 +23,13 @@ class _Batch:
     first_send_s: float = float("inf")
     sent_count: int = 0
     received_count: int = 0
+    late_count: int = 0
     # The index of the source's record directory.
     directory_index: int = 0
+
+
+# By flow index, whether the destination is a stable address, and batch number.
+_Batches = defaultdict[tuple[int, bool, int], _Batch]
 
 
 def _read_complete_lines(path: Path) -> Iterator[str]:
@@ -45,12 +50,13 @@ def _find_failure_time(path: Path) -> float | None:
     return max(float(json.loads(line)["t"]) for line in _read_complete_lines(path))
 
 
-def _add_flow_counts(path: Path, directory_index: int, batches: defaultdict[tuple[int, int], _Batch]) -> None:
+def _add_flow_counts(path: Path, directory_index: int, batches: _Batches) -> None:
     for line in _read_complete_lines(path):
-        flow, batch_number, first_send_s, sent_count, received_count = line.split(",")
-        batch = batches[int(flow), int(batch_number)]
+        flow, is_stable, batch_number, first_send_s, sent_count, received_count, late_count = line.split(",")
+        batch = batches[int(flow), is_stable == "1", int(batch_number)]
         batch.sent_count += int(sent_count)
         batch.received_count += int(received_count)
+        batch.late_count += int(late_count)
         if int(sent_count) > 0:
             batch.first_send_s = min(batch.first_send_s, float(first_send_s))
             batch.directory_index = directory_index
@@ -58,7 +64,7 @@ def _add_flow_counts(path: Path, directory_index: int, batches: defaultdict[tupl
 
 def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[dict[str, object]]:
     """Yields the lines that no single host can write: flow losses, and the power loss of hosts."""
-    batches: defaultdict[tuple[int, int], _Batch] = defaultdict(_Batch)
+    batches: _Batches = defaultdict(_Batch)
     # By directory. Each list starts with a `host` line, which names the clock of the lines after it.
     lines: list[list[dict[str, object]]] = []
     failure_times: defaultdict[int, list[float]] = defaultdict(list)
@@ -79,17 +85,18 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
             raise LabError(f"{directory} has a malformed line: {error!r}") from error
     if all(len(host_lines) > 1 for host_lines in lines):
         raise LabError("no record has an 'end' line: the run was interrupted")
-    for (flow, _), batch in batches.items():
+    for (flow, is_stable, _), batch in batches.items():
         times = failure_times[scenario.flows[flow].target]
         is_unlogged = any(0 <= time_s - batch.first_send_s < _UNLOGGED_INTERVAL_S for time_s in times)
         if batch.sent_count > 0 and not is_unlogged:
             lines[batch.directory_index].append(
                 {
-                    "type": "flow",
+                    "type": "stable_flow" if is_stable else "flow",
                     "t": batch.first_send_s,
                     "flow": flow,
                     "sent_count": batch.sent_count,
                     "lost_count": max(0, batch.sent_count - batch.received_count),
+                    "late_count": min(batch.late_count, batch.sent_count),
                 }
             )
     for host_lines in lines:

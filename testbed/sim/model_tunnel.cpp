@@ -1,0 +1,44 @@
+#include "sim/model_tunnel.hpp"
+
+namespace vento::sim {
+
+void ModelTunnel::attach_directory(Directory& directory) {
+  is_configured_ = true;
+  address_ = get_stable_address(directory.get_id());
+  for (const auto& [prefix, locator] : routes_) directory.adopt_route(prefix, locator);
+}
+
+void ModelTunnel::apply_output(const Directory& directory, DirectoryOutput output) {
+  if (output.new_node_key) address_ = get_stable_address(directory.get_id());
+  for (const auto& [prefix, locator] : output.routes) {
+    if (locator) {
+      routes_[prefix] = *locator;
+    } else {
+      routes_.erase(prefix);
+    }
+  }
+  // A datagram needs a locator as its source.
+  if (kernel_.get_locators().empty()) return;
+  for (DirectDatagram& datagram : output.datagrams)
+    forward_datagram({datagram.locator, std::move(datagram.payload)});
+}
+
+void ModelTunnel::forward_datagram(RoutedDatagram datagram) {
+  const InterfaceIndex index = kernel_.find_output_interface(datagram.destination);
+  if (index == 0 || datagram.hop_limit == 0) return;
+  --datagram.hop_limit;
+  network_.send_datagram(node_, index, std::move(datagram));
+}
+
+void ModelTunnel::clear_state() {
+  is_configured_ = false;
+  routes_.clear();
+}
+
+std::optional<Ipv6Address> ModelTunnel::find_locator(const Ipv6Address& address) const {
+  const auto id = parse_stable_id(address);
+  const auto route = id ? routes_.find(get_stable_prefix(*id)) : routes_.end();
+  return route == routes_.end() ? std::nullopt : std::optional(route->second);
+}
+
+}  // namespace vento::sim
