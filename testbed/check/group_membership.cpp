@@ -118,8 +118,32 @@ bool GroupMembership::is_identity_needed(NodeIndex node, const std::vector<Group
     members.set_membership(node, false);
     const bool is_cut_vertex = members.get_part_count() > part_count;
     members.set_membership(node, true);
-    return is_cut_vertex;
+    return is_cut_vertex || separates_reliable_neighbors(members, node);
   });
+}
+
+bool GroupMembership::separates_reliable_neighbors(const ConnectedParts& members, NodeIndex node) const {
+  constexpr double kMarginalLossPercent = 30;
+  const auto list_neighbors = [&](NodeIndex member) {
+    std::vector<NodeIndex> neighbors;
+    for (const auto& [peer, link] : mesh_.get_graph().get_edges(member)) {
+      if (peer != node && members.get_label(peer) != kNoPart && mesh_.get_graph().is_two_way(link) &&
+          mesh_.get_scenario().links[link].loss_percent < kMarginalLossPercent)
+        neighbors.push_back(peer);
+    }
+    return neighbors;
+  };
+  const std::vector<NodeIndex> neighbors = list_neighbors(node);
+  if (neighbors.empty()) return false;
+  std::set<NodeIndex> reached{neighbors.front()};
+  for (std::vector<NodeIndex> stack{neighbors.front()}; !stack.empty();) {
+    const NodeIndex member = stack.back();
+    stack.pop_back();
+    for (const NodeIndex peer : list_neighbors(member)) {
+      if (reached.insert(peer).second) stack.push_back(peer);
+    }
+  }
+  return !std::ranges::all_of(neighbors, [&](NodeIndex peer) { return reached.contains(peer); });
 }
 
 }  // namespace vento

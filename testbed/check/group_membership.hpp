@@ -45,7 +45,8 @@ class GroupMembership {
   [[nodiscard]] const Identities& get_identities(NodeIndex node) const { return nodes_[node].identities; }
   [[nodiscard]] std::vector<GroupId> list_groups(NodeIndex node) const;
   [[nodiscard]] std::size_t get_identity_count() const { return identity_count_; }
-  /// True if removing the identity of `node` in `group_ids` would disconnect the members of one of them.
+  /// True if removing the identity of `node` in `group_ids` would disconnect the members of one of them,
+  /// or make some of them depend on a link that loses 30% or more.
   bool is_identity_needed(NodeIndex node, const std::vector<GroupId>& group_ids);
 
  private:
@@ -57,6 +58,8 @@ class GroupMembership {
   };
 
   [[nodiscard]] std::map<GroupId, Role> compute_roles(NodeIndex node) const;
+  /// True if the neighbors of `node` in `members` are not connected without it and without such links.
+  [[nodiscard]] bool separates_reliable_neighbors(const ConnectedParts& members, NodeIndex node) const;
   /// `ends` were in one part of `group` before the current operation.
   void record_separations(Group& group, const std::vector<NodeIndex>& ends) const;
   void set_role(NodeIndex node, GroupId group_id, Role role);

@@ -55,6 +55,24 @@ TEST_F(GroupTest, RedundantIdentityFails) {
   expect_violation(report["end_conditions"], "node 3 has a redundant identity");
 }
 
+class IdentityRingTest : public RingFixture {
+ protected:
+  Report count_redundant_identities(double loss_percent) {
+    scenario.links[5].loss_percent = loss_percent;
+    apply_to_link(4s, OperationKind::kLinkUp, 5);
+    move_node(5s, 1, make_locator(2, 0), 0xc);
+    for (const NodeIndex node : {1, 3, 4, 5}) add_entry(5s, IdentitiesEntry{node, {{kGroupA}}});
+    finish_run(10s);
+    return report["redundant_identity_count"];
+  }
+};
+
+TEST_F(IdentityRingTest, EachIsRedundantBesideAReliableLink) { EXPECT_EQ(count_redundant_identities(29), 4); }
+
+TEST_F(IdentityRingTest, OnlyTheLastIsRedundantBesideAMarginalLink) {
+  EXPECT_EQ(count_redundant_identities(30), 1);
+}
+
 TEST_F(GroupTest, UnrepairedSplitFails) {
   apply_to_link(5s, OperationKind::kLinkCut, 0);
   finish_run(66s);

@@ -1,5 +1,7 @@
 #include "group/gossip.hpp"
 
+#include <fmt/core.h>
+
 namespace vento {
 namespace {
 
@@ -30,6 +32,30 @@ void Gossip::record_loss(NeighborId neighbor) {
 }
 
 void Gossip::add_neighbor(NeighborId neighbor) {
+  standby_.update_neighbor(neighbor);
+  begin_exchange(neighbor);
+}
+
+void Gossip::remove_neighbor(NeighborId neighbor) {
+  standby_.remove_neighbor(neighbor);
+  end_exchange(neighbor);
+}
+
+void Gossip::poll() {
+  for (const NeighborId neighbor : standby_.poll()) begin_epoch(neighbor);
+}
+
+void Gossip::begin_epoch(NeighborId neighbor) {
+  end_exchange(neighbor);
+  const bool is_active = standby_.is_active(neighbor);
+  if (is_active) begin_exchange(neighbor);
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  context_.log_event(is_active ? "link_active" : "link_standby",
+                     fmt::format("{} on interface {}", format_address(info.address), info.interface_index));
+  context_.request_pass();
+}
+
+void Gossip::begin_exchange(NeighborId neighbor) {
   // After a reboot the neighbor has another link-local address, so its previous adjacency may still be up.
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   record_loss(std::exchange(neighbors_by_address_[get_link_address(info)], neighbor));
@@ -41,7 +67,8 @@ void Gossip::add_neighbor(NeighborId neighbor) {
   links_.request_transmission(neighbor);
 }
 
-void Gossip::remove_neighbor(NeighborId neighbor) {
+void Gossip::end_exchange(NeighborId neighbor) {
+  if (!neighbors_.contains(neighbor)) return;
   record_loss(neighbor);
   const auto latest = neighbors_by_address_.find(get_link_address(links_.get_neighbor(neighbor)));
   if (latest != neighbors_by_address_.end() && latest->second == neighbor)
@@ -53,6 +80,7 @@ void Gossip::remove_neighbor(NeighborId neighbor) {
 }
 
 void Gossip::update_link_cost(NeighborId neighbor) {
+  standby_.update_neighbor(neighbor);
   groups_.get_global_routes().update_link_cost(neighbor);
   for (auto& [id, group] : groups_.get_memberships()) group.routes.update_link_cost(neighbor);
 }
@@ -60,6 +88,9 @@ void Gossip::update_link_cost(NeighborId neighbor) {
 bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   auto message = decode_message<GossipMessage>(bytes);
   if (!message) return false;
+  context_.request_pass();
+  if (message->standby && standby_.handle_report(neighbor, *message->standby)) begin_epoch(neighbor);
+  if (!standby_.accepts_messages(neighbor)) return true;
   NeighborState& state = neighbors_.at(neighbor);
   state.remote_time = std::max(message->clock, state.estimate_clock(context_.now));
   state.local_time = context_.now;
@@ -82,7 +113,6 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   if (!message->updates.empty() && get_route_size(neighbor) > kMaxNeighborRouteSize)
     links_.abort_adjacency(neighbor);
   waves_.handle_batch(neighbor, std::move(message->waves));
-  context_.request_pass();
   return true;
 }
 
@@ -97,9 +127,10 @@ std::size_t Gossip::get_route_size(NeighborId neighbor) const {
 }
 
 Bytes Gossip::produce_message(NeighborId neighbor) {
+  GossipMessage message{.clock = context_.now, .standby = standby_.take_report(neighbor)};
+  if (!standby_.is_active(neighbor)) return message.standby ? encode_message(message) : Bytes();
   NeighborState& state = neighbors_.at(neighbor);
-  GossipMessage message{.clock = context_.now,
-                        .former_memberships = std::exchange(state.former_memberships, std::nullopt)};
+  message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
   if (std::exchange(state.needs_summary, false)) message.summary = summary_;
   collect_views(neighbor, state.estimate_clock(context_.now), message.views);
 
@@ -111,8 +142,9 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   state.partial_message_count = is_flushed ? 0 : state.partial_message_count + 1;
   if (is_flushed) message.waves = waves_.take_batch(neighbor);
 
-  if (!std::exchange(state.needs_clock, false) && !message.summary && message.views.empty() &&
-      message.updates.empty() && message.waves.requests.empty() && message.waves.results.empty()) {
+  if (!std::exchange(state.needs_clock, false) && !message.standby && !message.summary &&
+      message.views.empty() && message.updates.empty() && message.waves.requests.empty() &&
+      message.waves.results.empty()) {
     return {};
   }
   state.last_send_time = context_.now;

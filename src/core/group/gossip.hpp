@@ -4,6 +4,7 @@
 // clock that it received earlier, so delay in either direction only shortens the lease.
 #pragma once
 
+#include "group/link_standby.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/waves.hpp"
 
@@ -17,8 +18,9 @@ struct GossipMessage {
   WaveBatch waves;
   /// Those of the previous daemon of the receiver. Only in the first message.
   std::optional<FormerMemberships> former_memberships;
+  std::optional<StandbyReport> standby;
 
-  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships)
+  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby)
 };
 
 class Gossip {
@@ -29,6 +31,8 @@ class Gossip {
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   void update_link_cost(NeighborId neighbor);
+  /// Moves marginal links into and out of standby.
+  void poll();
   /// Returns false if `bytes` is malformed.
   bool handle_message(NeighborId neighbor, ByteSpan bytes);
   /// Returns no bytes if `neighbor` is up to date.
@@ -54,6 +58,9 @@ class Gossip {
     [[nodiscard]] Instant estimate_clock(Instant now) const;
   };
 
+  void begin_exchange(NeighborId neighbor);
+  void end_exchange(NeighborId neighbor);
+  void begin_epoch(NeighborId neighbor);
   void record_loss(NeighborId neighbor);
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;
@@ -66,6 +73,8 @@ class Gossip {
   GroupSet& groups_;
   NodeSummary summary_;
   Waves waves_;
+  LinkStandby standby_{context_, links_, groups_};
+  /// Without those on standby.
   NeighborMap<NeighborState> neighbors_;
   /// The latest neighbor at each address.
   std::map<LinkAddress, NeighborId> neighbors_by_address_;

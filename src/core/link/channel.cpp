@@ -17,6 +17,9 @@ constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
 constexpr Duration kMinSlowRoundTrip = 10ms;
+/// 2 Mbit/s, and the time of one full packet at 256 kbit/s.
+constexpr std::int64_t kMarginalCapacity = 8 * kDefaultCapacity;
+constexpr Duration kMaxMarginalResponseTime = 40ms;
 /// Above this congestion delay, an early acknowledgment gains little, and the queue may be full.
 constexpr Duration kLongQueueDelay = 1s;
 constexpr int kLongQueuePacketsPerAcknowledgment = 8;
@@ -131,6 +134,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
       trial_packet_count_ == 0 && try_start_trial(now))
     ++trial_packet_count_;
   quality_.update_cost(now, backlog_end_);
+  if (fields.is_probe || !fields.segments.empty()) repeat_timer_.record_acknowledgment_request();
   is_compact_ |= allows_compact_packets_ && is_slow();
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
@@ -208,7 +212,11 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
 }
 
 std::int64_t Channel::get_capacity() const {
-  return policy_.configured_capacity != 0 ? policy_.configured_capacity : capacity_estimator_.get_capacity();
+  if (policy_.configured_capacity != 0) return policy_.configured_capacity;
+  // No train crosses a marginal link. A slow one has a longer round trip, at the latest when a queue forms.
+  const bool is_short = quality_.get_retransmission_timeout() <= kMaxMarginalResponseTime;
+  return std::max(capacity_estimator_.get_capacity(),
+                  quality_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
 
 bool Channel::is_slow() const {
@@ -265,6 +273,9 @@ void Channel::run_probe_timer(Instant now) {
 bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFields& fields) {
   update_pacer(now);
   run_probe_timer(now);
+  if (repeat_timer_.take_retransmission(now)) {
+    for (StreamSender& sender : senders_) sender.retransmit_tail(SIZE_MAX, next_number_);
+  }
   fields.is_padded = trial_packet_count_ > 0;
   if (fields.is_padded) {
     --trial_packet_count_;
@@ -305,7 +316,8 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
   fields.is_probe = std::exchange(is_probe_due_, false);
   fields.has_hello_report = std::exchange(is_hello_report_due_, false);
-  flush_at_ = trial_packet_count_ > 0 ? now : kNever;
+  flush_at_ = repeat_timer_.record_transmission(now, !fields.segments.empty());
+  if (trial_packet_count_ > 0) flush_at_ = now;
   unacknowledged_packet_count_ = 0;
   return true;
 }
@@ -447,7 +459,7 @@ Instant Channel::get_send_time(Priority priority) const {
 }
 
 Instant Channel::get_deadline() const {
-  Instant deadline = std::min(flush_at_, liveness_.get_deadline());
+  Instant deadline = std::min({flush_at_, liveness_.get_deadline(), repeat_timer_.get_deadline()});
   for (const Priority priority : kPriorities) {
     deadline = std::min(deadline, get_send_time(priority));
   }

@@ -10,6 +10,7 @@
 #include "link/message_stream.hpp"
 #include "link/pacer.hpp"
 #include "link/priority_credits.hpp"
+#include "link/repeat_timer.hpp"
 #include "link/size_limiter.hpp"
 
 namespace vento::link_detail {
@@ -135,6 +136,7 @@ class Channel {
   Instant exhaustion_end_{};
   PriorityCredits credits_;
   SizeLimiter size_limiter_{quality_};
+  RepeatTimer repeat_timer_{quality_};
   DirectoryThrottle directory_throttle_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};

@@ -308,7 +308,12 @@ std::vector<RejectedPeer> LinkLayer::get_rejected_peers() const {
   return state_->context.rejections.get_peers(state_->now);
 }
 
-std::size_t LinkLayer::get_interface_count() const { return state_->interfaces.size(); }
+bool LinkLayer::has_silent_interface() const {
+  return std::ranges::any_of(state_->interfaces, [this](const auto& interface) {
+    const auto peer = state_->peers.lower_bound({interface.first, {}});
+    return peer == state_->peers.end() || peer->first.first != interface.first;
+  });
+}
 
 Instant LinkLayer::get_current_time() const { return state_->now; }
 

@@ -95,7 +95,8 @@ class LinkLayer {
 
   /// Returns the `now` of the call in progress, or else of the latest call.
   [[nodiscard]] Instant get_current_time() const;
-  [[nodiscard]] std::size_t get_interface_count() const;
+  /// Returns whether an interface has carrier, but no peer has been heard on it.
+  [[nodiscard]] bool has_silent_interface() const;
   /// Ordered by ID.
   [[nodiscard]] std::vector<NeighborStatus> get_neighbors() const;
   [[nodiscard]] std::vector<RejectedPeer> get_rejected_peers() const;

@@ -36,6 +36,10 @@ constexpr Duration kFreeRoundTrip = 20ms;
 constexpr Duration kRoundTripPerCostUnit = 4ms;
 constexpr std::int64_t kMaxDelayCost = 96;
 constexpr float kMinDeliveryRatio = 1.0F / 64;
+/// The round-trip losses at which a link becomes marginal and recovers: 43% and 35% in each direction.
+constexpr float kMarginalLoss = 0.68F;
+constexpr float kRecoveredLoss = 0.58F;
+constexpr float kMinMarginalLostCount = 4;
 
 Duration to_congestion_delay(Duration round_trip) {
   return std::clamp(round_trip - kUncongestedRoundTrip, Duration::zero(), kMaxRetransmissionTimeout);
@@ -114,7 +118,19 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
   }
 }
 
+void LinkQuality::update_marginal_flag() {
+  // Loss in a full queue follows the traffic, so a cost that reflected it would oscillate.
+  const bool has_evidence =
+      get_queueing_delay() == 0s &&
+      inbound_loss_.get_lost_count() + outbound_loss_.get_lost_count() >= kMinMarginalLostCount;
+  is_marginal_ = is_marginal_ ? get_round_trip_loss() > kRecoveredLoss
+                              : has_evidence && get_round_trip_loss() > kMarginalLoss;
+}
+
 void LinkQuality::update_cost(Instant now, Instant routing_time) {
+  update_marginal_flag();
+  // A link that has only just recovered loses half of its round trips.
+  if (is_marginal_) cost_ = 2 * kBaseCost;
   if (now - cost_updated_at_ < kCostUpdateInterval) {
     return;
   }

@@ -9,6 +9,8 @@
 namespace vento::link_detail {
 
 inline constexpr std::uint32_t kBaseCost = 16;
+/// Above the penalties of connectivity identities, so that none retires in favor of a marginal link.
+inline constexpr std::uint32_t kMarginalCost = 1U << 18;
 /// How long an acknowledgment may wait for a message to share its packet.
 inline constexpr Duration kAckDelay = 5ms;
 
@@ -21,6 +23,7 @@ class LossEstimator {
   /// The ratio less one packet and one standard deviation.
   [[nodiscard]] float get_ratio_lower_bound() const;
   [[nodiscard]] float get_sample_count() const { return sent_count_; }
+  [[nodiscard]] float get_lost_count() const { return lost_count_; }
 
  private:
   float sent_count_ = 0;
@@ -45,7 +48,9 @@ class LinkQuality {
   /// `routing_time` is when the channel last sent routes. A small change waits until they are stable.
   void update_cost(Instant now, Instant routing_time);
 
-  [[nodiscard]] std::uint32_t get_cost() const { return cost_; }
+  [[nodiscard]] std::uint32_t get_cost() const { return is_marginal_ ? kMarginalCost : cost_; }
+  /// Returns whether most round trips fail, other than in a queue.
+  [[nodiscard]] bool is_marginal() const { return is_marginal_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
@@ -71,6 +76,7 @@ class LinkQuality {
 
  private:
   [[nodiscard]] Duration get_congested_ack_delay() const;
+  void update_marginal_flag();
   [[nodiscard]] std::uint32_t compute_target_cost() const;
 
   LossEstimator inbound_loss_;
@@ -90,6 +96,7 @@ class LinkQuality {
   std::uint32_t period_sample_count_ = 0;
   std::uint32_t cost_ = kBaseCost;
   bool has_round_trip_estimate_ = false;
+  bool is_marginal_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -24,5 +24,19 @@ TEST(LinkQuality, OnlyASmallCostChangeWaitsForStableRoutesAndAtMostAMinute) {
   EXPECT_EQ(measure_cost_delay(200ms, true), 10s);
 }
 
+TEST(LinkQuality, ALinkIsMarginalAfterFourLossesAndRecovers) {
+  LinkQuality quality(Instant(1h), 5ms);
+  const auto receive_packet = [&](std::uint64_t lost_count) {
+    quality.record_inbound({lost_count + 1, 1});
+    quality.update_cost(Instant(1h), {});
+    return quality.is_marginal();
+  };
+  EXPECT_FALSE(receive_packet(3));
+  EXPECT_TRUE(receive_packet(2));
+  EXPECT_EQ(quality.get_cost(), kMarginalCost);
+  EXPECT_TRUE(receive_packet(0));
+  EXPECT_FALSE(receive_packet(0));
+}
+
 }  // namespace
 }  // namespace vento::link_detail

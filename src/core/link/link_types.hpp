@@ -75,6 +75,10 @@ struct NeighborInfo {
   /// The link has probably failed, although the adjacency is still up. This may change routes, and nothing
   /// that is costly to undo.
   bool is_suspect = false;
+  /// Most round trips fail. A change is reported by handle_cost_change.
+  bool is_marginal = false;
+  /// The neighbor can put the link on standby, which version 0.1.0 cannot.
+  bool accepts_standby = false;
 };
 
 struct Packet {

@@ -43,6 +43,7 @@ constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
 constexpr std::uint64_t kFragmentSupportFlag = 16;
 constexpr std::uint64_t kCompactSupportFlag = 32;
+constexpr std::uint64_t kStandbySupportFlag = 64;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
 constexpr std::size_t kPaddingOverhead = 4;
@@ -258,6 +259,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
   handshake.accepts_fragments = (flags & kFragmentSupportFlag) != 0;
   handshake.accepts_compact_packets = (flags & kCompactSupportFlag) != 0;
+  handshake.accepts_standby = (flags & kStandbySupportFlag) != 0;
   return is_valid;
 }
 
@@ -293,6 +295,7 @@ Bytes encode_packet(const PacketFields& fields) {
                (fields.channel.continues_train ? kTrainFlag : 0) |
                    (fields.handshake.accepts_fragments ? kFragmentSupportFlag : 0) |
                    (fields.handshake.accepts_compact_packets ? kCompactSupportFlag : 0) |
+                   (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
                    (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));

@@ -60,6 +60,8 @@ struct HandshakeFields {
   bool accepts_fragments = false;
   /// In a challenge or accept: the sender can decode kCompact packets and compressed messages.
   bool accepts_compact_packets = false;
+  /// In a challenge or accept: see NeighborInfo::accepts_standby.
+  bool accepts_standby = false;
 
   bool operator==(const HandshakeFields&) const = default;
 };

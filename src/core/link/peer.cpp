@@ -200,7 +200,8 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .interface_index = key_.first,
                           .address = key_.second,
                           .round_trip_time = round_trip,
-                          .mac_address = handshake.mac_address};
+                          .mac_address = handshake.mac_address,
+                          .accepts_standby = handshake.accepts_standby};
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.cost = get_cost();
@@ -329,6 +330,7 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   handshake.node_id = context_.local.node_id;
   handshake.accepts_fragments = true;
   handshake.accepts_compact_packets = true;
+  handshake.accepts_standby = true;
   handshake.token = tokens.local;
   handshake.echoed_token = tokens.remote;
   handshake.echoed_timestamp = handshake.timestamp + tokens.timestamp_offset;
@@ -343,7 +345,9 @@ std::uint32_t Peer::get_cost() const {
 void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
-    if (session_->info.cost != get_cost()) {
+    const bool is_marginal = session_->channel.get_quality().is_marginal();
+    if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal ||
+        session_->info.cost != get_cost()) {
       session_->info.cost = get_cost();
       context_.listener.handle_cost_change(session_->id);
     }

@@ -166,7 +166,8 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
     return neighbor.second.network.id != ancestry.network.id;
   };
   const bool is_border = std::ranges::any_of(groups_.get_summaries(), is_foreign);
-  border_timer_.update(context_, is_border);
+  // The wait for a first address is part of the time that route convergence allows.
+  border_timer_.update(context_, is_border || groups_.get_own_state().bindings.empty());
   merge_timer_.update(context_, is_border && ancestry.is_complete());
   if (!merge_timer_.has_lasted(context_, kStalledMergeDelay)) return;
   groups_.get_network_routes().require_network(ancestry.network.id);

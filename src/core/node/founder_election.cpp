@@ -38,7 +38,7 @@ bool FounderElection::poll_election() {
   const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  int silence_proximity = links_.get_interface_count() > summaries.size() ? kSilenceRadius : 0;
+  int silence_proximity = links_.has_silent_interface() ? kSilenceRadius : 0;
   for (const auto& [neighbor, summary] : summaries) {
     if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
     silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);

@@ -99,6 +99,7 @@ class Node::Components final : public LinkListener {
 
   void run_pass() {
     groups.poll();
+    gossip.poll();
     context.is_activation_pending = groups.is_activation_pending();
     if (directory) directory->observe_groups();
     relay.poll();

@@ -1,0 +1,42 @@
+# Marginal links
+
+**Problem.** With 30 additional links of 60-85% loss, Freifunk Leipzig (210 nodes, radio profile) did not settle in 6 of 8 cold starts.
+Without them it took 4 to 10 s. Figures are simulated unless they say otherwise.
+
+## Redundant links
+
+| Option | Cold start |
+|---|---|
+| Waves skip degraded links outside the anchor tree, and join targets rank them last | 58 s, 60 s, and 4 of 6 not settled after 60 s |
+| **Standby: the groups treat an unneeded marginal link as absent** | Median 6.2 s, worst 11.5 s; without the links 5.5 and 13.1 s (12 seeds) |
+
+The first option mends one wait. A reading of the code found more that cover every peer: route queries, readiness, the probes and the
+drain of a retirement, the census, and joins that follow a summary which is seconds old. The anchor tree also used marginal links,
+since a connectivity identity cost more. Each would have needed its own exception, and skipped waves a rule for repeating them.
+Standby needs none: the protocol already survives the loss and the arrival of any link at any time.
+
+The price is a slower failover onto such a link, which first has to exchange its routes.
+
+A probe burst for new adjacencies was planned and proved unnecessary. The retries of the first message reveal four losses within
+about 0.2 s, and a burst would have cost every new bridge 23 ms.
+
+The founder election waited 3 s beside an interface without a neighbor. It now waits only beside one on which nobody was heard.
+
+The checker called an identity redundant if its group was connected without it over any link. Retiring that identity would put a
+marginal link inside the group, so links that lose 30% or more no longer count for this one verdict.
+
+## The only path
+
+Leipzig with six marginal links that lead to 11 further nodes, 6 seeds:
+
+| Variant | Cold start |
+|---|---|
+| Before | 35 s to never |
+| Standby alone | 27 s to never |
+| **Also repeated acknowledgments and segments, and an assumed 2 Mbit/s** | 12 to 15 s |
+
+At 80% loss one probe in 25 was answered, and only an answer started the retransmission of a large segment. No train got through either,
+so the pacer stayed at 3.2 kB/s, of which a fifth arrived.
+
+Not waiting for the nodes behind such a link was rejected on paper: a move would then drop a prefix that they still use. Instead the link
+stays on standby until both networks have stopped growing, so a cold start does not wait for it, and a later wave waits about 0.1 s.

@@ -1,0 +1,83 @@
+// Meshes with links that lose most packets.
+#include <gtest/gtest.h>
+
+#include "generate/scenario_kinds.hpp"
+#include "sim/simulation.hpp"
+
+namespace vento::sim {
+namespace {
+
+struct Outcome {
+  Report report;
+  /// The nodes whose marginal link is on standby at the end.
+  std::set<NodeIndex> standby_nodes;
+};
+
+Outcome run_mesh(Scenario scenario, std::uint64_t seed) {
+  Simulation simulation({std::move(scenario), {.seed = seed}});
+  Outcome outcome;
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* event = std::get_if<EventEntry>(&entry.body);
+    if (event != nullptr && event->kind == "link_standby") outcome.standby_nodes.insert(event->node);
+    if (event != nullptr && event->kind == "link_active") outcome.standby_nodes.erase(event->node);
+  });
+  outcome.report = simulation.run_scenario();
+  return outcome;
+}
+
+/// A chain of six nodes, whose ends have a marginal link.
+Scenario build_ring() {
+  Scenario ring{.flows = {{0, 5, 10}}, .duration = 60s};
+  for (NodeIndex node = 0; node < 6; ++node) {
+    ring.nodes.push_back({node});
+    ring.links.push_back({.source = node, .target = (node + 1) % 6, .delay_ms = 3});
+  }
+  ring.links.back().loss_percent = 75;
+  return ring;
+}
+
+class MarginalLink : public testing::TestWithParam<std::uint64_t> {};
+
+TEST_P(MarginalLink, IsOnStandbyBesideAnotherPath) {
+  const Outcome outcome = run_mesh(build_ring(), GetParam());
+  EXPECT_EQ(outcome.report["passed"], true);
+  EXPECT_EQ(outcome.standby_nodes, (std::set<NodeIndex>{0, 5}));
+}
+
+TEST_P(MarginalLink, ReplacesAFailedPath) {
+  Scenario ring = build_ring();
+  ring.events = {{5s, {.kind = OperationKind::kLinkDown, .links = {{2, 2}}}}};
+  const Outcome outcome = run_mesh(ring, GetParam());
+  EXPECT_EQ(outcome.report["passed"], true);
+  EXPECT_EQ(outcome.report["network_count"], 1);
+  EXPECT_TRUE(outcome.standby_nodes.empty());
+}
+
+TEST_P(MarginalLink, ReturnsToStandbyWhenThePathIsRepaired) {
+  Scenario ring = build_ring();
+  ring.events = {{5s, {.kind = OperationKind::kLinkDown, .links = {{2, 2}}}},
+                 {30s, {.kind = OperationKind::kLinkUp, .links = {{2, 2}}}}};
+  const Outcome outcome = run_mesh(ring, GetParam());
+  EXPECT_EQ(outcome.report["passed"], true);
+  EXPECT_EQ(outcome.standby_nodes, (std::set<NodeIndex>{0, 5}));
+}
+
+TEST_P(MarginalLink, UnitesAMeshAsItsOnlyPath) {
+  Scenario chain = build_ring();
+  chain.links.erase(chain.links.begin() + 2);
+  const Outcome outcome = run_mesh(chain, GetParam());
+  EXPECT_EQ(outcome.report["passed"], true);
+  EXPECT_EQ(outcome.report["network_count"], 1);
+}
+
+TEST_P(MarginalLink, DoesNotPreventAColdStart) {
+  const Scenario scenario = generate_scenario(
+      "cold-start",
+      {.seed = GetParam(), .graph = {.node_count = 100}, .marginal_link_count = 20, .duration = 1s});
+  EXPECT_EQ(run_mesh(scenario, GetParam()).report["passed"], true);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, MarginalLink, testing::Range<std::uint64_t>(1, 4));
+
+}  // namespace
+}  // namespace vento::sim
