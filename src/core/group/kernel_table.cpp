@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "group/export_route.hpp"
+#include "address/announcement.hpp"
 
 namespace vento {
 namespace {
@@ -16,6 +17,7 @@ std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
   std::copy_n(route.detail.begin(), prefix.address.size(), prefix.address.begin());
   prefix.length = route.detail.back();
   if (kLocatorSpace.contains(prefix) || kStableSpace.contains(prefix)) return std::nullopt;
+  if (is_too_short_to_announce(prefix)) return std::nullopt;
   return prefix;
 }
 

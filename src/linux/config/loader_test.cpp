@@ -77,6 +77,8 @@ TEST_F(ConfigTest, ErrorsNameTheField) {
       {"state-dir = ''", "state-dir: a value is empty"},
       {"interface-rate = 'eth0'", "interface-rate: expected GLOB=NUMBER"},
       {"announce = 'fd76:1::/32'", "announce: 'fd76:1::/32' is inside the locator"},
+      {"announce = '2000::/3'", "announce: '2000::/3' is shorter than /32"},
+      {"announce = '2001:db8::/31'", "is shorter than /32"},
       {"announce = 'fc00::/8'", "announce: 'fc00::/8' is inside"},
       {"announce = '2001:db8::1/64'", "bits set beyond its length"},
       {"health-check = '2001:db8::1'", "health-check: 2001:db8::1 is in no announced prefix"},

@@ -4,6 +4,7 @@
 
 #include <charconv>
 
+#include "address/announcement.hpp"
 #include "os/special_prefixes.hpp"
 
 namespace vento {
@@ -54,6 +55,10 @@ Ipv6Prefix parse_announced_prefix(const std::string& text) {
     throw ConfigError(
         fmt::format("'{}' is inside the locator ({}), stable ({}), link-local or multicast space", text,
                     format_prefix(kLocatorSpace), format_prefix(kStableSpace)));
+  }
+  if (is_too_short_to_announce(prefix)) {
+    throw ConfigError(fmt::format("'{}' is shorter than /{} and would override other uplinks; use 'default'",
+                                  text, kMinAnnouncedLength));
   }
   return prefix;
 }
