@@ -21,6 +21,7 @@ from stable_mesh import (
 from vento_lab import Mesh, Operation, Yggdrasil, parse_scenario
 from vento_lab.stable_probe import list_connected_nodes, read_stable_address
 
+_LAN_FLAGS = ("--lan-interface=lan", "--expose=::/64")
 _SMALL_GROUPS = "--group-sizes=4,4,4,4,4,4"
 
 
@@ -41,7 +42,7 @@ def _count_moves(mesh: Mesh, nodes: Sequence[int]) -> Counter[str]:
 def _run_joins(document: Document, newcomers: range, group_sizes_flag: str) -> Document:
     """Starts `newcomers` one by one. Every earlier node is an end of connections."""
     endpoints = range(newcomers.start)
-    with start_mesh(document, group_sizes_flag, "--lan-interface=lan") as mesh:
+    with start_mesh(document, group_sizes_flag, *_LAN_FLAGS) as mesh:
         with run_connections(mesh, list(zip(endpoints, endpoints[len(endpoints) // 2 :]))) as stalls:
             earlier_moves = _count_moves(mesh, endpoints)
             for node in newcomers:
@@ -69,7 +70,7 @@ def run_group_migration(seed: int, endpoint_count: int = 20, newcomer_count: int
 def run_merge(seed: int, sizes: tuple[int, int] = (680, 320)) -> Document:
     """Both ends of each connection are in the smaller island, so they move at once."""
     document = generate_topology("merge", seed, island_sizes=f"{sizes[0]},{sizes[1]}")
-    with start_mesh(document, "--lan-interface=lan") as mesh:
+    with start_mesh(document, *_LAN_FLAGS) as mesh:
         operation = mesh.scenario.events[0].operation
         islands = sorted((list_connected_nodes(mesh, node) for node in operation.links[0]), key=len)
         nodes = random.Random(seed).sample(islands[0], 4)
@@ -85,9 +86,7 @@ def run_merge(seed: int, sizes: tuple[int, int] = (680, 320)) -> Document:
 
 def run_split(seed: int) -> Document:
     """Cuts a link of a ring inside a level 1 group. The connections run between the two ends of that link."""
-    with start_mesh(
-        make_chain(10, is_ring=True), _SMALL_GROUPS, "--lan-interface=lan", is_relayed=True
-    ) as mesh:
+    with start_mesh(make_chain(10, is_ring=True), _SMALL_GROUPS, *_LAN_FLAGS, is_relayed=True) as mesh:
         groups = [mesh.run_ventoctl(node, "status")["group_ids"][0] for node in mesh.scenario.nodes]
         inner_links = [
             link.ends for link in mesh.scenario.links if len({groups[end] for end in link.ends}) == 1
@@ -103,7 +102,7 @@ def run_split(seed: int) -> Document:
 
 def run_restart(seed: int) -> Document:
     """Restarts the daemon of each end, after SIGTERM and after SIGKILL."""
-    with start_mesh(make_chain(5), "--lan-interface=lan") as mesh:
+    with start_mesh(make_chain(5), *_LAN_FLAGS) as mesh:
         with run_connections(mesh, [(0, 4)]) as stalls:
             for node, name in zip(random.Random(seed).sample([0, 4], 2), ("stop", "kill")):
                 mesh.apply_operation(Operation(name, [node]))

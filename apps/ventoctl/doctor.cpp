@@ -141,12 +141,21 @@ void check_daemon(Findings& findings, const Json& status) {
   if (status.at("mesh_key_count") == 0)
     findings.add_warning("config", "the mesh is open: anyone on a link can change routes");
   findings.finish_check("config", "in force");
+}
+
+void check_gateway(Findings& findings, const Json& status) {
+  const std::map<std::string, std::string_view> explanations{
+      {"no_route", "the node has no route of its own to it"},
+      {"no_address", "the uplink has no address to masquerade to"},
+      {"no_reply", "no health-check address answers requests from a mesh address"},
+      {"no_firewall", "the edge firewall is not installed"}};
+  if (const Json error = status.value("edge_firewall_error", Json()); !error.is_null())
+    findings.add_failure("edge_firewall", error.get<std::string>());
   for (const Json& announcement : status.at("announcements")) {
-    if (announcement.at("state") == "announced") continue;
-    findings.add_failure("gateway", fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"),
-                                                announcement.at("state") == "no_route"
-                                                    ? "the node has no route of its own to it"
-                                                    : "no health-check address answers"));
+    const auto explanation = explanations.find(get_text(announcement, "state"));
+    if (explanation == explanations.end()) continue;
+    findings.add_failure(
+        "gateway", fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"), explanation->second));
   }
   if (!status.at("announcements").empty()) findings.finish_check("gateway", "every prefix is announced");
 }
@@ -166,6 +175,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces,
   check_firewall(findings, host, interfaces);
   check_peers(findings, status);
   check_daemon(findings, status);
+  check_gateway(findings, status);
   check_tunnel(findings, status);
   return findings.take_rows();
 }

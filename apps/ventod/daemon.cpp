@@ -83,7 +83,7 @@ Node Daemon::create_node() {
 
 void Daemon::apply_config(Instant now, Config config) {
   // The only step that can fail comes first.
-  gateway_monitor_.set_targets(now, config.announced_prefixes, config.health_check_addresses);
+  gateway_driver_.apply_config(now, config);
   if (config.mesh_keys != config_.mesh_keys) node_.get_link_layer().set_mesh_keys(config.mesh_keys);
   config_ = std::move(config);
   logger_.set_format(config_.log_format);
@@ -127,7 +127,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .interface_table = kernel_.get_interface_table(),
                                 .route_table = kernel_.get_route_table(),
                                 .kernel_counters = kernel_.get_counters(),
-                                .gateway_monitor = gateway_monitor_,
+                                .gateway_driver = gateway_driver_,
                                 .state_store = state_store_,
                                 .logger = logger_,
                                 .reload_error = reload_error_,
@@ -162,6 +162,7 @@ void Daemon::run_until_stopped() {
     logger_.log_warning(
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
   }
+  gateway_driver_.poll_firewall(read_clock());
   wait_for_first_interface();
   // The core measures that wait, which must not include the creation of the tunnel devices.
   apply_output(node_.poll(read_clock()));
@@ -178,11 +179,12 @@ void Daemon::run_until_stopped() {
 }
 
 void Daemon::poll_components() {
-  if (gateway_monitor_.poll(read_clock())) update_announcements();
   link_driver_.poll(read_clock());
   stall_prober_.poll(read_clock());
   mtu_prober_.poll(read_clock());
+  gateway_driver_.poll_firewall(read_clock());
   tunnel_driver_.poll(read_clock());
+  gateway_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();
   const Instant now = read_clock();
@@ -228,18 +230,9 @@ void Daemon::report_state_error() {
   if (!error.empty()) logger_.log_warning("state-dir: " + error);
 }
 
-void Daemon::update_announcements() {
-  std::vector<Ipv6Prefix> prefixes;
-  for (const auto& [prefix, state] : gateway_monitor_.get_announcements()) {
-    logger_.log_event({"gateway", fmt::format("{} {}", format_prefix(prefix), state)});
-    if (state == "announced") prefixes.push_back(prefix);
-  }
-  node_.set_announcements(prefixes);
-}
-
 Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
-                   tunnel_driver_.get_next_deadline(), gateway_monitor_.get_next_deadline(),
+                   tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
                    mtu_prober_.get_next_deadline(), shutdown_deadline_});
 }

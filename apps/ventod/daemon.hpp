@@ -31,7 +31,6 @@ class Daemon {
   void poll_components();
   void apply_output(Output output);
   void report_state_error();
-  void update_announcements();
   [[nodiscard]] Instant get_next_deadline() const;
 
   const CommandLine command_line_;
@@ -50,7 +49,7 @@ class Daemon {
   StallProber stall_prober_{node_.get_link_layer()};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
-  GatewayMonitor gateway_monitor_{event_loop_};
+  GatewayDriver gateway_driver_{node_, config_, kernel_, tunnel_driver_, event_loop_, logger_};
   ServiceNotifier service_notifier_;
   std::string reload_error_;
   std::string logged_state_error_;

@@ -205,7 +205,8 @@ Json describe_status(const ReportSources& sources) {
   report["state_error"] = describe_optional_text(sources.state_store.get_error());
   report["reload_error"] = describe_optional_text(sources.reload_error);
   report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);
-  report["announcements"] = describe_items(sources.gateway_monitor.get_announcements(), sources);
+  report["announcements"] = describe_items(sources.gateway_driver.get_announcements(), sources);
+  report["edge_firewall_error"] = describe_optional_text(sources.gateway_driver.get_firewall_error());
   report["connectivity_identities"] = describe_items(status.connectivity_identities, sources);
   report["migrations"] = describe_items(status.migrations, sources);
   report["committees"] = describe_items(status.committees, sources);

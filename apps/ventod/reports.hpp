@@ -1,7 +1,7 @@
 // The replies of the control socket.
 #pragma once
 
-#include "gateway/gateway_monitor.hpp"
+#include "gateway_driver.hpp"
 #include "kernel/kernel.hpp"
 #include "link_driver.hpp"
 #include "node/node.hpp"
@@ -19,7 +19,7 @@ struct ReportSources {
   const KernelInterfaceTable& interface_table;
   const KernelRouteTable& route_table;
   const KernelCounters& kernel_counters;
-  const GatewayMonitor& gateway_monitor;
+  const GatewayDriver& gateway_driver;
   const StateStore& state_store;
   const Logger& logger;
   const std::string& reload_error;

@@ -99,13 +99,12 @@ void TunnelDriver::update_interfaces() {
 }
 
 void TunnelDriver::update_address() {
-  const InterfaceIndex lan_index =
-      config_.lan_interface.empty() ? 0 : find_device(client_, config_.lan_interface);
+  const bool has_lan = !config_.lan_interface.empty() && is_lan_protected_;
+  const InterfaceIndex lan_index = !has_lan ? 0 : find_device(client_, config_.lan_interface);
   table_.set_address(get_stable_address(directory_.get_id()), lan_index);
   if (advertiser_ && advertiser_->get_index() != lan_index) advertiser_.reset();
   if (lan_index == 0) {
-    if (!config_.lan_interface.empty())
-      logger_.log_warning("lan-interface: " + config_.lan_interface + " does not exist yet");
+    if (has_lan) logger_.log_warning("lan-interface: " + config_.lan_interface + " does not exist yet");
     return;
   }
   if (!advertiser_) advertiser_ = std::make_unique<RouterAdvertiser>(event_loop_, lan_index);

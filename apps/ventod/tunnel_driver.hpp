@@ -21,6 +21,10 @@ class TunnelDriver {
   TunnelDriver(Directory& directory, const Config& config, Kernel& kernel, EventLoop& event_loop,
                Logger& logger);
 
+  /// The LAN interface gets its address only while the edge firewall protects its hosts.
+  void set_lan_protected(bool is_protected) {
+    needs_setup_ |= std::exchange(is_lan_protected_, is_protected) != is_protected;
+  }
   /// Call before Node::poll.
   void poll(Instant now);
   void apply_output(const DirectoryOutput& output);
@@ -60,6 +64,7 @@ class TunnelDriver {
   /// It is no deadline: the link layer wakes the daemon at least every 1.5 s.
   Instant next_filter_check_{};
   bool needs_setup_ = true;
+  bool is_lan_protected_ = false;
   bool has_failed_ = false;
   bool is_failure_temporary_ = false;
   std::string error_;

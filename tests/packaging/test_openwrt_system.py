@@ -19,6 +19,7 @@ INITIAL_VALUES = {
     "vento.main.interfaces": "mesh* eth1 l[o]",
     "vento.main.lan_interface": "br-lan",
     "vento.main.announce": "default 2001:db8::/48",
+    "vento.main.expose": "::5 ::6 2001:db8:1::5",
 }
 
 
@@ -59,6 +60,7 @@ def test_zone_has_the_mesh_and_tunnel_devices(router):
     assert values["firewall.vento_from_lan.src"] == "lan"
     assert values["firewall.vento_uplink.dest"] == "wan"
     assert values["firewall.vento_prefixes.dest_ip"] == "2001:db8::/48"
+    assert values["firewall.vento_exposed.dest_ip"] == "fc00::/8 2001:db8:1::5"
 
 
 def test_odhcpd_agrees_with_the_daemon(router):
@@ -79,7 +81,7 @@ def test_second_run_writes_nothing(router):
 
 
 def test_removed_options_close_the_firewall(router):
-    for option in ("announce", "lan_interface"):
+    for option in ("announce", "lan_interface", "expose"):
         (router.uci_directory / f"vento.main.{option}").unlink()
     router.run_script("apply")
     assert not [key for key in router.read_values() if key.endswith((".dest", "_before_vento"))]

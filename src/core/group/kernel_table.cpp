@@ -1,9 +1,7 @@
 #include "group/kernel_table.hpp"
 
-#include <sodium.h>
-
 #include "group/export_route.hpp"
-#include "address/announcement.hpp"
+#include "group/gateway_routes.hpp"
 
 namespace vento {
 namespace {
@@ -11,29 +9,9 @@ namespace {
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
 
-std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
-  Ipv6Prefix prefix;
-  if (route.detail.size() != prefix.address.size() + 1 || route.detail.back() > 128) return std::nullopt;
-  std::copy_n(route.detail.begin(), prefix.address.size(), prefix.address.begin());
-  prefix.length = route.detail.back();
-  if (kLocatorSpace.contains(prefix) || kStableSpace.contains(prefix)) return std::nullopt;
-  if (is_too_short_to_announce(prefix)) return std::nullopt;
-  return prefix;
-}
-
 constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
 
 }  // namespace
-
-Route make_gateway_route(const Ipv6Prefix& prefix) {
-  Route route{.destination = {DestinationKind::kGateway},
-              .detail = {prefix.address.begin(), prefix.address.end()}};
-  route.detail.push_back(prefix.length);
-  std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
-  crypto_generichash(hash.data(), hash.size(), route.detail.data(), route.detail.size(), nullptr, 0);
-  for (const std::uint8_t byte : hash) route.destination.id = route.destination.id << 8 | byte;
-  return route;
-}
 
 KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
                          const std::vector<KernelRoute>& inherited_routes)

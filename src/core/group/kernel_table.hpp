@@ -7,9 +7,6 @@
 
 namespace vento {
 
-/// Returns the route by which a gateway announces `prefix` in the global scope.
-Route make_gateway_route(const Ipv6Prefix& prefix);
-
 class KernelTable {
  public:
   struct Entry : ForwardingEntry {

@@ -1,5 +1,7 @@
 #include "group/kernel_table.hpp"
 
+#include "group/gateway_routes.hpp"
+
 #include <gtest/gtest.h>
 
 #include "group/test_layers.hpp"
@@ -52,11 +54,12 @@ TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
   EXPECT_TRUE(removed_routes.empty());
 }
 
-TEST(KernelTable, IgnoresAGatewayToLocatorOrStableSpace) {
+TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   Forwarder node;
-  const Ipv6Prefix external_prefix{{0x20, 0x01}, 16};
-  for (const Ipv6Prefix& prefix : {external_prefix, kLocatorSpace, kStableSpace, Prefix{7}.to_ipv6()})
-    node.groups.get_global_routes().apply_update(node.neighbor, {.routes = {make_gateway_route(prefix)}});
+  const Ipv6Prefix external_prefix{{0x20, 0x01, 0x0d, 0xb8}, 32};
+  for (const Ipv6Prefix& prefix :
+       {external_prefix, Ipv6Prefix{{0x20}, 3}, kLocatorSpace, kStableSpace, Prefix{7}.to_ipv6()})
+    node.groups.get_global_routes().apply_update(node.neighbor, {.routes = {make_gateway_route(prefix, 1)}});
   node.apply_changes();
   EXPECT_EQ(node.kernel_routes.size(), 1U);
   EXPECT_TRUE(node.kernel_routes.contains(external_prefix));

@@ -4,6 +4,7 @@
 
 #include "base/invariant.hpp"
 #include "directory/directory.hpp"
+#include "group/gateway_routes.hpp"
 #include "group/gossip.hpp"
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
@@ -215,10 +216,16 @@ void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
   components_->held_locators.set_pending_removals(addresses);
 }
 
-void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes) {
+void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes, GatewayId gateway_id) {
   std::vector<Route> routes(prefixes.size());
-  std::ranges::transform(prefixes, routes.begin(), make_gateway_route);
+  std::ranges::transform(prefixes, routes.begin(),
+                         [&](const Ipv6Prefix& prefix) { return make_gateway_route(prefix, gateway_id); });
   components_->groups.get_global_routes().set_origins(DestinationKind::kGateway, routes);
+}
+
+void Node::set_gateway_policy(GatewayPolicy policy) {
+  components_->groups.get_global_routes().set_gateway_filter(
+      [policy = std::move(policy)](const Route& route) { return is_gateway_route_accepted(route, policy); });
 }
 
 void Node::begin_shutdown() {

@@ -188,6 +188,13 @@ bool RouteScope::confirm_route(Destination destination) {
   return is_confirmed;
 }
 
+void RouteScope::set_gateway_filter(std::function<bool(const Route&)> filter) {
+  gateway_filter_ = std::move(filter);
+  for (const auto& [destination, entry] : entries_) {
+    if (destination.kind == DestinationKind::kGateway) select_route(destination, *entry);
+  }
+}
+
 void RouteScope::admit_destination(Destination destination) {
   Entry* entry = find_entry(destination);
   if (entry != nullptr && !std::exchange(entry->is_admitted, true)) select_route(destination, *entry);
@@ -228,6 +235,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   bool has_contradiction = false;
   for (const Route& candidate : entry.candidates) {
     if (selected_metric == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
+    if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
+      continue;
     const bool is_current = candidate.next_hop == previous_hop;
     if (!is_current && contains(ended_originations_, candidate.origination)) continue;
     const Peer& peer = peers_.at(candidate.next_hop);

@@ -16,6 +16,7 @@
 #include <bitset>
 #include <boost/container/flat_map.hpp>
 #include <boost/container/flat_set.hpp>
+#include <functional>
 #include <memory>
 #include <optional>
 
@@ -30,7 +31,7 @@ namespace vento {
 enum class DestinationKind : std::uint8_t {
   kChild,    ///< `id` is a position and `value` its holder. Every member of the child originates it.
   kNetwork,  ///< `id` is a network ID and `value` its class, such as kLargeNetwork. Global scope only.
-  kGateway,  ///< `id` is a hash of the external prefix in `detail`. Global scope only.
+  kGateway,  ///< See group/gateway_routes.hpp. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
   kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
@@ -147,6 +148,9 @@ class RouteScope {
   /// Sets what is added to the advertised cost of the anchor and of all other destinations.
   void set_penalties(std::uint32_t anchor_penalty, std::uint32_t transit_penalty);
 
+  /// No peer's route to a gateway is selected unless `filter` returns true for it.
+  void set_gateway_filter(std::function<bool(const Route&)> filter);
+
   void apply_update(NeighborId neighbor, ScopeUpdate update);
   /// The peers' paths to a network are kept, but none is selected before this call.
   void admit_destination(Destination destination);
@@ -247,6 +251,7 @@ class RouteScope {
   LinkLayer& links_;
   boost::container::flat_map<Destination, std::unique_ptr<Entry>> entries_;
   std::vector<Route> origins_;
+  std::function<bool(const Route&)> gateway_filter_;
   /// Both point into entries_.
   const Route* highest_voter_ = nullptr;
   const Route* coordinator_ = nullptr;

@@ -1,5 +1,8 @@
-// The size limit of announced prefixes, which applies in the configuration and on receipt.
+// Which announcements of gateways a node accepts.
 #pragma once
+
+#include <algorithm>
+#include <vector>
 
 #include "address/ipv6.hpp"
 
@@ -13,5 +16,25 @@ inline constexpr int kMinAnnouncedLength = 32;
 inline bool is_too_short_to_announce(const Ipv6Prefix& prefix) {
   return prefix.length != 0 && prefix.length < kMinAnnouncedLength && !Ipv6Prefix{{0xfc}, 7}.contains(prefix);
 }
+
+/// The 56 bits that identify the stable /64 of a gateway. 0 if it is unknown.
+using GatewayId = std::uint64_t;
+
+/// An empty list accepts everything.
+struct GatewayPolicy {
+  /// The default prefix accepts only itself, and any other also the prefixes inside it.
+  std::vector<Ipv6Prefix> prefixes;
+  std::vector<GatewayId> gateway_ids;
+
+  [[nodiscard]] bool accepts_prefix(const Ipv6Prefix& prefix) const {
+    return prefixes.empty() || std::ranges::any_of(prefixes, [&](const Ipv6Prefix& accepted) {
+             return accepted.length == 0 ? prefix.length == 0 : accepted.contains(prefix);
+           });
+  }
+  [[nodiscard]] bool accepts_gateway(GatewayId id) const {
+    return gateway_ids.empty() || std::ranges::find(gateway_ids, id) != gateway_ids.end();
+  }
+  bool operator==(const GatewayPolicy&) const = default;
+};
 
 }  // namespace vento

@@ -3,6 +3,7 @@
 
 #include <stdexcept>
 
+#include "address/announcement.hpp"
 #include "link/link_types.hpp"
 
 namespace vento {
@@ -42,8 +43,12 @@ struct Config {
   std::vector<InterfaceSetting> interface_costs;
   std::vector<Ipv6Prefix> announced_prefixes;
   std::vector<Ipv6Address> health_check_addresses;
+  bool is_masquerading = true;
+  GatewayPolicy gateway_policy;
   bool has_stable_address = true;
   std::string lan_interface;
+  /// A prefix inside ::/64 is relative to the stable /64.
+  std::vector<Ipv6Prefix> exposed_prefixes;
   LogFormat log_format = LogFormat::kText;
 
   bool operator==(const Config&) const = default;

@@ -37,7 +37,7 @@ Ipv6Address parse_probe_address(const std::string& text) {
   return *address;
 }
 
-Ipv6Prefix parse_announced_prefix(const std::string& text) {
+Ipv6Prefix parse_prefix(const std::string& text) {
   if (text == "default") return kDefaultPrefix;
   const std::size_t slash = text.find('/');
   const auto address = parse_address(text.substr(0, slash));
@@ -46,11 +46,30 @@ Ipv6Prefix parse_announced_prefix(const std::string& text) {
         fmt::format("expected 'default' or an IPv6 prefix such as 2001:db8::/48, got '{}'", text));
   }
   const Ipv6Prefix prefix{*address, static_cast<std::uint8_t>(parse_integer(text.substr(slash + 1), 0, 128))};
-  for (int bit = prefix.length; bit < 128; ++bit) {
-    if ((prefix.address[bit / 8] & (0x80 >> (bit % 8))) != 0) {
-      throw ConfigError(fmt::format("'{}' has address bits set beyond its length", text));
-    }
+  if (prefix != make_prefix(prefix.address, prefix.length))
+    throw ConfigError(fmt::format("'{}' has address bits set beyond its length", text));
+  return prefix;
+}
+
+Ipv6Prefix parse_exposed_prefix(const std::string& text) {
+  const auto address = parse_address(text.substr(0, text.find('/')));
+  if (!address) {
+    throw ConfigError(fmt::format(
+        "expected an interface identifier such as ::5, an IPv6 address or an IPv6 prefix, got '{}'", text));
   }
+  return text.find('/') == std::string::npos ? Ipv6Prefix{*address, 128} : parse_prefix(text);
+}
+
+GatewayId parse_gateway_id(const std::string& text) {
+  const auto address = parse_address(text);
+  if (!address || !kStableSpace.contains({*address, 128}))
+    throw ConfigError(fmt::format("expected the stable address of a gateway, got '{}'", text));
+  return boost::endian::load_big_u56(&address->at(1));
+}
+
+Ipv6Prefix parse_announced_prefix(const std::string& text) {
+  const Ipv6Prefix prefix = parse_prefix(text);
+  if (is_ipv4_prefix(prefix)) throw ConfigError(fmt::format("'{}' is an IPv4-mapped prefix", text));
   if (!is_external_prefix(prefix)) {
     throw ConfigError(
         fmt::format("'{}' is inside the locator ({}), stable ({}), link-local or multicast space", text,
@@ -82,10 +101,16 @@ GroupSizes parse_group_sizes(const OptionValues& values) {
   return sizes;
 }
 
+template <auto kParseElement>
+auto parse_list(const OptionValues& values) {
+  std::vector<decltype(kParseElement({}))> elements;
+  for (const std::string& value : values) elements.push_back(kParseElement(value));
+  return elements;
+}
+
 template <auto kField, auto kParseElement>
 void apply_list(Config& config, const OptionValues& values) {
-  (config.*kField).clear();
-  for (const std::string& value : values) (config.*kField).push_back(kParseElement(value));
+  config.*kField = parse_list<kParseElement>(values);
 }
 
 using Kind = Option::Kind;
@@ -127,12 +152,27 @@ constexpr auto kOptions = std::to_array<Option>({
     {"health-check", Kind::kList, "ADDRESS",
      "Address in an announced prefix that must answer ICMPv6 echo requests",
      apply_list<&Config::health_check_addresses, parse_probe_address>},
+    {"no-masquerade", Kind::kSwitch, "", "Keep mesh source addresses, because the upstream routes them back",
+     [](Config& config, const OptionValues& values) {
+       config.is_masquerading = parse_choice(values[0], "true", "false");
+     }},
+    {"accept-prefixes", Kind::kList, "PREFIX", "Accept only 'default' or announcements inside PREFIX",
+     [](Config& config, const OptionValues& values) {
+       config.gateway_policy.prefixes = parse_list<parse_prefix>(values);
+     }},
+    {"accept-gateways", Kind::kList, "ADDRESS", "Accept only the gateways with these stable addresses",
+     [](Config& config, const OptionValues& values) {
+       config.gateway_policy.gateway_ids = parse_list<parse_gateway_id>(values);
+     }},
     {"lan-interface", Kind::kScalar, "NAME", "Interface whose hosts get addresses in this node's stable /64",
      [](Config& config, const OptionValues& values) {
        if (values[0].size() > kMaxInterfaceNameSize)
          throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxInterfaceNameSize));
        config.lan_interface = values[0];
      }},
+    {"expose", Kind::kList, "HOST",
+     "Let the mesh connect to HOST: ::5 or ::/64 in the stable /64, or any address or prefix",
+     apply_list<&Config::exposed_prefixes, parse_exposed_prefix>},
     {"no-stable-address", Kind::kSwitch, "", "Route locators only, and create no tunnel devices",
      [](Config& config, const OptionValues& values) {
        config.has_stable_address = parse_choice(values[0], "true", "false");

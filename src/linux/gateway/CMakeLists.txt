@@ -1,1 +1,1 @@
-vento_add_module(gateway vento_kernel)
+vento_add_module(gateway vento_config vento_tunnel)

@@ -11,16 +11,15 @@
 namespace vento {
 namespace {
 
-/// Five consecutive probes must be lost. Detection takes 3 s, which leaves 2 s for the withdrawal to spread.
-constexpr Duration kCheckInterval = 500ms;
-constexpr Duration kReplyTimeout = 2900ms;
+/// Five consecutive probes must be lost. Detection takes 1.5 s, which leaves 0.5 s for the clients' failover.
+constexpr Duration kCheckInterval = 250ms;
+constexpr Duration kReplyTimeout = 1450ms;
 constexpr int kMaxRepliesPerDispatch = 64;
 
 }  // namespace
 
-void GatewayMonitor::set_targets(Instant now, const std::vector<Ipv6Prefix>& prefixes,
-                                 const std::vector<Ipv6Address>& addresses) {
-  if (!prefixes.empty() && !rtnetlink_) rtnetlink_.emplace();
+void GatewayMonitor::set_targets(Instant now, const Config& config) {
+  const std::vector<Ipv6Address>& addresses = config.health_check_addresses;
   if (!addresses.empty() && !echo_socket_.is_open()) {
     echo_socket_ = FileDescriptor(
         check_system_call(socket(AF_INET6, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_ICMPV6),
@@ -33,51 +32,44 @@ void GatewayMonitor::set_targets(Instant now, const std::vector<Ipv6Prefix>& pre
     randombytes_buf(request_.nonce.data(), request_.nonce.size());
     event_loop_.set_watch(echo_socket_.get(), POLLIN, [this] { receive_replies(); });
   }
-  uplinks_.clear();
-  for (const Ipv6Prefix& prefix : prefixes) uplinks_[prefix] = std::nullopt;
+  prefixes_ = {config.announced_prefixes.begin(), config.announced_prefixes.end()};
+  is_masquerading_ = config.is_masquerading;
   auto previous_deadlines = std::exchange(reply_deadlines_, {});
   for (const Ipv6Address& address : addresses) reply_deadlines_[address] = previous_deadlines[address];
-  check_at_ = prefixes.empty() ? kNever : now;
+  probe_at_ = addresses.empty() ? kNever : now;
 }
 
-bool GatewayMonitor::poll(Instant now) {
-  if (now >= check_at_) {
-    check_at_ = now + kCheckInterval;
-    update_uplinks();
+bool GatewayMonitor::poll(Instant now, bool has_firewall) {
+  if (now >= probe_at_) {
+    // The time for which this process did not run says nothing about the uplink.
+    for (auto& [address, deadline] : reply_deadlines_) {
+      if (deadline > probe_at_) deadline += now - probe_at_;
+    }
+    probe_at_ = now + kCheckInterval;
     send_probes();
   }
   std::vector<Announcement> announcements;
-  announcements.reserve(uplinks_.size());
-  for (const auto& [prefix, uplink] : uplinks_)
-    announcements.push_back({prefix, evaluate_prefix(now, prefix)});
+  announcements.reserve(prefixes_.size());
+  for (const Ipv6Prefix& prefix : prefixes_)
+    announcements.push_back({prefix, has_firewall ? evaluate_prefix(now, prefix) : "no_firewall"});
   return std::exchange(announcements_, announcements) != announcements;
 }
 
-void GatewayMonitor::update_uplinks() {
-  const auto routes = rtnetlink_ ? rtnetlink_->dump_entries<RouteEntry>() : std::nullopt;
-  if (!routes) return;
-  const auto get_rank = [](const RouteEntry& route) { return std::pair(-route.prefix.length, route.metric); };
-  for (auto& [prefix, uplink] : uplinks_) {
-    const RouteEntry* best = nullptr;
-    for (const RouteEntry& route : *routes) {
-      if (route.table != RT_TABLE_MAIN || route.protocol == kRouteProtocol || route.type != RTN_UNICAST)
-        continue;
-      if (route.has_carrier && route.prefix.contains(prefix) &&
-          (best == nullptr || get_rank(route) < get_rank(*best))) {
-        best = &route;
-      }
-    }
-    uplink = best == nullptr ? std::nullopt : std::optional(best->interface_index);
-  }
-}
-
 void GatewayMonitor::send_probes() {
+  const Ipv6Address source = get_source_();
+  if (source == Ipv6Address{}) return;
+  ++request_.identifier;
   const ByteSpan payload(reinterpret_cast<const std::uint8_t*>(&request_), sizeof(request_));
-  for (const auto& [prefix, uplink] : uplinks_) {
+  for (const Ipv6Prefix& prefix : prefixes_) {
+    const IpRoute* route = uplink_table_.find_route(prefix);
+    if (route == nullptr) continue;
+    // With a given source address, only this binding keeps the kernel from using another gateway.
+    set_socket_option(echo_socket_, SOL_SOCKET, SO_BINDTOIFINDEX, route->interface_index);
     for (const auto& [address, deadline] : reply_deadlines_) {
-      if (uplink && prefix.contains({address, 128}))
-        send_datagram(echo_socket_, {*uplink, {}, address, payload}, 0);
+      if (covers_prefix(prefix, {address, 128}))
+        send_datagram(echo_socket_, {route->interface_index, source, address, payload}, 0);
     }
+    set_socket_option(echo_socket_, SOL_SOCKET, SO_BINDTOIFINDEX, 0);
   }
 }
 
@@ -94,10 +86,13 @@ void GatewayMonitor::receive_replies() {
 }
 
 std::string_view GatewayMonitor::evaluate_prefix(Instant now, const Ipv6Prefix& prefix) const {
-  if (!uplinks_.at(prefix)) return "no_route";
-  std::string_view state = "announced";
+  const IpRoute* route = uplink_table_.find_route(prefix);
+  if (route == nullptr) return "no_route";
+  // A reply proves that the upstream routes mesh addresses back.
+  std::string_view state =
+      !is_masquerading_ || uplink_table_.has_source_address(*route) ? "announced" : "no_address";
   for (const auto& [address, deadline] : reply_deadlines_) {
-    if (!prefix.contains({address, 128})) continue;
+    if (!covers_prefix(prefix, {address, 128})) continue;
     if (now < deadline) return "announced";
     state = "no_reply";
   }

@@ -1,34 +1,37 @@
 // The health check of a gateway.
 //
-// A prefix is healthy while the node has its own route to it, on an interface with carrier, and, if health
-// check addresses lie in the prefix, one of them answers echo requests that leave through that interface.
+// A prefix is healthy while the node has its own route to it, on an interface with carrier, and replies can
+// return. If health check addresses lie in the prefix, one of them must answer echo requests that leave
+// through that interface. The requests have a mesh source address, like the packets of clients.
 #pragma once
 
-#include <map>
-
-#include "kernel/rtnetlink.hpp"
+#include "config/config.hpp"
+#include "gateway/uplink_table.hpp"
 #include "os/event_loop.hpp"
 
 namespace vento {
 
 struct Announcement {
   Ipv6Prefix prefix;
-  /// "announced", "no_route" or "no_reply".
+  /// "announced", "no_route", "no_address", "no_reply" or "no_firewall".
   std::string_view state;
 
+  [[nodiscard]] bool is_announced() const { return state == "announced"; }
   bool operator==(const Announcement&) const = default;
 };
 
 class GatewayMonitor {
  public:
-  explicit GatewayMonitor(EventLoop& event_loop) : event_loop_(event_loop) {}
+  /// `get_source` returns a mesh address of this node, or all zero if it has none.
+  GatewayMonitor(EventLoop& event_loop, const UplinkTable& uplink_table,
+                 std::function<Ipv6Address()> get_source)
+      : event_loop_(event_loop), uplink_table_(uplink_table), get_source_(std::move(get_source)) {}
 
-  /// Throws std::system_error, and changes nothing, if it cannot open its ICMPv6 socket.
-  void set_targets(Instant now, const std::vector<Ipv6Prefix>& prefixes,
-                   const std::vector<Ipv6Address>& addresses);
+  /// Throws std::system_error, and changes nothing, if it cannot open its ICMP sockets.
+  void set_targets(Instant now, const Config& config);
   /// Returns true if get_announcements has changed.
-  bool poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const { return check_at_; }
+  bool poll(Instant now, bool has_firewall);
+  [[nodiscard]] Instant get_next_deadline() const { return probe_at_; }
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const { return announcements_; }
 
  private:
@@ -36,26 +39,28 @@ class GatewayMonitor {
     std::uint8_t type = 0;
     std::uint8_t code = 0;
     std::uint16_t checksum = 0;
-    /// Covers the identifier, the sequence number and the data.
-    std::array<std::uint8_t, 12> nonce{};
+    /// Changes with each probe, so that a translator treats it as a new connection.
+    std::uint16_t identifier = 0;
+    /// Covers the sequence number and the data.
+    std::array<std::uint8_t, 10> nonce{};
   };
 
-  void update_uplinks();
   void send_probes();
   void receive_replies();
   [[nodiscard]] std::string_view evaluate_prefix(Instant now, const Ipv6Prefix& prefix) const;
 
   EventLoop& event_loop_;
-  /// A node that is no gateway opens neither socket.
-  std::optional<Rtnetlink> rtnetlink_;
+  const UplinkTable& uplink_table_;
+  std::function<Ipv6Address()> get_source_;
+  /// Open only with a health check address.
   FileDescriptor echo_socket_;
   EchoMessage request_;
-  /// The interface of the node's own route to each prefix; 0 if that route has several.
-  std::map<Ipv6Prefix, std::optional<InterfaceIndex>> uplinks_;
+  std::set<Ipv6Prefix> prefixes_;
+  bool is_masquerading_ = true;
   /// For each health check address, when its last reply stops counting.
   std::map<Ipv6Address, Instant> reply_deadlines_;
   std::vector<Announcement> announcements_;
-  Instant check_at_ = kNever;
+  Instant probe_at_ = kNever;
 };
 
 }  // namespace vento

@@ -20,9 +20,9 @@ constexpr Duration kPeriodicReconcileInterval = 10min;
 constexpr Duration kInheritedNeighborLifetime = 60s;
 /// Settings are polled at the first wakeup after this interval. Only twice the interval causes a wakeup.
 constexpr Duration kSettingsPollInterval = 1s;
-constexpr std::uint32_t kNotificationGroups = RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV6_IFADDR |
-                                              RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) |
-                                              1U << (RTNLGRP_IPV6_NETCONF - 1);
+constexpr std::uint32_t kNotificationGroups =
+    RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_IFADDR |
+    RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1);
 
 }  // namespace
 
@@ -54,6 +54,7 @@ void Kernel::set_interfaces(Instant now, std::vector<std::string> globs, const s
 
 void Kernel::receive_notifications(Instant now) {
   const bool is_complete = subscription_.receive_notifications([&](const nlmsghdr& message) {
+    if (observer_) observer_(message);
     if (apply_notification(message)) schedule_reconciliation(now, kMaxRepairDelay);
   });
   interface_table_.commit_addresses();
@@ -97,7 +98,7 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
     case RTM_NEWROUTE:
     case RTM_DELROUTE: {
       const auto route = RouteEntry::parse_message(message);
-      if (!route) return false;
+      if (!route || route->protocol == kGatewayRouteProtocol) return false;
       // A lookup could still miss the route, because the kernel sends this just before it is visible.
       if (message.nlmsg_type == RTM_NEWROUTE && route->type == RTN_LOCAL)
         locator_table_.record_activation(route->prefix.address);
@@ -124,11 +125,13 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
 
 bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
   if (!is_present) {
+    links_.erase(link.index);
     interface_table_.remove_link(link.index);
     ipv6_settings_.remove_link(link.index);
     tunnel_monitor_.remove_link(link.index);
     return false;
   }
+  links_[link.index] = link;
   interface_table_.update_link(link);
   tunnel_monitor_.update_link(link);
   return ipv6_settings_.update_link(link) || (link.index == kLoopbackIndex && !link.is_up);
@@ -195,7 +198,9 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
   reconcile_at_ = now + kPeriodicReconcileInterval;
   reconcile_backoff_.increase();
   tunnel_monitor_.reconcile_tunnel(snapshot.links, snapshot.addresses, snapshot.routes);
+  links_.clear();
   for (const LinkEntry& link : snapshot.links) {
+    links_[link.index] = link;
     // The kernel refuses addresses and routes on a link whose IPv6 is disabled.
     ipv6_settings_.enable_ipv6(link);
     if (link.index == kLoopbackIndex && !link.is_up) rtnetlink_.queue_link_up(link.index);

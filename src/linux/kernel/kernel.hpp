@@ -39,6 +39,8 @@ class Kernel {
 
   [[nodiscard]] int get_descriptor() const { return subscription_.get_descriptor(); }
   void receive_notifications(Instant now);
+  /// `observer` also gets the notifications for IPv4. Any that it misses are followed by a reconciliation.
+  void set_observer(NetlinkHandler observer) { observer_ = std::move(observer); }
   /// Reconciles if that is due. Returns the first failure since the last call, which will be retried.
   std::optional<std::string> poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
@@ -47,6 +49,7 @@ class Kernel {
   KernelRouteTable& get_route_table() { return route_table_; }
   KernelLocatorTable& get_locator_table() { return locator_table_; }
   KernelNeighborCache& get_neighbor_cache() { return neighbor_cache_; }
+  [[nodiscard]] const std::map<InterfaceIndex, LinkEntry>& get_links() const { return links_; }
   [[nodiscard]] const KernelCounters& get_counters() const { return counters_; }
 
  private:
@@ -69,6 +72,8 @@ class Kernel {
   Rtnetlink rtnetlink_;
   /// Every subscriber on the host slows every route change, in all network namespaces, so there is only one.
   NetlinkSubscription subscription_;
+  NetlinkHandler observer_;
+  std::map<InterfaceIndex, LinkEntry> links_;
   KernelInterfaceTable interface_table_{rtnetlink_};
   KernelRouteTable route_table_{rtnetlink_};
   KernelLocatorTable locator_table_{rtnetlink_};

@@ -21,7 +21,9 @@ bool is_permitted(const Ipv6Prefix& prefix) {
   return Prefix::from_ipv6(prefix) || is_external_prefix(prefix);
 }
 
-auto get_key(const RouteEntry& entry) { return std::tuple(entry.table, entry.prefix, entry.metric); }
+auto get_key(const RouteEntry& entry) {
+  return std::tuple(entry.table, entry.prefix, entry.source, entry.metric);
+}
 auto get_next_hop(const RouteEntry& entry) {
   return std::tuple(entry.type, entry.interface_index, entry.gateway, entry.hop_limit, entry.mtu);
 }
@@ -45,6 +47,7 @@ std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route)
   if (route.prefix == kDefaultPrefix) {
     entries.push_back(entries.front());
     entries.back().table = kTransitTable;
+    entries.front().source = default_source_;
   }
   return entries;
 }
@@ -72,6 +75,7 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
     if (!is_owned(entry) || !is_permitted(entry.prefix)) continue;
     const KernelRoute route{entry.prefix, entry.type == RTN_UNICAST ? entry.interface_index : 0,
                             entry.gateway};
+    if (entry.prefix == kDefaultPrefix && entry.table == RT_TABLE_MAIN) default_source_ = entry.source;
     if (routes_.emplace(route.prefix, route).second) adopted.push_back(route);
     if (entry.mtu != 0 && route.interface_index != 0)
       next_hop_mtus_[{route.interface_index, route.gateway}] = entry.mtu;
@@ -100,6 +104,25 @@ void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {
       rtnetlink_.queue_change(Change::kRemove, entry);
   }
   rtnetlink_.commit_changes();
+}
+
+void KernelRouteTable::set_default_source(const Ipv6Prefix& source) {
+  if (source == default_source_) return;
+  const auto route = routes_.find(kDefaultPrefix);
+  const auto previous_entries =
+      route == routes_.end() ? std::vector<RouteEntry>() : make_entries(route->second);
+  default_source_ = source;
+  if (previous_entries.empty()) return;
+  rtnetlink_.queue_change(Change::kReplace, make_entries(route->second).front());
+  rtnetlink_.queue_change(Change::kRemove, previous_entries.front());
+  rtnetlink_.commit_changes();
+}
+
+std::vector<Ipv6Prefix> KernelRouteTable::list_external_prefixes() const {
+  std::vector<Ipv6Prefix> prefixes;
+  for (auto route = routes_.begin(); route != routes_.end() && route->first < kStableSpace; ++route)
+    prefixes.push_back(route->first);
+  return prefixes;
 }
 
 void KernelRouteTable::reconcile_routes(const std::vector<RouteEntry>& installed) {

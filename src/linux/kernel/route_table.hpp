@@ -19,6 +19,8 @@ class KernelRouteTable {
   std::vector<KernelRoute> adopt_routes(const std::vector<RouteEntry>& installed);
   void replace_routes(std::vector<KernelRoute> routes);
   void remove_routes(std::vector<Ipv6Prefix> prefixes);
+  /// Restricts the learned default route in the main table to `source`.
+  void set_default_source(const Ipv6Prefix& source);
   /// Corrects every difference from `installed`, a dump of the kernel's routes.
   void reconcile_routes(const std::vector<RouteEntry>& installed);
 
@@ -27,6 +29,8 @@ class KernelRouteTable {
   /// Returns 0 if there is no limit.
   [[nodiscard]] std::uint32_t get_next_hop_mtu(const PeerAddress& next_hop) const;
   [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
+  /// Returns the learned prefixes outside the unique local space.
+  [[nodiscard]] std::vector<Ipv6Prefix> list_external_prefixes() const;
 
  private:
   [[nodiscard]] std::vector<RouteEntry> make_entries(const KernelRoute& route) const;
@@ -34,6 +38,7 @@ class KernelRouteTable {
   Rtnetlink& rtnetlink_;
   std::map<PeerAddress, std::uint32_t> next_hop_mtus_;
   std::map<Ipv6Prefix, KernelRoute> routes_;
+  Ipv6Prefix default_source_;
 };
 
 }  // namespace vento

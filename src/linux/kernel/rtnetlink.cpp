@@ -70,6 +70,7 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
   const NetlinkAttributes metrics(attributes.get_bytes(RTA_METRICS));
   return RouteEntry{
       .prefix = {attributes.get_value<Ipv6Address>(RTA_DST).value_or(Ipv6Address{}), header.rtm_dst_len},
+      .source = {attributes.get_value<Ipv6Address>(RTA_SRC).value_or(Ipv6Address{}), header.rtm_src_len},
       .interface_index = attributes.get_value<InterfaceIndex>(RTA_OIF).value_or(0),
       .gateway = attributes.get_value<Ipv6Address>(RTA_GATEWAY).value_or(Ipv6Address{}),
       .metric = attributes.get_value<std::uint32_t>(RTA_PRIORITY).value_or(0),
@@ -140,10 +141,12 @@ void Rtnetlink::queue_change(Change change, const RouteEntry& entry) {
   nlmsghdr& message = client_.queue_request(change == Change::kReplace ? RTM_NEWROUTE : RTM_DELROUTE, flags,
                                             rtmsg{.rtm_family = AF_INET6,
                                                   .rtm_dst_len = entry.prefix.length,
+                                                  .rtm_src_len = entry.source.length,
                                                   .rtm_table = entry.table,
                                                   .rtm_protocol = entry.protocol,
                                                   .rtm_type = entry.type});
   put_attribute(message, RTA_DST, entry.prefix.address);
+  if (entry.source.length != 0) put_attribute(message, RTA_SRC, entry.source.address);
   put_attribute(message, RTA_PRIORITY, entry.metric);
   if (change == Change::kRemove || entry.type == RTN_UNREACHABLE) return;
   put_attribute(message, RTA_OIF, entry.interface_index);

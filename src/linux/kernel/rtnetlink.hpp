@@ -12,6 +12,8 @@ namespace vento {
 inline constexpr std::uint8_t kRouteProtocol = 118;
 /// Marks the routes to stable addresses: `ip -6 route show proto 119`.
 inline constexpr std::uint8_t kTunnelRouteProtocol = kRouteProtocol + 1;
+/// Marks the routes between gateways and their clients, and to a gateway's uplink.
+inline constexpr std::uint8_t kGatewayRouteProtocol = kRouteProtocol + 2;
 inline constexpr const char* kLookupDeviceName = "vento-lookup";
 inline constexpr const char* kTunnelDeviceName = "vento-stable";
 inline constexpr InterfaceIndex kLoopbackIndex = 1;
@@ -67,6 +69,8 @@ struct RouteEntry {
   static std::optional<RouteEntry> parse_message(const nlmsghdr& message);
 
   Ipv6Prefix prefix;
+  /// The route applies only to these source addresses.
+  Ipv6Prefix source;
   /// 0 for a multipath route.
   InterfaceIndex interface_index = 0;
   Ipv6Address gateway{};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "kernel/route_table.hpp"
+#include "os/special_prefixes.hpp"
 
 namespace vento {
 namespace {
@@ -13,8 +14,6 @@ constexpr std::uint32_t kTransitPriority = 32765;
 /// The kernel's initial rules, without which no route or address has any effect.
 constexpr std::array<std::pair<std::uint32_t, std::uint8_t>, 2> kInitialRules{
     {{0, RT_TABLE_LOCAL}, {32766, RT_TABLE_MAIN}}};
-/// fc00::/7 encloses the locator space and the stable space.
-constexpr Ipv6Prefix kUniqueLocalSpace{{0xfc}, 7};
 
 }  // namespace
 

@@ -5,14 +5,15 @@
 #include <algorithm>
 #include <cstddef>
 
+#include "base/invariant.hpp"
 #include "os/sockets.hpp"
 
 namespace vento {
 namespace {
 
-constexpr std::size_t kMaxRequestSize = 768;
+constexpr std::size_t kMaxRequestSize = 2048;
 /// The error replies to one batch must fit the default receive buffer.
-constexpr std::size_t kMaxBatchSize = 4096;
+constexpr std::size_t kMaxBatchSize = 3328 + kMaxRequestSize;
 /// The kernel fills at most 8 KiB per datagram unless the reader offers more.
 constexpr std::size_t kReceiveSize = 16384;
 constexpr int kSubscriptionBufferSize = 512 << 10;
@@ -61,7 +62,17 @@ std::string NetlinkAttributes::get_string(std::uint16_t type) const {
   return {bytes.begin(), std::find(bytes.begin(), bytes.end(), 0)};
 }
 
-NetlinkClient::NetlinkClient(int protocol) : socket_(open_netlink_socket(protocol, 0)) {}
+NetlinkClient::NetlinkClient(int protocol)
+    : socket_(open_netlink_socket(protocol, 0)), max_batch_size_(kMaxBatchSize) {}
+
+NetlinkClient::NetlinkClient(int protocol, std::size_t max_batch_size)
+    : socket_(open_netlink_socket(protocol, 0)), max_batch_size_(max_batch_size) {
+  set_buffer_sizes(socket_, static_cast<int>(max_batch_size));
+}
+
+void NetlinkClient::enable_dump_filters() {
+  set_socket_option(socket_, SOL_NETLINK, NETLINK_GET_STRICT_CHK, 1);
+}
 
 std::uint32_t NetlinkClient::get_port_id() const {
   sockaddr_nl address{};
@@ -72,7 +83,7 @@ std::uint32_t NetlinkClient::get_port_id() const {
 
 nlmsghdr& NetlinkClient::start_message(std::uint16_t type, std::uint16_t flags) {
   finish_message();
-  if (batch_.size() + kMaxRequestSize > kMaxBatchSize) send_batch({});
+  if (batch_.size() + kMaxRequestSize > max_batch_size_) send_batch({});
   batch_.resize(batch_.size() + kMaxRequestSize);
   open_message_ = mnl_nlmsg_put_header(&batch_[batch_.size() - kMaxRequestSize]);
   open_message_->nlmsg_type = type;
@@ -84,6 +95,7 @@ nlmsghdr& NetlinkClient::start_message(std::uint16_t type, std::uint16_t flags) 
 
 void NetlinkClient::finish_message() {
   if (open_message_ == nullptr) return;
+  assert_invariant(open_message_->nlmsg_len <= kMaxRequestSize, "a netlink request fits its buffer");
   batch_.resize(batch_.size() - kMaxRequestSize + open_message_->nlmsg_len);
   open_message_ = nullptr;
 }

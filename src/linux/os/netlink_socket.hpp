@@ -20,6 +20,7 @@ class NetlinkAttributes {
   explicit NetlinkAttributes(ByteSpan bytes) : bytes_(bytes) {}
   NetlinkAttributes(const nlmsghdr& message, std::size_t header_size);
 
+  [[nodiscard]] ByteSpan get_all_bytes() const { return bytes_; }
   /// Returns an empty span if the attribute is absent.
   [[nodiscard]] ByteSpan get_bytes(std::uint16_t type) const;
   [[nodiscard]] std::string get_string(std::uint16_t type) const;
@@ -51,10 +52,14 @@ void put_attribute(nlmsghdr& message, std::uint16_t type, const Value& value) {
 class NetlinkClient {
  public:
   explicit NetlinkClient(int protocol);
+  /// Sends up to `max_batch_size` bytes of requests in one datagram, as a transaction requires.
+  NetlinkClient(int protocol, std::size_t max_batch_size);
 
   [[nodiscard]] std::uint32_t get_port_id() const;
+  /// Makes the kernel filter dumps by the fields of their requests, if it can.
+  void enable_dump_filters();
 
-  /// Queues a request of at most 768 bytes. The caller appends attributes before the next call.
+  /// Queues a request of at most 2,048 bytes. The caller appends attributes before the next call.
   template <typename Header>
   nlmsghdr& queue_request(std::uint16_t type, std::uint16_t flags, const Header& header) {
     nlmsghdr& message = start_message(type, flags);
@@ -73,6 +78,7 @@ class NetlinkClient {
   void send_batch(const NetlinkHandler& handler);
 
   FileDescriptor socket_;
+  std::size_t max_batch_size_;
   Bytes batch_;
   nlmsghdr* open_message_ = nullptr;
   /// Indexed by the sequence number of the request.

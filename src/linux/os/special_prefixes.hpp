@@ -8,6 +8,29 @@ namespace vento {
 inline constexpr Ipv6Prefix kDefaultPrefix{};
 inline constexpr Ipv6Prefix kLinkLocalSpace{{0xfe, 0x80}, 10};
 inline constexpr Ipv6Prefix kMulticastSpace{{0xff}, 8};
+inline constexpr Ipv6Prefix kGlobalSpace{{0x20}, 3};
+inline constexpr std::array kMeshSpaces{kStableSpace, kLocatorSpace};
+/// fc00::/7 encloses the locator space and the stable space.
+inline constexpr Ipv6Prefix kUniqueLocalSpace{{0xfc}, 7};
+
+/// IPv4 addresses and prefixes are represented inside ::ffff:0:0/96.
+constexpr Ipv6Prefix make_ipv4_prefix(std::array<std::uint8_t, 4> bytes, int length) {
+  return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, bytes[0], bytes[1], bytes[2], bytes[3]},
+          static_cast<std::uint8_t>(96 + length)};
+}
+inline constexpr Ipv6Prefix kIpv4Space = make_ipv4_prefix({}, 0);
+inline bool is_ipv4_prefix(const Ipv6Prefix& prefix) { return kIpv4Space.contains(prefix); }
+
+/// Like Ipv6Prefix::contains, except that no IPv6 prefix covers an IPv4 prefix.
+inline bool covers_prefix(const Ipv6Prefix& outer, const Ipv6Prefix& inner) {
+  return outer.contains(inner) && is_ipv4_prefix(outer) == is_ipv4_prefix(inner);
+}
+
+/// Clears the bits of `address` beyond `length`.
+inline Ipv6Prefix make_prefix(Ipv6Address address, std::uint8_t length) {
+  for (int bit = length; bit < 128; ++bit) address.at(bit / 8) &= ~(0x80 >> (bit % 8));
+  return {address, length};
+}
 
 /// A prefix that encloses the locator or stable space is external: the routes to those spaces are longer.
 inline bool is_external_prefix(const Ipv6Prefix& prefix) {

@@ -14,7 +14,7 @@
 
 #include <set>
 
-#include "os/netlink_socket.hpp"
+#include "os/nftables.hpp"
 
 namespace vento {
 
@@ -29,26 +29,16 @@ class IngressFilter {
   /// could then reach only a clone, so those packets are dropped. That applies from `deadline` even if the
   /// daemon has exited.
   void set_locator_deadline(Instant now, Instant deadline);
-  /// A firewall reload may have removed the table.
-  bool is_installed();
+  /// Another program may have removed or changed the table.
+  bool is_installed() { return !table_.has_changed(); }
 
  private:
-  nlmsghdr& queue_request(int type, std::uint16_t flags);
-  void queue_batch_marker(std::uint16_t type);
-  void queue_chain(const char* name, std::uint32_t hook);
   void queue_ingress_chain(const char* name, std::uint32_t hook);
   void queue_output_chain();
-  nlmsghdr& queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size);
-  void queue_set_flush(const char* set);
-  /// A `lifetime` of zero is unlimited.
-  template <typename Key>
-  void queue_element(int type, const char* set, Key value, Duration lifetime);
-  void read_interfaces();
-  void change_interface(int type, InterfaceIndex index);
-  void commit_batch();
 
-  NetlinkClient client_;
-  std::set<InterfaceIndex> interfaces_;
+  NftablesTable table_;
+  /// No value until set_interfaces.
+  std::optional<std::set<InterfaceIndex>> interfaces_;
   /// When the element of the set `addressed` expires.
   Instant locator_expiry_{};
 };

@@ -1,0 +1,70 @@
+// Connects the networks outside the mesh to the core and the kernel: the edge firewall, the health check and
+// the announcements.
+//
+// While the firewall cannot be installed, the node announces nothing and gives its LAN no addresses.
+#pragma once
+
+#include "gateway/edge_firewall.hpp"
+#include "gateway/gateway_monitor.hpp"
+#include "gateway/gateway_route_table.hpp"
+#include "node/node.hpp"
+#include "tunnel_driver.hpp"
+
+namespace vento {
+
+class GatewayDriver {
+ public:
+  GatewayDriver(Node& node, const Config& config, Kernel& kernel, TunnelDriver& tunnel_driver,
+                EventLoop& event_loop, Logger& logger);
+
+  /// Call before `next_config` takes effect. Throws std::system_error, and then changes nothing.
+  void apply_config(Instant now, const Config& next_config);
+  /// Call before TunnelDriver::poll, which makes the LAN reachable.
+  void poll_firewall(Instant now);
+  /// Call after TunnelDriver::poll and before Node::poll.
+  void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  [[nodiscard]] const std::vector<Announcement>& get_announcements() const {
+    return monitor_.get_announcements();
+  }
+  /// Says why the edge firewall is not installed.
+  [[nodiscard]] const std::string& get_firewall_error() const { return firewall_error_; }
+
+ private:
+  void update_firewall();
+  void update_routes();
+  void update_announcements();
+  [[nodiscard]] StableId get_id() const { return tunnel_driver_.get_directory().get_id(); }
+  [[nodiscard]] Ipv6Address get_mesh_address() const;
+
+  Node& node_;
+  const Config& config_;
+  Kernel& kernel_;
+  TunnelDriver& tunnel_driver_;
+  Logger& logger_;
+  NetlinkClient client_{NETLINK_ROUTE};
+  UplinkTable uplink_table_{kernel_.get_links()};
+  GatewayRouteTable route_table_;
+  GatewayMonitor monitor_;
+  /// No value until netfilter has been opened.
+  std::optional<EdgeFirewall> firewall_;
+  std::string firewall_error_;
+
+  /// The inputs of the last update.
+  KernelCounters kernel_counters_;
+  std::uint64_t uplink_version_ = 0;
+  StableId id_ = 0;
+  /// Without an edge, `uplink_table_` is not maintained.
+  bool has_edge_ = false;
+  bool needs_tables_ = true;
+  bool needs_firewall_ = true;
+  bool needs_routes_ = true;
+  bool needs_announcement_ = false;
+  Instant route_retry_time_{};
+  /// When the firewall is checked and failures are retried. It is no deadline: the kernel's poll causes
+  /// wakeups.
+  Instant next_check_{};
+};
+
+}  // namespace vento

@@ -1,0 +1,187 @@
+#include "gateway/edge_firewall.hpp"
+
+#include <linux/netfilter/nf_conntrack_common.h>
+#include <netinet/icmp6.h>
+
+#include "os/special_prefixes.hpp"
+#include "tunnel/devices.hpp"
+
+namespace vento {
+namespace {
+
+using enum AddressField;
+
+constexpr const char* kMeshSet = "mesh";
+constexpr const char* kForwardChain = "forward";
+constexpr const char* kMeshChain = "from_mesh";
+constexpr const char* kTranslationChain = "translate";
+/// How nft(8) displays the keys of the set: as interface names.
+constexpr std::uint32_t kInterfaceNameType = 41;
+/// Before connection tracking.
+constexpr int kRawPriority = -300;
+/// After the source translation of other tables, so that an operator's own takes precedence.
+constexpr int kTranslationPriority = 110;
+constexpr std::uint32_t kNewState = NF_CT_STATE_BIT(IP_CT_NEW);
+constexpr std::uint32_t kReplyStates = NF_CT_STATE_BIT(IP_CT_ESTABLISHED) | NF_CT_STATE_BIT(IP_CT_RELATED);
+/// An encapsulated segment fits the smallest IPv6 MTU, so no connection depends on path MTU discovery.
+constexpr std::uint16_t kMaxSegmentSize = 1280 - kTunnelOverhead - 60;
+
+RuleWriter match_mesh_interface(RuleWriter rule, std::uint32_t key) {
+  return rule.load_metadata(key).compare_set(NFT_CMP_EQ, kMeshSet);
+}
+
+}  // namespace
+
+EdgeFirewall::EdgeFirewall()
+    : table_("vento_edge",
+             "cannot install the edge firewall (needs CONFIG_NFT_CT, _NAT, _MASQ and _FIB_INET)") {}
+
+void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
+  if (is_installed_ && policy == policy_) return;
+  is_installed_ = false;
+  // A transaction is slow on a host with many namespaces, and most nodes need no table.
+  if (policy || table_.is_present()) {
+    table_.begin_transaction();
+    table_.queue_removal();
+    if (policy) queue_table(*policy);
+    table_.commit_transaction();
+    table_.record_content(kMeshSet);
+  }
+  policy_ = policy;
+  is_installed_ = true;
+}
+
+bool EdgeFirewall::check_table() {
+  if (is_installed_ && policy_ && table_.has_changed()) is_installed_ = false;
+  return is_installed_;
+}
+
+void EdgeFirewall::queue_table(const EdgePolicy& policy) {
+  table_.queue_creation();
+  table_.queue_set(kMeshSet, kInterfaceNameType, sizeof(PaddedName), true);
+  std::set<std::string> names = policy.mesh_interfaces;
+  names.insert({kTunnelDeviceName, kLookupDeviceName});
+  for (const std::string& name : names) table_.queue_element(NFT_MSG_NEWSETELEM, kMeshSet, pad_name(name));
+  queue_tracking_chains(policy);
+  queue_mesh_chain(policy);
+  queue_forward_chain(policy);
+  if (!policy.translations.empty()) queue_translation_chain(policy);
+}
+
+void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
+  for (const auto& [chain, hook] :
+       {std::pair{"raw_prerouting", NF_INET_PRE_ROUTING}, {"raw_output", NF_INET_LOCAL_OUT}}) {
+    table_.queue_base_chain(chain, hook, kRawPriority);
+    // Every encapsulated flow of the mesh would take an entry.
+    table_.queue_rule(chain)
+        .match_udp_ports(kTunnelPort, kTunnelPort)
+        .match_prefix(kDestination, kLocatorSpace)
+        .skip_tracking();
+  }
+  // A reply that the daemon has buffered would count as a new connection, and get another source port.
+  // The daemon's own ICMPv6 errors must be related to their connections.
+  table_.queue_rule("raw_prerouting")
+      .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName))
+      .match_prefix(kSource, policy.stable_prefix, NFT_CMP_NEQ)
+      .skip_tracking();
+}
+
+void EdgeFirewall::queue_forward_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kForwardChain); };
+  table_.queue_base_chain(kForwardChain, NF_INET_FORWARD);
+  for (const auto& [key, field] : {std::pair{NFT_META_IIFNAME, kDestination}, {NFT_META_OIFNAME, kSource}}) {
+    if (!policy.is_gateway) break;
+    // Between mesh addresses, path MTU discovery works.
+    match_mesh_interface(add_rule(), key)
+        .match_prefix(field, kStableSpace, NFT_CMP_NEQ)
+        .match_prefix(field, kLocatorSpace, NFT_CMP_NEQ)
+        .clamp_mss(kMaxSegmentSize);
+  }
+  add_rule().match_connection_states(kReplyStates).accept_packet();
+  // These packets have passed this chain before.
+  add_rule()
+      .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName))
+      .match_prefix(kDestination, kStableSpace)
+      .accept_packet();
+  for (const Ipv6Prefix& prefix : policy.exposed_prefixes)
+    add_rule().match_prefix(kDestination, prefix).accept_packet();
+  if (!policy.lan_interface.empty()) {
+    const auto add_lan_rule = [&] {
+      return RuleWriter(add_rule()
+                            .match_metadata(NFT_META_OIFNAME, pad_name(policy.lan_interface))
+                            .match_prefix(kDestination, kStableSpace));
+    };
+    // RFC 4890, section 4.3.1.
+    add_lan_rule()
+        .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+        .compare_value(NFT_CMP_EQ, std::uint8_t{ICMP6_ECHO_REQUEST})
+        .accept_packet();
+    add_lan_rule()
+        .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ)
+        .drop_packet();
+  }
+  match_mesh_interface(add_rule(), NFT_META_IIFNAME).set_verdict(NFT_GOTO, kMeshChain);
+}
+
+void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kMeshChain); };
+  table_.queue_chain(kMeshChain);
+  for (const Ipv6Prefix& space : kMeshSpaces)
+    match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(kDestination, space).accept_packet();
+  for (const Ipv6Prefix& prefix : policy.announced_prefixes)
+    add_rule().match_prefix(kDestination, prefix).accept_packet();
+
+  for (const std::string& name : policy.shared_interfaces) {
+    add_rule()
+        .match_metadata(NFT_META_IIFNAME, pad_name(name))
+        .match_prefix(kSource, kStableSpace, NFT_CMP_NEQ)
+        .match_prefix(kSource, kLocatorSpace, NFT_CMP_NEQ)
+        .accept_packet();
+  }
+  // Only another routing protocol has IPv4 routes through mesh interfaces.
+  add_rule()
+      .match_family(NFPROTO_IPV4)
+      .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+      .load_reverse_path()
+      .compare_value(NFT_CMP_NEQ, pad_name(kTunnelDeviceName))
+      .compare_set(NFT_CMP_EQ, kMeshSet)
+      .accept_packet();
+
+  for (const Ipv6Prefix& prefix : policy.local_prefixes)
+    add_rule().match_prefix(kDestination, prefix).drop_packet();
+  for (const std::string& name : policy.uplinks) {
+    if (!policy.is_default_gateway) break;
+    // A packet of any other state would leave without translation.
+    add_rule()
+        .match_metadata(NFT_META_OIFNAME, pad_name(name))
+        .match_prefix(kDestination, kGlobalSpace)
+        .match_connection_states(kNewState)
+        .accept_packet();
+    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).drop_packet();
+  }
+  match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_family(NFPROTO_IPV6).accept_packet();
+  add_rule().drop_packet();
+}
+
+void EdgeFirewall::queue_translation_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kTranslationChain); };
+  table_.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
+  for (const Ipv6Prefix& space : kMeshSpaces) add_rule().match_prefix(kDestination, space).accept_packet();
+  add_rule()
+      .match_prefix(kSource, kStableSpace, NFT_CMP_NEQ)
+      .match_prefix(kSource, kLocatorSpace, NFT_CMP_NEQ)
+      .accept_packet();
+  for (const Translation& translation : policy.translations) {
+    RuleWriter rule = add_rule();
+    rule.match_metadata(NFT_META_OIFNAME, pad_name(translation.interface_name))
+        .match_prefix(kDestination, translation.prefix);
+    if (translation.address) {
+      rule.translate_source(*translation.address);
+    } else {
+      rule.masquerade_source();
+    }
+  }
+}
+
+}  // namespace vento

@@ -1,0 +1,34 @@
+// The nftables table `inet vento_edge`: what crosses between the mesh and the other networks of a router.
+//
+// A packet from the mesh may leave it only as a reply, towards an announced or exposed prefix, or through the
+// uplink of a default gateway towards a public address. It then gets the router's address as its source.
+#pragma once
+
+#include "gateway/edge_policy.hpp"
+#include "os/nftables.hpp"
+
+namespace vento {
+
+/// Every member throws std::system_error. The table stays in the kernel, which keeps forwarding.
+class EdgeFirewall {
+ public:
+  EdgeFirewall();
+
+  /// Atomically replaces the table, unless it already has `policy`. No value removes it.
+  void set_policy(const std::optional<EdgePolicy>& policy);
+  /// Returns false if another program has changed the table, which the next set_policy then replaces.
+  bool check_table();
+
+ private:
+  void queue_table(const EdgePolicy& policy);
+  void queue_tracking_chains(const EdgePolicy& policy);
+  void queue_forward_chain(const EdgePolicy& policy);
+  void queue_mesh_chain(const EdgePolicy& policy);
+  void queue_translation_chain(const EdgePolicy& policy);
+
+  NftablesTable table_;
+  std::optional<EdgePolicy> policy_;
+  bool is_installed_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,78 @@
+#include "gateway/edge_policy.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Ipv6Prefix kInterfaceIdentifiers{{}, 64};
+
+std::set<std::string> list_names(const LinkMap& links, const std::set<InterfaceIndex>& indexes) {
+  std::set<std::string> names;
+  for (const InterfaceIndex index : indexes) {
+    if (const auto link = links.find(index); link != links.end()) names.insert(link->second.name);
+  }
+  return names;
+}
+
+void add_translations(EdgePolicy& policy, const Config& config, const LinkMap& links,
+                      const UplinkTable& uplink_table) {
+  for (const Ipv6Prefix& prefix : config.announced_prefixes) {
+    const IpRoute* route = uplink_table.find_route(prefix);
+    if (route == nullptr) continue;
+    // Without an address, only a return route can deliver the replies.
+    if (!uplink_table.has_source_address(*route)) {
+      if (prefix == kDefaultPrefix) return;
+      continue;
+    }
+    policy.translations.push_back(
+        {links.at(route->interface_index).name, prefix,
+         applies_to_mesh(*route) ? std::nullopt : uplink_table.find_source_address(*route)});
+  }
+  if (!policy.is_default_gateway && policy.lan_interface.empty()) return;
+  // Policy routing may select any uplink, and the LAN uses the node's own.
+  for (const std::string& name : policy.uplinks) {
+    if (policy.is_default_gateway || !policy.mesh_interfaces.contains(name))
+      policy.translations.push_back({name, kDefaultPrefix});
+  }
+}
+
+}  // namespace
+
+bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInterfaceTable& interface_table) {
+  return !config.announced_prefixes.empty() || !config.lan_interface.empty() ||
+         std::ranges::any_of(links, [&](const auto& entry) {
+           const LinkEntry& link = entry.second;
+           return link.is_up && !link.is_port && link.index != kLoopbackIndex && !link.is_tunnel_device() &&
+                  interface_table.find_interface(link.index) == nullptr;
+         });
+}
+
+EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
+                            const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
+                            const Ipv6Prefix& stable_prefix) {
+  EdgePolicy policy{.stable_prefix = stable_prefix,
+                    .uplinks = list_names(links, uplink_table.list_uplinks(false)),
+                    .lan_interface = config.lan_interface,
+                    .local_prefixes = uplink_table.list_local_prefixes(),
+                    .is_gateway = !config.announced_prefixes.empty()};
+  for (const auto& [index, interface] : interface_table.get_interfaces()) {
+    policy.mesh_interfaces.insert(interface.link.name);
+    if (uplink_table.get_shared_interfaces().contains(index))
+      policy.shared_interfaces.insert(interface.link.name);
+  }
+  for (const Ipv6Prefix& prefix : config.announced_prefixes) {
+    if (prefix == kDefaultPrefix) {
+      policy.is_default_gateway = true;
+    } else {
+      policy.announced_prefixes.push_back(prefix);
+    }
+  }
+  for (Ipv6Prefix prefix : config.exposed_prefixes) {
+    if (kInterfaceIdentifiers.contains(prefix))
+      std::copy_n(stable_prefix.address.begin(), stable_prefix.length / 8, prefix.address.begin());
+    policy.exposed_prefixes.push_back(prefix);
+  }
+  if (config.is_masquerading) add_translations(policy, config, links, uplink_table);
+  return policy;
+}
+
+}  // namespace vento

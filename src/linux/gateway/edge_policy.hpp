@@ -1,0 +1,46 @@
+// Derives the rules of the edge firewall from the configuration and the node's networks.
+#pragma once
+
+#include "config/config.hpp"
+#include "gateway/uplink_table.hpp"
+#include "kernel/interface_table.hpp"
+
+namespace vento {
+
+/// Packets from mesh addresses that leave through `interface_name` towards `prefix` get another source.
+struct Translation {
+  std::string interface_name;
+  Ipv6Prefix prefix;
+  /// Without a value, the kernel selects the address.
+  std::optional<Ipv6Address> address;
+
+  bool operator==(const Translation&) const = default;
+};
+
+struct EdgePolicy {
+  Ipv6Prefix stable_prefix;
+  std::set<std::string> mesh_interfaces;
+  /// The mesh interfaces that also carry another routing protocol, whose packets are not filtered.
+  std::set<std::string> shared_interfaces;
+  std::set<std::string> uplinks;
+  std::string lan_interface;
+  /// Both accept connections from the mesh. An announced prefix that encloses the LAN's does not expose it.
+  std::vector<Ipv6Prefix> exposed_prefixes;
+  std::vector<Ipv6Prefix> announced_prefixes;
+  /// The other prefixes next to the router, which do not.
+  std::set<Ipv6Prefix> local_prefixes;
+  std::vector<Translation> translations;
+  bool is_gateway = false;
+  bool is_default_gateway = false;
+
+  bool operator==(const EdgePolicy&) const = default;
+};
+
+/// Returns whether the node has, or is configured for, any network besides the mesh.
+bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInterfaceTable& interface_table);
+
+EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
+                            const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
+                            const Ipv6Prefix& stable_prefix);
+
+}  // namespace vento

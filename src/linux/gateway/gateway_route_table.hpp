@@ -1,0 +1,32 @@
+// Keeps the kernel's routes of kGatewayRouteProtocol equal to the desired ones.
+#pragma once
+
+#include <map>
+
+#include "gateway/route_message.hpp"
+
+namespace vento {
+
+/// Every member throws std::system_error.
+class GatewayRouteTable {
+ public:
+  GatewayRouteTable() { client_.enable_dump_filters(); }
+
+  /// Reads the installed routes, which the next set_routes corrects, and returns them.
+  std::vector<IpRoute> load_routes();
+  void set_routes(const std::vector<IpRoute>& routes);
+  void apply_notification(const nlmsghdr& message);
+  void mark_stale() { is_stale_ |= !routes_.empty(); }
+  /// The installed routes may differ from the last ones that were loaded or set.
+  [[nodiscard]] bool is_stale() const { return is_stale_; }
+
+ private:
+  using RouteMap = std::map<decltype(IpRoute().get_key()), IpRoute>;
+
+  NetlinkClient client_{NETLINK_ROUTE};
+  const std::uint32_t port_id_ = client_.get_port_id();
+  RouteMap routes_;
+  bool is_stale_ = true;
+};
+
+}  // namespace vento

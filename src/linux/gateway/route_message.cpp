@@ -1,0 +1,124 @@
+#include "gateway/route_message.hpp"
+
+#include <linux/lwtunnel.h>
+
+#include <algorithm>
+
+#include "tunnel/devices.hpp"
+
+namespace vento {
+namespace {
+
+constexpr int kMaxIpDumpAttempts = 16;
+/// The VXLAN network identifier, as a big-endian 64-bit tunnel ID.
+constexpr std::array<std::uint8_t, 8> kGatewayTunnelId{0, 0, 0, 0, 0, 0, 0, kVxlanNetworkId};
+
+/// Returns all zero unless `bytes` has the size of an address.
+Ipv6Address parse_ip_address(ByteSpan bytes) {
+  Ipv6Address address = bytes.size() == 4 ? kIpv4Space.address : Ipv6Address{};
+  if (bytes.size() == 4 || bytes.size() == address.size())
+    std::ranges::copy(bytes, address.end() - static_cast<int>(bytes.size()));
+  return address;
+}
+
+Ipv6Address parse_next_hop(const NetlinkAttributes& attributes) {
+  const ByteSpan via = attributes.get_bytes(RTA_VIA);
+  return parse_ip_address(via.size() > sizeof(rtvia) ? via.subspan(sizeof(rtvia))
+                                                     : attributes.get_bytes(RTA_GATEWAY));
+}
+
+void put_ip_address(nlmsghdr& message, std::uint16_t type, const Ipv6Address& address) {
+  const std::size_t size = is_ipv4_prefix({address, 128}) ? 4 : address.size();
+  mnl_attr_put(&message, type, size, &address.at(address.size() - size));
+}
+
+}  // namespace
+
+std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
+  const auto& header = get_header<rtmsg>(message);
+  const bool is_ipv4 = header.rtm_family == AF_INET;
+  if ((!is_ipv4 && header.rtm_family != AF_INET6) || (header.rtm_flags & RTM_F_CLONED) != 0) return {};
+  const NetlinkAttributes attributes(message, sizeof(header));
+  IpRoute route{.prefix = {parse_ip_address(attributes.get_bytes(RTA_DST)), header.rtm_dst_len},
+                .source = {parse_ip_address(attributes.get_bytes(RTA_SRC)), header.rtm_src_len},
+                .table = attributes.get_value<std::uint32_t>(RTA_TABLE).value_or(header.rtm_table),
+                .metric = attributes.get_value<std::uint32_t>(RTA_PRIORITY).value_or(0),
+                .interface_index = attributes.get_value<InterfaceIndex>(RTA_OIF).value_or(0),
+                .next_hop = parse_next_hop(attributes),
+                .locator = parse_ip_address(
+                    NetlinkAttributes(attributes.get_bytes(RTA_ENCAP)).get_bytes(LWTUNNEL_IP6_DST)),
+                .protocol = header.rtm_protocol,
+                .type = header.rtm_type};
+  if (!is_ipv4 && is_ipv4_prefix(route.prefix)) return {};
+  if (is_ipv4 && route.prefix.length == 0) route.prefix.address = kIpv4Space.address;
+  if (is_ipv4) route.prefix.length += kIpv4Space.length;
+
+  std::vector<IpRoute> routes;
+  for (ByteSpan rest = attributes.get_bytes(RTA_MULTIPATH); rest.size() >= sizeof(rtnexthop);) {
+    rtnexthop hop{};
+    std::memcpy(&hop, rest.data(), sizeof(hop));
+    if (hop.rtnh_len < sizeof(hop) || hop.rtnh_len > rest.size()) break;
+    route.interface_index = hop.rtnh_ifindex;
+    route.next_hop = parse_next_hop(NetlinkAttributes(rest.first(hop.rtnh_len).subspan(sizeof(hop))));
+    routes.push_back(route);
+    rest = rest.subspan(hop.rtnh_len);
+  }
+  if (routes.empty()) routes.push_back(route);
+  return routes;
+}
+
+std::optional<IpAddress> parse_interface_address(const nlmsghdr& message) {
+  const auto& header = get_header<ifaddrmsg>(message);
+  if (header.ifa_family != AF_INET && header.ifa_family != AF_INET6) return std::nullopt;
+  const NetlinkAttributes attributes(message, sizeof(header));
+  // On a point-to-point link, IFA_ADDRESS is the peer.
+  const ByteSpan local = attributes.get_bytes(IFA_LOCAL);
+  const int length = header.ifa_prefixlen + (header.ifa_family == AF_INET ? kIpv4Space.length : 0);
+  return IpAddress{header.ifa_index,
+                   parse_ip_address(local.empty() ? attributes.get_bytes(IFA_ADDRESS) : local),
+                   static_cast<std::uint8_t>(length)};
+}
+
+void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route) {
+  const bool is_ipv4 = is_ipv4_prefix(route.prefix);
+  nlmsghdr& message = client.queue_request(
+      type, type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_REPLACE : 0,
+      rtmsg{
+          .rtm_family = static_cast<std::uint8_t>(is_ipv4 ? AF_INET : AF_INET6),
+          .rtm_dst_len = static_cast<std::uint8_t>(route.prefix.length - (is_ipv4 ? kIpv4Space.length : 0)),
+          .rtm_src_len = route.source.length,
+          .rtm_protocol = route.protocol,
+          .rtm_scope = static_cast<std::uint8_t>(type == RTM_NEWROUTE ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
+          .rtm_type = route.type});
+  put_ip_address(message, RTA_DST, route.prefix.address);
+  if (route.source.length != 0) put_ip_address(message, RTA_SRC, route.source.address);
+  put_attribute(message, RTA_TABLE, route.table);
+  put_attribute(message, RTA_PRIORITY, route.metric);
+  if (type == RTM_DELROUTE) return;
+  put_attribute(message, RTA_OIF, route.interface_index);
+  if (route.next_hop != Ipv6Address{}) put_ip_address(message, RTA_GATEWAY, route.next_hop);
+  if (route.locator == Ipv6Address{}) return;
+  put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
+  nlattr* encapsulation = mnl_attr_nest_start(&message, RTA_ENCAP);
+  put_attribute(message, LWTUNNEL_IP6_ID, kGatewayTunnelId);
+  put_attribute(message, LWTUNNEL_IP6_DST, route.locator);
+  put_attribute(message, LWTUNNEL_IP6_HOPLIMIT, std::uint8_t{255});
+  mnl_attr_nest_end(&message, encapsulation);
+}
+
+void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t protocol,
+                        const NetlinkHandler& handler, const std::function<void()>& restart) {
+  int error = EINTR;
+  for (int attempt = 0; attempt < kMaxIpDumpAttempts && error == EINTR; ++attempt) {
+    restart();
+    if (type == RTM_GETADDR) {
+      client.queue_request(type, NLM_F_DUMP, ifaddrmsg{});
+    } else {
+      client.queue_request(type, NLM_F_DUMP, rtmsg{.rtm_protocol = protocol});
+    }
+    error = client.send_query(handler);
+  }
+  if (error != 0) throw std::system_error(error, std::generic_category(), "cannot dump routes or addresses");
+}
+
+}  // namespace vento

@@ -1,0 +1,48 @@
+// Routes and addresses of both IP versions. IPv4 values lie in kIpv4Space.
+#pragma once
+
+#include "kernel/rtnetlink.hpp"
+#include "os/special_prefixes.hpp"
+
+namespace vento {
+
+struct IpRoute {
+  Ipv6Prefix prefix;
+  /// The route applies only to these source addresses.
+  Ipv6Prefix source;
+  std::uint32_t table = RT_TABLE_MAIN;
+  std::uint32_t metric = 0;
+  InterfaceIndex interface_index = 0;
+  /// All zero if `prefix` is on the link.
+  Ipv6Address next_hop{};
+  /// The end of the tunnel, or all zero.
+  Ipv6Address locator{};
+  std::uint8_t protocol = kGatewayRouteProtocol;
+  std::uint8_t type = RTN_UNICAST;
+
+  /// A new route replaces those with the same key.
+  [[nodiscard]] auto get_key() const { return std::tuple(prefix, source, table, metric); }
+  auto operator<=>(const IpRoute&) const = default;
+};
+
+struct IpAddress {
+  InterfaceIndex interface_index = 0;
+  Ipv6Address address{};
+  std::uint8_t prefix_length = 128;
+
+  auto operator<=>(const IpAddress&) const = default;
+};
+
+/// Returns one route for each next hop.
+std::vector<IpRoute> parse_routes(const nlmsghdr& message);
+std::optional<IpAddress> parse_interface_address(const nlmsghdr& message);
+
+/// `type` is RTM_NEWROUTE or RTM_DELROUTE.
+void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route);
+
+/// Dumps the routes or addresses of both IP versions. A `protocol` of 0 selects all routes. `restart`
+/// precedes every attempt. Throws std::system_error.
+void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t protocol,
+                        const NetlinkHandler& handler, const std::function<void()>& restart);
+
+}  // namespace vento

@@ -1,0 +1,173 @@
+#include "gateway/uplink_table.hpp"
+
+#include <algorithm>
+
+namespace vento {
+namespace {
+
+constexpr std::size_t kMaxRoutesPerKind = 128;
+
+/// VPNs override a default route with its halves, or with 2000::/3.
+bool leads_to_internet(const Ipv6Prefix& prefix) {
+  if (is_ipv4_prefix(prefix)) return prefix.length <= kIpv4Space.length + 1;
+  return prefix.length <= kGlobalSpace.length + 1 &&
+         (prefix.contains(kGlobalSpace) || kGlobalSpace.contains(prefix));
+}
+
+}  // namespace
+
+void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> announced_prefixes) {
+  announced_prefixes_ = std::move(announced_prefixes);
+  is_stale_ = true;
+  const auto apply_message = [this](const nlmsghdr& message) { apply_notification(message); };
+  dump_both_families(client, RTM_GETADDR, 0, apply_message, [this] { addresses_.clear(); });
+  dump_both_families(client, RTM_GETROUTE, 0, apply_message, [this] { clear_routes(); });
+  is_stale_ = false;
+  ++version_;
+}
+
+void UplinkTable::clear_routes() {
+  for (auto* routes : {&uplink_routes_, &automatic_local_routes_, &static_local_routes_}) routes->clear();
+  shared_interfaces_.clear();
+}
+
+void UplinkTable::clear_tables() {
+  clear_routes();
+  addresses_.clear();
+  is_stale_ = false;
+}
+
+void UplinkTable::apply_notification(const nlmsghdr& message) {
+  const std::uint16_t type = message.nlmsg_type;
+  if (type == RTM_NEWROUTE || type == RTM_DELROUTE) apply_route_message(message);
+  if (type == RTM_NEWADDR || type == RTM_DELADDR) apply_address_message(message);
+  if (type != RTM_NEWLINK && type != RTM_DELLINK) return;
+  const auto link = LinkEntry::parse_message(message);
+  if (!link) return;
+  ++version_;
+  const auto previous = links_.find(link->index);
+  is_stale_ |= previous != links_.end() && previous->second.is_up && (type == RTM_DELLINK || !link->is_up);
+}
+
+void UplinkTable::apply_route_message(const nlmsghdr& message) {
+  const std::vector<IpRoute> routes = parse_routes(message);
+  if (routes.empty()) return;
+  for (auto* known_routes : {&uplink_routes_, &automatic_local_routes_, &static_local_routes_}) {
+    if (message.nlmsg_type == RTM_DELROUTE) {
+      for (const IpRoute& route : routes) version_ += known_routes->erase(route);
+    } else if ((message.nlmsg_flags & NLM_F_REPLACE) != 0) {
+      version_ += std::erase_if(*known_routes,
+                                [&](const IpRoute& known) { return known.get_key() == routes[0].get_key(); });
+    }
+  }
+  if (message.nlmsg_type == RTM_DELROUTE) return;
+  for (const IpRoute& route : routes) add_route(route);
+}
+
+void UplinkTable::add_route(const IpRoute& route) {
+  const bool is_own = route.protocol >= kRouteProtocol && route.protocol <= kGatewayRouteProtocol;
+  if (is_own || route.type != RTN_UNICAST || !is_external_prefix(route.prefix)) return;
+  const auto insert_route = [&](std::set<IpRoute>& routes) {
+    if (routes.size() < kMaxRoutesPerKind && routes.insert(route).second) ++version_;
+  };
+  const auto covers_announcement = [&](const Ipv6Prefix& prefix) {
+    return covers_prefix(route.prefix, prefix);
+  };
+  if (leads_to_internet(route.prefix) || std::ranges::any_of(announced_prefixes_, covers_announcement))
+    insert_route(uplink_routes_);
+  if (leads_to_internet(route.prefix)) return;
+  if (route.protocol == RTPROT_KERNEL || route.protocol == RTPROT_RA || route.protocol == RTPROT_DHCP) {
+    insert_route(automatic_local_routes_);
+  } else if (route.next_hop == Ipv6Address{}) {
+    insert_route(static_local_routes_);
+  } else if (!is_ipv4_prefix(route.prefix) && shared_interfaces_.insert(route.interface_index).second) {
+    ++version_;
+  }
+}
+
+void UplinkTable::apply_address_message(const nlmsghdr& message) {
+  const auto entry = parse_interface_address(message);
+  if (!entry || get_header<ifaddrmsg>(message).ifa_scope != RT_SCOPE_UNIVERSE ||
+      !is_external_prefix({entry->address, 128}))
+    return;
+  if (const auto link = links_.find(entry->interface_index);
+      link != links_.end() && link->second.is_tunnel_device())
+    return;
+  if (message.nlmsg_type == RTM_DELADDR) {
+    version_ += addresses_.erase(*entry);
+    is_stale_ |= is_ipv4_prefix({entry->address, 128});
+    return;
+  }
+  const bool is_preferred =
+      (get_header<ifaddrmsg>(message).ifa_flags & (IFA_F_TENTATIVE | IFA_F_DEPRECATED)) == 0;
+  const auto [known, is_new] = addresses_.try_emplace(*entry, is_preferred);
+  if (std::exchange(known->second, is_preferred) != is_preferred || is_new) ++version_;
+}
+
+const IpRoute* UplinkTable::find_route(const Ipv6Prefix& prefix) const {
+  const auto get_rank = [](const IpRoute& route) {
+    return std::tuple(-route.prefix.length, !applies_to_mesh(route), route.metric);
+  };
+  const IpRoute* best = nullptr;
+  for (const IpRoute& route : uplink_routes_) {
+    const auto link = links_.find(route.interface_index);
+    if (route.table != RT_TABLE_MAIN || !covers_prefix(route.prefix, prefix)) continue;
+    if (link == links_.end() || !link->second.has_carrier) continue;
+    if (!applies_to_mesh(route) && !find_source_address(route)) continue;
+    if (best == nullptr || get_rank(route) < get_rank(*best)) best = &route;
+  }
+  return best;
+}
+
+std::optional<Ipv6Address> UplinkTable::find_source_address(const IpRoute& route) const {
+  for (const auto& [entry, is_preferred] : addresses_) {
+    if (is_preferred && covers_prefix(route.source, {entry.address, 128})) return entry.address;
+  }
+  return std::nullopt;
+}
+
+bool UplinkTable::has_source_address(const IpRoute& route) const {
+  return !applies_to_mesh(route) || std::ranges::any_of(addresses_, [&](const auto& item) {
+    const Ipv6Prefix address{item.first.address, 128};
+    return item.second && is_ipv4_prefix(address) == is_ipv4_prefix(route.prefix) &&
+           (item.first.interface_index == route.interface_index || kGlobalSpace.contains(address));
+  });
+}
+
+bool UplinkTable::has_only_source_specific_defaults() const {
+  bool has_default = false;
+  for (const IpRoute& route : uplink_routes_) {
+    if (route.table != RT_TABLE_MAIN || route.prefix != kDefaultPrefix) continue;
+    if (route.source.length == 0) return false;
+    has_default = true;
+  }
+  return has_default;
+}
+
+std::set<InterfaceIndex> UplinkTable::list_uplinks(bool is_ipv4) const {
+  std::set<InterfaceIndex> indexes;
+  for (const IpRoute& route : uplink_routes_) {
+    if (leads_to_internet(route.prefix) && is_ipv4_prefix(route.prefix) == is_ipv4)
+      indexes.insert(route.interface_index);
+  }
+  return indexes;
+}
+
+std::set<Ipv6Prefix> UplinkTable::list_local_prefixes() const {
+  std::set<Ipv6Prefix> prefixes;
+  for (const auto* routes : {&automatic_local_routes_, &static_local_routes_}) {
+    for (const IpRoute& route : *routes) prefixes.insert(route.prefix);
+  }
+  for (const IpRoute& route : uplink_routes_) {
+    if (!applies_to_mesh(route) && !leads_to_internet(route.source)) prefixes.insert(route.source);
+    if (is_external_prefix({route.next_hop, 128}) && route.next_hop != Ipv6Address{})
+      prefixes.insert({route.next_hop, 128});
+  }
+  for (const auto& [entry, is_preferred] : addresses_) {
+    if (prefixes.size() < 4 * kMaxRoutesPerKind)
+      prefixes.insert(make_prefix(entry.address, entry.prefix_length));
+  }
+  return prefixes;
+}
+
+}  // namespace vento

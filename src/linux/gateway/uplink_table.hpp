@@ -1,0 +1,68 @@
+// What the routes and addresses of other programs say about the networks outside the mesh.
+//
+// The table follows notifications, and keeps only the few routes that matter, so its cost does not depend on
+// the size of the routing table.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/route_message.hpp"
+
+namespace vento {
+
+using LinkMap = std::map<InterfaceIndex, LinkEntry>;
+
+class UplinkTable {
+ public:
+  explicit UplinkTable(const LinkMap& links) : links_(links) {}
+
+  /// Replaces the content with dumps. Throws std::system_error.
+  void load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> announced_prefixes);
+  void clear_tables();
+  void apply_notification(const nlmsghdr& message);
+  /// The kernel may have removed routes without a notification.
+  [[nodiscard]] bool is_stale() const { return is_stale_; }
+  /// Changes with the content.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
+
+  /// Returns the best route of the main table that covers `prefix` and has carrier, or null. A
+  /// source-specific route counts if its source covers the mesh or an address of this node.
+  [[nodiscard]] const IpRoute* find_route(const Ipv6Prefix& prefix) const;
+  /// Returns the address of this node that the source-specific `route` applies to.
+  [[nodiscard]] std::optional<Ipv6Address> find_source_address(const IpRoute& route) const;
+  /// Returns whether this node has an address to which the replies to masqueraded packets can return.
+  [[nodiscard]] bool has_source_address(const IpRoute& route) const;
+  /// Returns whether every IPv6 default route of the main table is source-specific, and there is one.
+  [[nodiscard]] bool has_only_source_specific_defaults() const;
+  /// Returns the interfaces that lead to the Internet in any routing table.
+  [[nodiscard]] std::set<InterfaceIndex> list_uplinks(bool is_ipv4) const;
+  /// Returns the prefixes that are on a link, advertised by a router, or delegated to this site.
+  [[nodiscard]] std::set<Ipv6Prefix> list_local_prefixes() const;
+  /// Returns the interfaces through which another routing protocol has IPv6 routes.
+  [[nodiscard]] const std::set<InterfaceIndex>& get_shared_interfaces() const { return shared_interfaces_; }
+
+ private:
+  void apply_route_message(const nlmsghdr& message);
+  void apply_address_message(const nlmsghdr& message);
+  void clear_routes();
+  void add_route(const IpRoute& route);
+
+  const LinkMap& links_;
+  std::vector<Ipv6Prefix> announced_prefixes_;
+  /// The routes to the Internet, and those that cover an announced prefix.
+  std::set<IpRoute> uplink_routes_;
+  /// The routes to local prefixes. A table full of static ones cannot displace those of the kernel.
+  std::set<IpRoute> automatic_local_routes_;
+  std::set<IpRoute> static_local_routes_;
+  std::set<InterfaceIndex> shared_interfaces_;
+  /// With whether the address is preferred as a source.
+  std::map<IpAddress, bool> addresses_;
+  std::uint64_t version_ = 0;
+  bool is_stale_ = false;
+};
+
+/// Returns whether packets from mesh addresses match `route`.
+inline bool applies_to_mesh(const IpRoute& route) { return route.source.contains(kUniqueLocalSpace); }
+
+}  // namespace vento

@@ -1,0 +1,129 @@
+// Transactions on one nftables table of the family `inet`, and the expressions of its rules.
+#pragma once
+
+#include <arpa/inet.h>
+#include <linux/netfilter.h>
+#include <linux/netfilter/nf_tables.h>
+
+#include "address/ipv6.hpp"
+#include "os/netlink_socket.hpp"
+
+namespace vento {
+
+enum class AddressField : std::uint8_t { kSource, kDestination };
+
+/// An interface name as nftables compares it: padded with zeros.
+using PaddedName = std::array<char, 16>;
+PaddedName pad_name(std::string_view name);
+
+/// Appends the expressions of one rule, which all use the first register. The message is complete after every
+/// call. The `operation` of a match is NFT_CMP_EQ or NFT_CMP_NEQ.
+class RuleWriter {
+ public:
+  RuleWriter(nlmsghdr& message, const char* chain);
+
+  RuleWriter& load_metadata(std::uint32_t key);
+  RuleWriter& load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size);
+  /// Loads the name of the interface that leads back to the packet's source address.
+  RuleWriter& load_reverse_path();
+  template <typename Value>
+  RuleWriter& compare_value(std::uint32_t operation, const Value& value) {
+    start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
+    return put_data(NFTA_CMP_DATA, &value, sizeof(value));
+  }
+  RuleWriter& compare_set(std::uint32_t operation, const char* set);
+
+  template <typename Value>
+  RuleWriter& match_metadata(std::uint32_t key, const Value& value, std::uint32_t operation = NFT_CMP_EQ) {
+    return load_metadata(key).compare_value(operation, value);
+  }
+  RuleWriter& match_family(std::uint8_t family) { return match_metadata(NFT_META_NFPROTO, family); }
+  /// Also matches the IP version of `prefix`, which is IPv4 inside kIpv4Space.
+  RuleWriter& match_prefix(AddressField field, const Ipv6Prefix& prefix,
+                           std::uint32_t operation = NFT_CMP_EQ);
+  RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
+  /// `states` is a union of NF_CT_STATE_BIT values.
+  RuleWriter& match_connection_states(std::uint32_t states);
+
+  /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
+  RuleWriter& clamp_mss(std::uint16_t size);
+  void count_packet(const char* counter);
+  void skip_tracking() { start_expression("notrack", {}); }
+  void masquerade_source() { start_expression("masq", {}); }
+  void translate_source(const Ipv6Address& address);
+  /// `chain` is the target of NFT_GOTO and NFT_JUMP.
+  void set_verdict(int verdict, const char* chain = nullptr);
+  void accept_packet() { set_verdict(NF_ACCEPT); }
+  void drop_packet() { set_verdict(NF_DROP); }
+
+ private:
+  RuleWriter& start_expression(const char* name,
+                               std::initializer_list<std::pair<std::uint16_t, std::uint32_t>> fields);
+  RuleWriter& put_data(std::uint16_t type, const void* data, std::size_t size);
+  RuleWriter& apply_mask(const void* mask, std::uint32_t size);
+  template <typename Value>
+  RuleWriter& match_any_bit(Value mask) {
+    return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_NEQ, Value{0});
+  }
+  void open_attribute(std::uint16_t type);
+  /// Makes the open attributes enclose all that was appended, and keeps `depth` of them open.
+  RuleWriter& update_lengths(std::size_t depth = 3);
+
+  nlmsghdr& message_;
+  std::vector<nlattr*> open_attributes_;
+};
+
+/// Every member throws std::system_error.
+class NftablesTable {
+ public:
+  /// `failure_context` starts the message of every error.
+  NftablesTable(const char* name, const char* failure_context);
+
+  /// The requests between these two calls take effect together, or not at all.
+  void begin_transaction();
+  void commit_transaction();
+
+  nlmsghdr& queue_request(int type, std::uint16_t flags = 0);
+  /// Also succeeds if the table is absent.
+  void queue_removal();
+  /// Creates the table, or activates a dormant one.
+  void queue_creation();
+  void queue_chain(const char* name);
+  void queue_base_chain(const char* name, std::uint32_t hook, int priority = 0, const char* type = "filter");
+  RuleWriter queue_rule(const char* chain) {
+    return {queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND), chain};
+  }
+  /// `key_type` only tells nft(8) how to display the keys.
+  nlmsghdr& queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size, bool is_host_order);
+  void queue_set_flush(const char* set);
+  /// A `lifetime` of zero is unlimited.
+  template <typename Key>
+  void queue_element(int type, const char* set, const Key& key, Duration lifetime = {}) {
+    queue_element_bytes(type, set, {reinterpret_cast<const std::uint8_t*>(&key), sizeof(key)}, lifetime);
+  }
+  void queue_counter(const char* name);
+
+  bool is_present();
+  std::vector<Bytes> read_elements(const char* set);
+  /// Returns 0 if there is no such counter.
+  std::uint64_t read_packet_count(const char* counter);
+
+  /// Records the table's flags, chains and rules, and the elements of `set`, for has_changed.
+  void record_content(const char* set);
+  /// Returns whether the content differs from the record. Without a transaction on the host, it is one query.
+  bool has_changed();
+
+ private:
+  void queue_element_bytes(int type, const char* set, ByteSpan key, Duration lifetime);
+  std::uint32_t read_generation();
+  std::size_t compute_content_hash();
+
+  const char* name_;
+  const char* failure_context_;
+  NetlinkClient client_;
+  const char* recorded_set_ = "";
+  std::uint32_t generation_ = 0;
+  std::size_t content_hash_ = 0;
+};
+
+}  // namespace vento

@@ -1,0 +1,144 @@
+"""The mesh reaches no network behind a router unless its operator says so."""
+
+import pytest
+from daemon_network import wait_until
+from edge_network import (
+    ON_LINK_HOST,
+    PRIVATE_HOST,
+    SERVER,
+    add_home_uplink,
+    add_lan,
+    get_announcement_states,
+    get_lan_address,
+    get_stable_address,
+    list_sources,
+    run_script,
+    send_datagram,
+    start_server,
+    transfer_bytes,
+)
+
+REPAIR_TIMEOUT_S = 3
+
+
+def route_through(host, neighbor, prefix):
+    """Sends `prefix` to `neighbor` whatever that announces."""
+    address = host.get_report("neighbors")[0]["address"]
+    host.run_command(f"ip -6 route replace {prefix} via {address} dev mesh-{neighbor.name}")
+
+
+@pytest.fixture
+def lan(network, pair):
+    host, setting = add_lan(network, pair[0])
+    assert pair[0].reload_daemon(setting) is None
+    start_server(host)
+    wait_until(lambda: pair[1].send_ping(get_lan_address(pair[0])))
+    return host, setting
+
+
+def test_lan_host_gets_only_replies_until_it_is_exposed(pair, lan):
+    (router, peer), (host, setting) = pair, lan
+    address = get_lan_address(router)
+    start_server(peer)
+    assert send_datagram(host, get_stable_address(peer), 5) == address
+    assert transfer_bytes(host, peer.get_locator(), 100_000, 5)
+    assert not transfer_bytes(peer, address)
+    route_through(peer, router, f"{address}/128")
+    send_datagram(peer, address)
+    assert list_sources(host) == []
+
+    for exposed, is_reachable in [("::6", False), ("::5", True), ("::/64", True), (address, True)]:
+        assert router.reload_daemon(f'{setting}expose = "{exposed}"') is None
+        assert transfer_bytes(peer, address, timeout_s=5 if is_reachable else 0.5) == is_reachable
+    router.reload_daemon(setting)
+    router.stop_daemon()
+    assert not transfer_bytes(peer, address)
+
+
+def test_firewall_tables_are_restored(pair, lan):
+    router, peer = pair
+
+    def list_rules():
+        text = router.run_command("nft --stateless list ruleset").stdout
+        return sorted(line for line in text.splitlines() if "timeout" not in line)
+
+    expected_rules = list_rules()
+    for command in [
+        "flush ruleset",
+        "flush table inet vento_edge; flush table inet vento",
+        "flush set inet vento_edge mesh; flush set inet vento mesh",
+        "insert rule inet vento_edge forward accept; chain inet vento input { policy drop; }",
+        "table inet vento_edge { flags dormant; }; table inet vento { flags dormant; }",
+    ]:
+        router.run_command(["nft", command])
+        wait_until(lambda: list_rules() == expected_rules, REPAIR_TIMEOUT_S)
+    assert not transfer_bytes(peer, get_lan_address(router))
+
+
+def test_default_gateway_reaches_no_private_or_local_prefix(network, pair):
+    gateway, client = pair
+    upstream = add_home_uplink(network, gateway)
+    upstream.run_command("ip route add fc00::/7 via 2001:db8:2::2")
+    gateway.reload_daemon('announce = "default"')
+    wait_until(lambda: send_datagram(client, SERVER))
+    # These prefixes appear after the start: a second one on the link, and the rest of the home's delegation.
+    device = f"wan-{upstream.name}"
+    run_script(
+        upstream,
+        f"ip address add 2001:db8:3::1 dev wan-{gateway.name} nodad",
+        "ip address add 2001:db8:4::1 dev lo",
+    )
+    run_script(
+        gateway,
+        f"ip route add 2001:db8:3::/64 dev {device}",
+        f"ip route add 2001:db8:4::/56 via fe80::1 dev {device} proto ra",
+    )
+    source_count = len(list_sources(upstream))
+    private_hosts = [ON_LINK_HOST, PRIVATE_HOST, "2001:db8:3::1", "2001:db8:4::1"]
+    for address in private_hosts:
+        send_datagram(client, address, 0.2)
+    assert len(list_sources(upstream)) == source_count
+    assert all(send_datagram(gateway, address, 5, "2001:db8:2::2") for address in private_hosts)
+
+    gateway.reload_daemon('announce = ["default", "2001:db8:2::/64"]')
+    wait_until(lambda: transfer_bytes(client, ON_LINK_HOST))
+
+
+def test_other_node_forwards_nothing_out_of_the_mesh_except_for_another_protocol(network, pair):
+    router, peer = pair
+    upstream = add_home_uplink(network, router)
+    wait_until(lambda: send_datagram(router, SERVER))
+    route_through(peer, router, "2001:db8::/32")
+    peer.run_command("ip address add 2001:db8:b::1 dev lo")
+    for source in (get_stable_address(peer), peer.get_locator(), "2001:db8:b::1"):
+        for address in (ON_LINK_HOST, SERVER):
+            send_datagram(peer, address, 0.1, source)
+    assert set(list_sources(upstream)) == {"2001:db8:2::2"}
+
+    route_through(router, peer, "2001:db8:b::/48 proto babel")
+    upstream.run_command("ip route add 2001:db8:b::/48 via 2001:db8:2::2")
+    wait_until(lambda: send_datagram(peer, ON_LINK_HOST, source="2001:db8:b::1"))
+    send_datagram(peer, ON_LINK_HOST, source=get_stable_address(peer))
+    assert get_stable_address(peer) not in list_sources(upstream)
+
+
+def test_node_accepts_only_the_listed_prefixes_and_gateways(network, chain):
+    first, client, second = chain
+    upstreams = [add_home_uplink(network, gateway) for gateway in (first, second)]
+    for gateway in (first, second):
+        assert "shorter than /32" in gateway.reload_daemon('announce = "2000::/3"')
+    first.reload_daemon('announce = ["default", "2001:db8:9::/48"]')
+    second.reload_daemon('announce = "default"')
+    wait_until(lambda: get_announcement_states(second) == ["announced"])
+
+    def find_upstream():
+        source_count = len(list_sources(upstreams[0]))
+        return send_datagram(client, SERVER) and upstreams[len(list_sources(upstreams[0])) == source_count]
+
+    wait_until(lambda: client.query_ip("route show 2001:db8:9::/48") and find_upstream() is upstreams[0])
+    client.reload_daemon(f'accept-gateways = "{get_stable_address(second)}"')
+    wait_until(lambda: find_upstream() is upstreams[1])
+    client.reload_daemon('accept-prefixes = "2001:db8::/32"')
+    wait_until(lambda: find_upstream() is upstreams[0] and not client.query_ip("route show default"))
+    client.reload_daemon('accept-prefixes = "default"')
+    wait_until(lambda: not client.query_ip("route show 2001:db8:9::/48") and find_upstream())
