@@ -257,8 +257,13 @@ class Checker::Components {
 
   void apply_entry(const GroupsEntry& entry) {
     const auto address = PrefixKey::from_address(entry.address);
-    if (!address || entry.group_ids == GroupIds{}) return;
+    if (!address) return;
     mesh_.get_kernel(entry.node).set_group_ids(*address, entry.group_ids);
+    // The node has left the groups of a locator that it could not remove. The locator must still be unique.
+    if (entry.group_ids == GroupIds{}) {
+      propagate_node_change(entry.node);
+      return;
+    }
     mesh_.finish_restart(entry.node);
     uniqueness_.update_groups(entry, *address);
     if (!mesh_.get_kernel(entry.node).is_inside(*address)) return;

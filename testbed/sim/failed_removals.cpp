@@ -30,6 +30,7 @@ std::vector<Locator> FailedRemovals::attempt_removals(Duration now, const std::v
     if (removal_time <= now) continue;
     retries_.emplace_back(removal_time, locator.address);
     desired.push_back(locator);
+    desired.back().group_ids = {};
   }
   return desired;
 }

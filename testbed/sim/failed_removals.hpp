@@ -11,7 +11,8 @@ namespace vento::sim {
 class FailedRemovals {
  public:
   /// Tries to remove each of `installed` that is not in `desired`. Returns the kernel's new locators:
-  /// `desired`, followed by those whose removal has failed.
+  /// `desired`, followed by those whose removal has failed, without group IDs: the node has left those
+  /// groups.
   std::vector<Locator> attempt_removals(Duration now, const std::vector<Locator>& installed,
                                         std::vector<Locator> desired, const Settings& settings,
                                         Random& random);

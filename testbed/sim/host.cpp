@@ -301,9 +301,13 @@ void Host::record_identities() {
 
 void Host::activate_locators() {
   const Duration now = scheduler_.get_time();
+  const std::set<Ipv6Address> earlier_failures = failed_removals_.list_addresses();
   kernel_.set_locators(get_local_time(), failed_removals_.attempt_removals(
                                              now, kernel_.get_locators(),
                                              activation_queue_.activate_locators(now), settings_, random_));
+  for (const Ipv6Address& address : failed_removals_.list_addresses()) {
+    if (!earlier_failures.contains(address)) recorder_.record_entry(GroupsEntry{index_, address, {}});
+  }
   activation_timer_.set_deadline(activation_queue_.get_next_activation());
   schedule_expiry();
 }

@@ -18,7 +18,7 @@ void SlotMonitor::add_entry(const RecordEntry& entry) {
     for (const Commit& commit : std::exchange(commits_, {})) check_commit(commit);
   }
   if (const auto* groups = std::get_if<GroupsEntry>(&entry.body)) {
-    add_locator(entry.time, *groups);
+    if (groups->group_ids != GroupIds{}) add_locator(entry.time, *groups);
   } else if (const auto* address = std::get_if<AddressEntry>(&entry.body)) {
     if (!address->present) remove_locator({address->node, address->address});
   } else if (const auto* event = std::get_if<EventEntry>(&entry.body)) {

@@ -36,7 +36,7 @@ class SlotMonitor {
   void check_free_slot(const Commit& commit, SlotKey slot);
 
   const Scenario& scenario_;
-  /// A locator keeps its slots when a daemon inherits it.
+  /// A locator keeps its slots when a daemon inherits it, and when its removal fails.
   std::map<LocatorKey, LocatorSlots> slots_by_locator_;
   std::map<SlotKey, std::size_t> locator_counts_;
   /// Checked once the time advances, since the events of a poll are recorded before its kernel changes.
