@@ -15,7 +15,8 @@ Peak heap growth in `src/node/memory_limit_test.cpp` (simulated links, glibc on 
 | Requests with paths of 255 nodes | 14.6 MB | 5.0 MB |
 | Routes in 10 groups | 28.4 MB | 7.6 MB |
 
-Random messages of every type found none of these: each needs a specific sequence.
+Without the wave limits, the flood of wave requests grows the heap by 32.0 MB. Random messages of every type stay below their
+cap even with these limits removed: each case needs a specific sequence, so that test only guards against new containers.
 
 ## Options
 
@@ -23,5 +24,5 @@ Random messages of every type found none of these: each needs a specific sequenc
   `QueueBudget` has both, and a reserve per queue.
 - Forgetting the oldest wave ID would let a census count a node twice, so a node refuses new waves instead.
 - Ignoring the routes of a neighbor above its limit would let later waves succeed without them, so the adjacency restarts.
-- Revoked grants have no count limit. Dropping one could let a stale view reinstall a locator, so a limit has to withhold the
-  confirmation as well.
+- Forgetting a revoked grant could let a stale view reinstall a locator. At the limit a holder therefore withholds the
+  confirmation, and declines a slot whose revoked grants do not fit. Both only delay the reuse of a slot.

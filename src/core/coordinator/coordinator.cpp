@@ -31,6 +31,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       voter_manager_(context_, services.groups, seat, [this](GroupId id) { return list_children(id); }),
       publisher_(context_, services.groups, group, term_) {
   table_.holder.merge_deadlines(group.view.holder);
+  services.groups.record_lease_duration(std::chrono::seconds(table_.longest_lease_seconds));
 }
 
 void Coordinator::handle_request(const SlotRequest& request, const Path& return_path) {
@@ -126,6 +127,7 @@ bool Coordinator::needs_round() {
 void Coordinator::start_round() {
   assert_invariant(!round_ && replica_.get_term() == term_,
                    "a coordinator runs one round at a time, in its own term");
+  table_.longest_lease_seconds = to_lease_seconds(services_.groups.get_longest_lease());
   round_ = {table_, allocator_.take_deferred_replies(), context_.now};
   for (Binding& binding : round_->table.holder.bindings) binding.deadline = {};
   replica_.propose_value(encode_message(round_->table));
@@ -179,7 +181,8 @@ void Coordinator::found_parent() {
       child.parent, group_.level + 1,
       {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_reported_counts()}},
        .holder = {{{.network_id = child.network_id, .grant = context_.random.draw_id()}}},
-       .next_position = 1});
+       .next_position = 1,
+       .longest_lease_seconds = to_lease_seconds(lease)});
 }
 
 void Coordinator::redirect_requests() {

@@ -61,5 +61,14 @@ TEST_F(RootLeaseTest, SlotTwoLevelsAboveAFormerRootOutlastsItsLease) {
   EXPECT_GT((get_reuse_time(third_root) - context.now) / 1s, (locator_deadline - context.now) / 1s);
 }
 
+TEST_F(RootLeaseTest, SuccessorWithoutAViewLearnsTheLongestLeaseFromTheTable) {
+  add_parent_level(first_root);
+  TestLayers successor;
+  CommitteeSet successor_committees{successor.services};
+  static_cast<CoordinatorHost&>(successor_committees)
+      .found_group(first_root, 1, committees.find_coordinator(first_root)->get_table());
+  EXPECT_EQ(successor.groups.get_longest_lease(), kLongLease);
+}
+
 }  // namespace
 }  // namespace vento

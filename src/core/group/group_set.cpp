@@ -56,8 +56,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   if (source != 0) group->peer_versions[source] = std::max(group->peer_versions[source], view.version);
   if (view.version <= group->view.version) return;
   view.holder.merge_deadlines(group->view.holder);
-  longest_lease_ =
-      std::clamp(view.lease_duration, longest_lease_, std::max(longest_lease_, kMaxLeaseDuration));
+  record_lease_duration(view.lease_duration);
   group->view = std::move(view);
   attach_parents(group->view.holder, group->level, MemberRole::kIdentity);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {

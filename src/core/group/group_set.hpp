@@ -70,6 +70,9 @@ class GroupSet : public GroupHierarchy {
 
   /// Returns the longest lease that this node has seen, since other nodes may be configured differently.
   [[nodiscard]] Duration get_longest_lease() const { return longest_lease_; }
+  void record_lease_duration(Duration lease) {
+    longest_lease_ = std::max(longest_lease_, std::min(lease, kMaxLeaseDuration));
+  }
 
   /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
   [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;

@@ -23,6 +23,21 @@ void HolderState::change_state(BindingState from, BindingState to) {
   std::ranges::stable_sort(bindings, {}, &Binding::state);
 }
 
+void HolderState::record_revocation(GrantId grant) {
+  if (revoked_grants.size() < kMaxRecordedRevocations && !contains(revoked_grants, grant))
+    revoked_grants.push_back(grant);
+}
+
+bool HolderState::merge_revocations(const std::vector<GrantId>& grants) {
+  std::vector<GrantId> merged = revoked_grants;
+  for (const GrantId grant : grants) {
+    if (!contains(merged, grant)) merged.push_back(grant);
+    if (merged.size() > kMaxRevokedGrants) return false;
+  }
+  revoked_grants = std::move(merged);
+  return true;
+}
+
 void HolderState::merge_deadlines(const HolderState& other) {
   for (Binding& binding : bindings) {
     for (const Binding& known : other.bindings) {

@@ -60,11 +60,17 @@ struct HolderState {
   void add_binding(const Binding& binding);
   /// Gives every binding in the state `from` the state `to`.
   void change_state(BindingState from, BindingState to);
+  /// Adds `grant` to `revoked_grants`, unless that has kMaxRecordedRevocations entries.
+  void record_revocation(GrantId grant);
+  /// Adds all of `grants` to `revoked_grants`. Adds none and returns false if that exceeds kMaxRevokedGrants.
+  bool merge_revocations(const std::vector<GrantId>& grants);
   /// Raises each deadline to that of the same slot in `other`.
   void merge_deadlines(const HolderState& other);
 
   bool operator==(const HolderState&) const = default;
-  [[nodiscard]] bool is_valid() const { return bindings.size() <= kMaxBindings; }
+  [[nodiscard]] bool is_valid() const {
+    return bindings.size() <= kMaxBindings && revoked_grants.size() <= kMaxRevokedGrants;
+  }
   VENTO_FIELDS(bindings, revoked_grants)
 };
 

@@ -87,15 +87,18 @@ bool LeaseKeeper::update_revocations() {
   });
   const std::size_t known_count = revoked_grants.size();
   for (const Binding& binding : holder_.state.bindings) {
-    for (const Binding* revoked : list_pending_revocations(binding)) {
-      if (!contains(revoked_grants, revoked->grant)) revoked_grants.push_back(revoked->grant);
-    }
+    for (const Binding* revoked : list_pending_revocations(binding))
+      holder_.state.record_revocation(revoked->grant);
   }
   return expired_count > 0 || revoked_grants.size() > known_count;
 }
 
 bool LeaseKeeper::is_unused(GrantId grant) const {
   return !held_locators_.is_grant_in_use(grant) && (holder_.level == 0 || have_children_confirmed_(grant));
+}
+
+bool LeaseKeeper::is_revocation_complete(GrantId grant) const {
+  return contains(holder_.state.revoked_grants, grant) && is_unused(grant);
 }
 
 void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts) {
@@ -122,7 +125,7 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   Report report{counts};
 
   for (const Binding* revoked : list_pending_revocations(binding)) {
-    if (!is_unused(revoked->grant)) continue;
+    if (!is_revocation_complete(revoked->grant)) continue;
     report.confirmed_revocations.push_back(revoked->grant);
     report.coordinator_term = term;
   }
@@ -155,7 +158,8 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
 bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
   const bool is_new = lease.release_deadline == kNever;
   if (is_new) lease.release_deadline = context_.now + kReleaseTimeout;
-  const bool is_confirmed = is_unused(binding.grant);
+  const bool is_confirmed =
+      holder_.level == 0 ? is_unused(binding.grant) : is_revocation_complete(binding.grant);
   if (std::exchange(lease.is_release_sent, is_confirmed) != is_confirmed || is_new) lease.retry_timer = {};
   if (lease.retry_timer.take_attempt(context_))
     send_request(binding, lease, is_confirmed ? Operation::kRelease : Operation::kLeave);

@@ -64,6 +64,8 @@ class LeaseKeeper {
   [[nodiscard]] std::vector<const Binding*> list_pending_revocations(const Binding& binding) const;
   /// Returns whether no kernel at or below the holder has a locator under the dropped or revoked `grant`.
   [[nodiscard]] bool is_unused(GrantId grant) const;
+  /// Returns whether `grant` is unused and recorded as revoked, so that no stale view can make it usable.
+  [[nodiscard]] bool is_revocation_complete(GrantId grant) const;
   void poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts);
   /// Returns whether the holder has stopped trying.
   bool poll_release(const Binding& binding, Lease& lease);

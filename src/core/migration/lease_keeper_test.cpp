@@ -68,12 +68,20 @@ TEST_F(LeaseKeeperTest, RenewalOfAnotherPositionEndsTheBinding) {
 }
 
 TEST_F(LeaseKeeperTest, ReleasesOnlyAfterEveryMemberConfirmed) {
+  state.record_revocation(kGrant);
   state.change_state(BindingState::kActive, BindingState::kDropped);
   advance_time(1ms);
   EXPECT_EQ(request.operation, kLeave);
   is_confirmed = true;
   advance_time(1ms);
   EXPECT_EQ(request.operation, kRelease);
+}
+
+TEST_F(LeaseKeeperTest, DoesNotReleaseAGrantWhoseRevocationIsNotRecorded) {
+  state.change_state(BindingState::kActive, BindingState::kDropped);
+  is_confirmed = true;
+  advance_time(1ms);
+  EXPECT_EQ(request.operation, kLeave);
 }
 
 TEST_F(LeaseKeeperTest, LetsTheSlotExpireIfAMemberIsAbsent) {

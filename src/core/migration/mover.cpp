@@ -142,7 +142,7 @@ void Mover::cancel_request() {
 
 void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
   const bool had_refusal = was_refused();
-  if (acquirer_.handle_reply(reply, return_path)) {
+  if (acquirer_.handle_reply(reply, return_path, holder_.state)) {
     accept_grant(reply, had_refusal);
   } else if (state_ == State::kCommit && acquirer_.get_state() == SlotAcquirer::State::kIdle) {
     enter_state(State::kIdle);
@@ -151,9 +151,6 @@ void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
 
 void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   const SlotRequest& request = acquirer_.get_request();
-  for (const GrantId grant : reply.revoked_grants) {
-    if (!contains(holder_.state.revoked_grants, grant)) holder_.state.revoked_grants.push_back(grant);
-  }
   // A node's first locator has no predecessor to keep. A new group must be routed before it takes children.
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A delayed node is admitted long after the last topology change, when every locator has to be routed.
@@ -312,7 +309,7 @@ void Mover::poll_removal() {
   std::erase_if(state.bindings,
                 [&](const Binding& binding) { return is_removing(binding) && binding.is_root(); });
   for (const Binding& binding : state.bindings) {
-    if (is_removing(binding)) state.revoked_grants.push_back(binding.grant);
+    if (is_removing(binding)) state.record_revocation(binding.grant);
   }
   state.change_state(BindingState::kRemoving, BindingState::kDropped);
 }

@@ -61,13 +61,22 @@ void SlotAcquirer::withdraw_request() {
   sender_.send_request(path_, withdrawals_.back());
 }
 
-bool SlotAcquirer::handle_reply(const SlotReply& reply, const Path& return_path) {
+// A delayed copy of a reclaim can still put its grant into the slot of the inherited locator. The release of
+// another position under the same grant would then free that slot.
+bool SlotAcquirer::is_position_acceptable(Position position) const {
+  if (request_.replaced_grant == 0 || !request_.previous_locator) return true;
+  const auto reclaimed = Prefix::from_ipv6({*request_.previous_locator, 128});
+  return reclaimed && reclaimed->get_position(0) == position;
+}
+
+bool SlotAcquirer::handle_reply(const SlotReply& reply, const Path& return_path, HolderState& holder) {
   // The withdrawal may have been lost, and the slot would then stay unused until it expires.
   const auto withdrawal = std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant);
   if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted)
     sender_.send_request(return_path, *withdrawal);
   if (state_ != State::kPending || reply.grant != request_.grant) return false;
-  if (reply.result == Result::kGranted) {
+  if (reply.result == Result::kGranted && is_position_acceptable(reply.position) &&
+      holder.merge_revocations(reply.revoked_grants)) {
     assert_invariant(std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant) == withdrawals_.end(),
                      "a holder accepts no grant that it has withdrawn");
     state_ = State::kIdle;

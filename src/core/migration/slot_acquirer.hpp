@@ -28,8 +28,8 @@ class SlotAcquirer {
   void start_request(SlotRequest request, Path path);
   /// Does nothing unless a request is pending.
   void withdraw_request();
-  /// Returns whether `reply` grants the pending request.
-  bool handle_reply(const SlotReply& reply, const Path& return_path);
+  /// Returns whether `reply` grants the pending request, and if so adds its revoked grants to `holder`.
+  bool handle_reply(const SlotReply& reply, const Path& return_path, HolderState& holder);
   /// Transmits the pending request when that is due. `get_network` returns the one that the holder leaves.
   void poll(std::uint32_t node_count, const std::function<NetworkRank()>& get_network);
   void clear_backoff() { next_request_ = {}; }
@@ -42,6 +42,8 @@ class SlotAcquirer {
   [[nodiscard]] std::optional<Instant> get_refusal_time() const { return refusal_time_; }
 
  private:
+  [[nodiscard]] bool is_position_acceptable(Position position) const;
+
   Context& context_;
   const Relay& relay_;
   SlotRequestSender sender_;

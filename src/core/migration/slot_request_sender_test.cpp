@@ -3,6 +3,8 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "group/test_layers.hpp"
 #include "migration/lease_keeper.hpp"
 
@@ -27,6 +29,12 @@ class SlotReleaseTest : public testing::Test, public TestLayers {
   static Locator make_locator(Position group_position, Position node_position, GroupIds group_ids = {}) {
     return {Prefix{5}.get_ancestor(2).get_child(group_position).get_child(node_position).to_ipv6().address,
             group_ids};
+  }
+
+  static std::vector<GrantId> make_grants(std::size_t count) {
+    std::vector<GrantId> grants(count);
+    std::iota(grants.begin(), grants.end(), 100);
+    return grants;
   }
 
   void advance_time(Duration duration) {
@@ -145,6 +153,21 @@ TEST_F(SlotReleaseTest, ReclaimIsWithdrawnOnlyAfterTheRemovalOfItsLocator) {
   EXPECT_TRUE(was_sent(Operation::kRelease));
 }
 
+TEST_F(SlotReleaseTest, ReclaimThatNamedAGrantToReplaceDeclinesAnotherPosition) {
+  const Locator locator = make_locator(0, 3);
+  held_locators.set_installed({locator});
+  mover.set_previous_locator({locator.address, context.now + kLease});
+  mover.handle_order({MoveReason::kJoin, context.self, 0, kGroup}, {});
+  advance_time({});
+  const GrantId grant = requests.at(0).grant;
+  mover.handle_reply({.result = SlotReply::Result::kOccupied, .grant = grant, .current_grant = kOwnGrant},
+                     {});
+  mover.handle_reply({SlotReply::Result::kGranted, context.self, grant, context.now, kLease, 2}, {});
+  advance_time({});
+  EXPECT_TRUE(holder.state.bindings.empty());
+  EXPECT_FALSE(was_sent(Operation::kRelease));
+}
+
 // A newcomer gets the revoked grants with its slot, before any view tells it the longest lease.
 TEST_F(SlotReleaseTest, RevocationOutlastsALongerLeaseThatIsLearnedLater) {
   holder.state.revoked_grants = {kRevokedGrant};
@@ -157,6 +180,32 @@ TEST_F(SlotReleaseTest, RevocationOutlastsALongerLeaseThatIsLearnedLater) {
   EXPECT_TRUE(contains(holder.state.revoked_grants, kRevokedGrant));
   advance_time(9 * kLease);
   EXPECT_FALSE(contains(holder.state.revoked_grants, kRevokedGrant));
+}
+
+TEST_F(SlotReleaseTest, RevocationThatExceedsTheLimitIsNeitherRecordedNorConfirmed) {
+  holder.state.revoked_grants = make_grants(kMaxRecordedRevocations);
+  add_own_binding(BindingState::kActive);
+  revoke_group_grant();
+  advance_time({});
+  EXPECT_EQ(holder.state.revoked_grants.size(), kMaxRecordedRevocations);
+  EXPECT_FALSE(was_revocation_confirmed());
+  holder.state.revoked_grants.pop_back();
+  context.request_pass();
+  advance_time({});
+  EXPECT_TRUE(was_revocation_confirmed());
+}
+
+TEST_F(SlotReleaseTest, SlotWhoseRevokedGrantsExceedTheLimitIsDeclined) {
+  holder.state.revoked_grants = {kRevokedGrant};
+  mover.handle_order({MoveReason::kJoin, context.self, 0, kGroup}, {});
+  advance_time({});
+  SlotReply reply{SlotReply::Result::kGranted, context.self, requests.at(0).grant, context.now, kLease};
+  reply.revoked_grants = make_grants(kMaxRevokedGrants);
+  mover.handle_reply(reply, {});
+  advance_time({});
+  EXPECT_TRUE(holder.state.bindings.empty());
+  EXPECT_EQ(holder.state.revoked_grants.size(), 1U);
+  EXPECT_TRUE(was_sent(Operation::kRelease));
 }
 
 TEST_F(SlotReleaseTest, SenderFreesNoSlotInUseWhateverItsCallerAsks) {

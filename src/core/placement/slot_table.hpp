@@ -25,6 +25,8 @@ struct SlotTable {
   /// Positions are granted in rotation, so that a freed one is reused as late as possible.
   Position next_position = 0;
   bool is_closed = false;
+  /// The longest lease that any coordinator of the group has known of. A successor may lack their views.
+  std::uint32_t longest_lease_seconds = 0;
 
   /// Returns the first slot whose `member` equals `value`, or null.
   template <typename Value>
@@ -34,7 +36,7 @@ struct SlotTable {
   }
 
   bool operator==(const SlotTable&) const = default;
-  VENTO_FIELDS(slots, holder, next_position, is_closed)
+  VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds)
 };
 
 inline std::uint32_t to_lease_seconds(Duration lease) {

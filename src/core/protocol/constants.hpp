@@ -24,6 +24,10 @@ inline constexpr int kRenewalBatchDivisor = 20;
 inline constexpr Duration kReportInterval = 100ms;
 /// How long a holder waits for its members to confirm a revocation and for the release to be acknowledged.
 inline constexpr Duration kReleaseTimeout = 4s;
+/// A holder with this many revoked grants records and confirms no further revocation, so those slots expire.
+inline constexpr std::size_t kMaxRecordedRevocations = 256;
+/// Includes the revoked grants that come with a slot. A holder declines a slot that would exceed it.
+inline constexpr std::size_t kMaxRevokedGrants = 1024;
 
 // Routing.
 /// How long a worsened route ignores alternatives that may depend on the same failure.

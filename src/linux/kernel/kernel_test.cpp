@@ -79,6 +79,19 @@ TEST_F(KernelTest, LifetimesNeverExceedDeadlines) {
   EXPECT_GT(inherited[0].deadline, preferred.deadline - 5s);
 }
 
+TEST_F(KernelTest, RewrittenInheritedLifetimeOmitsWhatAStalledInstallationMayHaveAdded) {
+  set_locators({make_locator(1, 100s, false), make_locator(2, 10s)});
+  std::vector<Locator> inherited = restart_daemon().locators;
+  ASSERT_EQ(inherited.size(), 2U);
+  std::swap(inherited[0].preferred, inherited[1].preferred);
+  set_locators(inherited);
+  EXPECT_LE(dump_locators().at(inherited[1].address).valid_seconds, 85U);
+  EXPECT_TRUE(dump_locators().contains(inherited[0].address));
+
+  set_locators({make_locator(1, 200s)});
+  EXPECT_GT(dump_locators().at(inherited[1].address).valid_seconds, 185U);
+}
+
 TEST_F(KernelTest, NewLocatorIsLocalOnceNoActivationIsPending) {
   set_locators({make_locator(0, 100s)});
   for (Position position = 1; position < 50; ++position) {

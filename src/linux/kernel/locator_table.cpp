@@ -51,6 +51,7 @@ std::vector<Locator> KernelLocatorTable::adopt_locators(Instant dumped_at,
                           .deadline = dumped_at + std::chrono::seconds(entry.valid_seconds - 1),
                           .preferred = entry.preferred_seconds > 0};
     locators_.insert(locator.preferred ? locators_.begin() : locators_.end(), locator);
+    inherited_deadlines_[locator.address] = locator.deadline;
   }
   return locators_;
 }
@@ -65,7 +66,8 @@ bool KernelLocatorTable::is_entry_expected(const AddressEntry& entry) const {
   const Instant expires_at = read_clock() + std::chrono::seconds(entry.valid_seconds);
   return locator != locators_.end() && entry.valid_seconds != kInfiniteLifetime &&
          entry.preferred_seconds == (locator->preferred ? entry.valid_seconds : 0) &&
-         std::chrono::abs(locator->deadline - expires_at) < kMaxLifetimeError;
+         expires_at > get_trusted_deadline(*locator) - kMaxLifetimeError &&
+         expires_at < locator->deadline + kMaxLifetimeError;
 }
 
 Instant KernelLocatorTable::get_latest_deadline() const {
@@ -129,13 +131,21 @@ void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& ins
   query_activations();
 }
 
+// A stalled installation may have extended an inherited lifetime. Writing it again unreduced would let the
+// extensions of successive daemons add up to more than the reuse margin.
+Instant KernelLocatorTable::get_trusted_deadline(const Locator& locator) const {
+  const auto inherited = inherited_deadlines_.find(locator.address);
+  const bool is_inherited = inherited != inherited_deadlines_.end() && inherited->second == locator.deadline;
+  return is_inherited ? locator.deadline - kInstallTimeout : locator.deadline;
+}
+
 void KernelLocatorTable::install_locator(const Locator& locator) {
   const KillGuard guard(kInstallTimeout);
-  const auto lifetime = static_cast<std::uint32_t>(
-      std::clamp<std::int64_t>((locator.deadline - read_clock()) / 1s, 0, kInfiniteLifetime - 1));
+  const auto lifetime = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+      (get_trusted_deadline(locator) - read_clock()) / 1s, 0, kInfiniteLifetime - 1));
   if (lifetime == 0) {
     pending_activations_.erase(locator.address);
-    pending_removals_.insert(locator.address);
+    if (!is_installable(locator)) pending_removals_.insert(locator.address);
     return;
   }
   pending_removals_.erase(locator.address);

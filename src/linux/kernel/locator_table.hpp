@@ -2,6 +2,7 @@
 // even if the daemon is paused or dead.
 #pragma once
 
+#include <map>
 #include <set>
 
 #include "address/kernel_state.hpp"
@@ -40,6 +41,8 @@ class KernelLocatorTable {
   [[nodiscard]] Instant get_latest_deadline() const;
 
  private:
+  /// Returns the deadline from which a lifetime for `locator` may be computed.
+  [[nodiscard]] Instant get_trusted_deadline(const Locator& locator) const;
   void install_locator(const Locator& locator);
 
   void query_activations();
@@ -47,6 +50,7 @@ class KernelLocatorTable {
 
   Rtnetlink& rtnetlink_;
   std::vector<Locator> locators_;
+  std::map<Ipv6Address, Instant> inherited_deadlines_;
   std::set<Ipv6Address> pending_removals_;
   std::set<Ipv6Address> pending_activations_;
 };
