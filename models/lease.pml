@@ -1,11 +1,16 @@
 /* Grant, renewal, expiry, release and reclaim of slots (src/core/placement/slot_allocator.cpp and
- * src/core/migration/{mover,lease_keeper}.cpp), on a table that is replicated as committee.pml shows.
+ * src/core/migration/{slot_acquirer,lease_keeper,slot_request_sender}.cpp), on a table that is replicated as
+ * committee.pml shows.
  *
  * Property: the kernels of two machines never have the same position.
  *
  * Every timer counts down in ticks. A daemon may take no step for any time, which is a pause. Any message
  * ever sent can arrive at any time, repeatedly, or never. Of the send times for one grant only the latest
- * is kept, since an earlier one gives a shorter lease. */
+ * is kept, since an earlier one gives a shorter lease.
+ *
+ * Accepting a grant, installing its locator, removing a locator and releasing the grant are separate steps.
+ * A move is abandoned if the release follows the acceptance directly. A removal fails for as long as its
+ * step is not taken. */
 #include "common.pml"
 
 #ifndef SLOT_COUNT
@@ -46,9 +51,11 @@ byte last_grant;
 typedef Machine {
   unsigned grant : 3;
   unsigned has_binding : 1;
+  unsigned has_installed : 1;  /* The binding has put its locator into the kernel. */
   unsigned is_reclaiming : 1;
-  unsigned position : 1;
-  unsigned kernel_timer : 2  /* The kernel has `position` while this is positive. It survives a restart. */
+  unsigned reclaim_timer : 2;  /* The rest of the inherited locator's lifetime, even after its removal. */
+  unsigned position : 1;       /* Of the binding or the reclaim. */
+  byte kernel_timers[2]        /* The kernel has a position while its timer is positive. They survive a restart. */
 }
 Machine machines[2];
 
@@ -66,59 +73,90 @@ inline forget_grant() {
   sent.reply_timers[1] = 0;
   own.grant = 0;
   own.has_binding = false;
-  own.is_reclaiming = false
+  own.has_installed = false;
+  own.is_reclaiming = false;
+  own.reclaim_timer = 0;
+  own.position = 0
+}
+
+inline draw_grant() {
+  last_grant++;
+  own.grant = last_grant
+}
+
+inline accept_grant(slot) {
+  own.position = slot;
+  own.has_binding = true;
+  own.is_reclaiming = false;
+  own.reclaim_timer = 0;
+  sent.occupied_replies = 0
 }
 
 inline install_locator(slot) {
-  own.position = (own.has_binding -> own.position : slot);
-  own.has_binding = true;
-  own.is_reclaiming = false;
-  sent.occupied_replies = 0;
+  own.has_installed = true;
 #ifdef COUNTS_FROM_REPLY
-  own.kernel_timer = LEASE + KERNEL_DELAY;
+  own.kernel_timers[own.position] = LEASE + KERNEL_DELAY;
 #else
-  own.kernel_timer = sent.reply_timers[slot] + KERNEL_DELAY;
+  own.kernel_timers[own.position] = sent.reply_timers[slot] + KERNEL_DELAY;
 #endif
-  assert(machines[1 - _pid].kernel_timer == 0 || machines[1 - _pid].position != own.position);
+  assert(machines[1 - _pid].kernel_timers[own.position] == 0);
   REPORT_WITNESS(sent.replaced_grants != 0)
 }
 
 #ifdef RECLAIMS_WITHOUT_LOCATOR
-#define HAS_LOCATOR true
+#define INHERITED_LIFETIME(slot) LEASE
 #else
-#define HAS_LOCATOR (own.kernel_timer > KERNEL_DELAY)
+#define INHERITED_LIFETIME(slot) (own.kernel_timers[slot] - KERNEL_DELAY)
 #endif
 #ifdef IGNORES_RENEWED_POSITION
 #define MATCHES_BINDING(slot) true
 #else
-#define MATCHES_BINDING(slot) (!own.has_binding || own.position == slot)
+#define MATCHES_BINDING(slot) (own.position == slot)
 #endif
+#define IS_SLOT_IN_USE (own.kernel_timers[own.position] > 0)
 #ifdef WITHDRAWS_RECLAIM
 #define MAY_WITHDRAW true
 #else
-#define MAY_WITHDRAW (sent.replaced_grants == 0)
+#define MAY_WITHDRAW (!own.is_reclaiming || !IS_SLOT_IN_USE)
 #endif
+#if defined(RELEASES_INHERITED_LOCATOR)
+#define MAY_RELEASE (!IS_SLOT_IN_USE || !own.has_installed)
+#elif defined(RELEASES_BEFORE_REMOVAL)
+#define MAY_RELEASE (!IS_SLOT_IN_USE || own.has_installed)
+#else
+#define MAY_RELEASE (!IS_SLOT_IN_USE)
+#endif
+#ifdef ACCEPTS_OTHER_POSITION
+#define MAY_ACCEPT(slot) true
+#else
+#define MAY_ACCEPT(slot) (sent.replaced_grants == 0 || own.position == slot)
+#endif
+#define CAN_REQUEST (own.grant == 0 && last_grant < MAX_GRANT)
 
-/* A binding may be renewed after its deadline, as a group's is by a new coordinator. */
-#define RECEIVE_LEASE(slot) \
-  :: d_step { sent.reply_timers[slot] > 0 && MATCHES_BINDING(slot) -> install_locator(slot) }
+/* Reclaim, acceptance, installation and removal. A binding may be renewed after its deadline, as a group's
+ * is by a new coordinator. */
+#define POSITION_STEPS(slot) \
+  :: d_step { CAN_REQUEST && INHERITED_LIFETIME(slot) > 0 -> \
+       draw_grant(); own.is_reclaiming = true; own.position = slot; own.reclaim_timer = INHERITED_LIFETIME(slot) } \
+  :: d_step { sent.reply_timers[slot] > 0 && !own.has_binding && MAY_ACCEPT(slot) -> accept_grant(slot) } \
+  :: d_step { sent.reply_timers[slot] > 0 && own.has_binding && MATCHES_BINDING(slot) -> install_locator(slot) } \
+  :: d_step { own.kernel_timers[slot] > 0 -> own.kernel_timers[slot] = 0 }
 
 #define RECEIVE_OCCUPIED(id) \
-  :: d_step { HAS(sent.occupied_replies, id) && HAS_LOCATOR -> ADD(sent.replaced_grants, id) }
+  :: d_step { HAS(sent.occupied_replies, id) && own.reclaim_timer > 0 -> ADD(sent.replaced_grants, id) }
 
 active [2] proctype Daemon() {
 end:
   do
-  :: d_step { own.grant == 0 && last_grant < MAX_GRANT ->
-       last_grant++; own.grant = last_grant; own.is_reclaiming = own.kernel_timer > KERNEL_DELAY }
+  :: d_step { CAN_REQUEST -> draw_grant() }
   :: d_step { own.grant != 0 -> sent.request_timer = LEASE }
-  RECEIVE_LEASE(0) RECEIVE_LEASE(1)
+  POSITION_STEPS(0) POSITION_STEPS(1)
   /* The coordinator answers kReclaim with kOccupied. */
   :: d_step { own.is_reclaiming && slots[own.position].grant != 0 && !IS_HELD(own.grant) ->
        ADD(sent.occupied_replies, slots[own.position].grant) }
   RECEIVE_OCCUPIED(1) RECEIVE_OCCUPIED(2) RECEIVE_OCCUPIED(3) RECEIVE_OCCUPIED(4)
   /* Release, withdrawal of a request, and restart. */
-  :: d_step { own.has_binding -> own.kernel_timer = 0; sent.is_released = true; forget_grant() }
+  :: d_step { own.has_binding && MAY_RELEASE -> sent.is_released = true; forget_grant() }
   :: d_step { own.grant != 0 && !own.has_binding && MAY_WITHDRAW -> sent.is_released = true; forget_grant() }
   :: d_step { own.grant != 0 -> forget_grant() }
   od
@@ -176,7 +214,9 @@ active proctype Clock() {
        }
        for (element : 0 .. 1) {
          DECREMENT(slots[element].reuse_timer);
-         DECREMENT(machines[element].kernel_timer)
+         DECREMENT(machines[element].reclaim_timer);
+         DECREMENT(machines[element].kernel_timers[0]);
+         DECREMENT(machines[element].kernel_timers[1])
        }
        skip
      }

@@ -1,12 +1,13 @@
-/* Release of a group's slot while members are absent (src/core/migration/lease_keeper.cpp and
- * SlotAllocator::is_confirmed).
+/* Release of a group's slot while members are absent (src/core/migration/{lease_keeper,slot_request_sender}.cpp
+ * and SlotAllocator::is_confirmed).
  *
  * Property: once the slot is released, no kernel has or gets a locator under it.
  *
  * The holders form a binary tree: group 0 revokes its grant, groups 1 and 2 are its children, and the others
  * are nodes. Holders join at any time. An absent holder takes no step. A stale view in which the grant is
  * usable can reach any node at any time, and so can any confirmation that was ever sent. The revoked lease
- * never ends in this model; lease.pml covers expiry. */
+ * never ends in this model; lease.pml covers expiry. The removal of a locator is a step of its own, and fails
+ * for as long as that step is not taken. */
 #include "common.pml"
 
 #ifndef NUMBER_OF_NODES
@@ -28,6 +29,7 @@ byte usable_views;         /* Has published its binding in a view without the re
 byte confirmations_sent;
 byte confirmations_received;
 byte installed;            /* Has a locator under the revoked grant in its kernel. */
+byte inherited;            /* Has such a locator from a previous daemon, not from its current binding. */
 bool is_released;
 
 #define UNCONFIRMED_SLOTS (CHILDREN & (working_slots | committed_slots) & ~confirmations_received)
@@ -49,6 +51,18 @@ bool is_released;
 #define GRANT_HAS_REVOCATION false
 #else
 #define GRANT_HAS_REVOCATION HAS(committed_revocations, PARENT)
+#endif
+#if defined(CONFIRMS_INHERITED_LOCATOR)
+#define MAY_CONFIRM (!HAS(installed & ~inherited, _pid))
+#elif defined(CONFIRMS_BEFORE_REMOVAL)
+#define MAY_CONFIRM (!HAS(inherited, _pid))
+#else
+#define MAY_CONFIRM (!HAS(installed, _pid))
+#endif
+#ifdef RELEASES_INHERITED_LOCATOR
+#define MAY_RELEASE (!HAS(installed & ~inherited, _pid))
+#else
+#define MAY_RELEASE (!HAS(installed, _pid))
 #endif
 
 /* The parent commits a new grant. Messages that name the previous one have no effect any more. */
@@ -82,14 +96,19 @@ inline forget_grant() {
   REMOVE(bound, _pid)
 }
 
-/* A removal commits only after the lease has ended in every kernel below the holder. */
-inline expire_slot() {
+inline free_slot() {
   forget_grant();
-  installed = installed & ~(BIT(_pid) | CHILDREN);
   REMOVE(working_slots, _pid);
   REMOVE(committed_slots, _pid);
   REMOVE(confirmations_sent, _pid);
   REMOVE(confirmations_received, _pid)
+}
+
+/* An expiry commits only after the lease has ended in every kernel below the holder. */
+inline expire_slot() {
+  installed = installed & ~(BIT(_pid) | CHILDREN);
+  inherited = inherited & installed;
+  free_slot()
 }
 
 /* The last step is an expiry at a deposed coordinator, while the holder renews at the successor. */
@@ -126,12 +145,14 @@ end:
   /* The node installs a locator from the oldest view of its group that has the group's binding. */
   :: d_step { HAS(bound, _pid) && HAS(usable_views, PARENT) && !HAS(working_revocations, _pid) ->
        ADD(installed, _pid);
+       REMOVE(inherited, _pid);
        assert(!is_released) }
-  :: d_step { HAS(bound, _pid) && HAS(committed_revocations, 0) ->
-       ADD(working_revocations, _pid);
-       REMOVE(installed, _pid);
-       ADD(confirmations_sent, _pid) }
+  :: d_step { HAS(installed, _pid) -> REMOVE(installed, _pid); REMOVE(inherited, _pid) }
+  :: d_step { HAS(bound, _pid) && HAS(committed_revocations, 0) -> ADD(working_revocations, _pid) }
+  :: d_step { HAS(bound & working_revocations, _pid) && MAY_CONFIRM -> ADD(confirmations_sent, _pid) }
+  /* The node moves away or abandons its reclaim. Its group then needs no confirmation from it. */
+  :: d_step { HAS(bound, _pid) && MAY_RELEASE -> free_slot() }
   /* A restart loses everything but the kernel's locator. The next grant is a reclaim. */
-  :: d_step { forget_grant(); REMOVE(working_revocations, _pid) }
+  :: d_step { forget_grant(); REMOVE(working_revocations, _pid); inherited = inherited | (installed & BIT(_pid)) }
   od
 }
