@@ -61,6 +61,8 @@ std::vector<ScenarioEvent> FaultInjector::draw_events(FaultPattern pattern, cons
       return draw_overlapping_pauses(targets, at, random_);
     case FaultPattern::kRepeatedRestarts:
       return draw_repeated_restarts(draw_element(random_, targets), at, random_);
+    case FaultPattern::kInterruptedRestart:
+      return draw_interrupted_restart(draw_element(random_, targets), at, random_);
     case FaultPattern::kIsolation:
       return draw_link_fault(trial_.input, find_boundary_links(trial_.input.scenario, targets), at, random_);
     case FaultPattern::kSingle:
@@ -86,6 +88,7 @@ NodeList FaultInjector::find_targets(FaultTarget target, const EventEntry& step)
         group_ids.insert(locator.group_ids.begin(), locator.group_ids.end());
       break;
     case FaultTarget::kSourceMember:
+    case FaultTarget::kSourceNonVoter:
       for (const Locator& locator : mover_status.locators)
         group_ids.insert(locator.group_ids.at(std::max<std::int64_t>(step.value, 1) - 1));
       break;
@@ -96,7 +99,8 @@ NodeList FaultInjector::find_targets(FaultTarget target, const EventEntry& step)
       break;
   }
   return find_running_nodes(mesh, [&](const NodeStatus& status) {
-    if (target == FaultTarget::kSourceMember || target == FaultTarget::kDestinationMember) {
+    if (target == FaultTarget::kSourceNonVoter && !status.committees.empty()) return false;
+    if (target != FaultTarget::kSourceCoordinator && target != FaultTarget::kDestinationCoordinator) {
       return std::ranges::any_of(status.locators, [&](const Locator& locator) {
         return std::ranges::find_first_of(locator.group_ids, group_ids) != locator.group_ids.end();
       });

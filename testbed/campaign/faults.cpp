@@ -63,9 +63,9 @@ std::vector<ScenarioEvent> draw_node_fault(const RunInput& input, const NodeList
 std::vector<ScenarioEvent> draw_overlapping_pauses(const NodeList& nodes, Duration at, Random& random) {
   // The steps of a merge have three times the timeout.
   const Duration end = at + kMoveTimeout * draw_element(random, std::array{2, 4});
-  const Duration pause_time = draw_duration(random, 4s, 7s);
+  const Duration pause_time = draw_duration(random, 4s, 14s);
   const Duration interval =
-      std::max(draw_duration(random, 2s, 3s), Duration(pause_time / std::ssize(nodes) + 1ms));
+      std::max(draw_duration(random, 2s, pause_time * 3 / 4), Duration(pause_time / std::ssize(nodes) + 1ms));
   std::vector<ScenarioEvent> events;
   for (std::size_t index = random.draw_below(nodes.size()); at < end; at += interval, ++index) {
     const NodeIndex node = nodes[index % nodes.size()];
@@ -86,6 +86,14 @@ std::vector<ScenarioEvent> draw_repeated_restarts(NodeIndex node, Duration at, R
     at += draw_duration(random, 1ms, max_interval);
   }
   return events;
+}
+
+std::vector<ScenarioEvent> draw_interrupted_restart(NodeIndex node, Duration at, Random& random) {
+  const Duration second_kill_time = at + draw_duration(random, 100ms, 1s);
+  return {{at, {kKill, {node}}},
+          {at + 1ms, {kStart, {node}}},
+          {second_kill_time, {kKill, {node}}},
+          {second_kill_time + draw_duration(random, 1s, 10s), {kStart, {node}}}};
 }
 
 }  // namespace vento::sim

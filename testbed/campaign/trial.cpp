@@ -108,9 +108,19 @@ AimedFault draw_aimed_fault(const Scenario& scenario, Random& random) {
 void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
   using enum FaultTarget;
   using enum FaultPattern;
+  const bool targets_revocations = kind == TrialKind::kMoveRestarts && draw_chance(random, 50);
   // A slow link prolongs every wave, so that a restart fits between two steps.
   for (ScenarioLink& link : trial.input.scenario.links) {
-    if (draw_chance(random, 10)) link.delay_ms = draw_element(random, std::array{100, 300});
+    if (draw_chance(random, targets_revocations ? 25 : 10))
+      link.delay_ms = draw_element(random, std::array{100, 300});
+  }
+  if (targets_revocations) {
+    // A revocation follows the drain of a group, and needs the confirmation of every other member.
+    for (Duration armed_at{}; armed_at < 60s; armed_at += 5s) {
+      trial.aimed_faults.push_back(
+          {"drain", armed_at, draw_duration(random, 1s, 5s), kSourceMember, kInterruptedRestart, 1});
+    }
+    return;
   }
   for (std::uint32_t count = draw_between(random, 1, 2); count > 0; --count) {
     const std::string_view step = draw_element(random, kMoveSteps);
@@ -126,7 +136,9 @@ void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
       continue;
     }
     add_fault(kOverlappingPauses,
-              draw_element(random, std::array{kSourceMember, kDestinationMember, kMoverNeighbor}), 1us);
+              draw_element(random, std::array{kSourceNonVoter, kSourceNonVoter, kSourceMember,
+                                              kDestinationMember, kMoverNeighbor}),
+              1us);
     if (draw_chance(random, 50)) add_fault(kIsolation, kSourceMember, 10s);
   }
 }

@@ -15,10 +15,18 @@ enum class FaultTarget : std::uint8_t {
   kWaitingNode,
   /// A member of the group that moves, or of the level 1 group of a node that moves.
   kSourceMember,
+  /// Such a member that is in no committee, so that its outage delays waves but no quorum round.
+  kSourceNonVoter,
   kDestinationMember,
 };
 
-enum class FaultPattern : std::uint8_t { kSingle, kOverlappingPauses, kRepeatedRestarts, kIsolation };
+enum class FaultPattern : std::uint8_t {
+  kSingle,
+  kOverlappingPauses,
+  kRepeatedRestarts,
+  kInterruptedRestart,
+  kIsolation
+};
 
 enum class TrialKind : std::uint8_t {
   kMixed,
