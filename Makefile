@@ -14,7 +14,7 @@ FORMAT_PACKAGES := git clang-format-14 black
 LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck
 TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 	libfaketime iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium fonts-dejavu-core \
-	busybox qemu-user systemd
+	busybox qemu-user systemd bind9-dnsutils dnsmasq-base
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
 	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
 BENCH_PACKAGES := babeld yggdrasil

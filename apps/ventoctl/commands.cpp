@@ -8,6 +8,7 @@
 
 #include "config/mesh_key.hpp"
 #include "control/control_client.hpp"
+#include "dns/dns_zones.hpp"
 #include "doctor.hpp"
 #include "exports.hpp"
 #include "os/clock.hpp"
@@ -19,6 +20,46 @@ namespace {
 
 Json fetch_report(const Invocation& invocation, const std::string& name) {
   return ControlClient(invocation.socket_path, name).read_reply();
+}
+
+/// Repeats `request` while its state is "pending", for up to 5 s.
+Json wait_for_report(const Invocation& invocation, const std::string& request) {
+  const Instant deadline = read_clock() + 5s;
+  Json report = fetch_report(invocation, request);
+  while (report.at("state") == "pending" && read_clock() < deadline) {
+    std::this_thread::sleep_for(10ms);
+    report = fetch_report(invocation, request);
+  }
+  return report;
+}
+
+/// Returns the command's argument if it is an address, and otherwise the stable address of that name.
+Ipv6Address parse_destination(const Invocation& invocation) {
+  if (const auto address = parse_address(invocation.address)) return *address;
+  const std::string name = to_node_label(invocation.address);
+  if (!is_node_name(name)) {
+    throw std::invalid_argument(
+        fmt::format("ADDRESS: expected an IPv6 address or the name of a node, got '{}'",
+                    format_value(invocation.address)));
+  }
+  const Json report = wait_for_report(invocation, "name " + name);
+  if (report.at("state") == "unknown")
+    throw std::runtime_error(fmt::format("no reachable node has the name '{}'", name));
+  if (report.at("state") == "ambiguous") {
+    throw std::runtime_error(fmt::format("several nodes have the name '{}'; use a unique name, such as:\n{}",
+                                         name, format_table(report.at("nodes"), "")));
+  }
+  if (report.at("state") != "resolved")
+    throw std::runtime_error(fmt::format("cannot resolve '{}': a part of the mesh did not reply", name));
+  return parse_address(report.at("nodes").at(0).at("address").get<std::string>()).value_or(Ipv6Address{});
+}
+
+Json resolve_locator(const Invocation& invocation, const Ipv6Address& address) {
+  if (!kStableSpace.contains({address, 128})) {
+    throw std::invalid_argument(fmt::format("ADDRESS: expected a stable address in {}, got '{}'",
+                                            format_prefix(kStableSpace), format_value(invocation.address)));
+  }
+  return wait_for_report(invocation, "resolve " + format_address(address));
 }
 
 void print_text(const std::string& text) {
@@ -59,18 +100,7 @@ bool run_trace(const Invocation& invocation) {
 }
 
 bool run_resolve(const Invocation& invocation) {
-  const auto address = parse_address(invocation.address);
-  if (!address || !kStableSpace.contains({*address, 128})) {
-    throw std::invalid_argument(fmt::format("ADDRESS: expected a stable address in {}, got '{}'",
-                                            format_prefix(kStableSpace), format_value(invocation.address)));
-  }
-  const std::string request = "resolve " + format_address(*address);
-  const Instant deadline = read_clock() + 5s;
-  Json report = fetch_report(invocation, request);
-  while (report.at("state") == "pending" && read_clock() < deadline) {
-    std::this_thread::sleep_for(10ms);
-    report = fetch_report(invocation, request);
-  }
+  const Json report = resolve_locator(invocation, parse_destination(invocation));
   print_report(invocation, report, [](const Json& row) { return format_table(Json::array({row}), ""); });
   return report.at("state") == "resolved";
 }
@@ -139,7 +169,7 @@ constexpr auto kCommands = std::to_array<Command>({
      [](const Invocation& invocation) {
        return print_table(invocation, fetch_report(invocation, "status").at("migrations"), "No migrations.");
      }},
-    {"resolve", "Look up the locator of the stable address ADDRESS", run_resolve},
+    {"resolve", "Look up the locator of ADDRESS, a stable address or the name of a node", run_resolve},
     {"trace", "Show the hops that packets take to ADDRESS", run_trace},
     {"watch", "Print the recent events, then new ones as they happen", run_watch},
     {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},

@@ -136,6 +136,8 @@ void check_daemon(Findings& findings, const Json& status) {
   findings.finish_check("locator", get_text(status, "locators"));
   if (!status.at("state_error").is_null()) findings.add_warning("state", get_text(status, "state_error"));
   findings.finish_check("state", "no read or write has failed");
+  if (const Json error = status.value("dns_error", Json()); error.is_string())
+    findings.add_warning("dns", error.get<std::string>());
   if (!status.at("reload_error").is_null())
     findings.add_failure("config", "the last reload failed: " + get_text(status, "reload_error"));
   if (status.at("mesh_key_count") == 0)

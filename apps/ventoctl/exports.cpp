@@ -42,6 +42,10 @@ constexpr auto kNeighborMetrics = std::to_array<NeighborMetric>({
     {"neighbor_loss_ratio", "Probability that a packet or its reply is lost.", "loss_percent", 100},
 });
 
+Json get_label(const Json& node) {
+  return node.value("name", Json()).is_string() ? node.at("name") : node.at("node_id");
+}
+
 std::string escape_label_value(std::string_view value) {
   std::string escaped;
   for (const char character : value) {
@@ -119,12 +123,14 @@ std::string format_metrics(const Json& metrics) {
 
 Json build_network_graph(const Json& status, const Json& neighbors) {
   const Json& node_id = status.at("node_id");
-  Json nodes = Json::array({{{"id", node_id}, {"local_addresses", status.at("locators")}}});
+  Json nodes = Json::array(
+      {{{"id", node_id}, {"label", get_label(status)}, {"local_addresses", status.at("locators")}}});
   Json links = Json::array();
   std::set<std::string> listed_ids{node_id.get<std::string>()};
   for (Json neighbor : neighbors) {
     const auto neighbor_id = neighbor.at("node_id").get<std::string>();
-    if (listed_ids.insert(neighbor_id).second) nodes.push_back({{"id", neighbor_id}});
+    if (listed_ids.insert(neighbor_id).second)
+      nodes.push_back({{"id", neighbor_id}, {"label", get_label(neighbor)}});
     links.push_back({{"source", node_id}, {"target", neighbor_id}, {"cost", neighbor.at("cost")}});
     neighbor.erase("node_id");
     neighbor.erase("cost");

@@ -21,7 +21,9 @@ int run_program(int argument_count, char** arguments) {
   parser.require_subcommand(0, 1)->fallthrough();
   for (const vento::Command& command : vento::get_commands())
     parser.add_subcommand(command.name, command.help);
-  parser.get_subcommand("resolve")->add_option("ADDRESS", invocation.address, "Stable address")->required();
+  parser.get_subcommand("resolve")
+      ->add_option("ADDRESS", invocation.address, "Stable address or name")
+      ->required();
   parser.get_subcommand("trace")->add_option("ADDRESS", invocation.address, "IPv6 destination")->required();
   try {
     parser.parse(argument_count, arguments);

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sodium.h>
 #include <sys/signalfd.h>
+#include <sys/utsname.h>
 
 #include <algorithm>
 #include <csignal>
@@ -26,6 +27,12 @@ FileDescriptor open_signal_descriptor() {
   for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGXFSZ}) sigaddset(&signals, number);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
+}
+
+std::string select_host_name(const Config& config) {
+  utsname system{};
+  uname(&system);
+  return config.host_name.empty() ? make_host_name(system.nodename) : config.host_name;
 }
 
 Random::Seed draw_seed() {
@@ -75,9 +82,9 @@ Node Daemon::create_node() {
                          .node_key = state_store_.get_state().node_key,
                          .is_node_key_stored = state_store_.is_key_loaded()};
   logger_.log_event(
-      {"started", fmt::format("version {}, node {:016x}, inherited {} locators and {} routes", VENTO_VERSION,
-                              node_config.node_id, node_config.inherited_locators.size(),
-                              node_config.inherited_routes.size())});
+      {"started", fmt::format("version {}, node {:016x} ({}), inherited {} locators and {} routes",
+                              VENTO_VERSION, node_config.node_id, select_host_name(config_),
+                              node_config.inherited_locators.size(), node_config.inherited_routes.size())});
   return {read_clock(), std::move(node_config), draw_seed()};
 }
 
@@ -86,6 +93,7 @@ void Daemon::apply_config(Instant now, Config config) {
   gateway_driver_.apply_config(now, config);
   if (config.mesh_keys != config_.mesh_keys) node_.get_link_layer().set_mesh_keys(config.mesh_keys);
   config_ = std::move(config);
+  node_.get_name_service().set_host_name(select_host_name(config_));
   logger_.set_format(config_.log_format);
   for (const std::string& warning : list_config_warnings(config_)) logger_.log_warning(warning);
 }
@@ -122,6 +130,8 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
   return build_report(command, {.config = config_,
                                 .node = node_,
                                 .link_layer = node_.get_link_layer(),
+                                .names = node_.get_name_service(),
+                                .dns_error = dns_server_.get_error(),
                                 .link_driver = link_driver_,
                                 .tunnel_driver = tunnel_driver_,
                                 .interface_table = kernel_.get_interface_table(),
@@ -187,6 +197,7 @@ void Daemon::poll_components() {
   gateway_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();
+  poll_dns_server();
   const Instant now = read_clock();
   service_notifier_.poll(now);
   state_store_.poll(now);
@@ -221,6 +232,13 @@ void Daemon::apply_output(Output output) {
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));
+}
+
+void Daemon::poll_dns_server() {
+  dns_server_.set_lan_address(tunnel_driver_.get_lan_index(),
+                              get_stable_address(node_.get_directory().get_id()));
+  dns_server_.poll(read_clock());
+  if (!dns_server_.get_error().empty()) logger_.log_warning("dns: " + dns_server_.get_error());
 }
 
 void Daemon::report_state_error() {

@@ -3,6 +3,7 @@
 
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
+#include "dns/dns_server.hpp"
 #include "mtu_prober.hpp"
 #include "os/service_notifier.hpp"
 #include "reports.hpp"
@@ -30,6 +31,7 @@ class Daemon {
   bool poll_kernel();
   void poll_components();
   void apply_output(Output output);
+  void poll_dns_server();
   void report_state_error();
   [[nodiscard]] Instant get_next_deadline() const;
 
@@ -50,6 +52,7 @@ class Daemon {
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   GatewayDriver gateway_driver_{node_, config_, kernel_, tunnel_driver_, event_loop_, logger_};
+  DnsServer dns_server_{event_loop_, node_.get_name_service()};
   ServiceNotifier service_notifier_;
   std::string reload_error_;
   std::string logged_state_error_;

@@ -24,11 +24,21 @@ Json describe_item(const Locator& locator, const ReportSources& /*sources*/) {
   return format_address(locator.address);
 }
 
-Json describe_item(const IdentityStatus& identity, const ReportSources& /*sources*/) {
+Json describe_item(const IdentityStatus& identity, const ReportSources& sources) {
+  Json names = Json::array();
+  const std::vector<NeighborStatus> neighbors = sources.link_layer.get_neighbors();
+  for (const NodeId node_id : identity.connected_nodes) {
+    const auto neighbor = std::ranges::find(neighbors, node_id,
+                                            [](const NeighborStatus& status) { return status.info.node_id; });
+    names.push_back(neighbor == neighbors.end()
+                        ? Json()
+                        : describe_optional_text(sources.names.get_neighbor_name(neighbor->id)));
+  }
   return {{"level", identity.level},
           {"state", identity.state},
           {"group_ids", format_ids(identity.group_ids)},
-          {"connected_nodes", format_ids(identity.connected_nodes)}};
+          {"connected_nodes", format_ids(identity.connected_nodes)},
+          {"connected_names", names}};
 }
 
 Json describe_item(const MigrationStatus& migration, const ReportSources& /*sources*/) {
@@ -64,6 +74,7 @@ Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources)
   const std::uint32_t mtu =
       sources.route_table.get_next_hop_mtu({neighbor.info.interface_index, neighbor.info.address});
   return {{"node_id", format_id(neighbor.info.node_id)},
+          {"name", describe_optional_text(sources.names.get_neighbor_name(neighbor.id))},
           {"interface", get_interface_name(neighbor.info.interface_index, sources)},
           {"address", format_address(neighbor.info.address)},
           {"cost", neighbor.info.cost},
@@ -167,6 +178,9 @@ Json describe_status(const ReportSources& sources) {
   const NodeStatus status = sources.node.get_status();
   Json report;
   report["node_id"] = format_id(status.node_id);
+  const std::string& host_name = sources.names.get_host_name();
+  report["name"] = describe_optional_text(host_name);
+  report["unique_name"] = format_unique_name(host_name, sources.tunnel_driver.get_directory().get_id());
   report["network_id"] = nullptr;
   report["positions"] = Json::array();
   report["group_ids"] = Json::array();
@@ -203,6 +217,7 @@ Json describe_status(const ReportSources& sources) {
   report["correspondent_count"] = directory.get_status().correspondent_count;
   report["stored_record_count"] = directory.get_status().stored_record_count;
   report["state_error"] = describe_optional_text(sources.state_store.get_error());
+  report["dns_error"] = describe_optional_text(sources.dns_error);
   report["reload_error"] = describe_optional_text(sources.reload_error);
   report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);
   report["announcements"] = describe_items(sources.gateway_driver.get_announcements(), sources);
@@ -230,6 +245,17 @@ Json describe_resolution(const std::string& address, const TunnelDriver& tunnel)
   return report;
 }
 
+/// Like describe_resolution.
+Json describe_name(std::string_view name, NameService& names) {
+  constexpr std::array kStateNames{"pending", "resolved", "ambiguous", "unknown", "incomplete"};
+  const NameResolution resolution = names.resolve_name(read_clock(), name);
+  Json nodes = Json::array();
+  for (const auto& [id, host_name] : resolution.nodes)
+    nodes.push_back({{"unique_name", format_unique_name(host_name, id)},
+                     {"address", format_address(get_stable_address(id))}});
+  return {{"state", kStateNames.at(static_cast<std::size_t>(resolution.state))}, {"nodes", nodes}};
+}
+
 /// The daemon reads these itself, because ventoctl may run in another network namespace.
 Json describe_host() {
   try {
@@ -250,6 +276,8 @@ std::optional<std::string> build_report(std::string_view name, const ReportSourc
   if (const std::string_view prefix = "resolve "; name.starts_with(prefix))
     return serialize_json(
         describe_resolution(std::string(name.substr(prefix.size())), sources.tunnel_driver));
+  if (const std::string_view prefix = "name "; name.starts_with(prefix))
+    return serialize_json(describe_name(name.substr(prefix.size()), sources.names));
   if (name == "host") return serialize_json(describe_host());
   return std::nullopt;
 }

@@ -4,6 +4,7 @@
 #include "gateway_driver.hpp"
 #include "kernel/kernel.hpp"
 #include "link_driver.hpp"
+#include "names/name_service.hpp"
 #include "node/node.hpp"
 #include "state/state_store.hpp"
 #include "tunnel_driver.hpp"
@@ -14,6 +15,8 @@ struct ReportSources {
   const Config& config;
   const Node& node;
   const LinkLayer& link_layer;
+  NameService& names;
+  const std::string& dns_error;
   const LinkDriver& link_driver;
   const TunnelDriver& tunnel_driver;
   const KernelInterfaceTable& interface_table;
@@ -26,8 +29,8 @@ struct ReportSources {
   Duration uptime;
 };
 
-/// Returns the report `name` ("status", "neighbors", "routes", "interfaces", "host" or "resolve ADDRESS") as
-/// JSON, or no value.
+/// Returns the report `name` ("status", "neighbors", "routes", "interfaces", "host", "resolve ADDRESS" or
+/// "name NAME") as JSON, or no value.
 std::optional<std::string> build_report(std::string_view name, const ReportSources& sources);
 
 }  // namespace vento

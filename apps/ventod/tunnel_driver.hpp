@@ -31,6 +31,8 @@ class TunnelDriver {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
+  /// Returns 0 unless the stable prefix is advertised on the LAN interface.
+  [[nodiscard]] InterfaceIndex get_lan_index() const { return advertiser_ ? advertiser_->get_index() : 0; }
   /// Returns whether the setup has failed and will be repeated.
   [[nodiscard]] bool is_postponed() const { return !is_active() && (needs_setup_ || is_failure_temporary_); }
   /// Says why the layer is not active although it is enabled.

@@ -50,6 +50,10 @@ void Host::deliver_input(const Call& call) {
   }
 }
 
+void Host::run_command(const std::function<void(Node&)>& command) {
+  deliver_input([&] { command(*node_); });
+}
+
 void Host::throw_failure(std::string_view failure_class, std::string_view problem) const {
   throw RunFailure(failure_class, fmt::format("node {} at t={:.6f} s: {}", scenario_id_,
                                               to_seconds(scheduler_.get_time()), problem));

@@ -38,6 +38,8 @@ class Host final : public NetworkListener {
   void apply_operation(OperationKind kind, const ModelDisk& clone_source = {});
   void handle_packet(ReceivedPacket packet) override;
   void handle_carrier_change(InterfaceIndex index) override;
+  /// Passes the running node to `command`, as the control socket does, and schedules a poll.
+  void run_command(const std::function<void(Node&)>& command);
   /// Notes that the kernel sent a user packet on the interface `index`.
   void count_user_packet(InterfaceIndex index);
   void handle_datagram(const RoutedDatagram& datagram) override;

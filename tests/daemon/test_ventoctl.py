@@ -55,7 +55,8 @@ def test_reports(chain):
     assert status["locators"][0] in second.run_ventoctl("status").stdout
     assert re.search(r"correspondent count +\d", second.run_ventoctl("status").stdout)
     assert re.search(
-        rf"NODE_ID +INTERFACE.*\n{status['node_id']} +mesh-1", first.run_ventoctl("neighbors").stdout
+        rf"NODE_ID +NAME +INTERFACE.*\n{status['node_id']} +\S+ +mesh-1",
+        first.run_ventoctl("neighbors").stdout,
     )
     assert re.search(rf"{third.get_locator()}/128 +unicast +mesh-1", first.run_ventoctl("routes").stdout)
     wait_until(lambda: second.run_ventoctl("identities").stdout == "No connectivity identities.\n")

@@ -10,6 +10,9 @@ INITIAL_VALUES = {
     "network.home": "interface",
     "network.home.device": "br-lan",
     "network.wan": "interface",
+    "dhcp.cfg00": "dnsmasq",
+    "dhcp.cfg00.server": "192.0.2.1",
+    "dhcp.cfg00.rebind_domain": "example.test",
     "dhcp.cfg01": "dhcp",
     "dhcp.cfg01.interface": "home",
     "dhcp.cfg01.ra_default": "1",
@@ -74,6 +77,12 @@ def test_lan_gets_delegated_prefixes_but_no_ula(router):
         router.set_value("network.home.ip6class", classes)
         router.run_script("apply")
         assert router.read_values()["network.home.ip6class"] == expected_classes
+
+
+def test_dnsmasq_forwards_the_mesh_zones(router):
+    values = router.read_values()
+    assert values["dhcp.cfg00.server"] == "192.0.2.1 /vento.internal/c.f.ip6.arpa/::1#26905"
+    assert values["dhcp.cfg00.rebind_domain"] == "example.test vento.internal"
 
 
 def test_second_run_writes_nothing(router):

@@ -8,6 +8,8 @@ uci() {
   case "$1" in
     get) cat "uci/$2" 2>/dev/null ;;
     set) echo "${2#*=}" >"uci/${2%%=*}" ;;
+    add_list) printf '%s\n' "$(uci get "${2%%=*}") ${2#*=}" | xargs >uci/list && mv uci/list "uci/${2%%=*}" ;;
+    del_list) xargs -n 1 <"uci/${2%%=*}" | grep -vxF "${2#*=}" | xargs >uci/list && mv uci/list "uci/${2%%=*}" ;;
     delete) find uci \( -name "$2" -o -name "$2.*" \) -exec rm {} \; ;;
     show) grep -r '' uci | sed -n "s|^uci/\($2\.[^:]*\):|\1=|p" | sort ;;
     commit) echo "commit $2" ;;

@@ -36,6 +36,7 @@ class Directory {
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
+  [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:

@@ -80,8 +80,13 @@ LocatorRecord RecordSigner::sign_answer(Instant now, std::uint64_t nonce) const 
 }
 
 void RecordSigner::sign_record(LocatorRecord& record) const {
-  const Bytes content = encode_signed_content(record);
-  crypto_sign_detached(record.signature.data(), nullptr, content.data(), content.size(), secret_key_.data());
+  record.signature = sign_content(encode_signed_content(record));
+}
+
+std::array<std::uint8_t, 64> RecordSigner::sign_content(ByteSpan content) const {
+  std::array<std::uint8_t, 64> signature{};
+  crypto_sign_detached(signature.data(), nullptr, content.data(), content.size(), secret_key_.data());
+  return signature;
 }
 
 }  // namespace vento

@@ -53,6 +53,8 @@ class RecordSigner {
   [[nodiscard]] const LocatorRecord& get_record() const { return record_; }
   [[nodiscard]] Duration get_uptime(Instant now) const { return now - start_time_; }
   [[nodiscard]] LocatorRecord sign_answer(Instant now, std::uint64_t nonce) const;
+  /// `content` must identify its type, so that the signature is valid for no other.
+  [[nodiscard]] std::array<std::uint8_t, 64> sign_content(ByteSpan content) const;
 
  private:
   void sign_record(LocatorRecord& record) const;

@@ -31,6 +31,11 @@ enum class MessageType : std::uint8_t {
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,
+  kNameRecord = 80,
+  kNameRequest,
+  kNameSearch,
+  kNameReply,
+  kNeighborName,
 };
 
 /// How a message travels, besides its path.

@@ -9,6 +9,7 @@
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
 #include "migration/detour_builder.hpp"
+#include "names/name_service.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
 
@@ -37,9 +38,11 @@ class Node::Components final : public LinkListener {
     held_locators.set_installed(bootstrap.get_inherited_locators());
     context.is_restarted = !held_locators.get_installed().empty();
     if (config.confirms_activation) set_pending_activations({});
-    if (config.node_key)
+    if (config.node_key) {
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
+      names = std::make_unique<NameService>(context, links, groups, relay, directory->get_signer());
+    }
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path& return_path) {
       if (reply.holder == context.self) {
         mover.handle_reply(reply, return_path);
@@ -61,13 +64,17 @@ class Node::Components final : public LinkListener {
     begin_link_event();
     gossip.add_neighbor(neighbor);
     relay.add_neighbor(neighbor);
+    if (names) names->add_neighbor(neighbor);
   }
 
   void handle_neighbor_down(NeighborId neighbor) override {
     begin_link_event();
+    const NeighborInfo& info = links.get_neighbor(neighbor);
+    const std::string name = names ? names->get_neighbor_name(neighbor) : "";
     context.log_event("neighbor_lost",
-                      fmt::format("{} on interface {}", format_address(links.get_neighbor(neighbor).address),
-                                  links.get_neighbor(neighbor).interface_index));
+                      fmt::format("{} on interface {}, node {:016x}{}", format_address(info.address),
+                                  info.interface_index, info.node_id, name.empty() ? "" : " (" + name + ")"));
+    if (names) names->remove_neighbor(neighbor);
     gossip.remove_neighbor(neighbor);
     relay.remove_neighbor(neighbor);
   }
@@ -104,6 +111,7 @@ class Node::Components final : public LinkListener {
     context.is_activation_pending = groups.is_activation_pending();
     if (directory) directory->observe_groups();
     relay.poll();
+    if (names) names->poll();
     services.waves.poll();
     survey_responder.poll();
     committees.poll();
@@ -167,6 +175,7 @@ class Node::Components final : public LinkListener {
   Bootstrap bootstrap;
   KernelTable kernel_table;
   std::unique_ptr<Directory> directory;
+  std::unique_ptr<NameService> names;
   std::vector<IdentityGroups> identity_groups;
   Instant expected_poll_time = kNever;
 };
@@ -179,6 +188,8 @@ Node::~Node() = default;
 LinkLayer& Node::get_link_layer() { return components_->links; }
 
 Directory& Node::get_directory() { return *components_->directory; }
+
+NameService& Node::get_name_service() { return *components_->names; }
 
 Output Node::poll(Instant now) {
   Context& context = components_->context;

@@ -17,6 +17,7 @@
 namespace vento {
 
 class Directory;
+class NameService;
 
 struct NodeConfig {
   LinkConfig link;
@@ -60,6 +61,8 @@ class Node {
   LinkLayer& get_link_layer();
   /// Requires NodeConfig::node_key.
   Directory& get_directory();
+  /// Requires NodeConfig::node_key.
+  NameService& get_name_service();
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
 

@@ -15,6 +15,13 @@ Path join_paths(Incarnation start, const Path& first, const Path& second) {
   return result;
 }
 
+Path reverse_path(Incarnation start, const Path& path) {
+  if (path.empty()) return {};
+  Path reversed(std::next(path.rbegin()), path.rend());
+  reversed.push_back(start);
+  return reversed;
+}
+
 std::size_t PathTree::add_path(const Path& path, std::uint64_t weight) {
   std::size_t last = 0;
   for (const Incarnation node : path) {

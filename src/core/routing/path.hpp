@@ -13,6 +13,9 @@ using Path = std::vector<Incarnation>;
 /// Returns the path from `start` along `first` and then `second`, without its cycles.
 Path join_paths(Incarnation start, const Path& first, const Path& second);
 
+/// Returns the path back to `start` from the end of `path`.
+Path reverse_path(Incarnation start, const Path& path);
+
 /// The tree that a set of weighted paths from one node forms. Vertex 0 is that node.
 class PathTree {
  public:

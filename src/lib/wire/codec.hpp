@@ -65,6 +65,9 @@ inline void write_field(pbf_writer& writer, Tag tag, Instant field) {
 inline void write_field(pbf_writer& writer, Tag tag, ByteSpan field) {
   if (!field.empty()) writer.add_bytes(tag, reinterpret_cast<const char*>(field.data()), field.size());
 }
+inline void write_field(pbf_writer& writer, Tag tag, const std::string& field) {
+  if (!field.empty()) writer.add_string(tag, field);
+}
 inline void write_field(pbf_writer& writer, Tag tag, const std::vector<std::uint32_t>& field) {
   writer.add_packed_uint32(tag, field.begin(), field.end());
 }
@@ -116,6 +119,7 @@ inline void read_field(pbf_reader& reader, Bytes& field) {
   const auto view = read_view(reader);
   field.assign(view.data(), view.data() + view.size());
 }
+inline void read_field(pbf_reader& reader, std::string& field) { field = read_view(reader).to_string(); }
 template <std::size_t Size>
 void read_field(pbf_reader& reader, std::array<std::uint8_t, Size>& field) {
   const auto view = read_view(reader);

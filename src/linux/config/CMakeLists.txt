@@ -1,2 +1,2 @@
-vento_add_module(config vento_os)
+vento_add_module(config vento_names vento_os)
 target_compile_definitions(vento_config PRIVATE TOML_ENABLE_FORMATTERS=0)

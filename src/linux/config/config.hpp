@@ -49,6 +49,8 @@ struct Config {
   std::string lan_interface;
   /// A prefix inside ::/64 is relative to the stable /64.
   std::vector<Ipv6Prefix> exposed_prefixes;
+  /// Empty for the system's host name.
+  std::string host_name;
   LogFormat log_format = LogFormat::kText;
 
   bool operator==(const Config&) const = default;

@@ -1,10 +1,12 @@
 #include "config/options.hpp"
 
 #include <fmt/format.h>
+#include <strings.h>
 
 #include <charconv>
 
 #include "address/announcement.hpp"
+#include "names/host_name.hpp"
 #include "os/special_prefixes.hpp"
 
 namespace vento {
@@ -173,6 +175,16 @@ constexpr auto kOptions = std::to_array<Option>({
     {"expose", Kind::kList, "HOST",
      "Let the mesh connect to HOST: ::5 or ::/64 in the stable /64, or any address or prefix",
      apply_list<&Config::exposed_prefixes, parse_exposed_prefix>},
+    {"host-name", Kind::kScalar, "NAME", "Name of this node in the mesh (default: the system's host name)",
+     [](Config& config, const OptionValues& values) {
+       config.host_name = make_host_name(values[0]);
+       if (strcasecmp(config.host_name.c_str(), values[0].c_str()) != 0) {
+         throw ConfigError(
+             fmt::format("expected up to {} letters, digits and inner hyphens that do not end like a unique "
+                         "name, got '{}'",
+                         kMaxHostNameSize, values[0]));
+       }
+     }},
     {"no-stable-address", Kind::kSwitch, "", "Route locators only, and create no tunnel devices",
      [](Config& config, const OptionValues& values) {
        config.has_stable_address = parse_choice(values[0], "true", "false");

@@ -23,9 +23,19 @@ struct RouteOption {
   Ipv6Address prefix = kStableSpace.address;
 };
 
+/// RFC 8106. There is no search domain, under which any node could claim a name such as "wpad".
+struct ResolverOption {
+  std::uint8_t type = 25;
+  std::uint8_t length = 3;
+  std::uint16_t reserved = 0;
+  std::uint32_t lifetime = htonl(kLifetimeSeconds);
+  Ipv6Address address{};
+};
+
 struct Advertisement {
   nd_router_advert header{};
   RouteOption route;
+  ResolverOption resolver;
   nd_opt_prefix_info prefix{};
   nd_opt_prefix_info previous_prefix{};
 };
@@ -73,6 +83,8 @@ void RouterAdvertiser::poll(Instant now) {
   if (now < next_advertisement_) return;
   Advertisement advertisement{.prefix = make_prefix_option(prefix_, kLifetimeSeconds),
                               .previous_prefix = make_prefix_option(previous_prefix_, 0)};
+  advertisement.resolver.address = prefix_.address;
+  advertisement.resolver.address.back() = 1;
   advertisement.header.nd_ra_type = ND_ROUTER_ADVERT;
   advertisement.header.nd_ra_curhoplimit = kAdvertisedHopLimit;
   advertisement.header.nd_ra_flags_reserved = kLowPreference;

@@ -1,6 +1,6 @@
 // Router advertisements on the LAN interface (RFC 4861), so that hosts configure addresses in the stable /64.
 // They carry a route to the stable space (RFC 4191). Many hosts ignore it, so the node is also a default
-// router, of low preference.
+// router, of low preference. The node's stable address is their DNS resolver.
 #pragma once
 
 #include "base/backoff.hpp"

@@ -1,0 +1,30 @@
+# Names
+
+**Problem.** Routers had no names. Many are called `OpenWrt`, islands merge, and an ambiguous name must never resolve to an arbitrary node.
+
+## Where names are stored
+
+Only the last option was built. The others were rejected by reasoning.
+
+| Option | Result |
+|---|---|
+| Register names by consensus | Islands grant the same name, so a merge needs the ambiguity rule anyway |
+| Store them like locator records, and wait a fixed time for answers | A lost or late answer makes an ambiguous name look unique. A record also outlives its owner by 80 min |
+| The same, with replies that carry shares of a total | Detects the loss, but a replica that lacks a record still cannot know it |
+| One replica per level 1 group, with replies merged along the hierarchy | Chosen. The replica knows its members from the routes, so it needs no hand-over, no expiry of owners and no periodic traffic |
+
+The cost is a search that reaches every level 1 group, where that for a locator reaches two in each level 2 group.
+
+## The DNS library
+
+| Option | Result |
+|---|---|
+| ldns, shared | Debian's build loads libcrypto. A minimal program grew from 1.1 to 3.1 MB of resident memory |
+| ldns, static | Its packet code still refers to libcrypto: 303 undefined references |
+| c-ares | Debian 12 has 1.18, which cannot write responses |
+| The C library's resolver functions (`ns_initparse`, `ns_parserr`, `dn_comp`) | Chosen. glibc and musl both maintain them, and they parse all untrusted input. A response has one record, whose fixed fields are appended by hand |
+
+## The LAN resolver
+
+A resolver that answers only the mesh zones would refuse every Internet name, and one that holds port 53 would keep dnsmasq from starting.
+The daemon therefore forwards other names, and tests every 2 s whether another server wants the port.

@@ -1,0 +1,105 @@
+// Name messages are relayed by the daemons, at the priority of the directory.
+#pragma once
+
+#include "group/relay.hpp"
+#include "names/host_name.hpp"
+
+namespace vento {
+
+/// A reply lists at most this many of the nodes that share a name.
+inline constexpr std::size_t kMaxListedOwners = 8;
+
+struct NameRecord {
+  static constexpr MessageType kType = MessageType::kNameRecord;
+
+  std::array<std::uint8_t, 32> public_key{};
+  Incarnation incarnation = 0;
+  /// Orders the records of one incarnation.
+  std::uint32_t sequence = 0;
+  /// Empty if the node has none.
+  std::string host_name;
+  std::array<std::uint8_t, 64> signature{};
+
+  [[nodiscard]] StableId get_owner() const { return LocatorRecord{public_key}.get_owner(); }
+  [[nodiscard]] Bytes encode_signed_content() const;
+  [[nodiscard]] bool has_valid_signature() const;
+
+  bool operator==(const NameRecord&) const = default;
+  [[nodiscard]] bool is_valid() const { return host_name.empty() || is_host_name(host_name); }
+  VENTO_FIELDS(public_key, incarnation, sequence, host_name, signature)
+};
+
+/// Asks the receiver for its NameRecord.
+struct NameRequest {
+  static constexpr MessageType kType = MessageType::kNameRequest;
+
+  Path return_path;
+
+  VENTO_FIELDS(return_path)
+};
+
+/// Selects the nodes with `host_name` or, if that is empty, the node `owner`.
+struct NameQuery {
+  std::string host_name;
+  StableId owner = 0;
+
+  [[nodiscard]] bool matches_record(const NameRecord& record) const {
+    return host_name.empty() ? record.get_owner() == owner : record.host_name == host_name;
+  }
+  auto operator<=>(const NameQuery&) const = default;
+  [[nodiscard]] bool is_valid() const { return host_name.size() <= kMaxHostNameSize; }
+  VENTO_FIELDS(host_name, owner)
+};
+
+/// Asks the receiver to search `group`.
+struct NameSearch {
+  static constexpr MessageType kType = MessageType::kNameSearch;
+  /// The `level` at which `group` is a network ID.
+  static constexpr std::uint8_t kWholeNetwork = kTopLevel + 1;
+  /// The `level` of the origin, which searches every network.
+  static constexpr std::uint8_t kAllNetworks = kTopLevel + 2;
+
+  NameQuery query;
+  GroupId group = 0;
+  /// Of `group`, or 0 if the receiver is the replica of that level 1 group. It falls with every step.
+  std::uint8_t level = 0;
+  /// 0 selects the replica to which the members publish.
+  std::uint8_t replica_rank = 0;
+  /// The receiver's time to reply.
+  Duration timeout{};
+  std::uint64_t token = 0;
+  Path return_path;
+
+  [[nodiscard]] bool is_valid() const {
+    return level <= kWholeNetwork && return_path.size() <= kMaxPathLength;
+  }
+  VENTO_FIELDS(query, group, level, replica_rank, timeout, token, return_path)
+};
+
+struct NameReply {
+  static constexpr MessageType kType = MessageType::kNameReply;
+
+  std::uint64_t token = 0;
+  /// Of distinct owners.
+  std::vector<NameRecord> records;
+  /// Every part of the searched group has replied.
+  bool is_complete = false;
+
+  /// Skips `record` if its owner is listed or the list is full.
+  void add_record(const NameRecord& record);
+  [[nodiscard]] bool is_valid() const { return records.size() <= kMaxListedOwners; }
+  VENTO_FIELDS(token, records, is_complete)
+};
+
+/// A label for the operator. The link authenticates it, and no lookup uses it.
+struct NeighborName {
+  static constexpr MessageType kType = MessageType::kNeighborName;
+
+  Incarnation sender = 0;
+  std::string host_name;
+
+  [[nodiscard]] bool is_valid() const { return host_name.empty() || is_host_name(host_name); }
+  VENTO_FIELDS(sender, host_name)
+};
+
+}  // namespace vento

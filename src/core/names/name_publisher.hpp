@@ -1,0 +1,36 @@
+// Signs this node's name, and sends it to the replica of its level 1 group. A publication is not
+// acknowledged, because a replica asks for the records that it lacks.
+#pragma once
+
+#include "names/messages.hpp"
+
+namespace vento {
+
+/// Returns the route to the member of the level 1 `group` that has `rank` as its name replica, or null.
+const Route* select_name_replica(const Membership& group, std::size_t rank = 0);
+
+class NamePublisher {
+ public:
+  NamePublisher(Context& context, const GroupSet& groups, Relay& relay, const RecordSigner& signer);
+
+  void set_host_name(const std::string& host_name);
+  [[nodiscard]] const std::string& get_host_name() const { return record_.host_name; }
+  void poll();
+
+ private:
+  /// Signs the record if the name or the node key has changed.
+  void update_signature();
+
+  Context& context_;
+  const GroupSet& groups_;
+  Relay& relay_;
+  const RecordSigner& signer_;
+  NameRecord record_{.incarnation = context_.self};
+  /// The handle and forwarding version of the group at the last poll.
+  std::pair<std::uint32_t, std::uint64_t> group_version_;
+  /// The replica that has the current record, or 0.
+  Incarnation replica_ = 0;
+  Instant next_publication_ = kNever;
+};
+
+}  // namespace vento

@@ -1,0 +1,78 @@
+#include "names/name_resolver.hpp"
+
+namespace vento {
+namespace {
+
+using State = NameResolution::State;
+
+/// Below the 5 s after which DNS clients time out.
+constexpr Duration kNameLookupTimeout = kNameSearchTimeout + 500ms;
+constexpr Duration kNameRetryInterval = 1200ms;
+/// Only a later attempt asks another replica, which has to request the record of every member.
+constexpr int kAttemptsPerReplica = 2;
+constexpr Duration kFailureLifetime = 2s;
+constexpr std::size_t kMaxCachedNames = 256;
+
+}  // namespace
+
+NameResolution NameResolver::resolve_query(const NameQuery& query) {
+  if (entries_.size() >= kMaxCachedNames && !entries_.contains(query)) {
+    const auto oldest =
+        std::ranges::min_element(entries_, {}, [](const auto& item) { return item.second.deadline; });
+    if (oldest->second.resolution.state == State::kPending) return {State::kIncomplete};
+    entries_.erase(oldest);
+  }
+  const auto [item, is_new] = entries_.try_emplace(query);
+  Entry& entry = item->second;
+  if (is_new || (entry.resolution.state != State::kPending && context_.now >= entry.deadline)) {
+    entry = {.deadline = context_.now + kNameLookupTimeout, .unique_node = entry.unique_node};
+    context_.request_pass();
+  }
+  return entry.resolution;
+}
+
+void NameResolver::apply_result(const NameQuery& query, Entry& entry, const NameReply& reply) {
+  std::vector<NamedNode> nodes;
+  for (const NameRecord& record : reply.records) {
+    if (!query.matches_record(record) || !record.has_valid_signature()) return;
+    nodes.push_back({record.get_owner(), record.host_name});
+    if (entry.unique_node && entry.unique_node->id != nodes.back().id) entry.unique_node.reset();
+  }
+  if (nodes.size() > 1) {
+    entry.resolution = {State::kAmbiguous, nodes};
+  } else if (!reply.is_complete) {
+    return;
+  } else if (nodes.empty()) {
+    entry.resolution = {State::kUnknown};
+    entry.unique_node.reset();
+  } else {
+    entry.resolution = {State::kResolved, nodes};
+    entry.unique_node = nodes.front();
+  }
+  entry.deadline = context_.now + (nodes.empty() ? kFailureLifetime : kCacheLifetime);
+}
+
+void NameResolver::poll_lookup(const NameQuery& query, Entry& entry) {
+  if (context_.has_reached(entry.deadline)) {
+    entry.resolution = entry.unique_node ? NameResolution{State::kResolved, {*entry.unique_node}}
+                                         : NameResolution{State::kIncomplete};
+    entry.deadline = context_.now + (entry.unique_node ? kCacheLifetime : kFailureLifetime);
+  } else if (context_.has_reached(std::max(entry.next_attempt, search_limiter_.get_next_token_time()))) {
+    search_limiter_.take_token(context_.now);
+    entry.next_attempt = context_.schedule_pass(kNameRetryInterval);
+    searcher_.start_search(query, entry.attempt_count++ / kAttemptsPerReplica);
+    context_.request_pass();
+  }
+}
+
+void NameResolver::poll() {
+  for (const auto& [query, reply] : searcher_.take_results()) {
+    if (const auto entry = entries_.find(query); entry != entries_.end())
+      apply_result(query, entry->second, reply);
+  }
+  for (auto& [query, entry] : entries_) {
+    if (entry.resolution.state == State::kPending) poll_lookup(query, entry);
+  }
+}
+
+}  // namespace vento

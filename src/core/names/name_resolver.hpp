@@ -1,0 +1,61 @@
+// Repeats searches, judges their results and caches them.
+//
+// One match resolves a name only if the search was complete, or if the last complete search found the same
+// node.
+#pragma once
+
+#include "names/name_searcher.hpp"
+
+namespace vento {
+
+struct NamedNode {
+  StableId id = 0;
+  /// Empty if the node has none, or if its unique name was resolved.
+  std::string host_name;
+};
+
+struct NameResolution {
+  enum class State : std::uint8_t {
+    kPending,
+    kResolved,
+    kAmbiguous,
+    kUnknown,     ///< No reachable node matches.
+    kIncomplete,  ///< A part of the mesh did not reply.
+  };
+
+  State state = State::kPending;
+  /// One in the state kResolved, and several in kAmbiguous.
+  std::vector<NamedNode> nodes;
+};
+
+class NameResolver {
+ public:
+  static constexpr Duration kCacheLifetime = 10s;
+
+  NameResolver(Context& context, NameSearcher& searcher) : context_(context), searcher_(searcher) {}
+
+  /// Starts a lookup unless one is running or its result is cached. No lookup is pending for more than 4.5 s.
+  NameResolution resolve_query(const NameQuery& query);
+  void poll();
+
+ private:
+  struct Entry {
+    NameResolution resolution;
+    /// The end of the lookup while it is pending, and afterwards that of the result's lifetime.
+    Instant deadline{};
+    Instant next_attempt{};
+    std::uint8_t attempt_count = 0;
+    /// The only match of the latest complete search, unless another has been seen since.
+    std::optional<NamedNode> unique_node;
+  };
+
+  void apply_result(const NameQuery& query, Entry& entry, const NameReply& reply);
+  void poll_lookup(const NameQuery& query, Entry& entry);
+
+  Context& context_;
+  NameSearcher& searcher_;
+  std::map<NameQuery, Entry> entries_;
+  RateLimiter search_limiter_{200ms, 32};
+};
+
+}  // namespace vento

@@ -1,0 +1,61 @@
+#include "names/name_service.hpp"
+
+namespace vento {
+
+NameService::NameService(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
+                         const RecordSigner& signer)
+    : context_(context),
+      links_(links),
+      relay_(relay),
+      publisher_(context, groups, relay, signer),
+      searcher_(context, groups, relay) {
+  relay.set_handler<NeighborName>([this](const NeighborName& message, const Path&) {
+    for (auto& [neighbor, name] : neighbor_names_) {
+      if (links_.get_neighbor(neighbor).incarnation == message.sender) name = message.host_name;
+    }
+  });
+}
+
+void NameService::set_host_name(const std::string& host_name) {
+  if (host_name == get_host_name()) return;
+  publisher_.set_host_name(host_name);
+  for (const auto& [neighbor, name] : neighbor_names_) uninformed_neighbors_.push_back(neighbor);
+  context_.request_pass();
+}
+
+NameResolution NameService::resolve_name(Instant now, std::string_view name) {
+  using State = NameResolution::State;
+  if (!is_node_name(name)) return {State::kUnknown};
+  if (const std::optional<StableId> owner = parse_unique_name(name))
+    return {State::kResolved, {{*owner, std::string()}}};
+  context_.now = now;
+  return resolver_.resolve_query({std::string(name)});
+}
+
+NameResolution NameService::resolve_owner(Instant now, StableId owner) {
+  context_.now = now;
+  return resolver_.resolve_query({.owner = owner});
+}
+
+void NameService::add_neighbor(NeighborId neighbor) {
+  neighbor_names_[neighbor] = {};
+  if (!get_host_name().empty()) uninformed_neighbors_.push_back(neighbor);
+}
+
+std::string NameService::get_neighbor_name(NeighborId neighbor) const {
+  const auto entry = neighbor_names_.find(neighbor);
+  return entry == neighbor_names_.end() ? std::string() : entry->second;
+}
+
+void NameService::poll() {
+  for (const NeighborId neighbor : std::exchange(uninformed_neighbors_, {})) {
+    if (neighbor_names_.contains(neighbor))
+      relay_.send_message({links_.get_neighbor(neighbor).incarnation},
+                          NeighborName{context_.self, get_host_name()});
+  }
+  publisher_.poll();
+  searcher_.poll();
+  resolver_.poll();
+}
+
+}  // namespace vento

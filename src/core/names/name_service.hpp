@@ -1,0 +1,41 @@
+// The host names of nodes: this node's own, those of its neighbors, and lookups of any other.
+#pragma once
+
+#include "names/name_publisher.hpp"
+#include "names/name_resolver.hpp"
+
+namespace vento {
+
+class NameService {
+ public:
+  NameService(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
+              const RecordSigner& signer);
+
+  // Inputs from the host, which polls the node afterwards.
+  /// `host_name` is empty or satisfies is_host_name.
+  void set_host_name(const std::string& host_name);
+  /// `name` is a host name or a unique name, in lowercase. The host repeats the call while the state is
+  /// kPending.
+  NameResolution resolve_name(Instant now, std::string_view name);
+  NameResolution resolve_owner(Instant now, StableId owner);
+
+  void add_neighbor(NeighborId neighbor);
+  void remove_neighbor(NeighborId neighbor) { neighbor_names_.erase(neighbor); }
+  void poll();
+
+  [[nodiscard]] const std::string& get_host_name() const { return publisher_.get_host_name(); }
+  /// Returns an empty string if `neighbor` has sent none.
+  [[nodiscard]] std::string get_neighbor_name(NeighborId neighbor) const;
+
+ private:
+  Context& context_;
+  const LinkLayer& links_;
+  Relay& relay_;
+  NamePublisher publisher_;
+  NameSearcher searcher_;
+  NameResolver resolver_{context_, searcher_};
+  std::map<NeighborId, std::string> neighbor_names_;
+  std::vector<NeighborId> uninformed_neighbors_;
+};
+
+}  // namespace vento

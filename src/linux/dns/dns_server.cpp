@@ -1,0 +1,116 @@
+#include "dns/dns_server.hpp"
+
+#include <fmt/core.h>
+
+#include <bit>
+
+#include "os/clock.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Duration kSocketCheckInterval = 2s;
+constexpr std::size_t kMaxPendingQueries = 128;
+constexpr int kMaxQueriesPerDispatch = 32;
+constexpr std::size_t kMaxQuerySize = 1500;
+
+/// Returns a closed descriptor, with errno set, after a failure.
+FileDescriptor bind_dns_socket(const Ipv6Address& address, std::uint16_t port, InterfaceIndex index = 0) {
+  FileDescriptor server(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  set_socket_option(server, IPPROTO_IP, IP_FREEBIND, 1);
+  if (index != 0 && set_socket_option(server, SOL_SOCKET, SO_BINDTOIFINDEX, index) < 0)
+    return FileDescriptor();
+  return bind_socket(server, make_ipv6_address(address, port)) == 0 ? std::move(server) : FileDescriptor();
+}
+
+}  // namespace
+
+DnsServer::DnsServer(EventLoop& event_loop, NameService& names)
+    : event_loop_(event_loop),
+      names_(names),
+      tcp_server_(event_loop, [this](ByteSpan query, const DnsResponseHandler& send_response) {
+        handle_query(query, send_response, false);
+      }) {}
+
+void DnsServer::set_lan_address(InterfaceIndex index, const Ipv6Address& address) {
+  if (std::exchange(lan_address_, {index, address}) != std::pair(index, address)) next_socket_check_ = {};
+}
+
+void DnsServer::poll(Instant now) {
+  if (now >= next_socket_check_) {
+    next_socket_check_ = now + kSocketCheckInterval;
+    error_.clear();
+    open_local_sockets();
+    reopen_lan_socket();
+  }
+  pending_queries_.remove_if([&](const auto& entry) { return answer_query(now, entry.first, entry.second); });
+  forwarder_.poll(now);
+}
+
+void DnsServer::open_local_sockets() {
+  const auto address = std::bit_cast<Ipv6Address>(in6addr_loopback);
+  if (!local_socket_.is_open()) local_socket_ = bind_dns_socket(address, kLocalDnsPort);
+  if (!local_socket_.is_open() || !tcp_server_.start_listening(make_ipv6_address(address, kLocalDnsPort)))
+    error_ = fmt::format("cannot bind port {} of ::1: {}", kLocalDnsPort, describe_error(errno));
+  watch_socket(local_socket_);
+}
+
+// The bind is exclusive, so it fails if another server has the port. SO_REUSEADDR then lets one start later.
+void DnsServer::reopen_lan_socket() {
+  if (lan_socket_.is_open()) receive_queries(lan_socket_);
+  event_loop_.remove_watch(lan_socket_.get());
+  lan_socket_ = FileDescriptor();
+  if (lan_address_.first == 0) return;
+  lan_socket_ = bind_dns_socket(lan_address_.second, NS_DEFAULTPORT, lan_address_.first);
+  if (!lan_socket_.is_open() && errno != EADDRINUSE)
+    error_ =
+        fmt::format("cannot bind UDP port {} on lan-interface: {}", NS_DEFAULTPORT, describe_error(errno));
+  set_socket_option(lan_socket_, SOL_SOCKET, SO_REUSEADDR, 1);
+  watch_socket(lan_socket_);
+}
+
+void DnsServer::watch_socket(const FileDescriptor& socket) {
+  if (socket.is_open())
+    event_loop_.set_watch(socket.get(), POLLIN, [this, &socket] { receive_queries(socket); });
+}
+
+void DnsServer::receive_queries(const FileDescriptor& socket) {
+  std::array<std::uint8_t, kMaxQuerySize> buffer{};
+  for (int count = 0; count < kMaxQueriesPerDispatch; ++count) {
+    sockaddr_in6 client{};
+    socklen_t client_size = sizeof(client);
+    const ssize_t size = recvfrom(socket.get(), buffer.data(), buffer.size(), 0,
+                                  reinterpret_cast<sockaddr*>(&client), &client_size);
+    if (size < 0) return;
+    // A failed send is a lost packet.
+    const auto send_response = [&socket, client](ByteSpan response) {
+      sendto(socket.get(), response.data(), response.size(), 0, reinterpret_cast<const sockaddr*>(&client),
+             sizeof(client));
+    };
+    handle_query(ByteSpan(buffer).first(size), send_response, &socket == &lan_socket_);
+  }
+}
+
+void DnsServer::handle_query(ByteSpan message, const DnsResponseHandler& send_response, bool is_from_lan) {
+  const std::optional<DnsQuery> query = parse_dns_query(message);
+  if (!query) return;
+  const auto send_error = [&](ns_rcode code) { send_response(encode_dns_response(*query, {code})); };
+  if (query->error != ns_r_noerror) {
+    send_error(query->error);
+  } else if (!is_mesh_dns_name(query->name)) {
+    if (!is_from_lan || !forwarder_.forward_query(read_clock(), message, send_response))
+      send_error(ns_r_refused);
+  } else if (pending_queries_.size() == kMaxPendingQueries) {
+    if (!answer_query(read_clock(), *query, send_response)) send_error(ns_r_servfail);
+  } else {
+    pending_queries_.emplace_back(*query, send_response);
+  }
+}
+
+bool DnsServer::answer_query(Instant now, const DnsQuery& query, const DnsResponseHandler& send_response) {
+  const std::optional<DnsAnswer> answer = answer_mesh_query(now, query, names_);
+  if (answer) send_response(encode_dns_response(query, *answer, NameResolver::kCacheLifetime));
+  return answer.has_value();
+}
+
+}  // namespace vento

@@ -1,0 +1,149 @@
+"""Names of nodes, as dig, dnsmasq, a LAN host and ventoctl see them."""
+
+import re
+import signal
+import subprocess
+import sys
+
+import pytest
+from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
+
+LOCAL_SERVER = "@::1 -p 26905"
+# The forwarding options of docs/names.md, and OpenWrt's default filters.
+DNSMASQ_OPTIONS = [
+    "--server=/vento.internal/c.f.ip6.arpa/::1#26905",
+    "--rebind-domain-ok=/vento.internal/",
+    "--stop-dns-rebind",
+    "--bogus-priv",
+    "--domain-needed",
+]
+PRINT_ADVERTISED_RESOLVER = """
+import socket
+receiver = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+while (packet := receiver.recv(1500))[0] != 134:
+    pass
+options = packet[16:]
+while options[0] != 25:
+    options = options[8 * options[1]:]
+print(socket.inet_ntop(socket.AF_INET6, options[8:24]))
+"""
+
+
+def start_named_hosts(hosts, names, *flags):
+    for host, name in zip(hosts, names, strict=True):
+        host.config_path.write_text(f'host-name = "{name}"')
+        host.start_daemon(*flags)
+    wait_until_settled(hosts)
+    wait_for_tunnels(hosts)
+
+
+def query_dns(host, arguments, server=LOCAL_SERVER):
+    """Returns the data of the answer, or else the status."""
+    output = host.run_command(f"dig +tries=1 +timeout=6 {server} {arguments}", check=False).stdout
+    assert "malformed" not in output and "WARNING" not in output, output
+    match = re.search(r"ANSWER SECTION:\n.*\s(\S+)\n", output) or re.search(r"status: (\w+)", output)
+    return match[1] if match else "TIMEOUT"
+
+
+def get_address(host):
+    return host.get_report("status")["stable_address"]
+
+
+def get_unique_name(host):
+    return host.get_report("status")["unique_name"] + ".vento.internal."
+
+
+def start_dnsmasq(host, *options):
+    return host.start_process(
+        ["dnsmasq", "--no-daemon", "--conf-file=/dev/null", "--no-resolv", "--no-hosts", *options]
+    )
+
+
+def test_names_resolve_across_groups(network):
+    hosts = network.add_chain(6)
+    start_named_hosts(hosts, ["first", "OpenWrt", "c", "d", "OpenWrt", "Last"], "--group-sizes=2,2,2,2")
+    first, twin, _, _, other_twin, last = hosts
+    assert query_dns(first, "LAST.Vento.Internal AAAA") == get_address(last)
+    assert query_dns(last, "first.vento.internal AAAA +noedns") == get_address(first)
+    assert query_dns(first, "last.vento.internal A") == "NOERROR"
+    for host in hosts:
+        assert query_dns(host, "openwrt.vento.internal AAAA") == "NXDOMAIN"
+        assert query_dns(first, f"-x {get_address(host)}") == get_unique_name(host)
+        assert query_dns(first, f"{get_unique_name(host)} AAAA") == get_address(host)
+    for query in ["absent.vento.internal", "a.last.vento.internal", "\\027[m.vento.internal", "-x fc00::1"]:
+        assert query_dns(first, query) == "NXDOMAIN"
+    assert query_dns(first, "example.test AAAA") == "REFUSED"
+
+    assert first.get_report("resolve", "Last")["locator"] == last.get_locator()
+    result = first.run_ventoctl("resolve", "openwrt")
+    assert result.returncode == 1
+    assert all(host.get_report("status")["unique_name"] in result.stderr for host in (twin, other_twin))
+
+
+def test_merge_makes_a_name_ambiguous_until_one_node_is_renamed(network):
+    islands = [network.add_chain(2), network.add_chain(2)]
+    for index, island in enumerate(islands):
+        start_named_hosts(island, [f"client{index}", "OpenWrt"])
+        assert query_dns(island[0], "openwrt.vento.internal AAAA") == get_address(island[1])
+    (client, twin), (other_client, other_twin) = islands
+    network.add_link(client, other_client)
+    wait_until_settled(islands[0] + islands[1])
+    assert query_dns(twin, "openwrt.vento.internal AAAA") == "NXDOMAIN"
+    previous_name = get_unique_name(twin)
+    twin.reload_daemon('host-name = "roof"')
+    wait_until(lambda: query_dns(other_client, "roof.vento.internal AAAA") == get_address(twin))
+    assert query_dns(other_twin, "openwrt.vento.internal AAAA") == get_address(other_twin)
+    assert query_dns(other_client, f"{previous_name} AAAA") == get_address(twin)
+
+
+def test_lan_host_resolves_names_with_and_without_dnsmasq(network):
+    router, peer = hosts = network.add_chain(2)
+    lan_host = network.add_host()
+    for host in (router, lan_host):
+        host.run_command("sysctl net.ipv6.conf.default.accept_dad=0")
+    network.add_link(router, lan_host, "lan")
+    resolver_path = network.directory / "resolv.conf"
+    resolver_path.write_text("# A comment.\nnameserver 192.0.2.1\nnameserver 127.0.0.2")
+    router.run_command(["mount", "--bind", resolver_path, "/etc/resolv.conf"])
+    start_named_hosts(hosts, ["router", "peer"], f"--lan-interface=lan-{lan_host.name}")
+    upstream = start_dnsmasq(
+        router, "--bind-interfaces", "--listen-address=127.0.0.2", "--address=/test/2001:db8::1"
+    )
+
+    server = "@" + lan_host.run_command([sys.executable, "-c", PRINT_ADVERTISED_RESOLVER]).stdout.strip()
+    wait_until(lambda: query_dns(lan_host, "example.test AAAA", server) == "2001:db8::1")
+    assert lan_host.send_ping(query_dns(lan_host, "peer.vento.internal AAAA", server))
+    assert peer.send_ping(server[1:])
+    assert query_dns(peer, "example.test AAAA +timeout=1", server) == "TIMEOUT"
+
+    upstream.kill()
+    upstream.wait()
+    start_dnsmasq(router, *DNSMASQ_OPTIONS, "--address=/test/2001:db8::2")
+    wait_until(lambda: query_dns(lan_host, "example.test AAAA", server) == "2001:db8::2")
+    assert query_dns(lan_host, "peer.vento.internal AAAA", server) == get_address(peer)
+    assert query_dns(lan_host, "peer.vento.internal AAAA +tcp", server) == get_address(peer)
+    assert query_dns(lan_host, f"-x {get_address(peer)}", server) == get_unique_name(peer)
+    assert query_dns(lan_host, "absent.vento.internal AAAA", server) == "NXDOMAIN"
+    assert router.get_report("status")["dns_error"] is None
+
+
+def test_reports_and_the_log_name_a_neighbor(network):
+    first, second = network.add_chain(2)
+    first.start_daemon()
+    command = (
+        "import os, socket, sys; socket.sethostname('Roof_Top.lan'); os.execv(sys.argv[1], sys.argv[1:])"
+    )
+    second.start_daemon(environment=["unshare", "--uts", sys.executable, "-c", command])
+    wait_until(lambda: "roof-top" in first.run_ventoctl("neighbors").stdout)
+    assert first.get_report("netjson")["nodes"][1]["label"] == "roof-top"
+    node_id = second.get_report("status")["node_id"]
+    second.stop_daemon(signal.SIGKILL)
+    first.run_command("ip link set mesh-1 down")
+    assert wait_until(lambda: first.get_events("neighbor_lost"))[0].endswith(f"node {node_id} (roof-top)")
+
+
+@pytest.mark.parametrize("name", ["a.b", "a b", "-a", "a" * 49, "a-0123456789abcd"])
+def test_invalid_host_name_is_rejected(name):
+    command = [VENTOD, "--open", f"--host-name={name}", "--check-config", "mesh0"]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 2 and "host-name" in result.stderr and f"'{name}'" in result.stderr
