@@ -17,9 +17,6 @@ namespace {
 /// How long the core may take to hand its committee seats over.
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
-/// A neighbor that never resumes has to be replaced in time for route convergence, and well within a lease.
-constexpr Duration kMaxStallTime = 9500ms;
-constexpr int kStallLeaseDivisor = 16;
 
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -68,10 +65,9 @@ Daemon::Daemon(CommandLine command_line, Config config)
 
 Node Daemon::create_node() {
   InheritedState inherited = kernel_.adopt_state(config_.interface_globs, config_.lan_interface);
-  const LinkConfig link_config{
-      .mesh_keys = config_.mesh_keys,
-      .group_sizes = config_.group_sizes,
-      .max_stall_time = std::min(Duration(config_.lease_duration) / kStallLeaseDivisor, kMaxStallTime)};
+  const LinkConfig link_config{.mesh_keys = config_.mesh_keys,
+                               .group_sizes = config_.group_sizes,
+                               .max_stall_time = get_max_stall_time(config_.lease_duration)};
   NodeConfig node_config{.link = link_config,
                          .lease_duration = config_.lease_duration,
                          .node_id = derive_node_id(state_store_.get_state().node_key),
@@ -190,9 +186,9 @@ void Daemon::run_until_stopped() {
 
 void Daemon::poll_components() {
   link_driver_.poll(read_clock());
-  stall_prober_.poll(read_clock());
   mtu_prober_.poll(read_clock());
   gateway_driver_.poll_firewall(read_clock());
+  stall_prober_.receive_answers(read_clock());
   tunnel_driver_.poll(read_clock());
   gateway_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
@@ -229,6 +225,7 @@ void Daemon::apply_output(Output output) {
   node_.set_pending_activations(locator_table.get_pending_activations());
   node_.set_pending_removals(locator_table.get_pending_removals());
   link_driver_.send_packets(output.packets);
+  stall_prober_.send_probes(read_clock());
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

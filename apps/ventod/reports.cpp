@@ -84,6 +84,7 @@ Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources)
           {"pacing_kbit", neighbor.pacing_rate_kbit},
           {"queued_bytes", neighbor.queued_byte_count},
           {"is_busy", neighbor.is_busy},
+          {"is_suspect", neighbor.info.is_suspect},
           {"uptime_s", (read_clock() - neighbor.established_at) / 1s}};
 }
 
@@ -147,6 +148,7 @@ Json describe_counters(const ReportSources& sources) {
       {"refused_messages", link.refused_message_count},
       {"neighbor_ups", link.neighbor_up_count},
       {"neighbor_downs", link.neighbor_down_count},
+      {"suspicions", link.suspicion_count},
       {"damped_flaps", link.damped_flap_count},
       {"send_failures", sources.link_driver.get_send_failure_count()},
       {"reconciliations", kernel.reconciliation_count},

@@ -28,8 +28,7 @@ struct Answer {
 
 }  // namespace
 
-void StallProber::poll(Instant now) {
-  if (socket_.is_open()) receive_answers();
+void StallProber::send_probes(Instant now) {
   for (const auto& [index, address] : link_layer_.take_silent_neighbors()) {
     if (!socket_.is_open()) open_socket();
     close_at_ = now + kIdleSocketTimeout;
@@ -51,7 +50,8 @@ void StallProber::open_socket() {
   set_socket_option(socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
 }
 
-void StallProber::receive_answers() {
+void StallProber::receive_answers(Instant now) {
+  if (!socket_.is_open()) return;
   for (int count = 0; count < kMaxAnswersPerPoll; ++count) {
     Answer answer{};
     const auto datagram =
@@ -60,9 +60,9 @@ void StallProber::receive_answers() {
     const PeerAddress peer{datagram->interface_index, datagram->source};
     if (answer.is_link_port_unreachable()) {
       if (exited_neighbors_.size() < kMaxExitedNeighbors) exited_neighbors_.insert(peer);
-      link_layer_.report_stall(peer, false);
+      link_layer_.report_stall(now, peer, false);
     } else if (answer.header.icmp6_type == ICMP6_ECHO_REPLY && !exited_neighbors_.contains(peer)) {
-      link_layer_.report_stall(peer, true);
+      link_layer_.report_stall(now, peer, true);
     }
   }
 }

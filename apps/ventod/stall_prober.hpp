@@ -2,7 +2,7 @@
 //
 // A daemon can wait seconds for a CPU or for the RTNL lock, while its kernel forwards as before. That kernel
 // still answers an ICMPv6 echo request. If the daemon has exited, it also reports the link port as
-// unreachable. Neither message is authenticated, so they can only delay a failure, up to
+// unreachable. Neither message is authenticated, so they can only delay suspicion and failure, up to
 // LinkConfig::max_stall_time.
 #pragma once
 
@@ -17,13 +17,13 @@ class StallProber {
  public:
   explicit StallProber(LinkLayer& link_layer) : link_layer_(link_layer) {}
 
-  /// Reports the kernels' answers to the link layer, and probes the neighbors that it finds silent. Call
-  /// before each poll of the link layer, whose own probes set the pace.
-  void poll(Instant now);
+  /// Reports the kernels' answers. Call before each poll of the link layer, whose own probes set the pace.
+  void receive_answers(Instant now);
+  /// Probes the neighbors that the link layer finds silent. Call after sending the packets of its poll.
+  void send_probes(Instant now);
 
  private:
   void open_socket();
-  void receive_answers();
 
   LinkLayer& link_layer_;
   /// Open only while a neighbor is silent, since it gets a copy of every echo reply to this host.

@@ -14,6 +14,9 @@ namespace {
 
 /// Simulated time passes between two polls even if the core asks to be polled at once.
 constexpr Duration kMinPollInterval = 10us;
+/// Long enough for a suspicion on a link with a short round trip, and too short for a failure.
+constexpr Duration kBlockedInputTime = 500ms;
+constexpr Duration kMinFalseSuspicionGap = 2s;
 
 }  // namespace
 
@@ -30,6 +33,7 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
       kernel_(index, recorder),
       expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)) {
   network.set_listener(index, *this);
+  if (settings_.false_suspicion_interval > Duration{}) schedule_false_suspicion();
 }
 
 template <typename Call>
@@ -77,6 +81,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
       break;
     case OperationKind::kPowerOff:
       exit_daemon();
+      has_power_ = false;
       kernel_.clear_state();
       tunnel_.clear_state();
       activation_queue_ = {};
@@ -110,6 +115,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
 
 void Host::start_daemon() {
   if (state_ != ProcessState::kExited) return;
+  has_power_ = true;
   NodeConfig config;
   config.is_node_key_stored = disk_.node_id.has_value();
   if (!disk_.node_id) disk_.node_id = random_.draw_id();
@@ -119,6 +125,7 @@ void Host::start_daemon() {
   config.link.mesh_keys = {MeshKey{1}};
   config.link.group_sizes = settings_.group_sizes;
   config.link.idle_interval_scale = settings_.idle_interval_scale;
+  config.link.max_stall_time = get_max_stall_time(settings_.lease_duration);
   config.lease_duration = settings_.lease_duration;
   config.node_id = *disk_.node_id;
   config.node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
@@ -167,6 +174,7 @@ void Host::exit_daemon() {
 }
 
 void Host::handle_packet(ReceivedPacket packet) {
+  if (is_input_dropped(packet.interface_index)) return;
   if (is_executing()) {
     deliver_input([&] {
       node_->get_link_layer().receive_packet(get_local_time(), packet.interface_index, packet.source,
@@ -176,6 +184,33 @@ void Host::handle_packet(ReceivedPacket packet) {
   } else if (state_ == ProcessState::kPaused && unread_packets_.size() < kSocketPacketCount) {
     unread_packets_.push_back(std::move(packet));
   }
+}
+
+EchoAnswer Host::get_echo_answer() const {
+  if (!has_power_) return EchoAnswer::kNone;
+  return state_ == ProcessState::kExited ? EchoAnswer::kPortUnreachable : EchoAnswer::kReply;
+}
+
+void Host::handle_echo_answer(const PeerAddress& peer, EchoAnswer answer) {
+  if (!is_executing() || is_input_dropped(peer.first)) return;
+  deliver_input(
+      [&] { node_->get_link_layer().report_stall(get_local_time(), peer, answer == EchoAnswer::kReply); });
+}
+
+void Host::schedule_false_suspicion() {
+  suspicion_timer_.set_deadline(scheduler_.get_time() + kMinFalseSuspicionGap +
+                                Duration(random_.draw_below(2 * settings_.false_suspicion_interval.count())));
+}
+
+void Host::inject_false_suspicion() {
+  schedule_false_suspicion();
+  if (!is_executing() || network_.get_interface_count(index_) == 0) return;
+  const InterfaceIndex index = 1 + random_.draw_below(network_.get_interface_count(index_));
+  // If both ends blocked a link in turn, its adjacency could fail.
+  if (network_.get_port(index_, index).peer < index_) return;
+  blocked_interface_ = index;
+  blocked_until_ = scheduler_.get_time() + kBlockedInputTime;
+  deliver_input([&] { node_->get_link_layer().report_user_traffic(get_local_time(), index); });
 }
 
 void Host::handle_carrier_change(InterfaceIndex index) {
@@ -267,6 +302,8 @@ void Host::apply_output(Output output) {
   }
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
+  for (const PeerAddress& peer : node_->get_link_layer().take_silent_neighbors())
+    network_.send_echo_request(index_, peer.first);
   if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
   tunnel_.apply_output(node_->get_directory(), std::move(output.directory));
   if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();

@@ -37,6 +37,8 @@ class Host final : public NetworkListener {
   /// and the state operations wait until a stopping daemon has exited.
   void apply_operation(OperationKind kind, const ModelDisk& clone_source = {});
   void handle_packet(ReceivedPacket packet) override;
+  [[nodiscard]] EchoAnswer get_echo_answer() const override;
+  void handle_echo_answer(const PeerAddress& peer, EchoAnswer answer) override;
   void handle_carrier_change(InterfaceIndex index) override;
   /// Passes the running node to `command`, as the control socket does, and schedules a poll.
   void run_command(const std::function<void(Node&)>& command);
@@ -69,6 +71,11 @@ class Host final : public NetworkListener {
   void handle_activation();
   void schedule_expiry();
   void report_user_traffic();
+  void schedule_false_suspicion();
+  void inject_false_suspicion();
+  [[nodiscard]] bool is_input_dropped(InterfaceIndex index) const {
+    return index == blocked_interface_ && scheduler_.get_time() < blocked_until_;
+  }
   void update_interface(InterfaceIndex index);
 
   [[nodiscard]] bool is_executing() const { return is_running() || state_ == ProcessState::kStopping; }
@@ -98,6 +105,10 @@ class Host final : public NetworkListener {
   ModelDisk disk_snapshot_;
 
   ProcessState state_ = ProcessState::kExited;
+  bool has_power_ = false;
+  /// See Settings::false_suspicion_interval.
+  InterfaceIndex blocked_interface_ = 0;
+  Duration blocked_until_{};
   std::unique_ptr<Node> node_;
   SpinDetector spin_detector_;
   std::vector<std::vector<GroupId>> recorded_identities_;
@@ -110,6 +121,7 @@ class Host final : public NetworkListener {
   Timer deadline_timer_{scheduler_, [this] { poll_node(); }};
   Timer shutdown_timer_{scheduler_, [this] { exit_daemon(); }};
   Timer traffic_timer_{scheduler_, [this] { report_user_traffic(); }};
+  Timer suspicion_timer_{scheduler_, [this] { inject_false_suspicion(); }};
   Timer activation_timer_{scheduler_, [this] { handle_activation(); }};
   Timer expiry_timer_{scheduler_, [this] {
                         kernel_.expire_locators(get_local_time());

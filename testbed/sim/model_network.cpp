@@ -36,18 +36,43 @@ InterfaceConfig get_interface_config(NodeIndex node, InterfaceIndex index) {
   return config;
 }
 
-void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
-  Port& port = get_port(sender, packet.interface_index);
-  if (!port.interface.has_carrier()) return;
-  const std::size_t byte_count = packet.payload.size() + kPacketOverhead;
+ModelInterface::ArrivalTimes ModelNetwork::transmit_frame(NodeIndex sender, Port& port,
+                                                          std::size_t byte_count, bool is_multicast) {
+  if (!port.interface.has_carrier()) return {};
   ++endpoints_[sender].totals.packet_count;
   endpoints_[sender].totals.byte_count += byte_count;
   if (scenario_.links[port.link].rate_kbit > 0)
     executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
+  return port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
+}
 
+template <typename Action>
+void ModelNetwork::send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival) {
+  Port& port = get_port(sender, index);
+  // An ICMPv6 echo header is as long as a UDP header.
+  const auto arrivals = transmit_frame(sender, port, kPacketOverhead, false);
+  if (arrivals.empty()) return;
+  executor_.schedule_arrival(sender, port.peer, arrivals.front(), [&port, handle_arrival] {
+    if (port.interface.is_delivering()) handle_arrival(port);
+  });
+}
+
+void ModelNetwork::send_echo_request(NodeIndex sender, InterfaceIndex index) {
+  send_echo_frame(sender, index, [this](const Port& outbound) {
+    const EchoAnswer answer = endpoints_[outbound.peer].listener->get_echo_answer();
+    if (answer == EchoAnswer::kNone) return;
+    send_echo_frame(outbound.peer, outbound.peer_interface_index,
+                    [this, answer, source = outbound.peer](const Port& inbound) {
+                      endpoints_[inbound.peer].listener->handle_echo_answer(
+                          {inbound.peer_interface_index, get_link_local_address(source)}, answer);
+                    });
+  });
+}
+
+void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
+  Port& port = get_port(sender, packet.interface_index);
   const bool is_multicast = packet.destination == kLinkMulticastGroup;
-  const auto arrivals =
-      port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
+  const auto arrivals = transmit_frame(sender, port, packet.payload.size() + kPacketOverhead, is_multicast);
   if (arrivals.empty() || (!is_multicast && packet.destination != get_link_local_address(port.peer))) return;
   if (arrivals.size() > 1) schedule_delivery(arrivals.back(), sender, port, packet.payload);
   schedule_delivery(arrivals.front(), sender, port, std::move(packet.payload));

@@ -34,10 +34,15 @@ struct ControlTotals {
   std::uint64_t byte_count = 0;
 };
 
+/// What a kernel returns for an echo request and the link packet that accompanies it.
+enum class EchoAnswer : std::uint8_t { kNone, kReply, kPortUnreachable };
+
 class NetworkListener {
  public:
   virtual ~NetworkListener() = default;
   virtual void handle_packet(ReceivedPacket packet) = 0;
+  [[nodiscard]] virtual EchoAnswer get_echo_answer() const { return EchoAnswer::kNone; }
+  virtual void handle_echo_answer(const PeerAddress& /*peer*/, EchoAnswer /*answer*/) {}
   virtual void handle_carrier_change(InterfaceIndex index) = 0;
   virtual void handle_datagram(const RoutedDatagram& /*datagram*/) {}
 };
@@ -49,6 +54,8 @@ class ModelNetwork {
   /// Every node needs a listener before the first packet or operation.
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
   void send_packet(NodeIndex sender, Packet packet);
+  /// Sends an ICMPv6 echo request to the kernel at the other end of the interface `index`.
+  void send_echo_request(NodeIndex sender, InterfaceIndex index);
   void apply_operation(const Operation& operation);
   void send_datagram(NodeIndex sender, InterfaceIndex index, RoutedDatagram datagram);
 
@@ -68,6 +75,11 @@ class ModelNetwork {
     ControlTotals totals;
   };
 
+  /// Counts a control frame and returns when it arrives.
+  ModelInterface::ArrivalTimes transmit_frame(NodeIndex sender, Port& port, std::size_t byte_count,
+                                              bool is_multicast);
+  template <typename Action>
+  void send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival);
   void schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload);
   void apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind);
 

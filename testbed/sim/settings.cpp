@@ -20,6 +20,8 @@ Settings parse_settings(std::string_view text) {
   settings.max_expiry_delay = field["max_expiry_delay_s"].get_duration(settings.max_expiry_delay);
   settings.max_activation_delay = field["max_activation_delay_s"].get_duration(settings.max_activation_delay);
   settings.max_removal_delay = field["max_removal_delay_s"].get_duration(settings.max_removal_delay);
+  settings.false_suspicion_interval =
+      field["false_suspicion_interval_s"].get_duration(settings.false_suspicion_interval);
   if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
     const std::vector<JsonField> elements = sizes.get_elements(kTopLevel);
     settings.group_sizes.fill(1);
@@ -46,12 +48,14 @@ RunInput load_run_input(const std::filesystem::path& path) {
 
 std::string format_run_input(const RunInput& input) {
   nlohmann::ordered_json document;
-  document["simulator"] = {{"seed", input.settings.seed},
-                           {"group_sizes", input.settings.group_sizes},
-                           {"lease_seconds", input.settings.lease_duration / 1s},
-                           {"max_expiry_delay_s", to_seconds(input.settings.max_expiry_delay)},
-                           {"max_activation_delay_s", to_seconds(input.settings.max_activation_delay)},
-                           {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)}};
+  document["simulator"] = {
+      {"seed", input.settings.seed},
+      {"group_sizes", input.settings.group_sizes},
+      {"lease_seconds", input.settings.lease_duration / 1s},
+      {"max_expiry_delay_s", to_seconds(input.settings.max_expiry_delay)},
+      {"max_activation_delay_s", to_seconds(input.settings.max_activation_delay)},
+      {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)},
+      {"false_suspicion_interval_s", to_seconds(input.settings.false_suspicion_interval)}};
   document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));
   return document.dump();
 }

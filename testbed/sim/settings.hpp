@@ -21,6 +21,9 @@ struct Settings {
   Duration max_activation_delay{};
   /// A quarter of the removals of a locator fail, for a random time of at most this much.
   Duration max_removal_delay{};
+  /// If not 0, each host waits about this long, and then briefly drops the control packets and echo replies
+  /// that it receives on one link. User packets still pass, so the resulting suspicion is false.
+  Duration false_suspicion_interval{};
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.

@@ -90,3 +90,16 @@ def test_packets_that_first_arrive_after_a_restart_change_nothing(network, resta
     wait_until_settled(hosts)
     for name in ("neighbor_ups", "neighbor_downs"):
         assert receiver.get_counter(name) == previous[name]
+
+
+def test_both_ends_suspect_a_one_way_cut_before_they_lose_the_adjacency(network):
+    first, _, last = hosts = network.add_chain(3)
+    network.add_link(first, last)
+    start_mesh(hosts)
+    first.start_process(["ping", "-q", "-i", "0.05", last.get_locator()])
+    wait_until(lambda: any(neighbor["is_busy"] for neighbor in first.get_report("neighbors")))
+    last.add_firewall_rule("prerouting", "iifname mesh-0 drop")
+    for host in (first, last):
+        wait_until(lambda: host.get_events("neighbor_lost"))
+        assert host.get_events("neighbor_lost")[0] in host.get_events("neighbor_suspected")
+    wait_until(lambda: first.send_ping(last.get_locator()))

@@ -24,6 +24,7 @@ def test_stalled_neighbor_keeps_its_adjacency(pair):
     assert second.get_report("neighbors")
     assert first.get_report("neighbors")
     assert not first.get_events("neighbor_lost") + second.get_events("neighbor_lost")
+    assert not first.get_events("neighbor_suspected")
 
 
 def test_exited_neighbor_is_lost_before_one_that_never_resumes(chain):

@@ -101,6 +101,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   }
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
   if (message->summary) groups_.set_summary(neighbor, std::move(*message->summary));
+  for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
   for (ScopeUpdate& update : message->updates) {
     RouteScope* scope = update.handle == kGlobalHandle ? &groups_.get_global_routes() : nullptr;
@@ -132,6 +133,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   NeighborState& state = neighbors_.at(neighbor);
   message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
   if (std::exchange(state.needs_summary, false)) message.summary = summary_;
+  message.hints = hints_.take_hints(neighbor);
   collect_views(neighbor, state.estimate_clock(context_.now), message.views);
 
   // Routes can change faster than a slow link sends them, and waves would then wait indefinitely.
@@ -144,7 +146,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
 
   if (!std::exchange(state.needs_clock, false) && !message.standby && !message.summary &&
       message.views.empty() && message.updates.empty() && message.waves.requests.empty() &&
-      message.waves.results.empty()) {
+      message.hints.empty() && message.waves.results.empty()) {
     return {};
   }
   state.last_send_time = context_.now;

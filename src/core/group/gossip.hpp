@@ -4,6 +4,7 @@
 // clock that it received earlier, so delay in either direction only shortens the lease.
 #pragma once
 
+#include "group/failure_hints.hpp"
 #include "group/link_standby.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/waves.hpp"
@@ -19,8 +20,10 @@ struct GossipMessage {
   /// Those of the previous daemon of the receiver. Only in the first message.
   std::optional<FormerMemberships> former_memberships;
   std::optional<StandbyReport> standby;
+  std::vector<FailureHint> hints;
 
-  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby)
+  VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby,
+               hints)
 };
 
 class Gossip {
@@ -41,6 +44,7 @@ class Gossip {
   void update_summary(const BootState& boot);
 
   Waves& get_waves() { return waves_; }
+  FailureHints& get_hints() { return hints_; }
 
  private:
   struct NeighborState {
@@ -74,6 +78,7 @@ class Gossip {
   NodeSummary summary_;
   Waves waves_;
   LinkStandby standby_{context_, links_, groups_};
+  FailureHints hints_{context_, links_, groups_};
   /// Without those on standby.
   NeighborMap<NeighborState> neighbors_;
   /// The latest neighbor at each address.

@@ -124,10 +124,11 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0,
                              change.sent_count > 1);
   quality_.record_inbound(change);
-  liveness_.record_reception();
+  liveness_.record_reception(now, fields.busy_interval);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
+  liveness_.set_capacity(get_capacity());
   update_pacer(now);
   // An empty bucket would delay the transmission that starts a trial. A further padded packet replaces it.
   if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
@@ -193,6 +194,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       quality_.record_round_trip(now, round_trip);
       if (packet->sent_at >= stall_end_) {
         quality_.record_congestion_sample(round_trip);
+        liveness_.record_round_trip(now, round_trip);
       }
       capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
@@ -312,6 +314,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
     trimmer_.trim_mask(fields, acknowledged_.largest);
   }
   fields.ack_delay = now - largest_received_at_;
+  fields.busy_interval = fields.segments.empty() ? liveness_.get_advertised_interval(now) : 0s;
   fields.train = train_meter_.take_report();
   fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
   fields.is_probe = std::exchange(is_probe_due_, false);

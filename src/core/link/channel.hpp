@@ -72,6 +72,7 @@ class Channel {
   [[nodiscard]] bool has_failed(Instant now) const { return has_stream_error_ || liveness_.has_failed(now); }
   /// Whether the round trip is long, and the capacity is not known to exceed kDefaultCapacity.
   [[nodiscard]] bool is_slow() const;
+  [[nodiscard]] bool is_shared() const { return policy_.share_count > 1; }
   [[nodiscard]] bool is_filled(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
   Liveness& get_liveness() { return liveness_; }

@@ -79,7 +79,7 @@ void Interface::update_policy() {
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
   policy_.probing.busy_interval =
       std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(kBusyProbePercent)) * share_count,
-                 kBusyProbeInterval, kIdleProbeInterval);
+                 kRapidProbeInterval, kIdleProbeInterval);
 }
 
 Duration Interface::get_interval_for_share(std::int64_t percent) const {

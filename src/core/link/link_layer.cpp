@@ -208,11 +208,24 @@ std::vector<PeerAddress> LinkLayer::take_silent_neighbors() {
   return std::exchange(state_->context.silent_neighbors, {});
 }
 
-void LinkLayer::report_stall(const PeerAddress& address, bool is_stalled) {
+void LinkLayer::report_stall(Instant now, const PeerAddress& address, bool is_stalled) {
+  state_->now = now;
   const auto peer = state_->peers.find(address);
-  if (peer != state_->peers.end() && peer->second.has_session())
-    peer->second.get_channel().get_liveness().allow_stall(is_stalled ? state_->context.max_stall_time
-                                                                     : Duration{});
+  if (peer == state_->peers.end() || !peer->second.has_session()) return;
+  link_detail::Liveness& liveness = peer->second.get_channel().get_liveness();
+  if (is_stalled) {
+    liveness.record_kernel_answer(now, state_->context.max_stall_time);
+  } else {
+    liveness.record_exit();
+  }
+  peer->second.refresh_state(now);
+}
+
+void LinkLayer::verify_neighbor(NeighborId neighbor) {
+  Peer* peer = state_->find_neighbor(neighbor);
+  if (peer == nullptr || !peer->get_channel().get_liveness().start_verification(state_->now)) return;
+  peer->get_channel().request_probe(state_->now);
+  peer->update_deadline(state_->now);
 }
 
 void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
@@ -238,6 +251,11 @@ bool LinkLayer::is_silent(NeighborId neighbor) const {
 Duration LinkLayer::get_slow_round_trip(NeighborId neighbor) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_quality().get_slow_round_trip() : Duration{};
+}
+
+bool LinkLayer::is_fast_point_to_point(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && !peer->get_channel().is_shared() && get_slow_round_trip(neighbor) == 0s;
 }
 
 bool LinkLayer::is_filled(NeighborId neighbor) const {

@@ -19,6 +19,8 @@ class LinkListener {
   virtual void handle_neighbor_down(NeighborId neighbor) = 0;
   /// NeighborInfo::cost or NeighborInfo::is_suspect has changed.
   virtual void handle_cost_change(NeighborId neighbor) = 0;
+  /// NeighborInfo::is_suspect has become true. handle_cost_change follows.
+  virtual void handle_suspicion(NeighborId /*neighbor*/) {}
   /// Returns false if `message` is malformed, which the link layer counts.
   virtual bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) = 0;
   /// Called from poll, after request_transmission, whenever the channel can take another kRouting message.
@@ -53,12 +55,14 @@ class LinkLayer {
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
-  /// Returns the neighbors that have missed several probes since the last call. The host sends one packet to
+  /// Returns the neighbors that have missed a probe since the last call. The host sends one packet to
   /// the kernel of each.
   std::vector<PeerAddress> take_silent_neighbors();
-  /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the adjacency stays up
-  /// for a few more probes.
-  void report_stall(const PeerAddress& address, bool is_stalled);
+  /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the link does not
+  /// become suspect and the adjacency stays up, for a few more probes.
+  void report_stall(Instant now, const PeerAddress& address, bool is_stalled);
+  /// Probes `neighbor` at once, and suspects it as quickly as on a busy link.
+  void verify_neighbor(NeighborId neighbor);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
   /// step on all nodes: {old, new}, then {new, old}, then {new}.
   void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);
@@ -80,6 +84,8 @@ class LinkLayer {
   [[nodiscard]] bool is_suspect(NeighborId neighbor) const;
   /// Returns whether the neighbor has left several probes unanswered, although the adjacency is still up.
   [[nodiscard]] bool is_silent(NeighborId neighbor) const;
+  /// Returns whether the link has a short round trip, and `neighbor` is alone on its interface.
+  [[nodiscard]] bool is_fast_point_to_point(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.
   [[nodiscard]] bool is_filled(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.

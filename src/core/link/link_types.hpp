@@ -1,6 +1,7 @@
 // The values that the link layer exchanges with its host and with the layer above.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <string_view>
@@ -43,6 +44,12 @@ struct LinkConfig {
   /// The longest silence of a neighbor that LinkLayer::report_stall can excuse. 0 if the host never calls it.
   Duration max_stall_time{};
 };
+
+/// Returns a value for LinkConfig::max_stall_time. A neighbor that never resumes has to be replaced in time
+/// for route convergence, and well within a lease.
+constexpr Duration get_max_stall_time(Duration lease_duration) {
+  return std::min<Duration>(lease_duration / 16, 9500ms);
+}
 
 /// An interface, and the link-local address of a peer on it.
 using PeerAddress = std::pair<InterfaceIndex, Ipv6Address>;
@@ -143,6 +150,7 @@ struct LinkCounters {
   std::uint64_t refused_message_count = 0;
   std::uint64_t neighbor_up_count = 0;
   std::uint64_t neighbor_down_count = 0;
+  std::uint64_t suspicion_count = 0;
   /// Times that flap damping suppressed a peer.
   std::uint64_t damped_flap_count = 0;
 };

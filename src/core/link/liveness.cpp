@@ -10,9 +10,10 @@ constexpr Duration kLossTimeoutScale = 16s;
 /// 24 exchanges all fail with probability 1e-7 at 30% loss each way, so an unmeasured link is safe too.
 constexpr int kRetriesPerTimeout = 24;
 constexpr std::uint32_t kMinRetryCount = 20;
-/// Two kernel probes precede kMinRetryCount, and two follow each answer, so one may be lost.
+/// Two kernel probes lie between kFirstStallRetry and kMinRetryCount, and two follow each answer, so one may
+/// be lost.
 constexpr std::uint32_t kRetriesPerKernelProbe = 4;
-constexpr std::uint32_t kFirstKernelProbeRetry = kMinRetryCount - 2 * kRetriesPerKernelProbe;
+constexpr std::uint32_t kFirstStallRetry = kMinRetryCount - 2 * kRetriesPerKernelProbe;
 constexpr std::uint32_t kMinHeardPacketCount = 3;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
@@ -25,12 +26,33 @@ constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
 constexpr int kCongestedProbeFactor = 10;
 constexpr Duration kMaxCongestedProbeInterval = 5s;
+/// A probe has about 90 bytes, so one for this many bytes of capacity takes less than 1%.
+constexpr std::int64_t kBytesPerRapidProbe = 10'000;
+constexpr Duration kRemoteBusyDuration = 2s;
+constexpr Duration kVerificationTime = 1s;
 
 }  // namespace
 
+void Liveness::record_reception(Instant now, Duration busy_interval) {
+  ++reception_count_;
+  if (busy_interval == 0s) return;
+  remote_interval_ = busy_interval;
+  remote_busy_until_ = now + kRemoteBusyDuration;
+}
+
+void Liveness::set_capacity(std::int64_t capacity) {
+  capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
+}
+
+bool Liveness::start_verification(Instant now) {
+  if (now < verification_end_) return false;
+  verification_end_ = now + kVerificationTime;
+  return true;
+}
+
 void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
-    waiting_since_ = now;
+    waiting_since_ = probed_at_ = now;
     reception_count_ = 0;
     retry_at_ = now + std::min(get_retry_timeout(), get_max_first_retry_delay());
   }
@@ -38,7 +60,8 @@ void Liveness::record_transmission(Instant now) {
 
 void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   starts_next_exchange_ = !is_waiting();
-  progress_at_ = now;
+  progress_at_ = probed_at_ = now;
+  suspicion_.record_answer(now);
   retry_count_ = stall_retry_limit_ = 0;
   reception_count_ = 0;
   waiting_since_ = kNever;
@@ -55,7 +78,10 @@ void Liveness::record_probe(Instant now) {
     return;
   }
   ++retry_count_;
-  is_kernel_probe_due_ = retry_count_ >= kFirstKernelProbeRetry && retry_count_ % kRetriesPerKernelProbe == 0;
+  const bool is_urgent = now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
+  suspicion_.record_timeout(now, std::exchange(probed_at_, now), is_urgent);
+  const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
+  is_kernel_probe_due_ = is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0;
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = is_stalled(now)
@@ -75,7 +101,10 @@ void Liveness::record_probe(Instant now) {
                      std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
 }
 
-void Liveness::allow_stall(Duration max_stall_time) {
+void Liveness::record_kernel_answer(Instant now, Duration max_stall_time) {
+  suspicion_.record_answer(now);
+  // Earlier, the probes were more likely lost.
+  if (retry_count_ < kFirstStallRetry) return;
   stall_retry_limit_ = retry_count_ + 3 * kRetriesPerKernelProbe;
   stall_deadline_ = progress_at_ + max_stall_time;
 }
@@ -84,12 +113,23 @@ Instant Liveness::get_deadline() const {
   if (is_waiting()) {
     return retry_at_;
   }
-  const bool is_busy = progress_at_ + policy_.busy_interval < policy_.busy_until;
-  const Duration busy_interval = std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                                            policy_.busy_interval, kMaxCongestedProbeInterval);
-  const Duration interval = is_busy ? busy_interval : policy_.idle_interval;
+  Duration interval = policy_.idle_interval;
+  if (progress_at_ + policy_.busy_interval < policy_.busy_until || is_suspect()) {
+    interval = get_busy_interval();
+  } else if (progress_at_ + remote_interval_ < remote_busy_until_) {
+    interval = std::max(get_busy_interval(), remote_interval_);
+  }
   const int advance_count = (starts_next_exchange_ ? 2 : 0) + (is_primary_ ? 1 : 0);
   return progress_at_ + interval - advance_count * interval / kAdvanceDivisor;
+}
+
+Duration Liveness::get_busy_interval() const {
+  return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
+                    std::max(policy_.busy_interval, capacity_interval_), kMaxCongestedProbeInterval);
+}
+
+Duration Liveness::get_advertised_interval(Instant now) const {
+  return now < policy_.busy_until && get_busy_interval() <= kBusyProbeInterval ? get_busy_interval() : 0s;
 }
 
 bool Liveness::has_failed(Instant now) const {

@@ -3,22 +3,25 @@
 // Only a new acknowledgment counts as progress, because it proves both directions. The state is *quiet* while
 // no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
 // probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
-// answers is stalled, and gets more time.
+// answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send.
 #pragma once
 
 #include <utility>
 
-#include "link/link_quality.hpp"
+#include "link/suspicion.hpp"
 
 namespace vento::link_detail {
 
 inline constexpr Duration kIdleProbeInterval = 3300ms;
+/// The interval on a busy link, and on one that is known to be fast.
 inline constexpr Duration kBusyProbeInterval = 250ms;
+inline constexpr Duration kRapidProbeInterval = 100ms;
 
 /// Shared by the adjacencies of one interface.
 struct ProbePolicy {
   Duration idle_interval = kIdleProbeInterval;
-  Duration busy_interval = kBusyProbeInterval;
+  /// A lower bound on the interval of busy links.
+  Duration busy_interval = kRapidProbeInterval;
   /// Retries may back off to this interval even if that delays a failure: neighbors may share a slow medium.
   Duration shared_retry_interval{};
   /// A lower bound on the retransmission timeout, since other neighbors' bursts queue in front of this one.
@@ -34,20 +37,31 @@ class Liveness {
 
   /// Records a packet that the neighbor must acknowledge.
   void record_transmission(Instant now);
-  /// Records any fresh packet from the neighbor.
-  void record_reception() { ++reception_count_; }
+  /// Records any fresh packet from the neighbor, with its ChannelFields::busy_interval.
+  void record_reception(Instant now, Duration busy_interval);
+  void record_round_trip(Instant now, Duration sample) { suspicion_.record_round_trip(now, sample); }
+  /// `capacity` is in bytes per second.
+  void set_capacity(std::int64_t capacity);
+  /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
+  /// earlier call is still in effect.
+  bool start_verification(Instant now);
   /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
   void record_progress(Instant now, Instant oldest_sent_at);
   /// Records that get_deadline has passed and that the caller sends a probe.
   void record_probe(Instant now);
   /// Returns whether the host should probe the neighbor's kernel now.
   bool take_kernel_probe() { return std::exchange(is_kernel_probe_due_, false); }
-  /// Postpones the failure until after the next kernel probes, but not beyond `max_stall_time` without
-  /// progress.
-  void allow_stall(Duration max_stall_time);
+  /// Postpones the suspicion, and the failure until after the next kernel probes, but not beyond
+  /// `max_stall_time` without progress.
+  void record_kernel_answer(Instant now, Duration max_stall_time);
+  /// Records that the neighbor has no daemon.
+  void record_exit() { stall_deadline_ = Instant::min(); }
 
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
+  [[nodiscard]] bool is_suspect() const { return suspicion_.is_suspect(); }
+  /// Returns the value of ChannelFields::busy_interval.
+  [[nodiscard]] Duration get_advertised_interval(Instant now) const;
   [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
   [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
   /// See NeighborInfo::silence.
@@ -57,6 +71,7 @@ class Liveness {
   [[nodiscard]] Duration get_retry_timeout() const {
     return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
   }
+  [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
   [[nodiscard]] bool is_stalled(Instant now) const {
@@ -65,7 +80,14 @@ class Liveness {
 
   const ProbePolicy& policy_;
   const LinkQuality& quality_;
+  Suspicion suspicion_{quality_};
+  Duration capacity_interval_ = kBusyProbeInterval;
+  /// The neighbor has user traffic to send, and asks for probes at `remote_interval_`.
+  Instant remote_busy_until_ = Instant::min();
+  Duration remote_interval_{};
+  Instant verification_end_ = Instant::min();
   Instant progress_at_;
+  Instant probed_at_{};
   Instant waiting_since_ = kNever;
   Instant retry_at_ = kNever;
   /// Both count from `waiting_since_`.

@@ -42,7 +42,7 @@ Duration measure_stall_timeout(int seed, Duration answer_time) {
   network.right.stalled_until = start + 1min;
   network.run_until(1min, [&] {
     for (const PeerAddress& address : network.left.link->take_silent_neighbors()) {
-      if (network.now < start + answer_time) network.left.link->report_stall(address, true);
+      if (network.now < start + answer_time) network.left.link->report_stall(network.now, address, true);
     }
     return network.left.down_count > 0;
   });

@@ -35,6 +35,7 @@ enum Field : std::uint8_t {
   kTrainLongestGap = 22,
   kFragmentHeader = 23,
   kTrainPeakRate = 24,
+  kBusyInterval = 30,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -123,6 +124,7 @@ void write_channel_header(Writer& writer, const ChannelFields& channel) {
 }
 
 void write_channel_body(Writer& writer, const ChannelFields& channel, bool is_compact) {
+  write_varint(writer, kBusyInterval, channel.busy_interval / 1ms);
   write_varint(writer, kTrainSize, channel.train.size);
   write_varint(writer, kTrainDuration, channel.train.duration.count());
   write_varint(writer, kTrainLongestGap, channel.train.longest_gap.count());
@@ -183,6 +185,9 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kAckDelay):
         channel.ack_delay = Duration(reader.get_uint32());
+        break;
+      case as_varint(kBusyInterval):
+        channel.busy_interval = 1ms * reader.get_uint32();
         break;
       case as_varint(kTrainSize):
         channel.train.size = reader.get_uint32();

@@ -111,6 +111,9 @@ struct ChannelFields {
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
   SegmentList segments;
+  /// The sender has user traffic for the link, and probes it at this interval. Otherwise 0. Only in a packet
+  /// without segments.
+  Duration busy_interval{};
   /// Set by the decoder: the size of the packet with kPacketOverhead.
   std::size_t packet_size = 0;
 };

@@ -282,7 +282,7 @@ bool Peer::poll(Instant now, std::vector<Packet>& packets) {
       interface_->record_control_packet();
     }
   }
-  update_deadline(now);
+  refresh_state(now);
   return true;
 }
 
@@ -346,8 +346,14 @@ void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
     const bool is_marginal = session_->channel.get_quality().is_marginal();
+    const bool is_suspect = session_->channel.get_liveness().is_suspect();
+    const bool has_suspicion_changed = std::exchange(session_->info.is_suspect, is_suspect) != is_suspect;
+    if (has_suspicion_changed && is_suspect) {
+      ++context_.local.counters.suspicion_count;
+      context_.listener.handle_suspicion(session_->id);
+    }
     if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal ||
-        session_->info.cost != get_cost()) {
+        session_->info.cost != get_cost() || has_suspicion_changed) {
       session_->info.cost = get_cost();
       context_.listener.handle_cost_change(session_->id);
     }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <utility>
 
 #include "link/link_layer.hpp"
 
@@ -58,18 +59,25 @@ struct Host : LinkListener {
   NeighborId neighbor = 0;
   int down_count = 0;
   int cost_change_count = 0;
+  std::map<NeighborId, std::uint32_t> costs;
   std::map<Priority, std::vector<Bytes>> messages;
   std::deque<Bytes> messages_to_produce;
   Random message_random{1};
   bool echoes_messages = false;
   std::vector<std::pair<Instant, Packet>> sent_packets;
 
-  void handle_neighbor_up(NeighborId id) override { neighbor = id; }
+  void handle_neighbor_up(NeighborId id) override {
+    neighbor = id;
+    costs[id] = link->get_neighbor(id).cost;
+  }
   void handle_neighbor_down(NeighborId id) override {
     neighbor = neighbor == id ? 0 : neighbor;
     ++down_count;
   }
-  void handle_cost_change(NeighborId /*id*/) override { ++cost_change_count; }
+  void handle_cost_change(NeighborId id) override {
+    const std::uint32_t cost = link->get_neighbor(id).cost;
+    cost_change_count += std::exchange(costs[id], cost) != cost ? 1 : 0;
+  }
   bool handle_message(NeighborId id, Priority priority, ByteSpan message) override {
     const Bytes& copy = messages[priority].emplace_back(message.begin(), message.end());
     if (echoes_messages) {

@@ -69,12 +69,9 @@ class Node::Components final : public LinkListener {
 
   void handle_neighbor_down(NeighborId neighbor) override {
     begin_link_event();
-    const NeighborInfo& info = links.get_neighbor(neighbor);
-    const std::string name = names ? names->get_neighbor_name(neighbor) : "";
-    context.log_event("neighbor_lost",
-                      fmt::format("{} on interface {}, node {:016x}{}", format_address(info.address),
-                                  info.interface_index, info.node_id, name.empty() ? "" : " (" + name + ")"));
+    context.log_event("neighbor_lost", describe_neighbor(neighbor));
     if (names) names->remove_neighbor(neighbor);
+    if (!links.get_neighbor(neighbor).is_suspect) gossip.get_hints().report_failure(neighbor);
     gossip.remove_neighbor(neighbor);
     relay.remove_neighbor(neighbor);
   }
@@ -84,6 +81,12 @@ class Node::Components final : public LinkListener {
     gossip.update_link_cost(neighbor);
   }
 
+  void handle_suspicion(NeighborId neighbor) override {
+    begin_link_event();
+    context.log_event("neighbor_suspected", describe_neighbor(neighbor));
+    gossip.get_hints().report_failure(neighbor);
+  }
+
   bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) override {
     context.now = links.get_current_time();
     return priority == Priority::kRouting ? gossip.handle_message(neighbor, message)
@@ -91,6 +94,13 @@ class Node::Components final : public LinkListener {
   }
 
   Bytes produce_message(NeighborId neighbor) override { return gossip.produce_message(neighbor); }
+
+  [[nodiscard]] std::string describe_neighbor(NeighborId neighbor) const {
+    const NeighborInfo& info = links.get_neighbor(neighbor);
+    const std::string name = names ? names->get_neighbor_name(neighbor) : "";
+    return fmt::format("{} on interface {}, node {:016x}{}", format_address(info.address),
+                       info.interface_index, info.node_id, name.empty() ? "" : " (" + name + ")");
+  }
 
   void begin_link_event() {
     context.now = links.get_current_time();

@@ -63,6 +63,16 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }
 
+bool RouteScope::record_failure(const FailedLink& link) {
+  const bool has_path = std::ranges::any_of(entries_, [&](const auto& item) {
+    return std::ranges::any_of(item.second->candidates, [&](const Route& candidate) {
+      return contains(candidate.path, link.suspect);
+    });
+  });
+  if (has_path) failed_links_.add_link(context_.now, link);
+  return has_path;
+}
+
 void RouteScope::enable_export() {
   is_exporting_ = true;
   for (auto& [neighbor, peer] : peers_) start_export(neighbor, peer);
@@ -123,7 +133,6 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   if (peer == peers_.end()) return;
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
-  if (update.is_complete && !update.answers_queries) peer->second.answered_query = UINT32_MAX;
   for (const std::uint32_t origination : update.ended_originations) {
     const bool has_path = std::ranges::any_of(entries_, [&](const auto& item) {
       const auto& candidates = item.second->candidates;
@@ -172,7 +181,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   if (update.answer == 0) return;
   const std::uint32_t previous_answer = std::exchange(peer->second.answered_query, update.answer);
   for (const auto& [destination, entry] : entries_) {
-    if (entry->query > previous_answer && context_.now >= entry->hold_end) select_route(destination, *entry);
+    if (entry->query > previous_answer) select_route(destination, *entry);
   }
 }
 
@@ -248,8 +257,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
         destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
-    if (!is_current && !has_new_holder && !is_new_peer &&
-        (get_metric(candidate) >= entry.feasible_metric || needs_answer) && candidate.path.size() > 1) {
+    if (!is_current && !has_new_holder && !is_new_peer && candidate.path.size() > 1 &&
+        (needs_answer || needs_hold(entry, candidate))) {
       infeasible_metric = std::min(infeasible_metric, metric);
     } else if (is_current ? metric <= selected_metric : metric < selected_metric) {
       if (!is_current && is_contradicted(entry, candidate)) {
@@ -268,10 +277,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   }
   // Most alternatives are withdrawn early in the hold, and then need no query.
   const Instant query_time = entry.hold_end - kRouteHoldTime / 2;
-  if (infeasible_metric < selected_metric && context_.now < query_time) {
-    held_[destination] = query_time;
-  } else if (infeasible_metric < selected_metric || selected == nullptr) {
-    if (infeasible_metric < selected_metric) query_peers(entry, selected_metric);
+  if (infeasible_metric < selected_metric) {
+    query_peers(entry, selected_metric, context_.now >= query_time);
+    held_[destination] = context_.now < query_time ? query_time : entry.hold_end;
+  } else if (selected == nullptr) {
     held_[destination] = entry.hold_end;
   }
   // The peer that contradicts a path may fall silent, long before its adjacency fails.
@@ -283,6 +292,23 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.feasible_value = selected->value;
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_metric);
+}
+
+bool RouteScope::has_worsened(const Entry& entry) const {
+  if (!entry.best || entry.best->next_hop == 0) return false;
+  const auto current = std::ranges::find(entry.candidates, entry.best->next_hop, &Route::next_hop);
+  return current == entry.candidates.end() ||
+         get_metric(*current, peers_.at(current->next_hop)) > get_metric(*entry.best);
+}
+
+bool RouteScope::needs_hold(const Entry& entry, const Route& candidate) const {
+  if (failed_links_.is_affected(context_.now, candidate.path) &&
+      (context_.now < entry.hold_end || has_worsened(entry)))
+    return true;
+  // On a slow or shared link, an early query costs more than it gains.
+  return get_metric(candidate) >= entry.feasible_metric &&
+         (candidate.is_suspect || !failed_links_.is_cause_known(context_.now) ||
+          !links_.is_fast_point_to_point(candidate.next_hop));
 }
 
 Duration RouteScope::record_loss(Destination destination) {
@@ -310,10 +336,11 @@ void RouteScope::end_origination(std::uint32_t origination, bool has_path, Neigh
   }
 }
 
-void RouteScope::query_peers(const Entry& entry, Metric max_metric) {
+void RouteScope::query_peers(const Entry& entry, Metric max_metric, bool includes_held) {
   for (const Route& candidate : entry.candidates) {
     Peer& peer = peers_.at(candidate.next_hop);
-    if (get_metric(candidate, peer) < max_metric) query_peer(candidate.next_hop, peer, entry.query);
+    if (get_metric(candidate, peer) < max_metric && (includes_held || !needs_hold(entry, candidate)))
+      query_peer(candidate.next_hop, peer, entry.query);
   }
 }
 

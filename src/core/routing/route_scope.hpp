@@ -8,6 +8,7 @@
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
 // Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
 // has answered a query, and never to a path that a peer on that path contradicts.
+// If the failed link is known, a path that avoids it needs only that answer, and a path over it always waits.
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
 // When a node stops originating a network, that fact follows its paths, and no node switches to one of them.
@@ -23,7 +24,7 @@
 #include "address/ipv6.hpp"
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
-#include "routing/path.hpp"
+#include "routing/failed_links.hpp"
 #include "wire/codec.hpp"
 
 namespace vento {
@@ -84,7 +85,7 @@ struct ScopeUpdate {
   /// Asks the receiver to send this number as `answer`, after all its pending routes. 0 is no query.
   std::uint32_t query = 0;
   std::uint32_t answer = 0;
-  /// Set together with `is_complete`, except by version 0.1.0.
+  /// Set together with `is_complete`. Version 0.1.0 does not wait for the answers of a peer that omits it.
   bool answers_queries = false;
   std::vector<std::uint32_t> ended_originations;
   /// Asks the receiver to send all its routes again, because the sender had no capacity for some.
@@ -138,6 +139,8 @@ class RouteScope {
   bool remove_peer(NeighborId neighbor);
   /// Reads the cost and the suspicion of the link to `neighbor`.
   void update_link_cost(NeighborId neighbor);
+  /// Call before the route changes that follow from `link`. Returns whether a path has its suspect.
+  bool record_failure(const FailedLink& link);
   /// Nothing is advertised before this call.
   void enable_export();
   /// Replaces the routes of `kind` that this node originates.
@@ -226,6 +229,10 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
+  /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
+  [[nodiscard]] bool has_worsened(const Entry& entry) const;
+  /// Returns whether `candidate`, which is not the selected route, must wait for the end of the hold time.
+  [[nodiscard]] bool needs_hold(const Entry& entry, const Route& candidate) const;
   /// Returns whether the path of `candidate` leads through another responsive peer that advertises a
   /// different one or none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
@@ -233,8 +240,9 @@ class RouteScope {
   Duration record_loss(Destination destination);
   /// Records that `origination` has ended. If this node `has_path` from it, so may the peers.
   void end_origination(std::uint32_t origination, bool has_path, NeighborId source = 0);
-  /// Queries the peers whose paths have a metric below `max_metric`.
-  void query_peers(const Entry& entry, Metric max_metric);
+  /// Queries the peers whose paths have a metric below `max_metric`, and either need no hold or
+  /// `includes_held`.
+  void query_peers(const Entry& entry, Metric max_metric, bool includes_held);
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, Metric metric);
@@ -259,6 +267,7 @@ class RouteScope {
   /// Destinations to select again when their queries are due or their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
   std::vector<Loss> losses_;
+  FailedLinks failed_links_;
   /// The latest, oldest first.
   std::vector<std::uint32_t> ended_originations_;
   NeighborMap<Peer> peers_;

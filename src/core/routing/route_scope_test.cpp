@@ -107,6 +107,27 @@ TEST_F(RouteScopeTest, SuspectRouteIsAdvertisedAndUsedUntilThereIsAnother) {
   EXPECT_FALSE(scope.find_route(kDestination)->is_suspect);
 }
 
+TEST_F(RouteScopeTest, APathOverAFailedLinkWaitsForTheHoldTimeAlthoughItWasCloser) {
+  advertise_path(0, {7, kOrigin});
+  advertise_path(1, {7, kOrigin});
+  EXPECT_FALSE(scope.record_failure({7, 8}));
+  EXPECT_TRUE(scope.record_failure({7, kOrigin}));
+  withdraw_path(0);
+  answer_queries();
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+TEST_F(RouteScopeTest, APathOverASharedLinkWaitsForTheHoldTimeAlthoughItAvoidsTheFailure) {
+  advertise_path(0, {7, kOrigin});
+  advertise_path(1, {1, 2, 3, kOrigin});
+  scope.record_failure({7, kOrigin});
+  withdraw_path(0);
+  answer_queries();
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
 TEST_F(RouteScopeTest, APeerThatIsAddedAfterTheLossOfAChildIsUsedAtOnce) {
   scope.remove_peer(peers[1].id);
   advertise_path(0, {kOrigin});
@@ -164,16 +185,6 @@ TEST_F(RouteScopeTest, SecondWorseningDoesNotMakeAnUnconfirmedPathFeasible) {
   withdraw_path(0);
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
-}
-
-TEST_F(RouteScopeTest, DoesNotWaitForAPeerThatCannotAnswer) {
-  scope.apply_update(peers[1].id, {.is_complete = true});
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {kOrigin + 1, kOrigin});
-  withdraw_path(0);
-  context.now += kRouteHoldTime;
-  scope.poll();
-  EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
 TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {

@@ -1,0 +1,51 @@
+#include "link/suspicion.hpp"
+
+namespace vento::link_detail {
+namespace {
+
+constexpr std::uint32_t kMinProbeCount = 3;
+constexpr std::uint32_t kMaxProbeCount = 64;
+constexpr float kExchangesPerHour = 36'000;
+constexpr float kUnmeasuredRoundTripLoss = 0.2F;
+/// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
+constexpr Duration kMinIdleSilence = 1s;
+constexpr Duration kPeakHalfLife = 15s;
+
+}  // namespace
+
+std::uint32_t get_suspicion_probe_count(float round_trip_loss) {
+  std::uint32_t probe_count = 0;
+  for (float failure_count = kExchangesPerHour; failure_count > 1 && probe_count < kMaxProbeCount;
+       failure_count *= round_trip_loss) {
+    ++probe_count;
+  }
+  return std::max(probe_count, kMinProbeCount);
+}
+
+void Suspicion::record_round_trip(Instant now, Duration sample) {
+  if (sample < get_peak_round_trip(now)) return;
+  peak_round_trip_ = sample;
+  peak_measured_at_ = now;
+}
+
+void Suspicion::record_answer(Instant now) {
+  timeout_count_ = 0;
+  if (is_suspect() && now >= suspected_at_ + kMinSuspicionTime) suspected_at_ = kNever;
+}
+
+void Suspicion::record_timeout(Instant now, Instant sent_at, bool is_urgent) {
+  if (++timeout_count_ == 1) silent_since_ = sent_at;
+  const float loss =
+      std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
+  // A queue that user traffic has filled before may fill again faster than the retry timeout adapts.
+  const Duration min_silence = std::max(get_peak_round_trip(now) * 3 / 2, is_urgent ? 0s : kMinIdleSilence);
+  if (timeout_count_ >= get_suspicion_probe_count(loss) && now - silent_since_ >= min_silence)
+    suspected_at_ = std::min(suspected_at_, now);
+}
+
+Duration Suspicion::get_peak_round_trip(Instant now) const {
+  return Duration(peak_round_trip_.count() >>
+                  std::min<std::int64_t>((now - peak_measured_at_) / kPeakHalfLife, 32));
+}
+
+}  // namespace vento::link_detail

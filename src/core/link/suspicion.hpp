@@ -1,0 +1,42 @@
+// Decides whether the link of one adjacency is suspect: probably failed, long before the adjacency ends.
+//
+//   trusted --enough probes and time without an answer--> suspect --an answer after kMinSuspicionTime-->
+//   trusted
+//
+// An answer is a new acknowledgment or an echo reply of the neighbor's kernel.
+#pragma once
+
+#include "link/link_quality.hpp"
+
+namespace vento::link_detail {
+
+/// Limits how often a fading link can change routes.
+inline constexpr Duration kMinSuspicionTime = 1s;
+
+/// Returns how many consecutive exchanges fail about once in an hour of rapid probes.
+std::uint32_t get_suspicion_probe_count(float round_trip_loss);
+
+class Suspicion {
+ public:
+  explicit Suspicion(const LinkQuality& quality) : quality_(quality) {}
+
+  void record_round_trip(Instant now, Duration sample);
+  void record_answer(Instant now);
+  /// Records that the packet sent at `sent_at` has timed out. `is_urgent` means that traffic is at risk.
+  void record_timeout(Instant now, Instant sent_at, bool is_urgent);
+
+  [[nodiscard]] bool is_suspect() const { return suspected_at_ != kNever; }
+
+ private:
+  [[nodiscard]] Duration get_peak_round_trip(Instant now) const;
+
+  const LinkQuality& quality_;
+  Instant suspected_at_ = kNever;
+  /// When the first of the `timeout_count_` packets since the latest answer was sent.
+  Instant silent_since_{};
+  std::uint32_t timeout_count_ = 0;
+  Instant peak_measured_at_{};
+  Duration peak_round_trip_{};
+};
+
+}  // namespace vento::link_detail

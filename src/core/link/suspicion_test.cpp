@@ -1,0 +1,121 @@
+// When a link becomes suspect. All times are simulated.
+#include "link/suspicion.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/test_network.hpp"
+
+namespace vento::link_test {
+namespace {
+
+class SuspicionTest : public testing::TestWithParam<int> {
+ protected:
+  SuspicionTest() {
+    for (Host& host : network.hosts) {
+      host.interface.rate_kbit = kRateKbit;
+      host.config.max_stall_time = 9s;
+      network.restart_host(host);
+    }
+    network.run_for(1min);
+  }
+
+  /// Only the left host sends user traffic.
+  void run_one_way_flow(Duration duration) {
+    for (const Instant end = network.now + duration; network.now < end;) {
+      network.left.link->report_user_traffic(network.now, kInterface);
+      network.run_for(std::min<Duration>(1s, end - network.now));
+    }
+  }
+
+  bool wait_for_suspicion(Duration timeout) {
+    return network.run_until(timeout,
+                             [&] { return is_suspicious(network.left) && is_suspicious(network.right); });
+  }
+
+  static bool is_suspicious(const Host& host) { return host.link->is_suspect(host.neighbor); }
+  static std::uint64_t get_suspicion_count(const Host& host) {
+    return host.link->get_counters().suspicion_count;
+  }
+
+  static constexpr std::uint32_t kRateKbit = 1000;
+  Network network{static_cast<std::uint64_t>(GetParam()), {.delay = 3ms, .rate_kbit = kRateKbit}};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, SuspicionTest, testing::Range(0, 6));
+
+TEST(SuspicionProbeCount, GrowsWithTheLoss) {
+  const auto get_count = [](float loss) {
+    return link_detail::get_suspicion_probe_count(1 - (1 - loss) * (1 - loss));
+  };
+  EXPECT_EQ(get_count(0), 3U);
+  EXPECT_EQ(get_count(0.05F), 5U);
+  EXPECT_EQ(get_count(0.3F), 16U);
+  EXPECT_EQ(get_count(1), 64U);
+}
+
+TEST_P(SuspicionTest, BothEndsOfAOneWayFlowSuspectACutOfEitherDirection) {
+  run_one_way_flow(5s + network.draw_duration(1s));
+  network.left.conditions.loss_percent = GetParam() % 3 != 0 ? 100 : 0;
+  network.right.conditions.loss_percent = GetParam() % 3 != 1 ? 100 : 0;
+  EXPECT_TRUE(wait_for_suspicion(250ms));
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(SuspicionTest, AShortCutEndsNoAdjacencyAndItsSuspicionEnds) {
+  run_one_way_flow(5s);
+  network.set_loss(100);
+  ASSERT_TRUE(wait_for_suspicion(500ms));
+  network.set_loss(0);
+  network.run_for(link_detail::kMinSuspicionTime / 2);
+  EXPECT_TRUE(is_suspicious(network.left));
+  network.run_for(link_detail::kMinSuspicionTime);
+  EXPECT_FALSE(is_suspicious(network.left) || is_suspicious(network.right));
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(SuspicionTest, AStalledNeighborIsSuspectOnlyOnceItsKernelStopsAnswering) {
+  run_one_way_flow(5s);
+  LinkLayer& link = *network.left.link;
+  network.right.stalled_until = network.now + 1min;
+  network.run_until(3s, [&] {
+    for (const PeerAddress& address : link.take_silent_neighbors())
+      link.report_stall(network.now, address, true);
+    return false;
+  });
+  EXPECT_EQ(get_suspicion_count(network.left), 0U);
+  EXPECT_TRUE(network.run_until(1s, [&] { return is_suspicious(network.left); }));
+}
+
+TEST_P(SuspicionTest, VerificationFindsTheCutOfAnIdleLink) {
+  network.run_for(network.draw_duration(3s));
+  network.set_loss(100);
+  std::vector<Packet> lost_packets;
+  network.left.link->poll(network.now, lost_packets);
+  network.left.link->verify_neighbor(network.left.neighbor);
+  EXPECT_TRUE(network.run_until(100ms, [&] { return is_suspicious(network.left); }));
+}
+
+TEST_P(SuspicionTest, RandomLossIsRarelySuspect) {
+  network.set_loss(GetParam() % 2 == 0 ? 5 : 30);
+  run_one_way_flow(1min);
+  const std::uint64_t initial_count = get_suspicion_count(network.left);
+  run_one_way_flow(10min);
+  EXPECT_LE(get_suspicion_count(network.left) - initial_count, 2U);
+}
+
+TEST_P(SuspicionTest, AQueueThatFillsRepeatedlyIsSuspectOnlyAtFirst) {
+  for (int burst_count = 0; burst_count < 30; ++burst_count) {
+    network.left.enqueue_frame(network.now, 25'000);
+    run_one_way_flow(1s + network.draw_duration(1s));
+  }
+  EXPECT_LE(get_suspicion_count(network.left), 3U);
+}
+
+TEST_P(SuspicionTest, RapidProbesTakeUnderOnePercentOfTheRate) {
+  const std::uint64_t initial_count = network.left.link->get_counters().sent_byte_count;
+  run_one_way_flow(100s);
+  EXPECT_LT((network.left.link->get_counters().sent_byte_count - initial_count) / 100,
+            kRateKbit * 1000 / 8 / 100);
+}
+
+}  // namespace
+}  // namespace vento::link_test

@@ -1,0 +1,36 @@
+#include "routing/failed_links.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vento {
+namespace {
+
+constexpr Instant kNow{1h};
+
+TEST(FailedLinks, OneReportAffectsALinkAndTwoAffectANode) {
+  FailedLinks links;
+  EXPECT_TRUE(links.add_link(kNow, {1, 9}));
+  EXPECT_FALSE(links.add_link(kNow, {1, 9}));
+  EXPECT_TRUE(links.is_affected(kNow, {1, 9, 3}));
+  EXPECT_TRUE(links.is_affected(kNow, {3, 9, 1}));
+  EXPECT_FALSE(links.is_affected(kNow, {1, 2, 9, 3}));
+
+  EXPECT_TRUE(links.add_link(kNow, {4, 9}));
+  EXPECT_TRUE(links.is_affected(kNow, {1, 2, 9, 3}));
+  EXPECT_FALSE(links.add_link(kNow, {5, 9}));
+}
+
+TEST(FailedLinks, ReportsExpireAndAreBounded) {
+  FailedLinks links;
+  for (Incarnation suspect = 2; links.add_link(kNow, {1, suspect}); ++suspect) {
+    ASSERT_LE(suspect - 1, FailedLinks::kMaxCount);
+    EXPECT_EQ(links.is_cause_known(kNow), suspect - 1 < FailedLinks::kMaxCount);
+  }
+  const Instant expiry = kNow + FailedLinks::kLifetime;
+  EXPECT_FALSE(links.is_affected(expiry, {1, 2}));
+  EXPECT_TRUE(links.add_link(expiry, {1, 2}));
+  EXPECT_FALSE(links.is_cause_known(expiry + FailedLinks::kLifetime));
+}
+
+}  // namespace
+}  // namespace vento
