@@ -89,12 +89,28 @@ bool run_keygen(const Invocation& invocation) {
                       [](const Json& report) { return format_value(report.at("key")) + "\n"; });
 }
 
+/// Returns no links if the daemon is not running or is an older version, since a trace does not need it.
+Json fetch_trace_links(const Invocation& invocation, const Ipv6Address& locator) {
+  try {
+    const Json token = fetch_report(invocation, "start-trace " + format_address(locator)).at("token");
+    return wait_for_report(invocation, "trace " + token.dump()).at("links");
+  } catch (const std::runtime_error& error) {
+    fmt::print(stderr, "ventoctl: no names and link costs: {}\n", error.what());
+    return Json::array();
+  }
+}
+
 bool run_trace(const Invocation& invocation) {
-  const auto destination = parse_address(invocation.address);
-  if (!destination)
-    throw std::invalid_argument("ADDRESS: expected an IPv6 address, got '" +
-                                format_value(invocation.address) + "'");
-  const Json hops = trace_path(*destination);
+  Ipv6Address destination = parse_destination(invocation);
+  if (!parse_address(invocation.address)) {
+    const Json locator = resolve_locator(invocation, destination).at("locator");
+    if (locator.is_null())
+      throw std::runtime_error(fmt::format("cannot find the locator of {}", format_address(destination)));
+    destination = parse_address(locator.get<std::string>()).value_or(destination);
+  }
+  Json hops = trace_path(destination);
+  add_link_columns(
+      hops, is_locator_address(destination) ? fetch_trace_links(invocation, destination) : Json::array());
   print_table(invocation, hops);
   return hops.back().at("result") == "reached";
 }
@@ -170,7 +186,7 @@ constexpr auto kCommands = std::to_array<Command>({
        return print_table(invocation, fetch_report(invocation, "status").at("migrations"), "No migrations.");
      }},
     {"resolve", "Look up the locator of ADDRESS, a stable address or the name of a node", run_resolve},
-    {"trace", "Show the hops that packets take to ADDRESS", run_trace},
+    {"trace", "Show each hop to ADDRESS or to a name, with its link cost and loss", run_trace},
     {"watch", "Print the recent events, then new ones as they happen", run_watch},
     {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},
     {"metrics", "Print metrics in the Prometheus text format", run_metrics},

@@ -24,7 +24,9 @@ int run_program(int argument_count, char** arguments) {
   parser.get_subcommand("resolve")
       ->add_option("ADDRESS", invocation.address, "Stable address or name")
       ->required();
-  parser.get_subcommand("trace")->add_option("ADDRESS", invocation.address, "IPv6 destination")->required();
+  parser.get_subcommand("trace")
+      ->add_option("ADDRESS", invocation.address, "IPv6 destination or name")
+      ->required();
   try {
     parser.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

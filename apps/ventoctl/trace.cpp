@@ -95,4 +95,16 @@ Json trace_path(const Ipv6Address& destination) {
   return hops;
 }
 
+void add_link_columns(Json& hops, const Json& links) {
+  for (Json& hop : hops) {
+    const auto link = std::find_if(links.begin(), links.end(),
+                                   [&](const Json& entry) { return entry.at("hop") == hop.at("hop"); });
+    Json row{{"hop", hop.at("hop")}};
+    for (const char* key : {"name", "node_id", "cost", "loss_percent"})
+      row[key] = link == links.end() ? Json() : link->at(key);
+    row.update(hop);
+    hop = std::move(row);
+  }
+}
+
 }  // namespace vento

@@ -8,5 +8,8 @@ namespace vento {
 
 /// Returns one row per hop. The "result" of the last row is "reached", "unreachable", "loop" or "timeout".
 Json trace_path(const Ipv6Address& destination);
+/// Adds the node and the incoming link of each hop, from the daemon's `links` report. Unknown values are
+/// null.
+void add_link_columns(Json& hops, const Json& links);
 
 }  // namespace vento

@@ -21,7 +21,7 @@ endif()
 if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
   cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
     TARGET vento_config vento_control vento_daemon vento_gateway vento_kernel vento_os vento_state
-      vento_dns vento_names
+      vento_dns vento_names vento_topology
       vento_directory vento_tunnel vento_consensus vento_coordinator vento_placement vento_migration vento_node
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
 endif()

@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "config/loader.hpp"
+#include "mesh_reports.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
@@ -123,6 +124,7 @@ void Daemon::handle_signals() {
 
 std::optional<std::string> Daemon::handle_command(std::string_view command) {
   if (command == "host") link_driver_.probe_firewall();
+  if (auto report = build_mesh_report(command, node_)) return report;
   return build_report(command, {.config = config_,
                                 .node = node_,
                                 .link_layer = node_.get_link_layer(),

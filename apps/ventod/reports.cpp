@@ -247,17 +247,6 @@ Json describe_resolution(const std::string& address, const TunnelDriver& tunnel)
   return report;
 }
 
-/// Like describe_resolution.
-Json describe_name(std::string_view name, NameService& names) {
-  constexpr std::array kStateNames{"pending", "resolved", "ambiguous", "unknown", "incomplete"};
-  const NameResolution resolution = names.resolve_name(read_clock(), name);
-  Json nodes = Json::array();
-  for (const auto& [id, host_name] : resolution.nodes)
-    nodes.push_back({{"unique_name", format_unique_name(host_name, id)},
-                     {"address", format_address(get_stable_address(id))}});
-  return {{"state", kStateNames.at(static_cast<std::size_t>(resolution.state))}, {"nodes", nodes}};
-}
-
 /// The daemon reads these itself, because ventoctl may run in another network namespace.
 Json describe_host() {
   try {
@@ -278,8 +267,6 @@ std::optional<std::string> build_report(std::string_view name, const ReportSourc
   if (const std::string_view prefix = "resolve "; name.starts_with(prefix))
     return serialize_json(
         describe_resolution(std::string(name.substr(prefix.size())), sources.tunnel_driver));
-  if (const std::string_view prefix = "name "; name.starts_with(prefix))
-    return serialize_json(describe_name(name.substr(prefix.size()), sources.names));
   if (name == "host") return serialize_json(describe_host());
   return std::nullopt;
 }

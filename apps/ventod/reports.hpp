@@ -15,7 +15,7 @@ struct ReportSources {
   const Config& config;
   const Node& node;
   const LinkLayer& link_layer;
-  NameService& names;
+  const NameService& names;
   const std::string& dns_error;
   const LinkDriver& link_driver;
   const TunnelDriver& tunnel_driver;
@@ -29,8 +29,8 @@ struct ReportSources {
   Duration uptime;
 };
 
-/// Returns the report `name` ("status", "neighbors", "routes", "interfaces", "host", "resolve ADDRESS" or
-/// "name NAME") as JSON, or no value.
+/// Returns the report `name` ("status", "neighbors", "routes", "interfaces", "host" or "resolve ADDRESS") as
+/// JSON, or no value.
 std::optional<std::string> build_report(std::string_view name, const ReportSources& sources);
 
 }  // namespace vento

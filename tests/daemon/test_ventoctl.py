@@ -34,7 +34,7 @@ def test_keygen_makes_its_output_file_private(tmp_path, mode, expected_mode):
     [
         ("status", 1, "cannot reach ventod at"),
         ("statsu", 2, "statsu"),
-        ("trace x", 2, "ADDRESS"),
+        ("trace x:y", 2, "ADDRESS"),
         ("", 2, "Usage"),
     ],
 )

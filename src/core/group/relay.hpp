@@ -36,6 +36,8 @@ enum class MessageType : std::uint8_t {
   kNameSearch,
   kNameReply,
   kNeighborName,
+  kTraceRequest,
+  kTraceReply,
 };
 
 /// How a message travels, besides its path.

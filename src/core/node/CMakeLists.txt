@@ -1,1 +1,1 @@
-vento_add_module(node vento_coordinator vento_names)
+vento_add_module(node vento_coordinator vento_topology)

@@ -12,6 +12,7 @@
 #include "names/name_service.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
+#include "topology/path_tracer.hpp"
 
 namespace vento {
 namespace {
@@ -42,6 +43,7 @@ class Node::Components final : public LinkListener {
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
                                               config.is_node_key_stored);
       names = std::make_unique<NameService>(context, links, groups, relay, directory->get_signer());
+      path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);
     }
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path& return_path) {
       if (reply.holder == context.self) {
@@ -186,6 +188,7 @@ class Node::Components final : public LinkListener {
   KernelTable kernel_table;
   std::unique_ptr<Directory> directory;
   std::unique_ptr<NameService> names;
+  std::unique_ptr<PathTracer> path_tracer;
   std::vector<IdentityGroups> identity_groups;
   Instant expected_poll_time = kNever;
 };
@@ -200,6 +203,8 @@ LinkLayer& Node::get_link_layer() { return components_->links; }
 Directory& Node::get_directory() { return *components_->directory; }
 
 NameService& Node::get_name_service() { return *components_->names; }
+
+PathTracer& Node::get_path_tracer() { return *components_->path_tracer; }
 
 Output Node::poll(Instant now) {
   Context& context = components_->context;

@@ -18,6 +18,7 @@ namespace vento {
 
 class Directory;
 class NameService;
+class PathTracer;
 
 struct NodeConfig {
   LinkConfig link;
@@ -59,10 +60,11 @@ class Node {
   ~Node();
 
   LinkLayer& get_link_layer();
-  /// Requires NodeConfig::node_key.
+  /// These require NodeConfig::node_key.
   Directory& get_directory();
-  /// Requires NodeConfig::node_key.
   NameService& get_name_service();
+  PathTracer& get_path_tracer();
+
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
 

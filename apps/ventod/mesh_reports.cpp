@@ -1,0 +1,50 @@
+#include "mesh_reports.hpp"
+
+#include "control/json.hpp"
+#include "os/clock.hpp"
+#include "topology/path_tracer.hpp"
+
+namespace vento {
+namespace {
+
+Json describe_name(std::string_view name, NameService& names) {
+  constexpr std::array kStateNames{"pending", "resolved", "ambiguous", "unknown", "incomplete"};
+  const NameResolution resolution = names.resolve_name(read_clock(), name);
+  Json nodes = Json::array();
+  for (const auto& [id, host_name] : resolution.nodes)
+    nodes.push_back({{"unique_name", format_unique_name(host_name, id)},
+                     {"address", format_address(get_stable_address(id))}});
+  return {{"state", kStateNames.at(static_cast<std::size_t>(resolution.state))}, {"nodes", nodes}};
+}
+
+Json describe_link(const LinkReport& link) {
+  return {{"node_id", format_id(link.neighbor_id)}, {"cost", link.cost}, {"loss_percent", link.loss_percent}};
+}
+
+Json describe_trace(const std::map<std::uint8_t, TraceReply>& replies) {
+  Json links = Json::array();
+  bool is_complete = false;
+  for (const auto& [distance, reply] : replies) {
+    is_complete = !reply.link && links.size() == distance;
+    if (!reply.link) break;
+    links.push_back(describe_link(*reply.link));
+    links.back()["hop"] = distance + 1;
+    links.back()["name"] = reply.neighbor_name.empty() ? Json() : Json(reply.neighbor_name);
+  }
+  return {{"state", is_complete ? "complete" : "pending"}, {"links", links}};
+}
+
+}  // namespace
+
+std::optional<std::string> build_mesh_report(std::string_view request, Node& node) {
+  const std::string_view command = request.substr(0, request.find(' '));
+  const std::string argument(request.substr(std::min(command.size() + 1, request.size())));
+  const std::uint64_t number = std::strtoull(argument.c_str(), nullptr, 10);
+  if (command == "name") return serialize_json(describe_name(argument, node.get_name_service()));
+  if (const auto locator = parse_address(argument); locator && command == "start-trace")
+    return serialize_json({{"token", node.get_path_tracer().start_trace(read_clock(), *locator)}});
+  if (command == "trace") return serialize_json(describe_trace(node.get_path_tracer().get_replies(number)));
+  return std::nullopt;
+}
+
+}  // namespace vento
