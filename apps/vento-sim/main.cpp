@@ -179,6 +179,10 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
                     "Attributes of the links that have no rate and no delay (default radio)");
   add_integer_option(command, "--marginal-links", options.marginal_link_count, 0, kMaxNodeCount,
                      "Redundant links with 60 to 85% loss to add (default 0)");
+  add_integer_option(command, "--segments", options.segment_count, 0, kMaxNodeCount,
+                     "Hubs that share one segment with their neighbors (default 0)");
+  add_integer_option(command, "--segment-size", options.max_segment_size, 3, 200,
+                     "Most nodes on one segment (default 8)");
   add_fault_options(command, kind.name, options);
   add_seconds_option(command, "--duration-s", options.duration,
                      "Length of the run; later events are dropped (default: 125 s after the last event)");
@@ -209,7 +213,8 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
   const std::map<std::string, TrialKind> kinds{{"mixed", TrialKind::kMixed},
                                                {"move-timeouts", TrialKind::kMoveTimeouts},
                                                {"move-restarts", TrialKind::kMoveRestarts},
-                                               {"failed-removals", TrialKind::kFailedRemovals}};
+                                               {"failed-removals", TrialKind::kFailedRemovals},
+                                               {"radio", TrialKind::kRadio}};
   command
       .add_option_function<std::string>(
           "--kind", [&options, kinds](const std::string& name) { options.kind = kinds.at(name); },

@@ -1,6 +1,7 @@
 #include "campaign/trial.hpp"
 
 #include "campaign/faults.hpp"
+#include "generate/radio_links.hpp"
 #include "generate/sampling.hpp"
 #include "generate/scenario_kinds.hpp"
 
@@ -13,6 +14,9 @@ using enum OperationKind;
 constexpr Duration kActiveInterval = 40s;
 constexpr std::size_t kFlowCount = 3;
 constexpr double kFlowRatePps = 20;
+constexpr double kLargeMeshPercent = 5;
+constexpr std::uint32_t kMinLargeMeshNodeCount = 200;
+constexpr std::uint32_t kMaxLargeMeshNodeCount = 500;
 constexpr std::array<std::string_view, 5> kMoveSteps{"attach", "commit", "announce", "confirm", "drain"};
 
 Settings draw_settings(std::uint64_t seed, Random& random) {
@@ -105,6 +109,15 @@ AimedFault draw_aimed_fault(const Scenario& scenario, Random& random) {
                                           FaultTarget::kDestinationCoordinator, FaultTarget::kWaitingNode})};
 }
 
+void add_radio_links(Scenario& scenario, Random& random) {
+  const std::size_t node_count = scenario.nodes.size();
+  if (draw_chance(random, 40))
+    add_segments(scenario, draw_between(random, 1, 1 + node_count / 20), draw_between(random, 3, 12), random);
+  apply_radio_profile(scenario, random);
+  if (draw_chance(random, 50))
+    add_marginal_links(scenario, draw_between(random, 1, 1 + node_count / 7), random);
+}
+
 void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
   using enum FaultTarget;
   using enum FaultPattern;
@@ -150,13 +163,21 @@ Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kin
   Random random(seed);
   Trial trial{{{}, draw_settings(seed, random)}, {}};
   Scenario& scenario = trial.input.scenario;
-  add_islands(scenario, draw_between(random, kMinTrialNodeCount, max_node_count), targets_moves ? 2 : 1,
-              random);
+  const bool is_large = kind == TrialKind::kRadio && draw_chance(random, kLargeMeshPercent);
+  if (is_large) {
+    max_node_count = std::max(max_node_count, kMaxLargeMeshNodeCount);
+    trial.input.settings.group_sizes = kDefaultGroupSizes;
+  }
+  add_islands(scenario,
+              draw_between(random, is_large ? kMinLargeMeshNodeCount : kMinTrialNodeCount, max_node_count),
+              targets_moves ? 2 : 1, random);
   add_bypass_links(scenario, random);
-  const double impaired_percent = draw_element(random, std::array{0, 0, 10, 50});
+  const double impaired_percent =
+      kind == TrialKind::kRadio ? 0 : draw_element(random, std::array{0, 0, 10, 50});
   for (ScenarioLink& link : scenario.links) {
     if (draw_chance(random, impaired_percent)) impair_link(link, random);
   }
+  if (kind == TrialKind::kRadio) add_radio_links(scenario, random);
   const NodeList initial_nodes = add_late_starts(scenario, random);
   add_uneven_flows(scenario, initial_nodes, kFlowCount, kFlowRatePps, random);
   // A later `restore_state` brings back this state, stale by then.

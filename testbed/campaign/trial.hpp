@@ -35,6 +35,8 @@ enum class TrialKind : std::uint8_t {
   kMoveRestarts,
   /// kMixed with Settings::max_removal_delay.
   kFailedRemovals,
+  /// kMixed on radio links, with marginal links and shared segments. Some meshes exceed `max_node_count`.
+  kRadio,
 };
 
 /// A fault whose time and target are known only during the run.

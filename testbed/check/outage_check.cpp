@@ -63,9 +63,10 @@ void OutageCheck::record_node_fault(NodeIndex node) {
 
 void OutageCheck::record_link_fault(LinkIndex link, OperationKind kind) {
   FaultTimes fault;
-  (kind == OperationKind::kLinkDown ? fault.carrier_loss : fault.other) = context_.clock.now;
-  link_faults_[link].merge_times(fault);
   const ScenarioLink& ends = context_.mesh.get_scenario().links[link];
+  (kind == OperationKind::kLinkDown && ends.segment == 0 ? fault.carrier_loss : fault.other) =
+      context_.clock.now;
+  link_faults_[link].merge_times(fault);
   const auto group = find_lowest_group(context_.mesh, ends.source);
   if (group && group == find_lowest_group(context_.mesh, ends.target))
     operation_group_faults_[*group].merge_times(fault);

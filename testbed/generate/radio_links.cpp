@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
 #include <set>
 
 #include "generate/sampling.hpp"
@@ -56,6 +57,41 @@ void add_marginal_links(Scenario& scenario, std::size_t link_count, Random& rand
     link.loss_percent = draw_between(random, 60, 85);
     add_link(scenario, link);
     --link_count;
+  }
+}
+
+void add_segments(Scenario& scenario, std::uint32_t segment_count, std::size_t max_size, Random& random) {
+  if (segment_count == 0) return;
+  const AdjacencyLists adjacency = build_adjacency_lists(extract_constant_graph(scenario));
+  std::map<Edge, LinkIndex> links;
+  std::uint32_t segment = 0;
+  for (LinkIndex index = 0; index < scenario.links.size(); ++index) {
+    const ScenarioLink& link = scenario.links[index];
+    links.emplace(std::minmax(link.source, link.target), index);
+    segment = std::max(segment, link.segment);
+  }
+  // Segments share no node, so that no link is in two.
+  std::vector<bool> is_used(scenario.nodes.size());
+  NodeList centers = list_all_nodes(scenario);
+  sort_by_degree(adjacency, centers);
+  for (const NodeIndex center : centers) {
+    if (segment_count == 0) break;
+    std::set<NodeIndex> members{center};
+    for (const std::uint32_t index : draw_permutation(random, adjacency[center].size())) {
+      if (members.size() < max_size && !is_used[adjacency[center][index]])
+        members.insert(adjacency[center][index]);
+    }
+    if (is_used[center] || members.size() < 3) continue;
+    --segment_count;
+    ++segment;
+    for (const NodeIndex source : members) {
+      is_used[source] = true;
+      for (auto target = members.upper_bound(source); target != members.end(); ++target) {
+        const auto [entry, is_new] = links.try_emplace({source, *target}, scenario.links.size());
+        if (is_new) add_link(scenario, {source, *target});
+        scenario.links[entry->second].segment = segment;
+      }
+    }
   }
 }
 

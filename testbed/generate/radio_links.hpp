@@ -14,4 +14,9 @@ void apply_radio_profile(Scenario& scenario, Random& random);
 /// by links that no event changes.
 void add_marginal_links(Scenario& scenario, std::size_t link_count, Random& random);
 
+/// Makes up to `segment_count` segments of up to `max_size` nodes, each from a node and some of its
+/// neighbors. It adds the missing links between them. Links that an event changes do not make nodes
+/// neighbors.
+void add_segments(Scenario& scenario, std::uint32_t segment_count, std::size_t max_size, Random& random);
+
 }  // namespace vento::sim

@@ -235,6 +235,7 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   if (kind == kKinds.end()) throw InputError(fmt::format("unknown scenario kind \"{}\"", kind_name));
   Random random(options.seed);
   Scenario scenario = kind->build_scenario(options, random);
+  add_segments(scenario, options.segment_count, options.max_segment_size, random);
   if (options.link_profile == LinkProfile::kRadio) apply_radio_profile(scenario, random);
   add_marginal_links(scenario, options.marginal_link_count, random);
   scenario.duration = options.duration.value_or(get_default_duration(scenario));

@@ -30,6 +30,8 @@ struct GeneratorOptions {
   GraphOptions graph;
   LinkProfile link_profile = LinkProfile::kRadio;
   std::uint32_t marginal_link_count = 0;
+  std::uint32_t segment_count = 0;
+  std::uint32_t max_segment_size = 8;
   /// Empty for the default of the kind.
   std::vector<std::uint32_t> island_sizes;
   /// The attributes of each link between islands.

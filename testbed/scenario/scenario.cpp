@@ -4,6 +4,7 @@
 
 #include <array>
 #include <fstream>
+#include <set>
 #include <unordered_set>
 
 #include "scenario/scenario_index.hpp"
@@ -52,7 +53,8 @@ ScenarioLink parse_link(const ScenarioIndex& index, const JsonField& link) {
           .loss_percent = link["loss_percent"].get_number(100, 0),
           .multicast_loss_percent = link["multicast_loss_percent"].get_number(100, 0),
           .reorder_percent = link["reorder_percent"].get_number(100, 0),
-          .duplicate_percent = link["duplicate_percent"].get_number(100, 0)};
+          .duplicate_percent = link["duplicate_percent"].get_number(100, 0),
+          .segment = static_cast<std::uint32_t>(link["segment"].get_integer(0, kMaxLinkCount, 0))};
 }
 
 ScenarioFlow parse_flow(const ScenarioIndex& index, const JsonField& flow) {
@@ -84,8 +86,12 @@ Scenario parse_scenario(std::string_view text) {
       root["stable_pair_count"].get_integer(0, kMaxFlowCount, scenario.stable_pair_count);
 
   const ScenarioIndex node_index(scenario);
-  for (const JsonField& link : root["links"].get_elements(kMaxLinkCount)) {
-    scenario.links.push_back(parse_link(node_index, link));
+  std::set<std::pair<std::uint32_t, std::pair<NodeIndex, NodeIndex>>> segment_pairs;
+  for (const JsonField& field : root["links"].get_elements(kMaxLinkCount)) {
+    const ScenarioLink& link = scenario.links.emplace_back(parse_link(node_index, field));
+    if (link.segment != 0 &&
+        !segment_pairs.emplace(link.segment, std::minmax(link.source, link.target)).second)
+      field["segment"].throw_error("has another link between the same nodes");
   }
   for (const JsonField& flow : root["flows"].get_elements(kMaxFlowCount)) {
     scenario.flows.push_back(parse_flow(node_index, flow));
@@ -136,6 +142,7 @@ std::string format_scenario(const Scenario& scenario) {
                              {"multicast_loss_percent", link.multicast_loss_percent},
                              {"reorder_percent", link.reorder_percent},
                              {"duplicate_percent", link.duplicate_percent}});
+    if (link.segment != 0) root["links"].back()["segment"] = link.segment;
   }
   for (const auto& event : scenario.events) {
     Json object{{"at_s", to_seconds(event.at)}};

@@ -55,6 +55,8 @@ struct ScenarioLink {
   double multicast_loss_percent = 0;
   double reorder_percent = 0;
   double duplicate_percent = 0;
+  /// A node has one interface for all its links of a segment. 0 for a point-to-point link.
+  std::uint32_t segment = 0;
 
   [[nodiscard]] NodeIndex get_peer(NodeIndex node) const { return node == source ? target : source; }
 };

@@ -126,3 +126,17 @@ def test_packets_that_are_queued_at_the_end_are_not_lost(tmp_path):
     (flow,) = json.loads(report_path.read_text())["flows"]
     assert flow["sent_count"] > 0
     assert flow["lost_count"] == flow["outage_packet_count"] == 0
+
+
+def test_segment_is_one_interface_whose_links_fail_separately(tmp_path):
+    links = [
+        {"source": source, "target": target, "segment": 1} for source, target in ((0, 1), (0, 2), (1, 2))
+    ]
+    scenario = parse_scenario({"nodes": [{"id": node} for node in range(3)], "links": links})
+    with Mesh(scenario, record_directory=tmp_path / "record") as mesh:
+        assert [len(mesh.network.get_interface_names(node)) for node in range(3)] == [1, 1, 1]
+        wait_until_ready(mesh)
+        mesh.apply_operation(Operation("link_down", links=[(0, 1)]))
+        assert mesh.wait_until_settled()
+        locator = mesh.run_ventoctl(1, "status")["locators"][0]
+        assert "ttl=254" in mesh.run_process(0, ["ping", "-c1", locator]).stdout

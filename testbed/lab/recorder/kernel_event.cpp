@@ -51,7 +51,8 @@ std::optional<std::string> format_stable_address_event(const nlmsghdr& message, 
                      format_address(address));
 }
 
-std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context) {
+std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context,
+                                              const SegmentTable& segments) {
   const bool is_present = message.nlmsg_type == RTM_NEWROUTE;
   if (!is_present && message.nlmsg_type != RTM_DELROUTE) return std::nullopt;
   const auto& header = *static_cast<const rtmsg*>(mnl_nlmsg_get_payload(&message));
@@ -59,9 +60,18 @@ std::optional<std::string> format_route_event(const nlmsghdr& message, const Eve
   const Ipv6Prefix prefix{get_attribute<rtmsg, Ipv6Address>(message, RTA_DST), header.rtm_dst_len};
   if (!context.address_space.contains(prefix)) return std::nullopt;
   const auto index =
-      header.rtm_type == RTN_UNICAST ? get_attribute<rtmsg, std::uint32_t>(message, RTA_OIF) : 0;
+      header.rtm_type == RTN_UNICAST
+          ? segments.get_link_end_index(get_attribute<rtmsg, std::uint32_t>(message, RTA_OIF),
+                                        get_attribute<rtmsg, Ipv6Address>(message, RTA_GATEWAY))
+          : 0;
   return fmt::format(R"({{"type":"route","t":{:.6f},"node":{},"prefix":"{}","present":{},"index":{}}})",
                      context.time_s, context.node, format_prefix(prefix), is_present, index);
+}
+
+void update_segments(const nlmsghdr& message, SegmentTable& segments) {
+  if (message.nlmsg_type != RTM_NEWADDR) return;
+  const auto& header = *static_cast<const ifaddrmsg*>(mnl_nlmsg_get_payload(&message));
+  segments.add_address(header.ifa_index, get_attribute<ifaddrmsg, Ipv6Address>(message, IFA_ADDRESS));
 }
 
 }  // namespace vento::lab

@@ -3,7 +3,7 @@
 
 #include <linux/netlink.h>
 
-#include "address/ipv6.hpp"
+#include "recorder/segment_table.hpp"
 
 namespace vento::lab {
 
@@ -21,6 +21,10 @@ struct EventContext {
 /// Each returns no value if `message` is of another type or is not recorded.
 std::optional<std::string> format_address_event(const nlmsghdr& message, const EventContext& context);
 std::optional<std::string> format_stable_address_event(const nlmsghdr& message, const EventContext& context);
-std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context);
+std::optional<std::string> format_route_event(const nlmsghdr& message, const EventContext& context,
+                                              const SegmentTable& segments);
+
+/// Passes the address of `message`, if it announces one, to `segments`.
+void update_segments(const nlmsghdr& message, SegmentTable& segments);
 
 }  // namespace vento::lab

@@ -34,6 +34,10 @@ class Recorder {
         address_space_{parse_address(config.at("address_space")).value(), config.at("address_space_length")} {
     watch_descriptor(STDIN_FILENO, kInputKey);
     for (const Json& node : config.at("nodes")) node_ids_.push_back(node.at("id"));
+    for (const Json& neighbor : config.at("segment_neighbors")) {
+      segments_.add_link(neighbor.at("interface_index"), neighbor.at("peer_index"), neighbor.at("index"));
+      segments_.add_address(neighbor.at("peer_index"), parse_address(neighbor.at("peer_address")).value());
+    }
     if (add_subscription()) {
       int index = 0;
       for (const Json& node : config.at("nodes"))
@@ -94,7 +98,8 @@ class Recorder {
       const double now_s = worker_.get_time();
       const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), now_s,
                                  address_space_, now_s - previous_pass_s, is_order_exact()};
-      if (const auto route_line = format_route_event(*notification->message, context)) {
+      update_segments(*notification->message, segments_);
+      if (const auto route_line = format_route_event(*notification->message, context, segments_)) {
         record_.write_line(*route_line);
       } else if (const auto address_line = format_address_event(*notification->message, context)) {
         record_.write_line(*address_line);
@@ -123,6 +128,7 @@ class Recorder {
   FileDescriptor epoll_{check_result(epoll_create1(EPOLL_CLOEXEC), "epoll_create1")};
   std::deque<Subscription> subscriptions_;
   std::vector<ScenarioNodeId> node_ids_;
+  SegmentTable segments_;
   double max_delay_s_ = 0;
 };
 

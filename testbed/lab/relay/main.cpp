@@ -27,17 +27,22 @@ constexpr int kSocketBufferSize = 1 << 26;
 /// Frames read before timers and commands get their turn.
 constexpr int kReceiveBatchSize = 64;
 
+using MacAddress = std::array<std::uint8_t, ETH_ALEN>;
+
 class Relay {
  public:
   explicit Relay(Worker& worker) : worker_(worker), record_(worker.get_config().at("record")) {
     for (const Json& item : worker.get_config().at("ports")) {
-      Port port{item.at("peer_index"), item.at("node"), item.at("link"),
-                LinkDirection(item.at("attributes").get<LinkAttributes>())};
+      Port& port = ports_[item.at("index")];
+      port.sender = item.at("node");
+      port.is_shared = item.at("is_shared");
+      port.links.push_back({item.at("peer_index"), item.at("link"),
+                            LinkDirection(item.at("attributes").get<LinkAttributes>())});
+      port.links.back().direction.set_blocked(item.at("is_blocked"));
       if (const Json& host = item.at("remote_host"); !host.is_null()) {
         port.remote_host = host.get<int>();
         heartbeat_ports_.emplace(host, item.at("index"));
       }
-      ports_.emplace(item.at("index"), port);
     }
     const int enabled = 1;
     for (const int option : {PACKET_VNET_HDR, PACKET_IGNORE_OUTGOING}) {
@@ -57,17 +62,27 @@ class Relay {
     });
     receive_frames();
     worker_.run_event_loop([this](const Json& command) {
-      ports_.at(command.at("index")).direction.set_blocked(command.at("blocked"));
+      for (PortLink& link : ports_.at(command.at("index")).links) {
+        if (link.index == command.at("link")) link.direction.set_blocked(command.at("blocked"));
+      }
     });
   }
 
  private:
-  /// The direction of a link whose frames arrive on one interface.
-  struct Port {
+  /// The direction of a link whose frames arrive on one port.
+  struct PortLink {
     int peer_index;
-    ScenarioNodeId sender;
-    int link;
+    int index;
     LinkDirection direction;
+  };
+
+  struct Port {
+    ScenarioNodeId sender = 0;
+    /// Only a port on a shared segment has several.
+    std::vector<PortLink> links;
+    bool is_shared = false;
+    /// The source of the last frame, if `is_shared`.
+    MacAddress sender_address{};
     /// Set if the interface is a tunnel.
     std::optional<int> remote_host{};
   };
@@ -115,14 +130,23 @@ class Relay {
     const auto offload = take_header<OffloadHeader>(bytes);
     if (port.remote_host) {
       if (bytes.size() < sizeof(TunnelHeader)) return;
-      tunnels_.receive_header(port.link, *port.remote_host, take_header<TunnelHeader>(bytes), now_s);
+      tunnels_.receive_header(port.links.front().index, *port.remote_host, take_header<TunnelHeader>(bytes),
+                              now_s);
       if (bytes.empty()) return;
     }
-    const Delivery delivery = port.direction.transmit_frame(classify_frame(bytes), now_s, generator_);
-    for (int copy = 0; copy < delivery.copy_count; ++copy) {
-      const auto entry = queue_.emplace(now_s + delivery.delay_s,
-                                        DelayedFrame{port.peer_index, offload, {bytes.begin(), bytes.end()}});
-      if (entry == queue_.begin()) send_due_frames();
+    const FrameInfo frame = classify_frame(bytes);
+    std::span<const std::uint8_t> addresses = bytes;
+    const auto destination = take_header<MacAddress>(addresses);
+    if (port.is_shared) port.sender_address = take_header<MacAddress>(addresses);
+    for (PortLink& link : port.links) {
+      if (port.is_shared && !frame.is_multicast && ports_.at(link.peer_index).sender_address != destination)
+        continue;
+      const Delivery delivery = link.direction.transmit_frame(frame, now_s, generator_);
+      for (int copy = 0; copy < delivery.copy_count; ++copy) {
+        const auto entry = queue_.emplace(
+            now_s + delivery.delay_s, DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
+        if (entry == queue_.begin()) send_due_frames();
+      }
     }
   }
 
@@ -130,7 +154,7 @@ class Relay {
     const Port& port = ports_.at(frame.interface_index);
     TunnelHeader header;
     if (port.remote_host) {
-      header = tunnels_.create_header(port.link, worker_.get_time());
+      header = tunnels_.create_header(port.links.front().index, worker_.get_time());
       complete_checksum(std::exchange(frame.offload, {}), frame.bytes);
     }
     std::array parts{iovec{&frame.offload, sizeof frame.offload},
@@ -160,15 +184,17 @@ class Relay {
   void record_measurements() {
     for (const Json& line : tunnels_.take_lines(worker_.get_time())) record_.write_line(line.dump());
     for (auto& [index, port] : ports_) {
-      const auto byte_count = port.direction.take_control_byte_count();
-      // A shard is set up before the start time, and the record has no negative times.
-      if (byte_count == 0 || worker_.get_time() < 0) continue;
-      const Json line{{"type", "control"},
-                      {"t", worker_.get_time()},
-                      {"node", port.sender},
-                      {"link", port.link},
-                      {"byte_count", byte_count}};
-      record_.write_line(line.dump());
+      for (PortLink& link : port.links) {
+        const auto byte_count = link.direction.take_control_byte_count();
+        // A shard is set up before the start time, and the record has no negative times.
+        if (byte_count == 0 || worker_.get_time() < 0) continue;
+        const Json line{{"type", "control"},
+                        {"t", worker_.get_time()},
+                        {"node", port.sender},
+                        {"link", link.index},
+                        {"byte_count", byte_count}};
+        record_.write_line(line.dump());
+      }
     }
     record_.flush_lines();
   }

@@ -110,6 +110,8 @@ class Ventod(Daemon):
 
 def _get_babel_interface_type(link: Link) -> str:
     """A wired link is down when two of three hellos are lost; a wireless link only gets a higher cost."""
+    if link.segment:
+        return "wireless split-horizon false"
     return "wireless" if link.attributes.keys() & {"loss_percent", "multicast_loss_percent"} else "wired"
 
 
@@ -137,7 +139,7 @@ class Babeld(Daemon):
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
         config_path = files.directory / "babeld.conf"
-        # Every link is point-to-point, so split horizon is safe.
+        # Split horizon is safe on a point-to-point link.
         statements = [
             "skip-kernel-setup true",
             "random-id true",
@@ -178,7 +180,9 @@ class Yggdrasil(Daemon):
     def __init__(self, scenario: Scenario) -> None:
         # If both ends of a link dial at once, both connections fail. The lab starts all daemons at the same
         # instant, so their retries would collide too.
-        self._dialing_nodes = {get_interface_name(link): link.ends[0] for link in scenario.links}
+        self._dialing_nodes = {
+            get_interface_name(link): link.ends if link.segment else link.ends[:1] for link in scenario.links
+        }
         self._program = find_system_program("yggdrasil", "yggdrasil")
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -187,7 +191,7 @@ class Yggdrasil(Daemon):
             config = json.loads(subprocess.check_output([self._program, "-genconf", "-json"]))
             config["AdminListen"] = "none"
             defaults = config["MulticastInterfaces"][0]
-            dialing_names = "|".join(name for name in interfaces if self._dialing_nodes[name] == node)
+            dialing_names = "|".join(name for name in interfaces if node in self._dialing_nodes[name])
             config["MulticastInterfaces"] = [
                 defaults | {"Regex": f"^({dialing_names})$"},
                 defaults | {"Regex": f"^{INTERFACE_PREFIX}", "Listen": False},

@@ -8,6 +8,8 @@ A link that has no attributes and never changes is one veth pair. Every other li
 Setting a port down takes the carrier from the node's interface. If node B is on another host, its port is a
 VXLAN device, and each host applies the attributes to the frames that its own node sends. If a link within
 one host changes but has no attributes, tc filters join its ports in place of the relay.
+
+On a shared segment, the interface and the port of a node's first link also serve its other links.
 """
 
 import math
@@ -58,6 +60,12 @@ def _get_port_index(link: Link, node: int) -> int:
     return get_interface_index(link, node) + 2
 
 
+def _get_segment_addresses(index: int) -> tuple[str, str]:
+    """Returns the MAC address of the segment interface `index`, and the link-local address that follows."""
+    high, middle, low = index.to_bytes(3, "big")
+    return f"02:00:00:{high:02x}:{middle:02x}:{low:02x}", f"fe80::ff:fe{high:02x}:{middle:02x}{low:02x}"
+
+
 def _describe_device(name: str, index: int, namespace: Namespace) -> str:
     return f"name {name} index {index} netns {namespace.path} numtxqueues 1 numrxqueues 1"
 
@@ -86,7 +94,10 @@ class Network:
         self._scenario, self._sandbox, self._record, self._shard = scenario, sandbox, record, shard
         self.ip_program = find_system_program("ip", "iproute2")
         self._resources = ExitStack()
+        # The links after which the interfaces of each node are named.
         self._node_links: dict[int, list[Link]] = {node: [] for node in self.nodes}
+        # By segment and node.
+        self._first_segment_links: dict[tuple[int, int], Link] = {}
         self._deletion_executor = ThreadPoolExecutor(1)
         self._device_deletions: dict[int, Future[None]] = {}
         # By link index.
@@ -107,11 +118,16 @@ class Network:
         redirected: list[Link] = []
         for link in self._scenario.links:
             local_ends = self.get_local_ends(link.ends)
+            if link.segment and len(local_ends) == 1:
+                raise LabError(f"segment {link.segment}: its nodes are on different hosts")
             for node in local_ends:
-                self._node_links[node].append(link)
+                if link.segment:
+                    self._first_segment_links.setdefault((link.segment, node), link)
+                if self._get_interface_link(link, node) is link:
+                    self._node_links[node].append(link)
                 index = get_interface_index(link, node)
                 self._record.write_line("interface", t=0, node=node, index=index, link=link.index)
-            is_plain = len(local_ends) == 2 and not link.attributes
+            is_plain = len(local_ends) == 2 and not link.attributes and not link.segment
             if is_plain and link.is_up and link.index not in changing_links:
                 first, second = (self._describe_interface(link, node) for node in link.ends)
                 commands.append(f"link add {first} type veth peer {second}")
@@ -125,7 +141,10 @@ class Network:
         relay_limit = math.ceil(len(os.sched_getaffinity(0)) / _CORES_PER_RELAY)
         relay_count = min(math.ceil(len(relayed) / _LINKS_PER_RELAY), relay_limit)
         for offset in range(relay_count):
-            self._create_relay(relayed[offset::relay_count], relay_attributes)
+            links = [
+                link for index, link in enumerate(relayed) if (link.segment or index) % relay_count == offset
+            ]
+            self._create_relay(links, relay_attributes)
         run_concurrently(self._set_interfaces_up, self.nodes)
         deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
         for node in self.nodes:
@@ -148,6 +167,23 @@ class Network:
     def get_local_ends(self, pair: NodePair) -> list[int]:
         return [node for node in pair if node not in self.remote_hosts]
 
+    def list_segment_neighbors(self) -> list[dict[str, object]]:
+        """Describes each direction of each link on a segment. See recorder/segment_table.hpp."""
+        neighbors: list[dict[str, object]] = []
+        for link in self._scenario.links:
+            if link.segment and self.get_local_ends(link.ends):
+                indexes = [get_interface_index(self._get_interface_link(link, end), end) for end in link.ends]
+                neighbors += (
+                    {
+                        "interface_index": index,
+                        "peer_index": peer_index,
+                        "peer_address": _get_segment_addresses(peer_index)[1],
+                        "index": get_interface_index(link, node),
+                    }
+                    for node, index, peer_index in zip(link.ends, indexes, indexes[::-1])
+                )
+        return neighbors
+
     def get_interface_names(self, node: int) -> list[str]:
         return [get_interface_name(link) for link in self._node_links[node]]
 
@@ -162,12 +198,13 @@ class Network:
             namespace, relay = self._link_relays[link.index]
             for sender in pair[:1] if operation.one_way and state is None else pair:
                 if relay:
-                    relay.send_command({"index": _get_port_index(link, sender), "blocked": state != "up"})
+                    index = self._get_port(link, sender)
+                    relay.send_command({"index": index, "link": link.index, "blocked": state != "up"})
                 else:
                     filter_commands.setdefault(namespace, []).extend(
                         self._update_redirect(link, sender, is_enabled=state == "up")
                     )
-            if state is not None:
+            if state is not None and not link.segment:
                 carrier_commands.setdefault(namespace, []).extend(
                     f"link set port{_get_port_index(link, node)} {state}"
                     for node in self.get_local_ends(pair)
@@ -224,9 +261,16 @@ class Network:
         if result.returncode != 0:
             raise LabError(f"{program.name} exited with status {result.returncode}: {result.stderr.strip()}")
 
+    def _get_interface_link(self, link: Link, node: int) -> Link:
+        return self._first_segment_links.get((link.segment, node), link)
+
+    def _get_port(self, link: Link, node: int) -> int:
+        return _get_port_index(self._get_interface_link(link, node), node)
+
     def _describe_interface(self, link: Link, node: int) -> str:
-        name = get_interface_name(link)
-        return _describe_device(name, get_interface_index(link, node), self.namespaces[node])
+        index = get_interface_index(link, node)
+        device = _describe_device(get_interface_name(link), index, self.namespaces[node])
+        return f"{device} address {_get_segment_addresses(index)[0]}" if link.segment else device
 
     def _get_port_command(self, link: Link, node: int, namespace: Namespace) -> str:
         index = _get_port_index(link, node)
@@ -235,13 +279,18 @@ class Network:
             tunnel = f"id {link.index + 1} remote {self.remote_hosts[node]} dstport {self._shard.port}"
             source_ports = f"srcport {self._shard.port} {self._shard.port + 1}"
             return f"link add {port} up mtu {_TUNNEL_MTU} type vxlan {tunnel} {source_ports} nolearning"
-        state = "up" if link.is_up else "down"
+        state = "up" if link.is_up or link.segment else "down"
         # Without segmentation offload, the relay sees the frames that a wire would carry.
         return f"link add {port} {state} type veth peer {self._describe_interface(link, node)} gso_max_segs 1"
 
     def _create_ports(self, links: list[Link]) -> Namespace:
         namespace = self.create_namespace({"default/disable_ipv6": 1})
-        self._run_ip(self._get_port_command(link, node, namespace) for link in links for node in link.ends)
+        self._run_ip(
+            self._get_port_command(link, node, namespace)
+            for link in links
+            for node in link.ends
+            if self._get_interface_link(link, node) is link
+        )
         return namespace
 
     def _update_redirect(self, link: Link, sender: int, is_enabled: bool) -> list[str]:
@@ -272,8 +321,10 @@ class Network:
         host_indexes = {address: index for index, address in enumerate(addresses)}
         ports = [
             {
-                "index": _get_port_index(link, sender),
-                "peer_index": _get_port_index(link, receiver),
+                "index": self._get_port(link, sender),
+                "peer_index": self._get_port(link, receiver),
+                "is_shared": link.segment != 0,
+                "is_blocked": link.segment != 0 and not link.is_up,
                 "node": sender,
                 "link": link.index,
                 "attributes": {} if sender in self.remote_hosts else {**link.attributes, **attributes},
@@ -292,7 +343,7 @@ class Network:
             self._run_ip(f"link set {name} up" for name in ["lo", *self.get_interface_names(node)])
 
     def _wait_for_link_local_addresses(self, node: int, deadline: float) -> None:
-        expected_count = sum(link.is_up for link in self._node_links[node])
+        expected_count = sum(link.is_up or link.segment != 0 for link in self._node_links[node])
         with self.namespaces[node].enter():
             while _count_active_link_local_addresses() < expected_count:
                 if time.monotonic() > deadline:

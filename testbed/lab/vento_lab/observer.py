@@ -45,6 +45,7 @@ class Observer:
         self._traffic = Worker(sandbox, "traffic", common_config | traffic_config)
         recorder_config = {
             "header": dict(header, type="run"),
+            "segment_neighbors": network.list_segment_neighbors(),
             "address_feed": self._traffic.input_path,
             "address_space": str(daemon.address_space.network_address),
             "address_space_length": daemon.address_space.prefixlen,

@@ -20,6 +20,8 @@ class Link:
     is_up: bool
     # The attributes that are not zero, such as "rate_kbit".
     attributes: Mapping[str, float]
+    # 0 for a point-to-point link.
+    segment: int = 0
 
 
 @dataclass(frozen=True)
@@ -56,7 +58,9 @@ class Scenario:
         self.links: list[Link] = []
         for index, link in enumerate(document["links"]):
             ends, is_up = (link.pop("source"), link.pop("target")), link.pop("up")
-            self.links.append(Link(index, ends, is_up, {key: value for key, value in link.items() if value}))
+            segment = link.pop("segment", 0)
+            attributes = {key: value for key, value in link.items() if value}
+            self.links.append(Link(index, ends, is_up, attributes, segment))
         self.events: list[Event] = []
         for event in document["events"]:
             links = [(source, target) for source, target in event.get("links", [])]
