@@ -2,51 +2,58 @@
 
 import json
 import subprocess
-from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
 
-# The options of vento-lab for each column of the table.
-DAEMON_OPTIONS = {
-    "vento": ["--daemon=vento"],
-    "babeld": ["--daemon=babeld"],
-    "babeld-hello-1s": ["--daemon=babeld", "--hello-seconds=1"],
-    "yggdrasil": ["--daemon=yggdrasil"],
-}
-VENTO_COLUMNS = ("vento", "baseline")
+import benchmark_aimed_faults as aimed_faults
+import benchmark_link_choice as link_choice
+from acceptance.runners import Run
+from acceptance.topology import Document
+from benchmark_daemons import Column
 
 # A flow packet's size on the wire.
 _FLOW_FRAME_BITS = 162 * 8
-
-
-def _get_column_index(daemon: str) -> int:
-    return 0 if daemon in VENTO_COLUMNS else list(DAEMON_OPTIONS).index(daemon)
+_NODES_PER_MARGINAL_LINK = 7
+_ALL_PEERS = ("babeld", "yggdrasil")
 
 
 @dataclass(frozen=True)
 class Case:
     name: str
     # The kind and options for `vento-sim generate`.
-    generator_arguments: str
-    # The options that --scale multiplies.
-    sizes: Mapping[str, tuple[int, ...]]
-    report_fields: tuple[str, ...]
-    # At scale 1 on 32 cores, in the order of DAEMON_OPTIONS. Daemons without an entry do not run.
-    expected_wall_times_s: tuple[int, ...]
-    lab_options: tuple[str, ...] = ()
+    generator_arguments: str = ""
+    # The options that --scale and --nodes multiply.
+    sizes: Mapping[str, tuple[int, ...]] = field(default_factory=dict)
+    report_fields: tuple[str, ...] = ()
+    # Of a run of Vento at scale 1 on 32 cores.
+    expected_wall_time_s: int = 60
+    peers: tuple[str, ...] = _ALL_PEERS
+    # The time after the last event.
+    tail_s: int = 35
     idle_duration_s: int = 0
+    scenario_fields: Mapping[str, object] = field(default_factory=dict)
     fills_bridge: bool = False
-    # False if the case needs more than one host with 32 cores.
-    is_default: bool = True
+    has_marginal_links: bool = False
+    # False if --nodes and --topology would defeat the purpose of the case.
+    is_resizable: bool = True
+    # Whether the case runs unless --cases names others.
+    is_default: bool = False
     # A peer's run ends once it has been settled for this long. None plays the scenario as for Vento.
     peer_hold_s: int | None = 0
+    # Applies operations in place of the scenario's events.
+    play_faults: Callable[[Run, Document], None] | None = None
+    # Replaces the scenario. It runs real daemons and returns the report.
+    run_experiment: Callable[[Column], Document] | None = None
 
-    def supports_daemon(self, daemon: str) -> bool:
-        return _get_column_index(daemon) < len(self.expected_wall_times_s)
+    @property
+    def measures_cold_start(self) -> bool:
+        return "cold_start_s" in self.report_fields
 
-    def get_expected_wall_time(self, daemon: str) -> int:
-        return self.expected_wall_times_s[_get_column_index(daemon)]
+    def supports_column(self, column: Column, runner: str) -> bool:
+        if runner == "sim":
+            return column.is_vento and not self.run_experiment
+        return column.is_vento or column.daemon in self.peers
 
 
 _MERGE_FIELDS = (
@@ -55,104 +62,215 @@ _MERGE_FIELDS = (
     "settled_s",
     "stable_reachable_s",
     "bridge_control_bytes",
+    "busiest_link_control_bytes",
     "bridge_peak_control_percent",
     "lost_packet_count",
+    "max_faultless_loop_s",
 )
-_KILL_FIELDS = ("coordinator_kill_delay_s", "settled_s")
-_COLD_START_FIELDS = ("cold_start_s", "idle_control_bytes_per_s", "rss_median_kib", "route_count_mean")
-_JOIN_FIELDS = ("reachable_s", "join_latency_p99_s", "join_latency_max_s")
-_MERGE = "merge --duration-s 45"
-_SLOW_MERGE = "merge --bridge-rate-kbit 64 --bridge-loss-percent 10 --duration-s 65"
-_COLD_START = "cold-start --duration-s 35"
-_SMALL_ISLANDS = {"--island-sizes": (680, 320)}
+_COLD_START_FIELDS = (
+    "cold_start_s",
+    "busiest_link_control_bytes",
+    "max_faultless_loop_s",
+    "idle_control_bytes_per_s",
+    "rss_median_kib",
+    "route_count_mean",
+)
+_JOIN_FIELDS = ("reachable_s", "join_latency_p99_s", "join_latency_max_s", "max_faultless_loop_s")
+_FAILOVER_FIELDS = (
+    "failover_p50_s",
+    "failover_max_s",
+    "stable_failover_p50_s",
+    "stable_failover_max_s",
+    "undelivered_packet_count",
+    "stable_undelivered_packet_count",
+    "max_loop_s",
+    "renumbered_count",
+    "split_count",
+    "split_repair_max_s",
+    "larger_part_renumbered_count",
+    "control_bytes_per_s",
+    "max_control_percent",
+)
+_NODES = {"--nodes": (1000,)}
+_TRAFFIC = "--flow-count 100 --flow-rate-pps 20"
 
+# The hold time covers one of babeld's periodic updates, which come every 16 s.
+_MERGE = Case("merge", "merge", {"--island-sizes": (680, 320)}, _MERGE_FIELDS, tail_s=40, peer_hold_s=16)
+_MERGE_KILL = replace(
+    _MERGE,
+    name="merge-kill",
+    report_fields=("settled_s", "split_count"),
+    peers=(),
+    play_faults=aimed_faults.kill_moving_coordinator,
+)
 _MERGE_CASES = [
-    # The hold time covers one of babeld's periodic updates, which come every 16 s.
-    Case("merge", _MERGE, _SMALL_ISLANDS, _MERGE_FIELDS, (60, 80, 55, 150), peer_hold_s=16),
-    Case("merge-kill", _MERGE, _SMALL_ISLANDS, _KILL_FIELDS, (60,), lab_options=("--kill-coordinator",)),
+    _MERGE,
+    _MERGE_KILL,
     # Not for Yggdrasil, whose probes cannot bypass the full queue and would time out.
-    Case(
-        "slow-merge",
-        _SLOW_MERGE,
-        _SMALL_ISLANDS,
-        _MERGE_FIELDS,
-        (80, 110, 100),
+    replace(
+        _MERGE,
+        name="slow-merge",
+        generator_arguments="merge --bridge-rate-kbit 64 --bridge-loss-percent 10",
+        expected_wall_time_s=80,
+        peers=("babeld",),
+        tail_s=60,
         fills_bridge=True,
-        peer_hold_s=16,
     ),
 ]
-_COLD_START_CASE = Case(
-    "cold-start",
-    _COLD_START,
-    {"--nodes": (1000,)},
-    _COLD_START_FIELDS,
-    (110, 90, 80, 140),
-    idle_duration_s=60,
+# Its lookups cross the bridge, so `merge` has the figures for the bytes.
+_STABLE_MERGE = replace(
+    _MERGE,
+    name="merge-stable",
+    report_fields=("reachable_s", "settled_s", "stable_reachable_s"),
+    peers=(),
+    scenario_fields={"stable_pair_count": 100},
 )
+_COLD_START = Case("cold-start", "cold-start", _NODES, _COLD_START_FIELDS, 110, idle_duration_s=60)
+_CROWD = Case("crowd", "crowd", {**_NODES, "--crowd-size": (300,)}, _JOIN_FIELDS)
+# Probes cannot show that every flow has recovered, so no run ends early.
+_FAILOVER = Case("", "", _NODES, _FAILOVER_FIELDS, 230, peer_hold_s=None)
+_LINK_FAULTS = f"link-faults {_TRAFFIC} --downtime-s 30 --recovery-s 15"
+_STAR = {"--nodes": (601,)}
 
-CASES = [
+_DEFAULT_CASES = [
     *_MERGE_CASES,
-    Case(
-        "lossless-merge",
-        f"{_MERGE} --link-profile ideal --shape rooftops --bridge-delay-ms 0 --bridge-loss-percent 0",
-        _SMALL_ISLANDS,
-        ("cold_start_s", *_MERGE_FIELDS),
-        (70, 85, 60, 150),
-        peer_hold_s=16,
+    replace(
+        _MERGE,
+        name="lossless-merge",
+        generator_arguments="merge --link-profile ideal --shape rooftops --bridge-delay-ms 0"
+        " --bridge-loss-percent 0",
+        report_fields=("cold_start_s", *_MERGE_FIELDS),
     ),
-    _COLD_START_CASE,
+    _COLD_START,
     # Not for Yggdrasil, whose sample of probed pairs rarely includes a joining node.
-    Case(
-        "join",
-        "crowd --hub-count 0 --duration-s 40",
-        {"--nodes": (1000,), "--crowd-size": (10,)},
-        _JOIN_FIELDS,
-        (55, 50, 35),
+    Case("join", "crowd --hub-count 0", {**_NODES, "--crowd-size": (10,)}, _JOIN_FIELDS, peers=("babeld",)),
+    _CROWD,
+    Case("hub", "cold-start --shape star", _STAR, ("cold_start_s", "rss_max_kib"), 45, is_resizable=False),
+    replace(_FAILOVER, name="silent-cut", generator_arguments=_LINK_FAULTS),
+    replace(
+        _FAILOVER, name="hub-reboots", generator_arguments=f"hub-reboots {_TRAFFIC}", expected_wall_time_s=360
+    ),
+]
+_FAILOVER_CASES = [
+    # In the default shape, most coordinators are cut vertices, so that their death splits groups.
+    replace(_MERGE_KILL, name="dense-merge-kill", generator_arguments="merge --shape dense"),
+    replace(_FAILOVER, name="one-way-cut", generator_arguments=f"{_LINK_FAULTS} --fault one-way"),
+    replace(_FAILOVER, name="carrier-loss", generator_arguments=f"{_LINK_FAULTS} --fault carrier"),
+    *(
+        replace(
+            _FAILOVER, name=name, generator_arguments=f"cold-start {_TRAFFIC}", peers=(), play_faults=play
+        )
+        for name, play in (
+            ("group-split", aimed_faults.split_groups),
+            ("coordinator-reboots", aimed_faults.reboot_coordinators),
+        )
+    ),
+    replace(
+        _FAILOVER,
+        name="short-reboots",
+        generator_arguments=f"hub-reboots {_TRAFFIC} --downtime-s 7",
+        peers=(),
     ),
     Case(
-        "crowd",
-        "crowd --duration-s 40",
-        {"--nodes": (1000,), "--crowd-size": (300,)},
-        _JOIN_FIELDS,
-        (60, 55, 40, 130),
+        "endpoint-reboots",
+        f"endpoint-reboots {_TRAFFIC} --downtime-s 70",
+        _NODES,
+        ("stable_restart_recovery_max_s", "restart_latency_max_s", "restart_count", "reclaimed_count"),
+        140,
+        peers=(),
     ),
-    # Probes cannot show that every flow has recovered, so no run ends early.
-    Case(
-        "silent-cut",
-        "silent-cut --duration-s 45",
-        {"--nodes": (1000,)},
-        ("outage_p50_s", "max_outage_s", "reachable_s"),
-        (60, 75, 65, 130),
-        peer_hold_s=None,
-    ),
-    Case(
-        "hub",
-        f"{_COLD_START} --shape star",
-        {"--nodes": (601,)},
-        ("cold_start_s", "rss_max_kib"),
-        (45, 30, 30, 60),
+    *(
+        Case(
+            f"hub-return-{downtime_s}s",
+            f"hub-return --shape star --downtime-s {downtime_s}",
+            _STAR,
+            ("reachable_s", "settled_s", "renumbered_count", "rss_max_kib"),
+            70 + downtime_s,
+            is_resizable=False,
+        )
+        for downtime_s in (10, 70, 400)
     ),
     *(
         replace(
-            case,
-            name=f"reference-{case.name}",
-            sizes={"--island-sizes": (2500, 1200)},
-            expected_wall_times_s=(240,),
-            is_default=False,
+            _FAILOVER,
+            name=name,
+            generator_arguments=f"radio-churn --churn-rate {rate} --flow-count 100 --flow-rate-pps 5",
+            report_fields=("delivered_percent", "max_loop_s", "renumbered_count", "control_bytes_per_s"),
+            expected_wall_time_s=450,
+            tail_s=125,
         )
-        for case in _MERGE_CASES
+        for name, rate in (("mild-churn", 1), ("churn-storm", 1000))
     ),
-    replace(
-        _COLD_START_CASE,
-        name="large-cold-start",
-        sizes={"--nodes": (6000,)},
-        expected_wall_times_s=(360,),
-        is_default=False,
+]
+_RADIO_CASES = [
+    *(
+        replace(case, name=f"{case.name}-marginal", has_marginal_links=True)
+        for case in (_COLD_START, _MERGE, _CROWD)
     ),
+    Case(
+        "idle-segment",
+        "cold-start --link-profile ideal --shape star --segments 1 --segment-size 40 --flow-count 0",
+        {"--nodes": (40,)},
+        ("idle_frames_per_s", "idle_kbit_per_s"),
+        100,
+        peer_hold_s=None,
+        idle_duration_s=60,
+        is_resizable=False,
+    ),
+    Case(
+        "slow-shortcut",
+        report_fields=("tcp_mbit_per_s", "best_path_mbit_per_s", "tcp_80_percent_s"),
+        run_experiment=link_choice.measure_slow_shortcut,
+    ),
+    # Not for Yggdrasil, which has no kernel routes.
+    Case(
+        "degraded-link",
+        report_fields=("loss_switch_s", "multicast_loss_switch_s"),
+        expected_wall_time_s=150,
+        peers=("babeld",),
+        run_experiment=link_choice.measure_degraded_link,
+    ),
+]
+_LARGE_CASES = [
+    *(
+        replace(case, name=f"reference-{case.name}", sizes={"--island-sizes": (2500, 1200)})
+        for case in (*_MERGE_CASES, _STABLE_MERGE)
+    ),
+    replace(_COLD_START, name="large-cold-start", sizes={"--nodes": (6000,)}),
+]
+
+CASES = [
+    *(replace(case, is_default=True) for case in _DEFAULT_CASES),
+    _STABLE_MERGE,
+    *_FAILOVER_CASES,
+    *_RADIO_CASES,
+    *(replace(case, expected_wall_time_s=300, peers=(), is_resizable=False) for case in _LARGE_CASES),
 ]
 
 
-def _add_bridge_flows(scenario: dict[str, Any]) -> None:
+@dataclass(frozen=True)
+class MeshSize:
+    """How the command line changes the sizes of the cases."""
+
+    scale: float = 1
+    node_count: int | None = None
+    topology_path: Path | None = None
+
+    def list_options(self, case: Case) -> list[str]:
+        scale = self.scale
+        if self.node_count and case.is_resizable:
+            scale = self.node_count / sum(size for sizes in case.sizes.values() for size in sizes)
+        values = {
+            option: ",".join(str(max(1, round(size * scale))) for size in sizes)
+            for option, sizes in case.sizes.items()
+        }
+        if self.topology_path and case.is_resizable and "--nodes" in values:
+            del values["--nodes"]
+            values["--topology"] = str(self.topology_path)
+        return [f"{option}={value}" for option, value in values.items()]
+
+
+def _add_bridge_flows(scenario: Document) -> None:
     for link in scenario["links"]:
         if not link["up"]:
             rate_pps = link["rate_kbit"] * 1000 // _FLOW_FRAME_BITS
@@ -162,11 +280,14 @@ def _add_bridge_flows(scenario: dict[str, Any]) -> None:
                 )
 
 
-def generate_scenario(generator: Path, case: Case, seed: int, scale: float, *options: str) -> dict[str, Any]:
+def generate_scenario(generator: Path, case: Case, seed: int, size: MeshSize, *options: str) -> Document:
     command = [str(generator), "generate", *case.generator_arguments.split(), f"--seed={seed}", *options]
-    for option, sizes in case.sizes.items():
-        command += [option, ",".join(str(max(1, round(size * scale))) for size in sizes)]
-    scenario: dict[str, Any] = json.loads(subprocess.check_output(command))
+    command += size.list_options(case)
+    scenario: Document = json.loads(subprocess.check_output(command))
+    if case.has_marginal_links:
+        link_count = len(scenario["nodes"]) // _NODES_PER_MARGINAL_LINK
+        scenario = json.loads(subprocess.check_output([*command, f"--marginal-links={link_count}"]))
     if case.fills_bridge:
         _add_bridge_flows(scenario)
-    return scenario
+    scenario["duration_s"] = max((event["at_s"] for event in scenario["events"]), default=0) + case.tail_s
+    return {**scenario, **case.scenario_fields}

@@ -143,7 +143,7 @@ void add_island_options(CLI::App& command, GeneratorOptions& options) {
 
 void add_fault_options(CLI::App& command, std::string_view kind_name, GeneratorOptions& options) {
   const bool has_faults_in_turn = kind_name == "link-faults" || kind_name == "hub-reboots";
-  if (has_faults_in_turn || kind_name == "hub-return")
+  if (has_faults_in_turn || kind_name == "hub-return" || kind_name == "endpoint-reboots")
     add_seconds_option(command, "--downtime-s", options.downtime, "Length of a fault (default 45)");
   if (has_faults_in_turn) {
     add_integer_option(command, "--fault-count", options.fault_count, 1, 1000,

@@ -37,6 +37,8 @@ class Settings:
     # Whether the lab starts all daemons at once, as the simulator always does.
     is_cold_start: bool = False
     create_daemon: Callable[[Sequence[str]], Ventod] = Ventod
+    # Another version of vento-sim.
+    simulator: Path | None = None
 
     def list_arguments(self) -> list[str]:
         sizes = [*self.group_sizes, *[1] * (LEVEL_COUNT - len(self.group_sizes))]
@@ -191,7 +193,7 @@ class SimulatorRun(Run):
         self._write_replay()
         resources.callback(self._write_replay)
         options = ["--interactive", "--record=record.jsonl", "--report=report.json"]
-        command = [str(get_program_path("vento-sim")), "run", "replay.json", *options]
+        command = [str(settings.simulator or get_program_path("vento-sim")), "run", "replay.json", *options]
         pipe = subprocess.PIPE
         self._process = resources.enter_context(
             subprocess.Popen(command, cwd=directory, stdin=pipe, stdout=pipe, text=True)

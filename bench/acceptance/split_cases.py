@@ -38,7 +38,7 @@ def _count_levels(view: MeshView) -> int:
     return 1 + sum(len(view.list_groups(level)) > 1 for level in range(1, LEVEL_COUNT))
 
 
-def _list_parts(view: MeshView, graph: Graph, group: str, holders: set[int]) -> list[set[int]]:
+def list_parts(view: MeshView, graph: Graph, group: str, holders: set[int]) -> list[set[int]]:
     """Returns the `holders` in each connected part of `group`, largest first."""
     components = list_components(graph, holders | view.list_supporters(group))
     return sorted(filter(None, (component & holders for component in components)), key=len, reverse=True)
@@ -124,7 +124,7 @@ def _measure_split(
     group, links = split
     graph = build_graph(scenario, links)
     is_repaired = partial(_is_repaired, run, graph, [group])
-    parts = _list_parts(run.view, graph, group, run.view.list_groups(kind.level)[group])
+    parts = list_parts(run.view, graph, group, run.view.list_groups(kind.level)[group])
     old_locators = {node: run.view.get_locator(node) for part in parts[1:] for node in part}
 
     def is_renumbered() -> bool:
@@ -202,7 +202,7 @@ def run_single_failures(trial: Trial) -> None:
             group: parts
             for level in range(1, _count_levels(run.view) + 1)
             for group, holders in run.view.list_groups(level).items()
-            if len(parts := _list_parts(run.view, cut_graph, group, holders - set(failure.nodes))) > 1
+            if len(parts := list_parts(run.view, cut_graph, group, holders - set(failure.nodes))) > 1
         }
         run.apply_operation(failure)
         run.advance_time(10)

@@ -77,6 +77,19 @@ def search_breadth_first(graph: Graph, start: int, allowed_nodes: Collection[int
     return order
 
 
+def find_shortest_path(graph: Graph, source: int, target: int) -> list[int]:
+    """`source` and `target` must be connected."""
+    next_hops, order = {target: target}, [target]
+    for node in order:
+        found = [peer for peer in sorted(graph[node]) if peer not in next_hops]
+        next_hops.update(dict.fromkeys(found, node))
+        order += found
+    path = [source]
+    while path[-1] != target:
+        path.append(next_hops[path[-1]])
+    return path
+
+
 def list_components(graph: Graph, nodes: Iterable[int]) -> list[set[int]]:
     """Returns the components of the subgraph that `nodes` induce, largest first."""
     remaining, components = set(nodes), []

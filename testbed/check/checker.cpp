@@ -2,6 +2,7 @@
 #include "check/checker.hpp"
 
 #include "check/detour_check.hpp"
+#include "check/failover_metrics.hpp"
 #include "check/interruption_check.hpp"
 #include "check/loop_metrics.hpp"
 #include "check/migration_metrics.hpp"
@@ -98,6 +99,7 @@ class Checker::Components {
     traffic_.finish_run(report);
     stable_traffic_.finish_run(report);
     outages_.finish_run(report);
+    failovers_.finish_run(report);
     loops_.finish_run(report);
     verdicts_.write_report(report);
     runner_metrics_.finish_run(report);
@@ -153,6 +155,7 @@ class Checker::Components {
     convergence_.update_node(node);
     migrations_.update_node(node);
     restarts_.update_node(node);
+    failovers_.update_node(node);
     loops_.invalidate_node(node);
     propagate_component_changes();
   }
@@ -207,6 +210,7 @@ class Checker::Components {
     mesh_.propagate_fault_times();
     inspect_flow_paths();
     outages_.finish_operation();
+    failovers_.finish_operation();
   }
 
   [[nodiscard]] LinkIndex resolve_link(const RouteEntry& entry) const {
@@ -301,6 +305,7 @@ class Checker::Components {
     convergence_.record_cold_start();
     clock_.is_after_time_zero = true;
     time_zero_ = clock_.now;
+    overhead_.record_time_zero();
   }
 
   void apply_entry(const EventEntry& entry) {
@@ -320,6 +325,7 @@ class Checker::Components {
   void apply_entry(const FlowEntry& entry) {
     (entry.is_stable ? stable_traffic_ : traffic_).add_packets(entry);
     outages_.add_packets(entry);
+    failovers_.add_packets(entry);
     const ScenarioFlow& ends = mesh_.get_scenario().flows[entry.flow];
     const auto locator = mesh_.get_kernel(ends.target).get_preferred_locator();
     if (entry.lost_count > 0 && locator) loops_.add_sample(ends.source, *locator);
@@ -359,6 +365,7 @@ class Checker::Components {
   TrafficCheck traffic_{context_, convergence_, splits_, AddressKind::kLocator};
   TrafficCheck stable_traffic_{context_, convergence_, splits_, AddressKind::kStable};
   OutageCheck outages_{context_, splits_};
+  FailoverMetrics failovers_{context_};
   LoopMetrics loops_{context_, reachability_};
   MigrationMetrics migrations_{context_};
   OverheadMetrics overhead_{context_, convergence_};

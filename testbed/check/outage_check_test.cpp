@@ -109,6 +109,20 @@ TEST_F(OutageTest, StableAddressThatFailsInAConvergedMeshViolatesTwoPromises) {
   EXPECT_EQ(report["stable_lost_packet_count"], 20);
 }
 
+TEST_F(OutageTest, FailoverExcludesTheRecoveryOfARebootedTarget) {
+  break_path(OperationKind::kLinkCut);
+  lose_packets(10s, 11s);
+  for (const bool is_stable : {false, true}) add_entry(11500ms, FlowEntry{0, 1, 0, 0, is_stable});
+  apply_to_node(12s, OperationKind::kPowerOff, 5);
+  apply_to_node(13s, OperationKind::kStart, 5);
+  add_locator(14s, 5, get_initial_locator(5), kGroupB);
+  lose_packets(14s, 18s);
+  for (const bool is_stable : {false, true}) add_entry(19s, FlowEntry{0, 1, 0, 0, is_stable});
+  finish_run(20s);
+  EXPECT_EQ(report["failover_max_s"], 1.5);
+  EXPECT_EQ(report["stable_restart_recovery_max_s"], 5);
+}
+
 TEST_F(OutageTest, LoopLastsUntilOneOfItsRoutesChanges) {
   set_route(5s, 3, get_initial_locator(5), kToPrevious);
   set_route(5100ms, 0, get_initial_locator(4), kToNext);

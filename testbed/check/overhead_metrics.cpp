@@ -34,9 +34,11 @@ void OverheadMetrics::add_control(const ControlEntry& entry) {
   update_byte_counts(link);
   link.last_entry_time = now;
   link.byte_count += entry.byte_count;
+  const std::size_t direction = entry.node == attributes.source ? 0 : 1;
+  if (time_zero_) link.scenario_byte_counts[direction] += entry.byte_count;
   if (attributes.rate_kbit > bridge_rate_kbit_) return;
 
-  SlidingWindow& window = link.windows[entry.node == attributes.source ? 0 : 1];
+  SlidingWindow& window = link.windows[direction];
   window.samples.emplace_back(now, entry.byte_count);
   window.byte_count += entry.byte_count;
   for (; window.samples.front().first <= now - kPeakWindow; window.samples.pop_front()) {
@@ -53,12 +55,33 @@ void OverheadMetrics::add_idle_control(const IdleControlEntry& entry) {
 }
 
 void OverheadMetrics::add_resources(const ResourcesEntry& entry) {
+  // A sample covers the second before its time.
+  if (time_zero_ && context_.clock.now > *time_zero_ + 1s)
+    scenario_cpu_percent_ = std::max(scenario_cpu_percent_, entry.host_cpu_percent);
   const ResourcesEntry peak = peak_resources_.value_or(entry);
   peak_resources_ = {std::max(peak.rss_max_kib, entry.rss_max_kib),
                      std::max(peak.host_cpu_percent, entry.host_cpu_percent)};
 }
 
+void OverheadMetrics::write_mean_rates(Report& report) const {
+  if (!time_zero_ || links_.empty()) return;
+  const double duration_s = to_seconds(context_.clock.now - *time_zero_);
+  double rate_sum = 0;
+  double max_percent = 0;
+  for (const auto& [index, link] : links_) {
+    const double link_bytes_per_s = context_.mesh.get_scenario().links[index].rate_kbit * 1000 / 8;
+    for (const std::uint64_t byte_count : link.scenario_byte_counts) {
+      const double bytes_per_s = static_cast<double>(byte_count) / duration_s;
+      rate_sum += bytes_per_s;
+      max_percent = std::max(max_percent, 100 * bytes_per_s / link_bytes_per_s);
+    }
+  }
+  report["control_bytes_per_s"] = rate_sum / static_cast<double>(2 * links_.size());
+  report["max_control_percent"] = max_percent;
+}
+
 void OverheadMetrics::finish_run(Report& report) {
+  write_mean_rates(report);
   std::uint64_t max_byte_count = 0;
   std::uint64_t bridge_byte_count = 0;
   for (auto& [index, link] : links_) {
@@ -75,6 +98,7 @@ void OverheadMetrics::finish_run(Report& report) {
   if (!peak_resources_) return;
   report["rss_max_kib"] = peak_resources_->rss_max_kib;
   report["host_cpu_peak_percent"] = peak_resources_->host_cpu_percent;
+  report["host_cpu_scenario_percent"] = scenario_cpu_percent_;
   report["host_saturated"] = peak_resources_->host_cpu_percent >= kSaturatedCpuPercent;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <map>
+#include <set>
 
 #include "generate/sampling.hpp"
 #include "generate/scenario_edits.hpp"
@@ -152,6 +153,30 @@ Scenario build_hub_reboots(const GeneratorOptions& options, Random& random) {
   if (flow_ends.size() < 2)
     throw InputError("hub-reboots needs two nodes that stay connected without each hub");
   add_uneven_flows(scenario, flow_ends, options.flow_count, options.flow_rate_pps, random);
+  return scenario;
+}
+
+Scenario build_endpoint_reboots(const GeneratorOptions& options, Random& random) {
+  Scenario scenario = build_topology(options.graph, random);
+  add_uneven_flows(scenario, list_all_nodes(scenario), options.flow_count, options.flow_rate_pps, random);
+  const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+  const Duration at = draw_fault_time(options, 0, random);
+  std::set<NodeIndex> leaves;
+  for (const ScenarioFlow& flow : scenario.flows) {
+    if (adjacency[flow.target].size() == 1) leaves.insert(flow.target);
+  }
+  if (leaves.empty()) throw InputError("endpoint-reboots needs a flow whose target is a leaf");
+  // A source that reboots has no established flow.
+  std::erase_if(scenario.flows, [&](const ScenarioFlow& flow) { return leaves.contains(flow.source); });
+  for (const NodeIndex leaf : leaves) {
+    add_reboot(scenario, leaf, at, at + options.downtime + draw_duration(random, 0s, kMaxFaultDelay));
+    // The leaf returns at another node, so that it is likely to need a new locator.
+    const NodeIndex neighbor = draw_element(random, scenario.links).source;
+    if (neighbor == adjacency[leaf].front() || adjacency[neighbor].size() == 1) continue;
+    add_link_event(scenario, at + options.downtime / 2, kLinkDown, find_boundary_links(scenario, {leaf}));
+    add_link_event(scenario, at + options.downtime / 2, kLinkUp,
+                   {add_link(scenario, {leaf, neighbor, false})});
+  }
   return scenario;
 }
 

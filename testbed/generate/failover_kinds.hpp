@@ -7,6 +7,8 @@ namespace vento::sim {
 
 /// Large hubs lose power in turn. The ends of every flow stay physically connected.
 Scenario build_hub_reboots(const GeneratorOptions& options, Random& random);
+/// Leaves that are the targets of flows lose power at once, and most return at another neighbor.
+Scenario build_endpoint_reboots(const GeneratorOptions& options, Random& random);
 /// The largest hub loses power once.
 Scenario build_hub_return(const GeneratorOptions& options, Random& random);
 /// The redundant links that the most flows cross fail in turn.

@@ -189,7 +189,7 @@ Scenario build_three_valleys(const GeneratorOptions& options, Random& random) {
   return scenario;
 }
 
-constexpr std::array<ScenarioKind, 13> kKinds{{
+constexpr std::array<ScenarioKind, 14> kKinds{{
     {"cold-start", "All nodes start at once", false, build_cold_start},
     {"growth", "Nodes start one by one, in a random connected order", false, build_growth},
     {"crowd", "New leaves start within 2 s, at hubs or scattered", false, build_crowd},
@@ -200,6 +200,8 @@ constexpr std::array<ScenarioKind, 13> kKinds{{
     {"link-faults", "The redundant links that the most flows cross fail in turn", false, build_link_faults},
     {"hub-reboots", "Large hubs lose power in turn, under flows that keep a physical path", false,
      build_hub_reboots},
+    {"endpoint-reboots", "Leaves that receive flows lose power, and return at another neighbor", false,
+     build_endpoint_reboots},
     {"hub-return", "The largest hub loses power and returns", false, build_hub_return},
     {"radio-churn", "Nodes reboot and links flap at random times", false, build_radio_churn},
     {"merge", "Islands meet within 200 ms; by default the reference merge", true, build_merge},

@@ -2,7 +2,7 @@
 
 import json
 
-from benchmark_cases import CASES, generate_scenario
+from benchmark_cases import CASES, MeshSize, generate_scenario
 from vento_lab import Ventod, get_program_path, parse_scenario
 from vento_lab.runner import RunOptions, run_scenario
 from vento_lab.stable_probe import read_stable_address
@@ -11,7 +11,7 @@ from vento_lab.stable_probe import read_stable_address
 def test_control_traffic_yields_to_flows_that_fill_the_bridge(tmp_path):
     case = next(case for case in CASES if case.name == "slow-merge")
     scenario = parse_scenario(
-        generate_scenario(get_program_path("vento-sim"), case, 3, 0.1, "--link-profile=ideal")
+        generate_scenario(get_program_path("vento-sim"), case, 3, MeshSize(0.1), "--link-profile=ideal")
     )
     bridge = next(link for link in scenario.links if "rate_kbit" in link.attributes)
     neighbor_down_counts = []

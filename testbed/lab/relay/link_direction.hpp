@@ -34,6 +34,7 @@ class LinkDirection {
  public:
   explicit LinkDirection(const LinkAttributes& attributes) : attributes_(attributes) {}
 
+  void set_attributes(const LinkAttributes& attributes) { attributes_ = attributes; }
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
   Delivery transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator);
   /// Returns the control bytes that used the limited rate since the previous call, lost frames included.

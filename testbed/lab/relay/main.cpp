@@ -63,7 +63,10 @@ class Relay {
     receive_frames();
     worker_.run_event_loop([this](const Json& command) {
       for (PortLink& link : ports_.at(command.at("index")).links) {
-        if (link.index == command.at("link")) link.direction.set_blocked(command.at("blocked"));
+        if (link.index != command.at("link")) continue;
+        if (command.contains("blocked")) link.direction.set_blocked(command.at("blocked"));
+        if (command.contains("attributes"))
+          link.direction.set_attributes(command.at("attributes").get<LinkAttributes>());
       }
     });
   }

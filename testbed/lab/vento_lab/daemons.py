@@ -136,6 +136,9 @@ class Babeld(Daemon):
         }
         self._program = find_system_program("babeld", "babeld")
         self._timers = [] if hello_interval_s is None else [f"-h{hello_interval_s}", f"-H{hello_interval_s}"]
+        if hello_interval_s is not None and hello_interval_s < 1:
+            # By default babeld sends its whole table after every fourth hello.
+            self._timers += ["-C", "default update-interval 4"]
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
         config_path = files.directory / "babeld.conf"

@@ -19,6 +19,7 @@ from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
 from pathlib import Path
+from typing import NamedTuple
 
 from .background import run_concurrently
 from .errors import LabError
@@ -47,6 +48,12 @@ _NODE_SETTINGS = {
 }
 
 
+class SentCounts(NamedTuple):
+    # Ethernet headers included.
+    byte_count: int
+    frame_count: int
+
+
 def get_interface_index(link: Link, node: int) -> int:
     """Indexes are unique in the mesh: the kernel delays the carrier event of a veth with its peer's index."""
     return 100 + 4 * link.index + link.ends.index(node)
@@ -70,10 +77,10 @@ def _describe_device(name: str, index: int, namespace: Namespace) -> str:
     return f"name {name} index {index} netns {namespace.path} numtxqueues 1 numrxqueues 1"
 
 
-def _read_device_byte_counts() -> dict[str, int]:
-    """Returns the bytes sent by each device of this thread's namespace, without taking the RTNL lock."""
+def _read_device_counts() -> dict[str, SentCounts]:
+    """Returns what was sent by each device of this thread's namespace, without taking the RTNL lock."""
     rows = (line.split(":") for line in Path("/proc/thread-self/net/dev").read_text().splitlines()[2:])
-    return {name.strip(): int(counters.split()[8]) for name, counters in rows}
+    return {name.strip(): SentCounts(*map(int, counters.split()[8:10])) for name, counters in rows}
 
 
 def _count_active_link_local_addresses() -> int:
@@ -215,6 +222,17 @@ class Network:
             with namespace.enter():
                 self._run_ip(commands)
 
+    def set_link_attributes(self, pair: NodePair, attributes: Mapping[str, float]) -> None:
+        """Replaces the attributes of a link that has some. The record does not show the change."""
+        link = self._scenario.get_link(pair)
+        _, relay = self._link_relays.get(link.index, (None, None))
+        if relay is None:
+            raise LabError(f"link {pair} has no attributes, so it passes through no relay")
+        for sender in self.get_local_ends(pair):
+            relay.send_command(
+                {"index": self._get_port(link, sender), "link": link.index, "attributes": attributes}
+            )
+
     def power_off_nodes(self, nodes: set[int]) -> None:
         """Neighbors keep their carrier, as they do behind a radio or a switch."""
         for node in nodes:
@@ -228,16 +246,16 @@ class Network:
         self._device_deletions.pop(node).result()
         self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 0})
 
-    def read_sent_byte_counts(self) -> dict[tuple[int, int], int]:
-        """Returns the bytes sent so far, Ethernet headers included, by node and link index."""
-        byte_counts = {}
+    def read_sent_counts(self) -> dict[tuple[int, int], SentCounts]:
+        """Returns what each interface has sent so far, by node and link index."""
+        sent_counts = {}
         for node, namespace in self.namespaces.items():
             with namespace.enter():
-                device_byte_counts = _read_device_byte_counts()
-            for name, byte_count in device_byte_counts.items():
+                device_counts = _read_device_counts()
+            for name, counts in device_counts.items():
                 if name.startswith(INTERFACE_PREFIX):
-                    byte_counts[node, int(name.removeprefix(INTERFACE_PREFIX))] = byte_count
-        return byte_counts
+                    sent_counts[node, int(name.removeprefix(INTERFACE_PREFIX))] = counts
+        return sent_counts
 
     def close(self) -> None:
         self._deletion_executor.shutdown(cancel_futures=True)
@@ -352,6 +370,6 @@ class Network:
 
     def _delete_daemon_devices(self, node: int) -> None:
         with self.namespaces[node].enter():
-            devices = _read_device_byte_counts().keys() - {"lo", *self.get_interface_names(node)}
+            devices = _read_device_counts().keys() - {"lo", *self.get_interface_names(node)}
             if devices:
                 self._run_ip(f"link delete {name}" for name in devices)

@@ -86,21 +86,21 @@ class Observer:
         links = {link.index for link in self._scenario.links if topology.running_nodes.issuperset(link.ends)}
         links -= topology.broken_links
         start_s = self._record.get_time()
-        initial_counts = self._network.read_sent_byte_counts()
+        initial_counts = self._network.read_sent_counts()
         time.sleep(max(0, start_s + duration_s - self._record.get_time()))
         elapsed_s = self._record.get_time() - start_s
-        byte_counts = [
-            count - initial_counts[node, link]
-            for (node, link), count in self._network.read_sent_byte_counts().items()
-            if link in links
-        ]
-        if byte_counts:
-            self._record.write_line(
-                "idle_control",
-                byte_count=sum(byte_counts),
-                direction_count=len(byte_counts),
-                duration_s=elapsed_s,
-            )
+        counts = {key: value for key, value in self._network.read_sent_counts().items() if key[1] in links}
+        if not counts:
+            return
+        byte_count = sum(value.byte_count - initial_counts[key].byte_count for key, value in counts.items())
+        frame_count = sum(
+            value.frame_count - initial_counts[key].frame_count for key, value in counts.items()
+        )
+        self._record.write_line(
+            "idle_control", byte_count=byte_count, direction_count=len(counts), duration_s=elapsed_s
+        )
+        self._record.write_line("metric", name="idle_frames_per_s", value=frame_count / elapsed_s)
+        self._record.write_line("metric", name="idle_kbit_per_s", value=byte_count * 8 / 1000 / elapsed_s)
 
     def close(self) -> None:
         self._recorder.close()
