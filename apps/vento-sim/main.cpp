@@ -217,7 +217,13 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
                                                {"radio", TrialKind::kRadio}};
   command
       .add_option_function<std::string>(
-          "--kind", [&options, kinds](const std::string& name) { options.kind = kinds.at(name); },
+          "--kind",
+          [&command, &options, kinds](const std::string& name) {
+            options.kind = kinds.at(name);
+            // Its largest meshes have over ten times the nodes of the other kinds.
+            if (options.kind == TrialKind::kRadio && command.count("--cpu-timeout-s") == 0)
+              options.limits.cpu_timeout_s *= 10;
+          },
           "Kind of trial (default mixed)")
       ->check(CLI::IsMember(kinds));
   add_integer_option(command, "--max-nodes", options.max_node_count, kMinTrialNodeCount, 1000,

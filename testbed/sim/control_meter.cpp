@@ -28,7 +28,8 @@ std::uint64_t ControlMeter::count_live_directions() const {
   for (NodeIndex node = 0; node < mesh_.get_hosts().size(); ++node) {
     if (!mesh_.get_host(node).is_running()) continue;
     for (InterfaceIndex index = 1; index <= network.get_interface_count(node); ++index) {
-      if (network.get_port(node, index).interface.has_carrier()) ++direction_count;
+      const Port& port = network.get_port(node, index);
+      if (port.interface.has_carrier() && port.daemon_index == index) ++direction_count;
     }
   }
   return direction_count;

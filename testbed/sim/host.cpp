@@ -133,13 +133,18 @@ void Host::start_daemon() {
   config.inherited_locators = kernel_.get_locators();
   config.confirms_activation = settings_.max_activation_delay > Duration{};
   config.inherited_routes = kernel_.get_routes();
+  for (KernelRoute& route : config.inherited_routes) {
+    if (route.interface_index != 0)
+      route.interface_index = network_.get_port(index_, route.interface_index).daemon_index;
+  }
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
   deliver_input([&] { node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed); });
   call_core([&] { tunnel_.attach_directory(node_->get_directory()); });
   state_ = ProcessState::kRunning;
   for (InterfaceIndex index = 1; index <= network_.get_interface_count(index_); ++index) {
-    if (network_.get_port(index_, index).interface.has_carrier()) update_interface(index);
+    const Port& port = network_.get_port(index_, index);
+    if (port.interface.has_carrier() && port.daemon_index == index) update_interface(index);
   }
 }
 
@@ -207,7 +212,8 @@ void Host::inject_false_suspicion() {
   if (!is_executing() || network_.get_interface_count(index_) == 0) return;
   const InterfaceIndex index = 1 + random_.draw_below(network_.get_interface_count(index_));
   // If both ends blocked a link in turn, its adjacency could fail.
-  if (network_.get_port(index_, index).peer < index_) return;
+  const Port& port = network_.get_port(index_, index);
+  if (port.peer < index_ || port.daemon_index != index || !port.segment_ports.empty()) return;
   blocked_interface_ = index;
   blocked_until_ = scheduler_.get_time() + kBlockedInputTime;
   deliver_input([&] { node_->get_link_layer().report_user_traffic(get_local_time(), index); });
@@ -232,6 +238,7 @@ void Host::update_interface(InterfaceIndex index) {
 }
 
 void Host::count_user_packet(InterfaceIndex index) {
+  index = network_.get_port(index_, index).daemon_index;
   if (busy_interfaces_.empty()) traffic_timer_.set_deadline(scheduler_.get_time() + kTrafficReportInterval);
   if (std::ranges::find(busy_interfaces_, index) == busy_interfaces_.end()) busy_interfaces_.push_back(index);
 }
@@ -290,8 +297,8 @@ void Host::apply_output(Output output) {
   for (Event& event : output.events) {
     recorder_.record_entry(EventEntry{index_, std::string(event.kind), std::move(event.detail), event.value});
   }
-  for (const KernelRoute& route : output.replaced_routes) {
-    validate_route(route);
+  for (KernelRoute& route : output.replaced_routes) {
+    route.interface_index = find_route_port(route);
     kernel_.replace_route(route);
   }
   if (output.locators) {
@@ -303,21 +310,21 @@ void Host::apply_output(Output output) {
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
   for (const PeerAddress& peer : node_->get_link_layer().take_silent_neighbors())
-    network_.send_echo_request(index_, peer.first);
+    network_.send_echo_request(index_, peer);
   if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
   tunnel_.apply_output(node_->get_directory(), std::move(output.directory));
   if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
 }
 
-void Host::validate_route(const KernelRoute& route) {
+InterfaceIndex Host::find_route_port(const KernelRoute& route) const {
   const InterfaceIndex index = route.interface_index;
-  if (index == 0) return;
-  if (index > network_.get_interface_count(index_) ||
-      route.gateway != get_link_local_address(network_.get_port(index_, index).peer)) {
+  const InterfaceIndex port_index = network_.find_port(index_, {index, route.gateway});
+  if (index != 0 && port_index == 0) {
     throw_failure("invalid_route",
                   fmt::format("the route to {} has gateway {}, which is not on interface {}",
                               format_prefix(route.prefix), format_address(route.gateway), index));
   }
+  return port_index;
 }
 
 void Host::record_identities() {

@@ -65,7 +65,8 @@ class Host final : public NetworkListener {
   void exit_daemon();
   void poll_node();
   void apply_output(Output output);
-  void validate_route(const KernelRoute& route);
+  /// Throws RunFailure unless the gateway is on the interface of `route`.
+  [[nodiscard]] InterfaceIndex find_route_port(const KernelRoute& route) const;
   void record_identities();
   void activate_locators();
   void handle_activation();

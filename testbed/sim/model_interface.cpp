@@ -11,6 +11,7 @@ Duration ModelInterface::get_latency(const ScenarioLink& link) {
 }
 
 void ModelInterface::apply_operation(OperationKind kind) {
+  if (kind == OperationKind::kLinkDown && link_.segment != 0) kind = OperationKind::kLinkCut;
   if (kind != OperationKind::kLinkCut) has_carrier_ = kind == OperationKind::kLinkUp;
   if (kind != OperationKind::kLinkDown) is_cut_ = kind == OperationKind::kLinkCut;
 }

@@ -1,4 +1,4 @@
-// One end of a point-to-point link: its carrier, transmit queue and impairments.
+// One end of a link: its carrier, transmit queue and impairments.
 #pragma once
 
 #include <boost/container/static_vector.hpp>
@@ -21,7 +21,10 @@ class ModelInterface {
 
   /// `link` must outlive the interface.
   ModelInterface(const ScenarioLink& link, const Random& random)
-      : link_(link), has_carrier_(link.up), random_(random) {}
+      : link_(link),
+        has_carrier_(link.up || link.segment != 0),
+        is_cut_(!link.up && link.segment != 0),
+        random_(random) {}
 
   /// Returns the least time that a frame takes on `link`.
   static Duration get_latency(const ScenarioLink& link);
@@ -41,7 +44,7 @@ class ModelInterface {
 
   const ScenarioLink& link_;
   bool has_carrier_;
-  bool is_cut_ = false;
+  bool is_cut_;
   Duration busy_until_{};
   Random random_;
 };

@@ -3,6 +3,7 @@
 #include <boost/endian/conversion.hpp>
 
 #include <algorithm>
+#include <map>
 
 #include "sim/settings.hpp"
 
@@ -16,13 +17,19 @@ Ipv6Address get_link_local_address(NodeIndex node) {
 
 ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executor& executor)
     : scenario_(scenario), executor_(executor), endpoints_(scenario.nodes.size()) {
+  std::map<std::pair<std::uint32_t, NodeIndex>, InterfaceIndex> first_segment_ports;
   for (LinkIndex link_index = 0; link_index < scenario.links.size(); ++link_index) {
     const ScenarioLink& link = scenario.links[link_index];
     const auto add_port = [&](NodeIndex node, NodeIndex peer, InterfaceIndex peer_interface_index) {
       const Random random =
           derive_random(seed, RandomStream::kLink, scenario.nodes[node].id, scenario.nodes[peer].id);
+      const InterfaceIndex index = get_interface_count(node) + 1;
+      const InterfaceIndex daemon_index =
+          link.segment == 0 ? index
+                            : first_segment_ports.try_emplace({link.segment, node}, index).first->second;
       endpoints_[node].ports.push_back(
-          {link_index, peer, peer_interface_index, ModelInterface(link, random)});
+          {link_index, peer, peer_interface_index, ModelInterface(link, random), daemon_index});
+      if (link.segment != 0) get_port(node, daemon_index).segment_ports.push_back(index);
     };
     add_port(link.source, link.target, get_interface_count(link.target) + 1);
     add_port(link.target, link.source, get_interface_count(link.source));
@@ -57,20 +64,49 @@ void ModelNetwork::send_echo_frame(NodeIndex sender, InterfaceIndex index, Actio
   });
 }
 
-void ModelNetwork::send_echo_request(NodeIndex sender, InterfaceIndex index) {
+void ModelNetwork::send_echo_request(NodeIndex sender, const PeerAddress& peer) {
+  const InterfaceIndex index = find_port(sender, peer);
+  if (index == 0) return;
   send_echo_frame(sender, index, [this](const Port& outbound) {
     const EchoAnswer answer = endpoints_[outbound.peer].listener->get_echo_answer();
     if (answer == EchoAnswer::kNone) return;
     send_echo_frame(outbound.peer, outbound.peer_interface_index,
                     [this, answer, source = outbound.peer](const Port& inbound) {
                       endpoints_[inbound.peer].listener->handle_echo_answer(
-                          {inbound.peer_interface_index, get_link_local_address(source)}, answer);
+                          {get_receiving_index(inbound), get_link_local_address(source)}, answer);
                     });
   });
 }
 
+InterfaceIndex ModelNetwork::find_port(NodeIndex node, const PeerAddress& peer) const {
+  const std::vector<Port>& ports = endpoints_[node].ports;
+  if (peer.first == 0 || peer.first > ports.size()) return 0;
+  const auto leads_to_peer = [&](InterfaceIndex index) {
+    return get_link_local_address(ports[index - 1].peer) == peer.second;
+  };
+  if (leads_to_peer(peer.first)) return peer.first;
+  const std::vector<InterfaceIndex>& segment_ports = ports[peer.first - 1].segment_ports;
+  const auto index = std::ranges::find_if(segment_ports, leads_to_peer);
+  return index == segment_ports.end() ? 0 : *index;
+}
+
 void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
   Port& port = get_port(sender, packet.interface_index);
+  if (port.segment_ports.empty()) {
+    send_on_port(sender, port, std::move(packet));
+  } else if (packet.destination == kLinkMulticastGroup) {
+    const ControlTotals totals = endpoints_[sender].totals;
+    for (const InterfaceIndex index : port.segment_ports)
+      send_on_port(sender, get_port(sender, index), packet);
+    // The copies are one frame.
+    endpoints_[sender].totals = {totals.packet_count + 1,
+                                 totals.byte_count + packet.payload.size() + kPacketOverhead};
+  } else if (const InterfaceIndex index = find_port(sender, {packet.interface_index, packet.destination})) {
+    send_on_port(sender, get_port(sender, index), std::move(packet));
+  }
+}
+
+void ModelNetwork::send_on_port(NodeIndex sender, Port& port, Packet packet) {
   const bool is_multicast = packet.destination == kLinkMulticastGroup;
   const auto arrivals = transmit_frame(sender, port, packet.payload.size() + kPacketOverhead, is_multicast);
   if (arrivals.empty() || (!is_multicast && packet.destination != get_link_local_address(port.peer))) return;
@@ -83,7 +119,7 @@ void ModelNetwork::schedule_delivery(Duration time, NodeIndex sender, const Port
       sender, port.peer, time, [this, time, sender, &port, payload = std::move(payload)]() mutable {
         if (!port.interface.is_delivering()) return;
         endpoints_[port.peer].listener->handle_packet(
-            {port.peer_interface_index, get_link_local_address(sender), std::move(payload), time});
+            {get_receiving_index(port), get_link_local_address(sender), std::move(payload), time});
       });
 }
 

@@ -1,4 +1,7 @@
-// The links of a scenario. Every link is one interface on each of its ends, numbered from 1 in file order.
+// The links of a scenario. Every link is one *port* on each of its ends, numbered from 1 in file order.
+//
+// The daemon sees each port as an interface, except that a node's first port on a segment stands for all of
+// them. The model's routes name ports.
 #pragma once
 
 #include "link/link_types.hpp"
@@ -12,6 +15,10 @@ struct Port {
   NodeIndex peer = 0;
   InterfaceIndex peer_interface_index = 0;
   ModelInterface interface;
+  /// The interface that the daemon sees.
+  InterfaceIndex daemon_index = 0;
+  /// Set in a node's first port on a segment: all its ports there.
+  std::vector<InterfaceIndex> segment_ports;
 };
 
 struct ReceivedPacket {
@@ -54,8 +61,8 @@ class ModelNetwork {
   /// Every node needs a listener before the first packet or operation.
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
   void send_packet(NodeIndex sender, Packet packet);
-  /// Sends an ICMPv6 echo request to the kernel at the other end of the interface `index`.
-  void send_echo_request(NodeIndex sender, InterfaceIndex index);
+  /// Sends an ICMPv6 echo request to the kernel of `peer`.
+  void send_echo_request(NodeIndex sender, const PeerAddress& peer);
   void apply_operation(const Operation& operation);
   void send_datagram(NodeIndex sender, InterfaceIndex index, RoutedDatagram datagram);
 
@@ -66,6 +73,8 @@ class ModelNetwork {
   [[nodiscard]] Port& get_port(NodeIndex node, InterfaceIndex index) {
     return endpoints_[node].ports.at(index - 1);
   }
+  /// Returns the port that leads to `peer`, or 0 if there is none.
+  [[nodiscard]] InterfaceIndex find_port(NodeIndex node, const PeerAddress& peer) const;
   [[nodiscard]] ControlTotals get_totals() const;
 
  private:
@@ -80,6 +89,10 @@ class ModelNetwork {
                                               bool is_multicast);
   template <typename Action>
   void send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival);
+  void send_on_port(NodeIndex sender, Port& port, Packet packet);
+  [[nodiscard]] InterfaceIndex get_receiving_index(const Port& port) const {
+    return endpoints_[port.peer].ports[port.peer_interface_index - 1].daemon_index;
+  }
   void schedule_delivery(Duration time, NodeIndex sender, const Port& port, Bytes payload);
   void apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind);
 

@@ -147,6 +147,19 @@ TEST(Simulation, FlowLosesExactlyThePacketsAfterACut) {
   EXPECT_EQ(total.lost_count, 100U);
 }
 
+TEST(Simulation, NodesOnOneSegmentRouteAroundOneOfItsLinks) {
+  Scenario scenario{.nodes = {{0}, {1}, {2}}, .flows = {{0, 2}}, .duration = 40s};
+  for (NodeIndex node = 0; node < 3; ++node)
+    scenario.links.push_back({.source = node, .target = (node + 1) % 3, .segment = 1});
+  scenario.events = {{5s, {kLinkDown, {}, {{2, 2}}}}};
+  Simulation simulation({scenario, {}});
+  const Report report = simulation.run_scenario();
+  EXPECT_EQ(report["passed"], true) << format_summary(report);
+  EXPECT_GT(report["failover_max_s"], 0.05);
+  EXPECT_LT(report["failover_max_s"], 12);
+  EXPECT_EQ(simulation.get_mesh().get_network().get_port(0, 2).daemon_index, 1U);
+}
+
 TEST(Traffic, LoopingPacketIsLostWithoutFillingTheQueue) {
   RunInput input = build_chain();
   input.scenario.links[0].rate_kbit = 256;
