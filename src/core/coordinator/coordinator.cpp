@@ -106,8 +106,8 @@ void Coordinator::poll_closure() {
   // An orphaned slot cannot be reused before it expires, but the children of a closed root move to a new
   // network, in which every slot is free.
   const bool is_blocked = group_.level > 1 && table_.holder.is_root() && allocator_.is_blocked_by_orphan();
-  if (!is_blocked && !unused_timer_.has_lasted(
-                         context_, table_.slots.empty() ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+  if (!is_blocked &&
+      !unused_timer_.has_lasted(context_, table_.slots.empty() ? kEmptyGroupTimeout : kRepairHoldTime))
     return;
   if (table_.slots.empty()) mover_.drop_all_bindings();
   table_.is_closed = !table_.slots.empty() || table_.holder.bindings.empty();

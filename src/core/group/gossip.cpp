@@ -11,6 +11,8 @@ constexpr std::size_t kMaxViewsPerMessage = 16;
 constexpr int kMaxPartialMessages = 8;
 /// A node that has renewed its lease beyond a failed link can restart with a locator at any time.
 constexpr Duration kMinNeighborRetention = 1h;
+/// For this long after a stall, a neighbor that is lost may have been gone since the stall began.
+constexpr Duration kOutdatedSummaryTime = 6s;
 
 }  // namespace
 
@@ -25,7 +27,7 @@ void Gossip::record_loss(NeighborId neighbor) {
   if (summary == groups_.get_summaries().end()) return;
   // The neighbor may have left any group while this daemon was stalled.
   const bool is_outdated = context_.stall_recovery_end > context_.start_time &&
-                           context_.now < context_.stall_recovery_end + kLinkLossPinTime;
+                           context_.now < context_.stall_recovery_end + kOutdatedSummaryTime;
   history_.remove_neighbor(links_.get_neighbor(neighbor), is_outdated ? NodeSummary() : summary->second,
                            neighbors_.at(neighbor).remote_time, context_.now,
                            std::max(groups_.get_longest_lease(), kMinNeighborRetention));

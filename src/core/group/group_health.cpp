@@ -97,6 +97,9 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   } else {
     group.health = context.has_reached(group.recovery_end) ? GroupHealth::kWorking : GroupHealth::kRecovering;
   }
+  using enum RepairHold::State;
+  const RepairHold::State failed_state = groups.get_summaries().empty() ? kIsolated : kFailed;
+  group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now);
 }
 
 }  // namespace vento

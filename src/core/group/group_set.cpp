@@ -188,6 +188,12 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
   return addresses.empty() || context_.has_reached(addresses.front().deadline - interval);
 }
 
+bool GroupSet::is_repair_held(HolderId holder, const Membership* group) const {
+  return group != nullptr && group->is_ready && group->is_failed() && !group->view.is_closed &&
+         !context_.has_reached(group->hold.get_end_time()) &&
+         !is_address_expiring(holder, kRepairLeaseMargin) && !has_export_overflow();
+}
+
 bool GroupSet::has_route_to_working_network() const {
   return std::ranges::any_of(global_routes_.list_routes(DestinationKind::kNetwork),
                              [](const Route* route) { return route->cost < kFailedGroupCost; });

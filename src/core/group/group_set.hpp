@@ -76,6 +76,9 @@ class GroupSet : public GroupHierarchy {
 
   /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
   [[nodiscard]] bool is_address_expiring(HolderId holder, Duration interval = 3 * kRepairRankDelay) const;
+  /// Returns whether `holder` has to wait for the end of a RepairHold before it leaves `group`, which may be
+  /// null.
+  [[nodiscard]] bool is_repair_held(HolderId holder, const Membership* group) const;
   /// Returns whether this node has a route to a network whose root has not failed.
   [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.

@@ -3,6 +3,7 @@
 
 #include "group/group_view.hpp"
 #include "group/prefix_ownership.hpp"
+#include "group/repair_hold.hpp"
 
 namespace vento {
 
@@ -58,6 +59,7 @@ struct Membership {
   QuorumState quorum_state = QuorumState::kReachable;
   /// The end of GroupHealth::kRecovering.
   Instant recovery_end{};
+  RepairHold hold;
   /// The group is real, or contains an inherited locator.
   bool is_holder = false;
   /// `is_holder` has been set since the node attached.

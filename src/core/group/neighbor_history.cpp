@@ -11,7 +11,7 @@ std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInf
     return std::nullopt;
   }
   // By now the groups have repaired the loss of the neighbor, which may also have left them.
-  if (now > entry.loss_time + kLostNodeLifetime) entry.memberships.groups.clear();
+  if (now > entry.loss_time + kMaxRepairHoldTime) entry.memberships.groups.clear();
   // The daemon may exit again before it has restored its memberships.
   entry.expiry = now + kStartupPeriod;
   return entry.memberships;

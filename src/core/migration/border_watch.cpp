@@ -31,7 +31,6 @@ bool is_moving(const Ancestry& ancestry) {
 }  // namespace
 
 void BorderWatch::poll() {
-  announce_urgency();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   // Each level that fails gets the time to build a detour.
@@ -54,6 +53,7 @@ void BorderWatch::poll() {
                            groups_.is_address_expiring(context_.self);
   const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
   if (!has_binding || (!ancestry.is_complete() && !failure_timer_.has_lasted(context_, rejoin_delay))) return;
+  if (groups_.is_repair_held(context_.self, ancestry.failed_group)) return;
 
   // A group that moved through this node would be split by its exit.
   if (context_.is_shutting_down) return;
@@ -69,7 +69,7 @@ void BorderWatch::poll() {
                               context_.get_capacity(1) + 2 * kSmallNetworkSize;
     // A link that has just returned may end the failure.
     if (is_large && !nearby && !is_expiring && is_in_small_part(ancestry) &&
-        context_.has_reached(groups_.get_new_neighbor_time() + kUrgentRepairDelay)) {
+        context_.has_reached(groups_.get_new_neighbor_time() + kMinRepairHoldTime)) {
       unite_part(ancestry, *target);
       return;
     }
@@ -174,24 +174,6 @@ void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
   // A merge that is only slow would get slower still, so it has as long as route convergence allows.
   if (mover_.was_refused() || border_timer_.has_lasted(context_, kPublicationDelay))
     groups_.get_network_routes().publish_network(ancestry.network.id);
-}
-
-// A failed group with a neighbor outside it is more than cut off: it blocks that neighbor's traffic or join.
-// It also blocks the join of a member that has no slot, such as a restarted node.
-void BorderWatch::announce_urgency() {
-  const bool is_joining = groups_.get_own_state().find_binding(BindingState::kActive) == nullptr;
-  std::map<GroupId, ConditionTimer> timers;
-  for (auto& [id, group] : groups_.get_memberships()) {
-    bool is_urgent = false;
-    if (group.is_failed() &&
-        (is_joining || group.routes.get_peers().size() < groups_.get_summaries().size())) {
-      ConditionTimer& timer = timers[id] = urgency_timers_[id];
-      timer.update(context_, true);
-      is_urgent = timer.has_lasted(context_, kRejoinDelay);
-    }
-    group.routes.set_origin({kUrgentDestination}, is_urgent);
-  }
-  urgency_timers_ = std::move(timers);
 }
 
 }  // namespace vento

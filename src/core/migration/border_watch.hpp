@@ -29,7 +29,6 @@ class BorderWatch {
   /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
   [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
   void unite_part(const Ancestry& ancestry, const JoinTarget& target);
-  void announce_urgency();
   void announce_stalled_merge(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
@@ -50,7 +49,6 @@ class BorderWatch {
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;
   Instant growth_end_{};
-  std::map<GroupId, ConditionTimer> urgency_timers_;
   /// The holder and the network of the last order.
   std::pair<HolderId, NetworkId> last_order_;
   RetryTimer retry_timer_;

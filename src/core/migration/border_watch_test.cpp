@@ -30,6 +30,11 @@ class BorderWatchTest : public testing::Test, public TestLayers {
     advance_time({});
   }
 
+  void lose_quorum() {
+    group.routes.set_origins(DestinationKind::kVoter, {});
+    set_adjacent_network(kLesserNetwork);
+  }
+
   void advance_time(Duration duration) {
     context.now += duration;
     groups.poll();
@@ -106,8 +111,8 @@ TEST_F(BorderWatchTest, PublishesItsNetworkOnlyAfterThePublicationDelay) {
   EXPECT_EQ(get_class_after(1ms), kSmallNetwork);
 }
 
-TEST_F(BorderWatchTest, LeavesAFailedGroupForAnyNetworkAfterTheRejoinDelay) {
-  group.view.is_minority = true;
+TEST_F(BorderWatchTest, LeavesAClosedGroupForAnyNetworkAfterTheRejoinDelay) {
+  group.view.is_closed = true;
   set_adjacent_network(kLesserNetwork);
   advance_time(kRejoinDelay - 1ms);
   EXPECT_TRUE(orders.empty());
@@ -129,7 +134,7 @@ TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
     }
     group.routes.apply_update(neighbor, update);
   };
-  group.view.is_minority = true;
+  group.view.is_closed = true;
   group.view.node_count = 250;
   set_adjacent_network(kGreaterNetwork);
   group.routes.set_peer(neighbor, 1);
@@ -137,7 +142,7 @@ TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
   advance_time(kRejoinDelay);
   EXPECT_FALSE(watch.take_founding_request()) << "the neighbor is new";
   set_other_member_count(200);
-  advance_time(kUrgentRepairDelay - kRejoinDelay);
+  advance_time(kMinRepairHoldTime - kRejoinDelay);
   EXPECT_FALSE(watch.take_founding_request());
   set_other_member_count(10);
   advance_time({});
@@ -147,22 +152,21 @@ TEST_F(BorderWatchTest, OnlyASmallPartOfALargeNetworkIsUnitedBesideASlowLink) {
   EXPECT_TRUE(orders.empty());
 }
 
-TEST_F(BorderWatchTest, FailureIsUrgentForAMemberWithoutASlot) {
-  group.view.is_minority = true;
-  groups.get_own_state().bindings.clear();
-  advance_time({});
-  advance_time(kRejoinDelay);
-  EXPECT_NE(group.routes.find_route(kUrgentDestination), nullptr);
+TEST_F(BorderWatchTest, LeavesAGroupWithoutQuorumOnlyAfterTheHold) {
+  lose_quorum();
+  advance_time(kRepairHoldTime - 1ms);
+  EXPECT_TRUE(orders.empty());
+  advance_time(1ms);
+  EXPECT_EQ(orders.at(0).holder, context.self);
 }
 
-TEST_F(BorderWatchTest, FailureIsUrgentOnlyWithANeighborOutsideTheGroup) {
-  group.view.is_minority = true;
-  advance_time({});
-  advance_time(kRejoinDelay);
-  EXPECT_EQ(group.routes.find_route(kUrgentDestination), nullptr);
-  set_adjacent_network(kLesserNetwork);
-  advance_time(kRejoinDelay);
-  EXPECT_NE(group.routes.find_route(kUrgentDestination), nullptr);
+TEST_F(BorderWatchTest, AnEndingLeaseShortensTheHold) {
+  group.view.holder.bindings.front().deadline = context.now + kRepairLeaseMargin + 2s;
+  lose_quorum();
+  advance_time(2s - 1ms);
+  EXPECT_TRUE(orders.empty());
+  advance_time(1ms);
+  EXPECT_EQ(orders.at(0).holder, context.self);
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ bool RepairTimer::poll() {
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
   // Bootstrap places a node that has no binding.
   const bool is_booting = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
-  const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty();
+  const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty() &&
+                          !groups_.is_repair_held(holder_.id, ancestry.failed_group);
   failure_timer_.update(context_, has_failed);
   if (!is_booting && (is_repair_overdue(ancestry) || mover_.is_eviction_overdue()) &&
       context_.has_reached(next_founding_)) {
@@ -24,21 +25,12 @@ bool RepairTimer::poll() {
     return false;
   }
 
-  // A holder waits for a link to return only if its address lasts until then. A group that never became ready
-  // exchanges no routes, and so cannot announce urgency.
-
-  const Membership* parent = ancestry.failed_group;
-  const bool is_urgent =
-      parent == nullptr || parent->view.is_closed || (parent->is_failed() && !parent->is_ready) ||
-      parent->routes.find_route(kUrgentDestination) != nullptr || groups_.is_address_expiring(holder_.id);
-  if (founding_time_ == kNever &&
-      failure_timer_.has_lasted(context_, is_urgent ? kUrgentRepairDelay : kRepairDelay)) {
-    founding_time_ = context_.now + get_rank_delay(parent);
-  }
+  if (founding_time_ == kNever && failure_timer_.has_lasted(context_, kFoundingDelay))
+    founding_time_ = context_.now + get_rank_delay(ancestry.failed_group);
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
   if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
-      !failure_timer_.has_lasted(context_, std::min(kRepairDelay, context_.lease_duration / 4)))
+      !failure_timer_.has_lasted(context_, std::min(kMaxFoundingDelay, context_.lease_duration / 4)))
     return false;
   if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
       (holder_.level == 0 && mover_.was_refused_within(kMoveTimeout))) {

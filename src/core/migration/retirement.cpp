@@ -129,9 +129,9 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   const bool is_pinned = !context_.has_reached(group.pinned_until);
   // The levels of a split part empty one after another, but wait for their lost holders only once.
   const bool is_abandoned = group.view.is_closed || group.view.is_minority ||
-                            group.failure_timer.has_lasted(context_, kUnreachableGroupTimeout);
+                            group.failure_timer.has_lasted(context_, kRepairHoldTime);
   if (!is_pinned &&
-      identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kUnreachableGroupTimeout))
+      identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime))
     return true;
 
   const bool must_stay = is_pinned || has_seat_(group.id);

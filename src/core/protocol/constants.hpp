@@ -99,9 +99,8 @@ inline constexpr QueueBudget kWaveOutboxBudget{2U << 10, 512U << 10, 4U << 20};
 inline constexpr std::size_t kMaxEncodedResultSize = 40U << 10;
 inline constexpr std::size_t kMaxPartialResultSize = 2U << 20;
 inline constexpr std::size_t kMaxContacts = 32;
-/// How long a group without slots, and one whose holders are all unreachable, stay open.
+/// How long a group without slots stays open.
 inline constexpr Duration kEmptyGroupTimeout = 300ms;
-inline constexpr Duration kUnreachableGroupTimeout = 5s;
 
 // Committees.
 inline constexpr std::size_t kMaxVoters = 7;
@@ -176,12 +175,19 @@ inline constexpr Duration kSlowRoundTrip = 20ms;
 inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = 3s;
 
-/// Time from the failure of a group until its children move to an adjacent group.
+/// How long a failed part waits for the fault to end, and how long a node without neighbors does. Detection,
+/// the hold and the moves must together take less than the promised 60 s.
+inline constexpr Duration kRepairHoldTime = 10s;
+inline constexpr Duration kMaxRepairHoldTime = 40s;
+/// The least hold after a change, since a link that has just returned may end the failure.
+inline constexpr Duration kMinRepairHoldTime = 3s;
+/// A hold ends this long before the lease does.
+inline constexpr Duration kRepairLeaseMargin = 12s;
+/// Without a hold, the time from the failure of a group until its children move to an adjacent group.
 inline constexpr Duration kRejoinDelay = 1500ms;
-/// Time from the failure of a group until a child founds a network, if the failure blocks traffic or a join.
-inline constexpr Duration kUrgentRepairDelay = 3s;
-/// The same for a part that is only cut off, which may be a flapping link.
-inline constexpr Duration kRepairDelay = 14s;
+/// Time from the end of the hold until a child founds a network, and the same while it has orders to move.
+inline constexpr Duration kFoundingDelay = 3s;
+inline constexpr Duration kMaxFoundingDelay = 14s;
 inline constexpr Duration kRepairRankDelay = 3s;
 /// A node founds a network at the latest this long before its lease ends. The children of a failed group do
 /// so earlier, by the second margin for each level of that group.
@@ -213,7 +219,7 @@ inline constexpr Duration kDetourHopDelay = 10ms;
 inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
 inline constexpr Duration kDetourNoticeInterval = 800ms;
 /// Age of a split at which the smaller parts move out. Until then a restarted daemon may end it.
-inline constexpr Duration kEvictionDelay = 1700ms;
+inline constexpr Duration kEvictionDelay = kRepairHoldTime;
 /// A new connectivity identity that is still needed at this age asks for a census.
 inline constexpr Duration kNewIdentityDelay = 8s;
 /// An evicted holder that has found no other slot in this time founds a network.
@@ -224,7 +230,7 @@ inline constexpr Duration kSpanningChildTimeout = 20s;
 // Connectivity identities.
 /// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.
 inline constexpr Duration kGrantPinTime = 1s;
-inline constexpr Duration kLinkLossPinTime = 6s;
+inline constexpr Duration kLinkLossPinTime = kRepairHoldTime + kMinRepairHoldTime;
 inline constexpr Duration kProbeTimeout = 2s;
 inline constexpr Duration kRerouteTimeout = 3s;
 inline constexpr int kMaxProbeTimeoutFactor = 8;

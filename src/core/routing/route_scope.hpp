@@ -35,7 +35,7 @@ enum class DestinationKind : std::uint8_t {
   kGateway,  ///< See group/gateway_routes.hpp. Global scope only.
   kVoter,    ///< `id` is an incarnation and `value` a VoterState.
   kAnchor,   ///< The coordinator, over paths that avoid connectivity identities where possible.
-  kUrgent,   ///< Exists while the failure of the group blocks traffic or a join.
+  kUnused,   ///< Only version 0.1.0 originates it.
   kExport,   ///< A prefix inside a split group. See group/export_route.hpp.
 };
 
@@ -286,7 +286,6 @@ class RouteScope {
 };
 
 inline constexpr Destination kAnchorDestination{DestinationKind::kAnchor};
-inline constexpr Destination kUrgentDestination{DestinationKind::kUrgent};
 
 /// The `value` of a kVoter route.
 struct VoterState {

@@ -1,0 +1,50 @@
+#include "group/repair_hold.hpp"
+
+#include <gtest/gtest.h>
+
+namespace vento {
+namespace {
+
+using enum RepairHold::State;
+
+class RepairHoldTest : public testing::Test {
+ public:
+  void stay_in_state(RepairHold::State state, Duration duration) {
+    hold.set_state(state, now);
+    now += duration;
+  }
+  Duration get_hold_time(RepairHold::State state) {
+    hold.set_state(state, now);
+    return hold.get_end_time() - now;
+  }
+
+  Instant now{1h};
+  RepairHold hold;
+};
+
+TEST_F(RepairHoldTest, FailuresAddUpUntilTheConnectionHasLasted) {
+  stay_in_state(kFailed, 4s);
+  stay_in_state(kConnected, kRepairHoldTime - 1ms);
+  EXPECT_EQ(hold.get_end_time(), kNever);
+  EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime - 4s);
+  stay_in_state(kConnected, kRepairHoldTime);
+  EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime);
+}
+
+TEST_F(RepairHoldTest, AnIsolatedNodeWaitsLongerAndGivesAReturningNeighborTime) {
+  EXPECT_EQ(get_hold_time(kIsolated), kMaxRepairHoldTime);
+  stay_in_state(kIsolated, 30s);
+  EXPECT_EQ(get_hold_time(kFailed), kMinRepairHoldTime);
+}
+
+TEST_F(RepairHoldTest, AFlappingLinkCannotExtendTheHoldBeyondItsMaximum) {
+  for (Duration time{}; time < kMaxRepairHoldTime; time += 2s) {
+    stay_in_state(kIsolated, 1s);
+    stay_in_state(kFailed, 1s);
+  }
+  EXPECT_EQ(get_hold_time(kIsolated), 0s);
+  EXPECT_EQ(get_hold_time(kFailed), 0s);
+}
+
+}  // namespace
+}  // namespace vento
