@@ -13,11 +13,6 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
     if ((is_invitation || entries_.contains(message.group)) && has_capacity_for(message))
       add_entry(message.group).seat.handle_message(message.body, return_path);
   });
-  relay.set_handler<DetourNotice>([this](const DetourNotice& notice, const Path& return_path) {
-    if (Coordinator* coordinator = find_coordinator(notice.group))
-      coordinator->get_evictor().handle_notice(notice, return_path);
-  });
-
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
     if (Coordinator* coordinator = find_coordinator(request.group)) {
       coordinator->handle_request(request, return_path);

@@ -20,7 +20,6 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
       split_detector_(services, group, table_, allocator_),
       planner_(services, group, table_, allocator_),
       coalescer_(services, group, table_, allocator_),
-      evictor_(services, group, table_),
       mover_(services, {group.id, group.level, table_.holder}),
       lease_keeper_(services, {group.id, group.level, table_.holder},
                     [this](GrantId grant) {
@@ -70,12 +69,11 @@ void Coordinator::poll(bool is_shutting_down) {
     redirect_requests();
     planner_.poll();
     coalescer_.poll();
-    evictor_.poll();
   }
   if (round_ || !replica_.is_committed()) return;
 
-  const bool is_idle = allocator_.is_idle() && planner_.is_idle() && evictor_.is_idle() && mover_.is_idle() &&
-                       table_.holder.bindings.size() <= 1;
+  const bool is_idle =
+      allocator_.is_idle() && planner_.is_idle() && mover_.is_idle() && table_.holder.bindings.size() <= 1;
   const bool is_round_needed = needs_round();
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;

@@ -6,7 +6,6 @@
 #pragma once
 
 #include "consensus/voter_manager.hpp"
-#include "coordinator/evictor.hpp"
 #include "coordinator/view_publisher.hpp"
 #include "migration/lease_keeper.hpp"
 #include "migration/repair_timer.hpp"
@@ -41,8 +40,6 @@ class Coordinator {
   Mover& get_mover() { return mover_; }
   [[nodiscard]] const Mover& get_mover() const { return mover_; }
   SlotAllocator& get_allocator() { return allocator_; }
-
-  Evictor& get_evictor() { return evictor_; }
   Planner& get_planner() { return planner_; }
   [[nodiscard]] std::size_t count_reservations() const { return allocator_.count_reservations(); }
   [[nodiscard]] const SlotTable& get_table() const { return table_; }
@@ -86,7 +83,6 @@ class Coordinator {
   SplitDetector split_detector_;
   Planner planner_;
   Coalescer coalescer_;
-  Evictor evictor_;
   Mover mover_;
   LeaseKeeper lease_keeper_;
   RepairTimer repair_timer_;

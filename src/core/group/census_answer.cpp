@@ -6,7 +6,8 @@ namespace {
 CensusAnswer::Role get_role(const GroupSet& groups, GroupId group, Instant time) {
   using enum CensusAnswer::Role;
   const Membership* membership = groups.find_group(group);
-  if (membership != nullptr && membership->get_part_entry_time() <= time) return kMember;
+  if (membership != nullptr && !membership->is_detour && membership->get_part_entry_time() <= time)
+    return kMember;
   if (groups.get_history().was_member_at(group, time)) return kFormerMember;
   return membership != nullptr || groups.get_history().has_left_since(group, time - kMaxDetectionDelay)
              ? kRelay

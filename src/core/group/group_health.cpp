@@ -32,6 +32,11 @@ bool has_failed_peer(const GroupSet& groups, const Membership& group) {
   });
 }
 
+bool is_behind_detour(const Membership& group) {
+  const Route* voter = group.routes.find_highest_voter();
+  return voter != nullptr && voter->cost >= kFailedGroupCost;
+}
+
 QuorumState get_quorum_state(const Membership& group) {
   if (group.routes.has_quorum()) return QuorumState::kReachable;
   // Without peers there is no route or election to wait for.
@@ -83,10 +88,11 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   const bool has_quorum = group.routes.has_quorum();
   group.failure_timer.update(context, !is_synchronizing && !has_quorum);
   group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
+  const bool had_failed = group.is_failed();
   group.quorum_state = get_quorum_state(group);
   const bool has_failed =
       group.quorum_state == QuorumState::kIsolated || group.view.is_minority || group.view.is_closed ||
-      group.failure_timer.has_lasted(context, kFailureDelay) ||
+      is_behind_detour(group) || group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
   // A new member of a failed part has that part's routes before its own timer has expired.
   const bool is_in_failed_part = has_failed || (!has_quorum && has_failed_peer(groups, group));
@@ -97,6 +103,9 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   } else {
     group.health = context.has_reached(group.recovery_end) ? GroupHealth::kWorking : GroupHealth::kRecovering;
   }
+  // A long failure may have no pass between its start and its end.
+  if (group.is_ready && group.is_real() && (has_failed || had_failed))
+    group.recent_loss.record_loss(context.now - group.hold.get_failed_time(context.now), context.now);
   using enum RepairHold::State;
   const RepairHold::State failed_state = groups.get_summaries().empty() ? kIsolated : kFailed;
   group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now);

@@ -15,7 +15,6 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     group->attach_time = context_.now;
     if (context_.now < context_.start_time + kLostNodeLifetime) update_restored_flag(*group, false);
-    group->split_time = context_.now - kFailureDelay;
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
     }
@@ -88,6 +87,9 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
     group.peer_versions.erase(neighbor);
     if (!group.routes.remove_peer(neighbor)) continue;
     history_.record_link_failure(group, links_.get_neighbor(neighbor), context_.now);
+    if (const Instant loss_time = context_.now - links_.get_neighbor(neighbor).silence;
+        group.attach_time < loss_time)
+      group.recent_loss.record_loss(loss_time, context_.now);
     // The neighbor may be restarting, and then needs this node in the group when it returns.
     attach_group(id, group.level, kLinkLossPinTime);
   }
@@ -157,7 +159,6 @@ void GroupSet::update_history(Membership& group) {
   if (is_inherited && !group.was_holder) history_.record_restart(group.id, context_.start_time);
   const bool is_holder = group.is_real() || is_inherited;
   group.was_holder |= is_holder;
-  group.is_detour &= !is_holder;
   if (std::exchange(group.is_holder, is_holder) != is_holder)
     history_.set_holder(group.id, is_holder, is_inherited ? Instant::min() : context_.now);
 }

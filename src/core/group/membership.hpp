@@ -41,6 +41,22 @@ enum class QuorumState : std::uint8_t {
   kIsolated,  ///< The node has had no quorum since it last had no peers.
 };
 
+/// The earliest of a series of losses that each follow the previous within kRepairHoldTime.
+class RecentLoss {
+ public:
+  void record_loss(Instant loss_time, Instant now) {
+    time_ = std::min(get_time(now).value_or(kNever), loss_time);
+    expiry_ = now + kRepairHoldTime;
+  }
+  [[nodiscard]] std::optional<Instant> get_time(Instant now) const {
+    return now < expiry_ ? std::optional(time_) : std::nullopt;
+  }
+
+ private:
+  Instant time_{};
+  Instant expiry_ = Instant::min();
+};
+
 struct Membership {
   GroupId id = 0;
   int level = 0;
@@ -66,12 +82,10 @@ struct Membership {
   bool was_holder = false;
   /// The previous daemon was a member, or no neighbor knows whether it was.
   bool is_restored = false;
-  /// No census has shown yet that the group was connected before the node attached.
-  bool may_hide_split = true;
   Instant attach_time{};
-  /// The time of the census that shows whether this node connects two parts.
-  Instant split_time{};
-  /// The node is a member only in order to connect the parts of a split.
+  /// When this node may have been cut off from other members.
+  RecentLoss recent_loss;
+  /// The identity connects parts that were split when it attached. See DetourDetector.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
   bool is_draining = false;
@@ -88,7 +102,6 @@ struct Membership {
   /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only
   /// connects.
   [[nodiscard]] Instant get_part_entry_time() const {
-    if (is_detour) return kNever;
     return was_holder || is_restored ? Instant::min() : attach_time;
   }
   [[nodiscard]] bool has_left_network(NetworkId network_id) const {

@@ -73,10 +73,7 @@ void MembershipHistory::record_restart(GroupId group, Instant start_time) {
 void MembershipHistory::record_departure(const Membership& group, Instant now) {
   Entry& entry = add_entry(group.id);
   entry.departure_time = now;
-  // A new identity that retires before its census may have hidden a split, which its successor now hides.
-  const bool is_unexamined = group.may_hide_split && group.get_part_entry_time() > now - kNewIdentityDelay;
-  if (!group.is_detour && !is_unexamined)
-    entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
+  if (!group.is_detour) entry.member = {std::min(entry.member.start, group.get_part_entry_time()), now};
   if (!group.is_detour && group.routes.get_peers().size() > 1) entry.transit_end = now;
   std::erase_if(entries_, [&](const auto& item) {
     return !contains(preferred_groups_, item.first) && item.second.get_end_time() < now - kRetention;

@@ -15,13 +15,13 @@ enum class MoveReason : std::uint8_t {
   kMerge,  ///< Also the repair of a split, where the holder's network has rank zero.
   kRedirect,
   kSplit,
-  kEviction,  ///< Out of the smaller part of a group that a detour holds together.
+  // Value 7 is reserved.
 };
 
 /// A later version may send a `reason` that this one does not know.
 inline std::string_view get_reason_name(MoveReason reason) {
   constexpr std::array kNames{"join",  "migration path", "division", "coalescing",
-                              "merge", "new top level",  "split",    "eviction"};
+                              "merge", "new top level",  "split"};
   const auto index = static_cast<std::size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";
 }

@@ -23,10 +23,8 @@ enum class MessageType : std::uint8_t {
   kProbeReply,
   kSiblingRequest,
   kSiblingReply,
-  kDetourRequest = 16,
-  kDetourNotice,
-  // Type 18 is reserved.
-  kDetourReply = 19,
+  // Types 16 to 19 are reserved.
+  kLossNotice = 20,
   kDelayNotice = 32,
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,

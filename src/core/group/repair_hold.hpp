@@ -21,10 +21,10 @@ class RepairHold {
   [[nodiscard]] Instant get_end_time() const;
   /// Returns how much of kRepairHoldTime the latest failures have left.
   [[nodiscard]] Duration get_remaining_time(Instant now) const;
-
- private:
+  /// Returns for how long the latest failures have lasted in total.
   [[nodiscard]] Duration get_failed_time(Instant now) const;
 
+ private:
   State state_ = State::kConnected;
   Instant state_time_{};
   /// As of `state_time_`.

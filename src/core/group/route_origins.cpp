@@ -5,15 +5,6 @@
 namespace vento {
 namespace {
 
-/// Ranks the failed parts of a group by their voters, so that all have a route, and a detour, to the first.
-std::uint32_t get_failed_part_cost(const RouteScope& routes) {
-  constexpr std::uint32_t kTieBreakCount = 16;
-  const auto voters = routes.list_routes(DestinationKind::kVoter);
-  const auto rank = (kMaxVoters - std::min(kMaxVoters, voters.size())) * kTieBreakCount +
-                    (voters.empty() ? 0 : voters.front()->destination.id % kTieBreakCount);
-  return kFailedGroupCost + static_cast<std::uint32_t>(rank) * kDrainPenalty;
-}
-
 bool is_cut_off_from_holders(const RouteScope& routes) {
   return !routes.has_quorum() &&
          std::ranges::all_of(routes.list_routes(DestinationKind::kChild),
@@ -22,7 +13,7 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 
 std::uint32_t get_origin_cost(const Membership& group) {
   if (group.is_failed() || is_cut_off_from_holders(group.routes))
-    return get_failed_part_cost(group.routes) + (group.is_draining ? kFailedGroupCost : 0);
+    return kFailedGroupCost + (group.is_draining ? kFailedGroupCost : 0);
   if (!group.ownership.is_owner()) return kFallbackCost + (group.is_draining ? kDrainPenalty : 0);
   return group.is_draining || group.health == GroupHealth::kRecovering ? kDrainPenalty : 0;
 }

@@ -33,7 +33,7 @@ bool is_moving(const Ancestry& ancestry) {
 void BorderWatch::poll() {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
-  // Each level that fails gets the time to build a detour.
+  // A failure without a hold gets kRejoinDelay at each level.
   const std::size_t working_level_count = ancestry.groups.size();
   if (std::exchange(working_level_count_, working_level_count) > working_level_count) failure_timer_.reset();
   failure_timer_.update(context_, has_binding && !ancestry.is_complete());

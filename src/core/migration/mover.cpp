@@ -14,24 +14,10 @@ void Mover::handle_order(MoveOrder order, const Path& return_path) {
     cancel_request();
     acquirer_.clear_backoff();
   }
-  const Binding* active = holder_.state.find_binding(BindingState::kActive);
-  if (order.reason == MoveReason::kEviction && active != nullptr && active->parent == order.source) {
-    if (std::exchange(evicted_grant_, active->grant) != active->grant ||
-        context_.now > last_eviction_time_ + kEvictionTimeout)
-      first_eviction_time_ = context_.now;
-    last_eviction_time_ = context_.now;
-    if (order.destination == 0 || is_eviction_overdue()) return;
-  }
   order.path = join_paths(context_.self, return_path, order.path);
   pending_order_ = std::move(order);
   order_time_ = context_.now;
   context_.request_pass();
-}
-
-bool Mover::is_eviction_overdue() const {
-  const Binding* active = holder_.state.find_binding(BindingState::kActive);
-  return active != nullptr && active->grant == evicted_grant_ &&
-         last_eviction_time_ - first_eviction_time_ >= kEvictionTimeout;
 }
 
 bool Mover::can_start() const {
@@ -86,8 +72,7 @@ void Mover::poll_order() {
   }
   order_ = std::move(order);
 
-  const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge ||
-                         order_.reason == MoveReason::kEviction;
+  const bool must_move = order_.reason == MoveReason::kJoin || order_.reason == MoveReason::kMerge;
   SlotRequest request{must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
                       static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
   request.source = get_source();
@@ -111,7 +96,7 @@ bool Mover::is_applicable(const MoveOrder& order) const {
       return !groups_.get_ancestry(holder_.id).is_complete();
     case MoveReason::kSplit:
       return !groups_.get_ancestry(holder_.id).is_complete() ||
-             groups_.is_address_expiring(holder_.id, kLastRepairMargin) || is_eviction_overdue();
+             groups_.is_address_expiring(holder_.id, kLastRepairMargin);
     case MoveReason::kMerge: {
       const NetworkRank network = groups_.get_ancestry(holder_.id).network;
       return network.id != order.network.id && network < order.network;
@@ -119,7 +104,6 @@ bool Mover::is_applicable(const MoveOrder& order) const {
     case MoveReason::kMigrationPath:
     case MoveReason::kDivision:
     case MoveReason::kCoalescing:
-    case MoveReason::kEviction:
       return active != nullptr && active->parent == order.source;
     default:
       return false;

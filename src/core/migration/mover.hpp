@@ -64,8 +64,6 @@ class Mover {
   [[nodiscard]] bool was_ordered_within(Duration interval) const {
     return order_time_ && !context_.has_reached(*order_time_ + interval);
   }
-  /// Returns whether the holder is still being evicted from its parent after kEvictionTimeout.
-  [[nodiscard]] bool is_eviction_overdue() const;
   [[nodiscard]] bool was_refused() const { return acquirer_.get_refusal_time().has_value(); }
 
  private:
@@ -107,10 +105,6 @@ class Mover {
   MoveOrder order_;
   std::optional<MoveOrder> pending_order_;
   std::optional<Instant> order_time_;
-  /// The grant of the slot from which the holder is being evicted, and the times of the first and last order.
-  GrantId evicted_grant_ = 0;
-  Instant first_eviction_time_{};
-  Instant last_eviction_time_{};
   ConditionTimer failure_timer_;
   WaveId wave_ = 0;
   /// The wave of kConfirm, if it started during kAnnounce.

@@ -15,8 +15,7 @@ bool RepairTimer::poll() {
   const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty() &&
                           !groups_.is_repair_held(holder_.id, ancestry.failed_group);
   failure_timer_.update(context_, has_failed);
-  if (!is_booting && (is_repair_overdue(ancestry) || mover_.is_eviction_overdue()) &&
-      context_.has_reached(next_founding_)) {
+  if (!is_booting && is_repair_overdue(ancestry) && context_.has_reached(next_founding_)) {
     mover_.cancel_request();
     return mover_.can_start() && start_founding();
   }

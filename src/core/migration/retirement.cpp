@@ -10,6 +10,11 @@ bool is_bypassed(const RouteScope& routes, DestinationKind kind) {
                              [&](const Route* route) { return routes.is_bypassed(route->destination); });
 }
 
+void set_penalties(Membership& group, std::uint32_t anchor_penalty, std::uint32_t transit_penalty) {
+  group.routes.set_penalties(anchor_penalty + (group.is_detour ? kDetourPenalty : 0),
+                             transit_penalty + (group.is_detour ? kFailedGroupCost : 0));
+}
+
 /// Returns whether neighbors have confirmed the routes by which this node will reach the draining `group`.
 bool confirm_outside_routes(GroupSet& groups, const Membership& group) {
   if (!group.is_ready) return true;
@@ -87,13 +92,13 @@ void Retirement::handle_reply(const ProbeReply& reply) {
 
 void Retirement::poll() {
   std::vector<GroupId> retired;
-  const std::uint32_t stall_penalty = context_.has_reached(context_.stall_recovery_end) ? 0 : kDetourPenalty;
+  const std::uint32_t stall_penalty = context_.has_reached(context_.stall_recovery_end) ? 0 : kStallPenalty;
 
   for (auto& [id, group] : groups_.get_memberships()) {
     if (group.role != MemberRole::kIdentity) {
       identities_.erase(id);
       set_draining(group, false);
-      group.routes.set_penalties(0, stall_penalty);
+      set_penalties(group, 0, stall_penalty);
       continue;
     }
     Identity& identity = identities_[id];
@@ -107,9 +112,8 @@ void Retirement::poll() {
       retired.push_back(id);
     } else {
       set_draining(group, identity.state == State::kDraining);
-      const std::uint32_t transit_penalty = group.is_detour ? kDetourPenalty : stall_penalty;
-      group.routes.set_penalties(get_anchor_penalty(group, identity),
-                                 group.is_draining ? kDrainPenalty : transit_penalty);
+      set_penalties(group, get_anchor_penalty(group, identity),
+                    group.is_draining ? kDrainPenalty : stall_penalty);
     }
   }
   for (const GroupId id : retired) {

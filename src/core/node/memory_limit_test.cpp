@@ -7,7 +7,7 @@
 #include "consensus/committee_seat.hpp"
 #include "directory/messages.hpp"
 #include "group/gossip.hpp"
-#include "migration/detour_builder.hpp"
+#include "migration/detour_detector.hpp"
 #include "migration/retirement.hpp"
 #include "node/node.hpp"
 #include "placement/messages.hpp"
@@ -190,8 +190,7 @@ TEST_F(MemoryLimitTest, RandomMessagesOfEveryType) {
     send_gossip(gossip);
     relay_random_messages<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
                           ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest,
-                          SiblingReply, DetourRequest, DetourNotice, DetourReply, DelayNotice, Search,
-                          Publication>();
+                          SiblingReply, LossNotice, DelayNotice, Search, Publication>();
   }
   expect_heap_growth_below(6 * kMebibyte);
 }
@@ -260,7 +259,7 @@ TEST_F(MemoryLimitTest, RequestsWithLongReturnPaths) {
     relay_message(SlotRequest{.group = group, .holder = random.draw_id(), .grant = random.draw_id()},
                   envelope);
     relay_message(SurveyRequest{{}, group}, envelope);
-    relay_message(DetourNotice{group}, envelope);
+    relay_message(LossNotice{group}, envelope);
   }
   expect_heap_growth_below(6 * kMebibyte);
 }

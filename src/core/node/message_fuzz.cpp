@@ -11,7 +11,7 @@
 #include "consensus/committee_seat.hpp"
 #include "directory/directory.hpp"
 #include "group/gossip.hpp"
-#include "migration/detour_builder.hpp"
+#include "migration/detour_detector.hpp"
 #include "migration/retirement.hpp"
 #include "node/node.hpp"
 #include "placement/slot_table.hpp"
@@ -53,8 +53,8 @@ class Mutator {
   void mutate_field(Envelope& envelope) {
     if (draw_index(4) == 3) return mutate_member(envelope);
     mutate_payload<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
-                   ReservationRequest, ReservationReply, Probe, ProbeReply, DetourRequest, DetourNotice,
-                   DetourReply, SiblingRequest, SiblingReply, Search, Publication>(envelope);
+                   ReservationRequest, ReservationReply, Probe, ProbeReply, LossNotice, SiblingRequest,
+                   SiblingReply, Search, Publication>(envelope);
   }
 
   void mutate_field(ReplicaMessage& message) {

@@ -8,7 +8,7 @@
 #include "group/gossip.hpp"
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
-#include "migration/detour_builder.hpp"
+#include "migration/detour_detector.hpp"
 #include "names/name_service.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
@@ -128,7 +128,7 @@ class Node::Components final : public LinkListener {
     survey_responder.poll();
     committees.poll();
     bootstrap.poll();
-    detour_builder.poll();
+    detour_detector.poll();
     border_watch.poll();
     if (border_watch.take_founding_request() || repair_timer.poll()) bootstrap.found_network();
     mover.poll({1});
@@ -180,7 +180,7 @@ class Node::Components final : public LinkListener {
   Mover mover{services, holder};
   LeaseKeeper lease_keeper{services, holder};
   RepairTimer repair_timer{services, holder, mover};
-  DetourBuilder detour_builder{services, links};
+  DetourDetector detour_detector{services};
   BorderWatch border_watch{services, links, mover};
   Retirement retirement{services, [this](GroupId group) { return committees.has_seat(group); }};
   std::optional<RestartHint> stored_hint;

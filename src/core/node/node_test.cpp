@@ -64,7 +64,7 @@ class NodeTest : public testing::Test {
 TEST_F(NodeTest, RaisesItsCostsForASecondAfterAStall) {
   now = node.get_next_deadline() + 6100ms;
   run_for(900ms);
-  EXPECT_EQ(get_advertised_cost(), kDetourPenalty);
+  EXPECT_EQ(get_advertised_cost(), kStallPenalty);
   run_for(200ms);
   EXPECT_EQ(get_advertised_cost(), 0U);
 }

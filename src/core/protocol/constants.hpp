@@ -43,6 +43,8 @@ inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
 inline constexpr std::uint32_t kFallbackCost = 1U << 22;
 /// How long the children of a group stay exported after its quorum has returned.
 inline constexpr Duration kExportOverlap = 1s;
+/// Added to the routes of a daemon that has just stalled.
+inline constexpr std::uint32_t kStallPenalty = 1U << 11;
 /// Cost at which the part of a group without a coordinator advertises the group's prefix.
 inline constexpr std::uint32_t kFailedGroupCost = 1U << 24;
 inline constexpr std::uint32_t kMaxCost = 1U << 30;
@@ -209,24 +211,6 @@ inline constexpr std::size_t kMaxCensusParts = 128;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
 
-// Detours.
-inline constexpr std::size_t kMaxDetourLength = 32;
-/// Over a slower path, the routes and moves of a detour would delay the renewal of leases.
-inline constexpr Duration kMaxDetourRoundTrip = 200ms;
-/// A border node of a failed part waits this long for each node of its detour before it builds it.
-inline constexpr Duration kDetourHopDelay = 10ms;
-/// Keeps the routes inside a part off a detour.
-inline constexpr std::uint32_t kDetourPenalty = kDrainPenalty / kMaxDetourLength;
-inline constexpr Duration kDetourNoticeInterval = 800ms;
-/// Age of a split at which the smaller parts move out. Until then a restarted daemon may end it.
-inline constexpr Duration kEvictionDelay = kRepairHoldTime;
-/// A new connectivity identity that is still needed at this age asks for a census.
-inline constexpr Duration kNewIdentityDelay = 8s;
-/// An evicted holder that has found no other slot in this time founds a network.
-inline constexpr Duration kEvictionTimeout = 12s;
-/// Age of a split at which a child that still lies in several parts is evicted as a whole.
-inline constexpr Duration kSpanningChildTimeout = 20s;
-
 // Connectivity identities.
 /// How long a node that relayed a grant, or lost a neighbor, stays in the group unconditionally.
 inline constexpr Duration kGrantPinTime = 1s;
@@ -239,5 +223,10 @@ inline constexpr Duration kMaxSolicitInterval = 30s;
 inline constexpr Duration kSolicitDuration = 1s;
 inline constexpr std::uint32_t kIdentityPenalty = 1U << 16;
 inline constexpr std::uint32_t kSolicitPenalty = 1U << 25;
+/// On the anchor route. No other identity retires in favor of a detour.
+inline constexpr std::uint32_t kDetourPenalty = 1U << 26;
+/// An identity stays a detour for kDetourLifetime after the last notice of an earlier loss.
+inline constexpr Duration kLossNoticeInterval = 1s;
+inline constexpr Duration kDetourLifetime = 4s;
 
 }  // namespace vento

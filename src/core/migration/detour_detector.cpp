@@ -1,0 +1,48 @@
+#include "migration/detour_detector.hpp"
+
+#include <fmt/core.h>
+
+namespace vento {
+
+DetourDetector::DetourDetector(const Services& services)
+    : context_(services.context), groups_(services.groups), relay_(services.relay) {
+  relay_.set_handler<LossNotice>([this](const LossNotice& notice, const Path&) { handle_notice(notice); });
+}
+
+void DetourDetector::handle_notice(const LossNotice& notice) {
+  const Membership* group = groups_.find_group(notice.group);
+  if (group == nullptr) return;
+  Entry& entry = entries_[notice.group];
+  const Instant loss_time = context_.now - notice.age;
+  entry.loss_time = std::min(entry.loss_time, loss_time);
+  if (loss_time < group->get_part_entry_time()) entry.detour_end = context_.now + kDetourLifetime;
+}
+
+void DetourDetector::poll() {
+  for (auto& [id, group] : groups_.get_memberships()) {
+    const auto own_loss_time = group.recent_loss.get_time(context_.now);
+    if (!own_loss_time && !entries_.contains(id)) continue;
+    Entry& entry = entries_[id];
+    entry.loss_time = std::min(entry.loss_time, own_loss_time.value_or(kNever));
+    send_notice(group, entry);
+    const bool is_detour = !group.is_real() && !context_.has_reached(entry.detour_end);
+    if (std::exchange(group.is_detour, is_detour) == is_detour) continue;
+    context_.request_pass();
+    if (is_detour) context_.log_event("detour", fmt::format("level {} group {:016x}", group.level, id));
+  }
+  std::erase_if(entries_, [&](const auto& item) {
+    return std::max(item.second.next_notice, item.second.detour_end) <= context_.now;
+  });
+}
+
+void DetourDetector::send_notice(const Membership& group, Entry& entry) {
+  const Route* anchor = group.routes.find_route(kAnchorDestination);
+  // The coordinator is no detour.
+  if (anchor == nullptr || anchor->path.size() < 2) entry.loss_time = kNever;
+  if (entry.loss_time == kNever || !context_.has_reached(entry.next_notice)) return;
+  entry.next_notice = context_.schedule_pass(kLossNoticeInterval);
+  relay_.send_message({anchor->path.front()},
+                      LossNotice{group.id, context_.now - std::exchange(entry.loss_time, kNever)});
+}
+
+}  // namespace vento
