@@ -67,8 +67,10 @@ void Coordinator::poll(bool is_shutting_down) {
     if (table_.holder == committed_table_.holder && (!round_ || round_->table.holder == table_.holder))
       poll_holder();
     redirect_requests();
-    planner_.poll();
-    coalescer_.poll();
+    if (!split_detector_.is_undecided()) {
+      planner_.poll();
+      coalescer_.poll();
+    }
   }
   if (round_ || !replica_.is_committed()) return;
 
@@ -77,10 +79,8 @@ void Coordinator::poll(bool is_shutting_down) {
   const bool is_round_needed = needs_round();
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;
-  // The census of a successor would miss the nodes that have left this part since the split.
-  if (const NodeCounts counts = split_detector_.get_counts();
-      counts.lost > counts.reachable && !is_shutting_down)
-    hand_over_delay = kLostNodeLifetime;
+  // A successor would restart the hold.
+  if (split_detector_.is_undecided() && !is_shutting_down) hand_over_delay = kLostNodeLifetime;
   voter_manager_.poll(group_, hand_over_delay);
   if (is_round_needed && replica_.is_committed()) start_round();
 }
@@ -171,7 +171,6 @@ void Coordinator::add_parent_level() {
 
 void Coordinator::found_parent() {
   must_found_parent_ = false;
-  split_detector_.hide_examined_loss();
   const Binding& child = table_.holder.bindings.front();
   // An earlier coordinator, or a former root below this group, may have had a longer root lease.
   const Duration lease = std::max(services_.groups.get_longest_lease(), child.deadline - context_.now);
@@ -210,12 +209,10 @@ GroupView Coordinator::build_view() const {
                  .node_count = split_detector_.get_counts().reachable,
                  .free_slot_count = static_cast<std::uint16_t>(allocator_.count_free_slots()),
                  .is_sparse = is_sparse(),
-                 .is_minority = split_detector_.is_minority(),
                  .is_closed = committed_table_.is_closed,
                  .lease_duration = services_.groups.get_longest_lease(),
                  .was_refused = mover_.was_refused_within(2 * kMoveTimeout)};
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
-  view.split_node_count = split_detector_.get_split_node_count();
   view.holder.merge_deadlines(table_.holder);
   return view;
 }

@@ -8,8 +8,8 @@ bool ViewPublisher::offer_view(GroupView view) {
   // A border node of version 0.1.0 ignores `was_refused`, and moves the children only of a sparse group.
   view.is_sparse |= view.was_refused;
   const auto get_flags = [&](const GroupView& other) {
-    return std::tuple(other.is_sparse, other.was_refused, other.is_minority, other.is_closed,
-                      other.full_levels, other.free_slot_count == 0);
+    return std::tuple(other.is_sparse, other.was_refused, other.is_closed, other.full_levels,
+                      other.free_slot_count == 0);
   };
   const bool is_urgent = last.version.first < term_ || view.holder != last.holder ||
                          get_flags(view) != get_flags(last) ||

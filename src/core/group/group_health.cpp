@@ -49,7 +49,7 @@ GroupHealth get_failed_health(const Context& context, const GroupSet& groups, co
   if (!group.routes.list_routes(DestinationKind::kChild).empty()) return GroupHealth::kFailed;
   // Children that disappear together with the quorum may only be restarting.
   const bool is_old_failure =
-      group.view.is_minority || group.failure_timer.get_duration(context) >= kRejoinDelay;
+      group.view.is_closed || group.failure_timer.get_duration(context) >= kRejoinDelay;
   const bool is_abandoned = group.health == GroupHealth::kAbandoned ||
                             (!group.is_empty() && is_old_failure) || has_outside_route(groups, group);
   return is_abandoned ? GroupHealth::kAbandoned : GroupHealth::kEmpty;
@@ -91,8 +91,8 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   const bool had_failed = group.is_failed();
   group.quorum_state = get_quorum_state(group);
   const bool has_failed =
-      group.quorum_state == QuorumState::kIsolated || group.view.is_minority || group.view.is_closed ||
-      is_behind_detour(group) || group.failure_timer.has_lasted(context, kFailureDelay) ||
+      group.quorum_state == QuorumState::kIsolated || group.view.is_closed || is_behind_detour(group) ||
+      group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
   // A new member of a failed part has that part's routes before its own timer has expired.
   const bool is_in_failed_part = has_failed || (!has_quorum && has_failed_peer(groups, group));

@@ -14,7 +14,7 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     group->attach_time = context_.now;
-    if (context_.now < context_.start_time + kLostNodeLifetime) update_restored_flag(*group, false);
+    if (context_.now < context_.start_time + kLostNodeLifetime) update_standing(*group, false);
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
     }
@@ -39,12 +39,14 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
     former_memberships_ = std::move(memberships);
 }
 
-void GroupSet::update_restored_flag(Membership& group, bool default_value) const {
-  group.is_restored = former_memberships_ ? contains(former_memberships_->groups, group.id) : default_value;
+void GroupSet::update_standing(Membership& group, bool default_value) const {
+  if (group.standing == Standing::kHolder) return;
+  const bool is_restored =
+      former_memberships_ ? contains(former_memberships_->groups, group.id) : default_value;
+  group.standing = is_restored ? Standing::kRestored : Standing::kNew;
 }
 
 void GroupSet::detach_group(GroupId id) {
-  if (const Membership* group = find_group(id)) history_.record_departure(*group, context_.now);
   memberships_.erase(id);
   context_.request_pass();
 }
@@ -86,7 +88,6 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
   for (auto& [id, group] : memberships_) {
     group.peer_versions.erase(neighbor);
     if (!group.routes.remove_peer(neighbor)) continue;
-    history_.record_link_failure(group, links_.get_neighbor(neighbor), context_.now);
     if (const Instant loss_time = context_.now - links_.get_neighbor(neighbor).silence;
         group.attach_time < loss_time)
       group.recent_loss.record_loss(loss_time, context_.now);
@@ -102,7 +103,6 @@ void GroupSet::leave_outdated_groups() {
   if (active == nullptr || context_.now <= active->deadline + kStaleRouteLifetime) return;
   own_state_.bindings.clear();
   memberships_.clear();
-  history_ = MembershipHistory(context_.self);
   context_.log_event("lease_expired", "the daemon was paused past its lease, and leaves all its groups");
 }
 
@@ -129,16 +129,10 @@ void GroupSet::poll() {
       update_readiness(context_, *this, group);
       update_failure(context_, *this, group);
       if (group.is_ready) group.ownership.update(context_, group.routes, group.is_failed());
-      update_history(group);
+      update_holder_time(group);
     }
   }
   own_addresses_.poll();
-  if (!get_own_addresses().empty()) {
-    history_.set_preferred_groups(get_own_addresses().front().group_ids, context_.now);
-  } else if (inherited_locators_.empty()) {
-    history_.set_preferred_groups({}, context_.now);
-  }
-
   originate_routes();
 }
 
@@ -151,16 +145,15 @@ void GroupSet::attach_parents(const HolderState& holder, int level, MemberRole r
   }
 }
 
-void GroupSet::update_history(Membership& group) {
+void GroupSet::update_holder_time(Membership& group) {
   const bool is_inherited = std::ranges::any_of(
       inherited_locators_, [&](const Prefix& locator) { return group.contains_locator(locator); });
-  if (is_inherited && group.level == 1 && !group.was_holder && get_own_addresses().empty())
-    history_.set_preferred_groups(group.addresses.front().group_ids, Instant::min());
-  if (is_inherited && !group.was_holder) history_.record_restart(group.id, context_.start_time);
-  const bool is_holder = group.is_real() || is_inherited;
-  group.was_holder |= is_holder;
-  if (std::exchange(group.is_holder, is_holder) != is_holder)
-    history_.set_holder(group.id, is_holder, is_inherited ? Instant::min() : context_.now);
+  if (!is_inherited && !group.is_real()) {
+    group.holder_time = kNever;
+    return;
+  }
+  group.holder_time = is_inherited ? Instant::min() : std::min(group.holder_time, context_.now);
+  group.standing = Standing::kHolder;
 }
 
 void GroupSet::originate_routes() {

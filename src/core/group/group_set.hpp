@@ -5,7 +5,6 @@
 // detach is called.
 #pragma once
 
-#include "group/membership_history.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 #include "group/own_addresses.hpp"
@@ -49,8 +48,8 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] const std::optional<FormerMemberships>& get_former_memberships() const {
     return former_memberships_;
   }
-  /// Sets `group.is_restored`. `default_value` applies if no neighbor remembers the previous daemon.
-  void update_restored_flag(Membership& group, bool default_value) const;
+  /// Updates `group.standing`. `default_value` applies if no neighbor remembers the previous daemon.
+  void update_standing(Membership& group, bool default_value) const;
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -86,10 +85,8 @@ class GroupSet : public GroupHierarchy {
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
-  [[nodiscard]] const MembershipHistory& get_history() const { return history_; }
-
  private:
-  void update_history(Membership& group);
+  void update_holder_time(Membership& group);
   void leave_outdated_groups();
   void attach_parents(const HolderState& holder, int level, MemberRole role);
   void originate_routes();
@@ -100,7 +97,6 @@ class GroupSet : public GroupHierarchy {
   NeighborMap<NodeSummary> summaries_;
   std::vector<Prefix> inherited_locators_;
   std::optional<FormerMemberships> former_memberships_;
-  MembershipHistory history_{context_.self};
   OwnAddresses own_addresses_{context_, *this, inherited_locators_};
   std::uint64_t summary_version_ = 0;
   Instant new_neighbor_time_ = context_.now;

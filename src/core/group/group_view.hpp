@@ -87,8 +87,6 @@ struct GroupView {
   std::uint16_t free_slot_count = 0;
   /// The group enters another network child by child.
   bool is_sparse = false;
-  /// The coordinator is in the smaller part of a split.
-  bool is_minority = false;
   /// The group grants and renews nothing any more.
   bool is_closed = false;
   /// The longest lease that the coordinator knows of.
@@ -97,11 +95,9 @@ struct GroupView {
   std::uint8_t full_levels = 0;
   /// Another network has recently had no slot for the group.
   bool was_refused = false;
-  /// In a minority, the node count before the split, so that a successor coordinator compares with the same.
-  std::uint32_t split_node_count = 0;
 
-  VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse, is_minority,
-               is_closed, lease_duration, full_levels, was_refused, split_node_count)
+  VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse,
+               kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField)
 };
 
 struct MembershipSummary {

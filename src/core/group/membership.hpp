@@ -41,6 +41,13 @@ enum class QuorumState : std::uint8_t {
   kIsolated,  ///< The node has had no quorum since it last had no peers.
 };
 
+/// Whether a member may be a detour.
+enum class Standing : std::uint8_t {
+  kNew,       ///< It may have attached to a group that was split.
+  kRestored,  ///< The previous daemon was a member, or no neighbor knows whether it was.
+  kHolder,    ///< It has had a locator in the group.
+};
+
 /// The earliest of a series of losses that each follow the previous within kRepairHoldTime.
 class RecentLoss {
  public:
@@ -76,12 +83,9 @@ struct Membership {
   /// The end of GroupHealth::kRecovering.
   Instant recovery_end{};
   RepairHold hold;
-  /// The group is real, or contains an inherited locator.
-  bool is_holder = false;
-  /// `is_holder` has been set since the node attached.
-  bool was_holder = false;
-  /// The previous daemon was a member, or no neighbor knows whether it was.
-  bool is_restored = false;
+  /// Since when the group has been real, or has contained an inherited locator. Otherwise kNever.
+  Instant holder_time = kNever;
+  Standing standing = Standing::kNew;
   Instant attach_time{};
   /// When this node may have been cut off from other members.
   RecentLoss recent_loss;
@@ -96,13 +100,14 @@ struct Membership {
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool is_real() const { return role == MemberRole::kReal; }
+  [[nodiscard]] bool is_holder() const { return holder_time != kNever; }
   [[nodiscard]] bool is_failed() const { return health >= GroupHealth::kFailed; }
   [[nodiscard]] bool is_empty() const { return health >= GroupHealth::kEmpty; }
   [[nodiscard]] bool is_forwarding() const { return is_ready && health != GroupHealth::kAbandoned; }
   /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only
   /// connects.
   [[nodiscard]] Instant get_part_entry_time() const {
-    return was_holder || is_restored ? Instant::min() : attach_time;
+    return standing == Standing::kNew ? attach_time : Instant::min();
   }
   [[nodiscard]] bool has_left_network(NetworkId network_id) const {
     return !addresses.empty() && std::ranges::all_of(addresses, [&](const GroupAddress& address) {

@@ -39,7 +39,7 @@ TEST_F(NeighborHistoryTest, ForgetsTheGroupsIfOnlyTheLinkHadFailed) {
 }
 
 TEST_F(NeighborHistoryTest, ListsNoGroupAfterALongOutage) {
-  EXPECT_THAT(add_neighbor(2, kLostNodeLifetime + 1s).value().groups, testing::IsEmpty());
+  EXPECT_THAT(add_neighbor(2, kMaxRepairHoldTime + 1s).value().groups, testing::IsEmpty());
 }
 
 TEST_F(NeighborHistoryTest, DoesNotKnowAnotherAddress) {

@@ -1,7 +1,5 @@
 #include "group/waves.hpp"
 
-#include "group/census_answer.hpp"
-
 namespace vento {
 namespace {
 
@@ -16,16 +14,12 @@ std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
     size += sizeof(contact) + std::span(contact.path).size_bytes();
-  for (const CensusPart& part : result.parts) {
-    size += sizeof(part) + std::span(part.entry_nodes).size_bytes() + std::span(part.positions).size_bytes() +
-            std::span(part.sizes).size_bytes();
-  }
   return size;
 }
 
-/// Returns 0 for a result without contacts and parts, which takes a few bytes.
+/// Returns 0 for a result without contacts, which takes a few bytes.
 std::size_t get_encoded_size(const WaveResult& result) {
-  return result.contacts.empty() && result.parts.empty() ? 0 : encode_message(result).size();
+  return result.contacts.empty() ? 0 : encode_message(result).size();
 }
 
 }  // namespace
@@ -39,11 +33,8 @@ WaveId Waves::start_wave(WaveKind kind, NetworkChange change) {
   return start_wave({.kind = kind, .change = change});
 }
 
-WaveId Waves::start_census(GroupId group, Instant time, bool ignores_former_members) {
-  return start_wave({.group = group,
-                     .kind = WaveKind::kCensus,
-                     .age = std::min(context_.now - time, kMaxCensusAge),
-                     .ignores_former_members = ignores_former_members});
+WaveId Waves::start_count(GroupId group, Instant baseline_time) {
+  return start_wave({.group = group, .kind = WaveKind::kCount, .age = context_.now - baseline_time});
 }
 
 WaveId Waves::start_wave(WaveRequest request) {
@@ -64,19 +55,10 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     const bool is_overloaded = neighbor != 0 && !has_capacity();
     if (!is_overloaded && seen_ids_.insert(request.id).second) {
       expiries_.emplace_back(context_.now + 2 * kWaveTimeout, request.id);
-      Wave& wave = waves_[request.id] = {request, neighbor,   context_.now + kWaveTimeout,
-                                         false,   {neighbor}, {request.id}};
-      if (request.kind == WaveKind::kCensus) forward_census(wave);
+      waves_[request.id] = {request, neighbor, context_.now + kWaveTimeout, false, {neighbor}, {request.id}};
       continue;
     }
     const auto wave = waves_.find(request.id);
-    if (wave != waves_.end() && request.entry_node != 0 && wave->second.request.entry_node != 0 &&
-        request.entry_node != wave->second.request.entry_node) {
-      merge_part(wave->second.result.parts,
-                 {.entry_nodes = {request.entry_node, wave->second.request.entry_node},
-                  .intact_samples = kAllSamples});
-      update_result_size(wave->second);
-    }
     // Two requests that cross on a link answer each other.
     if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
       continue;
@@ -90,7 +72,8 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
     total.has_established_member |= result.has_established_member;
-    for (CensusPart& part : result.parts) merge_part(total.parts, std::move(part));
+    total.holder_count += result.holder_count;
+    total.former_holder_count += result.former_holder_count;
     for (Contact& contact : result.contacts) {
       if (contact.path.size() >= kMaxPathLength / 2) continue;
       contact.path.insert(contact.path.begin(), links_.get_neighbor(neighbor).incarnation);
@@ -116,7 +99,7 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
     encoded_size += get_encoded_size(results.back());
     if (encoded_size > kMaxEncodedResultSize) break;
     taken_size += sizeof(WaveResult) + get_heap_size(results.back());
-    record_count += 1 + results.back().contacts.size() + results.back().parts.size();
+    record_count += 1 + results.back().contacts.size();
     batch.results.push_back(std::move(results.back()));
   }
   outbox->second.size -= taken_size;
@@ -192,25 +175,14 @@ void Waves::forward_wave(Wave& wave) {
   const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
   const Membership* group = groups_.find_group(wave.request.group);
+  if (group != nullptr && wave.request.kind == WaveKind::kCount) {
+    if (group->is_detour) return;
+    wave.result.holder_count = group->is_holder() ? 1 : 0;
+    wave.result.former_holder_count = group->holder_time <= context_.now - wave.request.age ? 1 : 0;
+  }
   // The members of a former root belong to its new parent before they have heard of it.
   for (; group != nullptr; group = groups_.find_former_root(*group))
     forward_to_peers(wave, group->routes, senders);
-}
-
-void Waves::forward_census(Wave& wave) {
-  WaveRequest& request = wave.request;
-  const NeighborSet senders = std::exchange(wave.neighbors, {});
-  wave.is_forwarded = true;
-  auto [role, part] = answer_census(context_, groups_, request.group, context_.now - request.age);
-  using enum CensusAnswer::Role;
-  const bool is_in_part = role == kMember || (role == kFormerMember && !request.ignores_former_members);
-  if (!is_in_part) request.entry_node = kUnknownEntryNode;
-  if (role == kOutside) return;
-  if (is_in_part && request.entry_node == kUnknownEntryNode) request.entry_node = context_.self;
-  part.entry_nodes = {request.entry_node};
-  wave.result.parts = {std::move(part)};
-  // Any neighbor may be a former member.
-  forward_to_peers(wave, groups_.get_global_routes(), senders);
 }
 
 void Waves::poll_network_wave(Wave& wave) {

@@ -28,7 +28,9 @@ enum class WaveKind : std::uint8_t {
   kNetworkConfirmed,
   /// Travels one hop, from a node that admitted the old network after the kNetworkChange wave had passed.
   kNetworkNotice,
-  kCensus,  ///< See census.hpp.
+  // Value 6 is reserved.
+  /// Counts the holders that are connected without a detour.
+  kCount = 7,
 };
 
 /// An adjacent group, and a child of the surveyed group that could move there.
@@ -61,14 +63,11 @@ struct WaveRequest {
   HolderId holder = 0;
   Position position = 0;
   NetworkChange change;
-  /// For kCensus: how long ago its time is, and the entry node of the sender's part, which is 0 on a detour.
+  /// For kCount.
   Duration age{};
-  Incarnation entry_node = 0;
-  /// For kCensus: the nodes that have left are counted, but connect no parts.
-  bool ignores_former_members = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               entry_node, ignores_former_members)
+               kReservedField, kReservedField)
 };
 
 struct WaveResult {
@@ -78,9 +77,12 @@ struct WaveResult {
   std::vector<Contact> contacts;
   /// For kSwitch: a member has had a locator for longer than kStartupPeriod, so it may have correspondents.
   bool has_established_member = false;
-  std::vector<CensusPart> parts;
+  /// For kCount: the members that are holders, and those that have been for WaveRequest::age.
+  std::uint32_t holder_count = 0;
+  std::uint32_t former_holder_count = 0;
 
-  VENTO_FIELDS(id, has_failed, contacts, has_established_member, parts)
+  VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
+               former_holder_count)
 };
 
 struct WaveBatch {
@@ -97,8 +99,7 @@ class Waves {
   WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
                     Position position = 0);
   WaveId start_wave(WaveKind kind, NetworkChange change);
-  /// A `time` that is more than kMaxCensusAge ago is taken to be that long ago.
-  WaveId start_census(GroupId group, Instant time, bool ignores_former_members = false);
+  WaveId start_count(GroupId group, Instant baseline_time);
   /// Every wave has a result within kWaveTimeout.
   std::optional<WaveResult> take_result(WaveId id);
   /// Returns whether this node accepts a further wave that another node requests.
@@ -143,7 +144,6 @@ class Waves {
   void poll_network_wave(Wave& wave);
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void forward_wave(Wave& wave);
-  void forward_census(Wave& wave);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
   void merge_contact(std::vector<Contact>& contacts, Contact contact);

@@ -155,12 +155,40 @@ TEST_F(WavesTest, RefusesWavesUntilTheRecentOnesExpire) {
 }
 
 TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
-  const CensusPart part{.entry_nodes = std::vector<Incarnation>(kMaxPartialResultSize / sizeof(Incarnation))};
-  waves.handle_batch(neighbor, {.results = {{.id = wave, .parts = {part}}}});
+  // Each result has the maximum number of contacts, with the longest paths.
+  std::vector<Contact> contacts(kMaxContacts, {.path = Path(kMaxPathLength / 2 - 1)});
+  for (std::size_t index = 0; index < contacts.size(); ++index) contacts[index].group = index + 1;
+  // A pending activation keeps the other waves unfinished.
+  context.is_activation_pending = true;
+  const std::size_t result_size = contacts.size() * std::span(contacts.front().path).size_bytes();
+  for (std::size_t size = 0; size < kMaxPartialResultSize; size += result_size) {
+    const WaveId other = waves.start_wave(7, WaveKind::kBarrier);
+    waves.poll();
+    waves.handle_batch(neighbor, {.results = {{.id = other, .contacts = contacts}}});
+  }
+  waves.handle_batch(neighbor, {.results = {{.id = wave, .contacts = contacts}}});
+  context.is_activation_pending = false;
   waves.poll();
   const WaveResult result = waves.take_result(wave).value();
   EXPECT_TRUE(result.has_failed);
-  EXPECT_TRUE(result.parts.empty());
+  EXPECT_TRUE(result.contacts.empty());
+}
+
+TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
+  Membership& group = *groups.find_group(7);
+  group.holder_time = context.now - 1s;
+  const WaveId count = waves.start_count(7, context.now - 2s);
+  waves.poll();
+  waves.handle_batch(neighbor, {.results = {{.id = count, .holder_count = 5, .former_holder_count = 4}}});
+  waves.poll();
+  const WaveResult result = waves.take_result(count).value();
+  EXPECT_EQ(result.holder_count, 6U);
+  EXPECT_EQ(result.former_holder_count, 4U);
+
+  group.is_detour = true;
+  const WaveId detour_count = waves.start_count(7, context.now);
+  waves.poll();
+  EXPECT_EQ(waves.take_result(detour_count).value().holder_count, 0U);
 }
 
 }  // namespace

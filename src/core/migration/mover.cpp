@@ -83,7 +83,7 @@ void Mover::poll_order() {
 GroupId Mover::get_source() const {
   if (const Binding* active = holder_.state.find_binding(BindingState::kActive)) return active->parent;
   const auto inherited = std::ranges::find_if(groups_.get_memberships(), [](const auto& entry) {
-    return entry.second.level == 1 && entry.second.is_holder;
+    return entry.second.level == 1 && entry.second.is_holder();
   });
   return holder_.level == 0 && inherited != groups_.get_memberships().end() ? inherited->first : 0;
 }

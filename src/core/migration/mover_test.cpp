@@ -182,7 +182,7 @@ TEST_F(MoverTest, ResumesAMoveFromTheBindings) {
 TEST_F(MoverTest, AbandonsTheMoveIfTheDestinationFails) {
   order_move();
   answer_request(Result::kGranted);
-  destination.view.is_minority = true;
+  destination.view.is_closed = true;
   answer_wave(false);
   advance_time(kRejoinDelay);
   EXPECT_EQ(get_parent(kActive), kSource);

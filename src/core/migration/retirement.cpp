@@ -132,8 +132,7 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   identity.empty_timer.update(context_, group.is_empty());
   const bool is_pinned = !context_.has_reached(group.pinned_until);
   // The levels of a split part empty one after another, but wait for their lost holders only once.
-  const bool is_abandoned = group.view.is_closed || group.view.is_minority ||
-                            group.failure_timer.has_lasted(context_, kRepairHoldTime);
+  const bool is_abandoned = group.view.is_closed || group.failure_timer.has_lasted(context_, kRepairHoldTime);
   if (!is_pinned &&
       identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime))
     return true;

@@ -101,7 +101,7 @@ void Bootstrap::restore_memberships() {
       if ((was_peer || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
-      if (group != nullptr) groups_.update_restored_flag(*group, true);
+      if (group != nullptr) groups_.update_standing(*group, true);
     }
   }
 }
@@ -120,9 +120,11 @@ bool Bootstrap::try_reclaim() {
       return true;
     }
   }
+  // The time without a neighbor counts too, since nobody may route the inherited locators any more.
   return contact_time_ != kNever &&
-         !context_.has_reached(std::min(contact_time_ + kReclaimTimeout,
-                                        inherited_locators_.front().deadline - kLastRepairMargin));
+         !context_.has_reached(
+             std::min({contact_time_ + kReclaimTimeout, context_.start_time + kFounderTimeout + kFailureDelay,
+                       inherited_locators_.front().deadline - kLastRepairMargin}));
 }
 
 }  // namespace vento

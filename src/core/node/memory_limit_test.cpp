@@ -141,7 +141,7 @@ class MemoryLimitTest : public testing::Test {
       field = Prefix{random.draw_id()}.to_ipv6().address;
     } else if constexpr (requires { field.reset(); }) {
       random.draw_below(4) == 0 ? draw_field(field.emplace()) : field.reset();
-    } else {
+    } else if constexpr (!std::is_empty_v<T>) {
       if constexpr (requires { field.clear(); }) field.resize(random.draw_below(4));
       for (auto& element : field) draw_field(element);
     }

@@ -71,7 +71,7 @@ class Mutator {
       field = T(Duration(mutate_integer(0)));
     } else if constexpr (requires { field.reset(); }) {
       draw_index(4) == 3 ? field.reset() : mutate_field(field ? *field : field.emplace());
-    } else {
+    } else if constexpr (!std::is_empty_v<T>) {
       if constexpr (requires { field.clear(); }) {
         if (field.empty() || draw_index(4) == 3) field.resize(draw_index(field.size() + 2));
       }

@@ -27,6 +27,8 @@ struct SlotTable {
   bool is_closed = false;
   /// The longest lease that any coordinator of the group has known of. A successor may lack their views.
   std::uint32_t longest_lease_seconds = 0;
+  /// After a large loss, the number of nodes before it. Otherwise 0.
+  std::uint32_t baseline = 0;
 
   /// Returns the first slot whose `member` equals `value`, or null.
   template <typename Value>
@@ -36,7 +38,7 @@ struct SlotTable {
   }
 
   bool operator==(const SlotTable&) const = default;
-  VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds)
+  VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds, baseline)
 };
 
 inline std::uint32_t to_lease_seconds(Duration lease) {

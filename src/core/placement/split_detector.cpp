@@ -4,135 +4,133 @@
 
 namespace vento {
 
-void SplitDetector::update_counts() {
-  std::map<GrantId, Instant> loss_times;
-  std::uint32_t newcomer_count = 0;
-  counts_ = {};
-  reachable_child_count_ = 0;
-  for (Slot& slot : table_.slots) {
-    const Route* route = find_holder_route(group_, slot);
-    if (route != nullptr) ++reachable_child_count_;
-    if (route != nullptr && route->cost < kFailedGroupCost) {
-      if (slot.counts == NodeCounts{} && !allocator_.has_left(slot.grant))
-        slot.counts = allocator_.get_reported_counts(slot.grant);
-      counts_.reachable += slot.counts.reachable;
-    } else if (slot.counts != NodeCounts{}) {
-      const Instant loss_time = loss_times[slot.grant] =
-          loss_times_.try_emplace(slot.grant, context_.now).first->second;
-      if (!is_minority() && context_.has_reached(loss_time + kLostNodeLifetime)) slot.counts = {};
-      counts_.lost += slot.counts.reachable;
-    } else if (group_.level == 1 && allocator_.is_arriving(slot, kLostNodeLifetime)) {
-      ++newcomer_count;
-    }
-    if (slot.counts.lost > 0) {
-      child_losses_[slot.grant] = {slot.counts.lost, context_.now};
-    } else if (!child_losses_.empty() && !allocator_.has_left(slot.grant)) {
-      child_losses_.erase(slot.grant);
-    }
+void SplitDetector::update_slot(Slot& slot) {
+  const Route* route = find_holder_route(group_, slot);
+  if (route != nullptr) ++reachable_child_count_;
+  if (route != nullptr && route->cost < kFailedGroupCost) {
+    if (slot.counts == NodeCounts{} && !allocator_.has_left(slot.grant))
+      slot.counts = allocator_.get_reported_counts(slot.grant);
+    counts_.reachable += slot.counts.reachable;
+    lost_children_.erase(slot.position);
+  } else if (slot.counts != NodeCounts{}) {
+    Loss& loss = lost_children_.try_emplace(slot.position, Loss{0, context_.now}).first->second;
+    loss.node_count = slot.counts.reachable;
+    if (!is_undecided() && context_.has_reached(loss.time + kLostNodeLifetime)) slot.counts = {};
   }
-  loss_times_ = std::move(loss_times);
-  std::erase_if(child_losses_, [&](const auto& entry) {
-    return context_.has_reached(entry.second.report_time + kLostNodeLifetime);
-  });
-  for (const auto& [grant, loss] : child_losses_) counts_.lost += loss.node_count;
-  // A node uses its first locator at once, so a split may come between that and the arrival of its route.
-  if (counts_.lost > 0) counts_.lost += newcomer_count;
-  hidden_count_ = std::min(hidden_count_, counts_.lost);
+  if (slot.counts.lost > 0) {
+    child_losses_[slot.grant] = {slot.counts.lost, context_.now};
+  } else if (!child_losses_.empty() && !allocator_.has_left(slot.grant)) {
+    child_losses_.erase(slot.grant);
+  }
 }
 
-void SplitDetector::hide_examined_loss() {
-  if (state_ != State::kIntact && has_majority_result_ && !is_minority_)
-    hidden_count_ = std::min(examined_counts_.lost, counts_.lost);
+void SplitDetector::update_counts() {
+  counts_ = {};
+  reachable_child_count_ = 0;
+  for (Slot& slot : table_.slots) update_slot(slot);
+  const auto has_expired = [&](const auto& entry) {
+    return !is_undecided() && context_.has_reached(entry.second.time + kLostNodeLifetime);
+  };
+  std::erase_if(child_losses_, has_expired);
+  std::erase_if(lost_children_, [&](const auto& entry) {
+    // The route of a child that moves away ends shortly before its slot. One behind a detour leaves later.
+    const Slot* slot = table_.find_slot(&Slot::position, entry.first);
+    const bool has_left = slot == nullptr || slot->counts == NodeCounts{};
+    return has_expired(entry) || (has_left && context_.now < entry.second.time + kMinRepairHoldTime);
+  });
+  for (const auto& [position, loss] : lost_children_) counts_.lost += loss.node_count;
+  for (const auto& [grant, loss] : child_losses_) counts_.lost += loss.node_count;
+  if (counts_.lost == 0 || group_.level > 1) return;
+  // A node uses its first locator at once, so a split may come between that and the arrival of its route.
+  counts_.lost += std::ranges::count_if(
+      table_.slots, [&](const Slot& slot) { return allocator_.is_arriving(slot, kLostNodeLifetime); });
+}
+
+NodeCounts SplitDetector::get_reported_counts() const {
+  if (state_ != State::kMajority) return counts_;
+  const std::uint32_t total_count = std::max(holder_count_, counts_.reachable) + missing_count_;
+  return {counts_.reachable, std::min(counts_.lost, total_count - counts_.reachable)};
 }
 
 void SplitDetector::poll() {
   update_counts();
-
+  if (table_.is_closed) return;
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);
-  if (!has_large_loss && !is_minority_) {
+  if (!has_large_loss) {
     state_ = State::kIntact;
+    table_.baseline = 0;
     return;
   }
-  examined_counts_ = {std::min(examined_counts_.reachable, counts_.reachable),
-                      std::min(examined_counts_.lost, counts_.lost)};
-  const bool has_majority_left = counts_.reachable == 0 && reference_count_ > 0;
-  const bool may_have_changed = is_minority_ ? counts_.reachable > examined_counts_.reachable
-                                             : counts_.lost > examined_counts_.lost || has_majority_left;
-  if (state_ == State::kIntact &&
-      (group_.view.is_minority || loss_timer_.has_lasted(context_, kMinorityDelay))) {
-    // The decision of a previous coordinator stands until the census ends.
-    is_minority_ = group_.view.is_minority;
-    has_majority_result_ = false;
-    reference_time_ = context_.now;
-    reference_count_ = margin_ =
-        std::max<std::int64_t>(std::int64_t{counts_.reachable} + counts_.lost, group_.view.split_node_count);
-    start_census();
-  } else if (state_ == State::kDecided && may_have_changed &&
-             context_.has_reached(census_time_ + kCensusInterval)) {
-    recent_count_ = std::int64_t{counts_.reachable} + counts_.lost - examined_counts_.lost;
-    start_census();
+  examined_counts_.lost = std::min(examined_counts_.lost, counts_.lost);
+  switch (state_) {
+    case State::kIntact:
+      if (loss_timer_.has_lasted(context_, kCountDelay))
+        begin_hold(table_.baseline != 0 ? std::max(table_.baseline, counts_.reachable)
+                                        : counts_.reachable + counts_.lost);
+      break;
+    case State::kMajority:
+      if (counts_.lost == examined_counts_.lost) {
+        examined_counts_.reachable = counts_.reachable;
+      } else if (context_.has_reached(baseline_time_ + kCountDelay)) {
+        // The nodes of a recent loss may have joined the other part.
+        const bool is_recent = context_.now < baseline_time_ + kLostNodeLifetime;
+        begin_hold(std::max(holder_count_ + (is_recent ? missing_count_ : 0), examined_counts_.reachable));
+      }
+      break;
+    case State::kMinority:
+      if (context_.has_reached(hold_end_)) start_count(State::kRecounting);
+      break;
+    case State::kCounting:
+    case State::kRecounting:
+      poll_count();
+      break;
   }
-  if (state_ == State::kCounting) poll_census();
 }
 
-void SplitDetector::start_census() {
-  if (std::exchange(state_, State::kCounting) != State::kCounting) census_time_ = context_.now;
+void SplitDetector::begin_hold(std::uint32_t baseline) {
+  table_.baseline = baseline;
+  baseline_time_ = context_.now;
+  hold_end_ = context_.now + group_.hold.get_remaining_time(context_.now) - kCountDelay;
+  start_count(State::kCounting);
+}
+
+void SplitDetector::start_count(State state) {
+  state_ = state;
   examined_counts_ = counts_;
-  wave_ = waves_.start_census(group_.id, reference_time_, has_majority_result_);
+  wave_ = waves_.start_count(group_.id, baseline_time_);
 }
 
-void SplitDetector::poll_census() {
+void SplitDetector::poll_count() {
   const auto result = waves_.take_result(wave_);
-  if (result && !result->has_failed) {
-    apply_census(result->parts);
+  if (!result || result->has_failed) {
+    if (counts_.lost >= counts_.reachable && context_.has_reached(hold_end_ + kCountTimeout)) {
+      close_group();
+    } else if (result) {
+      start_count(state_);
+    }
     return;
   }
-  is_minority_ |= counts_.lost > counts_.reachable && context_.has_reached(census_time_ + kCensusTimeout);
-  if (result) start_census();
-}
-
-// The census also finds parts that have left, and those that only former members lead to.
-bool SplitDetector::can_keep_prefix(const CensusPart& part) const {
-  return contains(part.entry_nodes, context_.self)
-             ? part.node_count > 0
-             : std::ranges::any_of(table_.slots, [&](const Slot& slot) {
-                 return contains(part.positions, slot.position) && find_holder_route(group_, slot) != nullptr;
-               });
-}
-
-void SplitDetector::apply_census(const std::vector<CensusPart>& parts) {
-  std::int64_t former_count = 0;
-  std::int64_t node_count = 0;
-  for (const CensusPart& part : parts) {
-    former_count += part.former_count;
-    node_count += part.node_count;
-  }
-  // Nodes that move between children count twice for a while.
-  const bool may_be_split = has_link_failure(parts, {});
-  const std::int64_t expected_count =
-      has_all_link_ends(parts) ? std::min(reference_count_, get_peak_size(parts)) : reference_count_;
-  const std::int64_t missing_count =
-      may_be_split ? std::max<std::int64_t>(expected_count - former_count, 0) : 0;
-  const Duration max_age = context_.now - reference_time_ + (has_majority_result_ ? 0s : kMaxDetectionDelay);
-  const LargestPart largest = find_largest_part(parts, context_.self, max_age);
-  const std::int64_t largest_count = largest.min_size;
-  context_.log_event(
-      "census", fmt::format("level {} group {:016x}: the largest part has {} of {} nodes, and {} are missing",
-                            group_.level, group_.id, largest_count, reference_count_, missing_count));
-  const std::int64_t margin = std::min(margin_, largest_count) - missing_count;
-  const bool may_be_smaller = largest.part == nullptr || !can_keep_prefix(*largest.part) || margin < 0 ||
-                              (has_majority_result_ && recent_count_ - node_count > largest_count);
-  // The children of a minority are leaving already, so only a majority that has not renumbered ends it.
-  is_minority_ = (may_be_split && may_be_smaller) ||
-                 (is_minority_ && 2 * std::min(node_count, largest_count) < reference_count_);
-  state_ = State::kDecided;
+  holder_count_ = result->holder_count;
+  missing_count_ = table_.baseline - std::min(table_.baseline, result->former_holder_count);
+  context_.log_event("holder_count",
+                     fmt::format("level {} group {:016x} has {} nodes, and {} of {} are missing",
+                                 group_.level, group_.id, holder_count_, missing_count_, table_.baseline));
   context_.request_pass();
-  if (is_minority_) return;
-  has_majority_result_ = true;
-  margin_ = margin;
-  reference_time_ = context_.now;
-  reference_count_ = node_count;
+  if (holder_count_ > missing_count_) {
+    state_ = State::kMajority;
+  } else if (state_ == State::kCounting) {
+    state_ = State::kMinority;
+  } else {
+    close_group();
+  }
+}
+
+void SplitDetector::close_group() {
+  state_ = State::kIntact;
+  table_.is_closed = true;
+  context_.log_event("group_closed", fmt::format("level {} group {:016x} may be the smaller part of a split",
+                                                 group_.level, group_.id));
 }
 
 }  // namespace vento

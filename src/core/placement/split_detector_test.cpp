@@ -7,9 +7,11 @@
 namespace vento {
 namespace {
 
-/// A coordinator that has a route only to holder 1. Its neighbor answers each census.
+/// A coordinator that has a route only to holder 1. Its neighbor answers each count.
 class SplitDetectorTest : public testing::Test, public TestLayers {
  public:
+  SplitDetectorTest() { groups.set_summary(neighbor, {{{7, 1, 1}}}); }
+
   void add_children(std::uint32_t reachable_count, std::uint32_t lost_count) {
     table.slots = {{0, 1, 1, 300, {reachable_count}}, {1, 2, 2, 300, {lost_count}}};
     set_second_cost(kFailedGroupCost);
@@ -21,20 +23,35 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
     group.routes.set_origins(DestinationKind::kChild, origins);
   }
 
-  bool is_minority_after(Duration duration) {
+  void advance_time(Duration duration) {
     detector.poll();
     context.now += duration;
     detector.poll();
-    return detector.is_minority();
+    services.waves.poll();
   }
 
-  bool is_minority_after_census(const std::vector<CensusPart>& parts) {
-    is_minority_after(kMinorityDelay);
+  void answer_count(std::uint32_t holder_count, std::uint32_t former_holder_count) {
     const WaveId wave = services.waves.take_batch(neighbor).requests.at(0).id;
-    services.waves.handle_batch(neighbor, {.results = {{.id = wave, .parts = parts}}});
+    services.waves.handle_batch(neighbor, {.results = {{.id = wave,
+                                                        .holder_count = holder_count,
+                                                        .former_holder_count = former_holder_count}}});
     services.waves.poll();
-    return is_minority_after({});
+    detector.poll();
   }
+
+  /// Answers the first count and the one at the end of the hold, of a part that the first shows to be
+  /// smaller.
+  void answer_both_counts(std::uint32_t first_count, std::uint32_t holder_count, std::uint32_t former_count) {
+    advance_time(kCountDelay);
+    answer_count(first_count, first_count);
+    advance_time(kRepairHoldTime - kCountDelay - 1ms);
+    EXPECT_FALSE(has_count_request());
+    EXPECT_FALSE(table.is_closed);
+    advance_time(1ms);
+    answer_count(holder_count, former_count);
+  }
+
+  bool has_count_request() { return !services.waves.take_batch(neighbor).requests.empty(); }
 
   Membership& group = *groups.found_group(7, 1);
   SlotTable table;
@@ -42,121 +59,104 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
   SplitDetector detector{services, group, table, allocator};
 };
 
-TEST_F(SplitDetectorTest, ASmallLossNeedsNoCensus) {
+TEST_F(SplitDetectorTest, ASmallLossNeedsNoCount) {
   add_children(30, 10);
-  EXPECT_FALSE(is_minority_after(kCensusTimeout));
-  EXPECT_TRUE(services.waves.take_batch(neighbor).requests.empty());
+  advance_time(kRepairHoldTime);
+  EXPECT_FALSE(has_count_request());
+  EXPECT_EQ(table.baseline, 0U);
 }
 
 TEST_F(SplitDetectorTest, ConnectedNodesOfAFailedChildCountForThisPart) {
   add_children(20, 40);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 30, {0}}}));
+  advance_time(kCountDelay);
+  EXPECT_EQ(table.baseline, 60U);
+  answer_count(31, 31);
+  EXPECT_EQ(detector.get_reported_counts().lost, 40U);
+  advance_time(kRepairHoldTime);
+  EXPECT_FALSE(has_count_request());
+  EXPECT_FALSE(table.is_closed);
 }
 
-TEST_F(SplitDetectorTest, AMinorityEndsWhenTheNodesReturnButNotWhenTheyAreForgotten) {
+TEST_F(SplitDetectorTest, HalfOfTheBaselineClosesAtTheEndOfTheHold) {
   add_children(20, 40);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 29, 29, {0}}}));
-  EXPECT_TRUE(is_minority_after(2 * kLostNodeLifetime));
+  answer_both_counts(30, 30, 30);
+  EXPECT_TRUE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, NodesThatReturnDuringTheHoldCount) {
+  add_children(20, 40);
+  answer_both_counts(20, 31, 31);
+  EXPECT_FALSE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, JoiningNodesDoNotReplaceMissingOnes) {
+  add_children(20, 40);
+  answer_both_counts(20, 39, 20);
+  EXPECT_TRUE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, ALossThatEndsDuringTheHoldClearsTheBaseline) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  answer_count(20, 20);
+  EXPECT_TRUE(detector.is_undecided());
   set_second_cost(0);
-  EXPECT_TRUE(is_minority_after({}));
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
+  advance_time(kRepairHoldTime);
+  EXPECT_FALSE(detector.is_undecided());
+  EXPECT_EQ(table, (SlotTable{table.slots}));
 }
 
-TEST_F(SplitDetectorTest, ADetourToAnotherMinorityDoesNotEndAMinority) {
-  add_children(8, 9);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8, {0}}}));
-  set_second_cost(0);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 8, 8, {0}}, {{6}, 8, 8}}));
+TEST_F(SplitDetectorTest, ASuccessorUsesTheCommittedBaseline) {
+  add_children(20, 10);
+  table.baseline = 60;
+  answer_both_counts(25, 25, 25);
+  EXPECT_TRUE(table.is_closed);
 }
 
-TEST_F(SplitDetectorTest, PartsThatADetourConnectsCountSeparately) {
-  add_children(18, 15);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 10, 10, {0}}, {{6}, 8, 8}}));
+TEST_F(SplitDetectorTest, AChildThatReleasesItsSlotOverADetourStaysLost) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  answer_count(20, 20);
+  advance_time(kMinRepairHoldTime);
+  table.slots.pop_back();
+  advance_time(kRepairHoldTime);
+  answer_count(20, 20);
+  EXPECT_TRUE(table.is_closed);
 }
 
-TEST_F(SplitDetectorTest, NodesThatHaveMovedOutSinceTheSplitAreNotMissing) {
-  add_children(30, 70);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 30, {0}}}));
-  table.slots[0].counts = {25, 5};
-  EXPECT_FALSE(is_minority_after_census({{{5}, 30, 25, {0}}}));
+TEST_F(SplitDetectorTest, AChildThatMovesAwayIsNotLost) {
+  add_children(20, 40);
+  advance_time(100ms);
+  table.slots.pop_back();
+  advance_time({});
+  EXPECT_EQ(detector.get_counts().lost, 0U);
 }
 
-TEST_F(SplitDetectorTest, SuccessiveLossesAddUp) {
-  add_children(60, 40);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
-  table.slots[0].counts = {35, 25};
-  EXPECT_TRUE(is_minority_after_census({{{5}, 35, 35, {0}}}));
+TEST_F(SplitDetectorTest, ASecondLossAddsToARecentOne) {
+  add_children(35, 25);
+  advance_time(kCountDelay);
+  answer_count(35, 35);
+  table.slots.front().counts = {25, 10};
+  answer_both_counts(25, 25, 25);
+  EXPECT_TRUE(table.is_closed);
 }
 
-TEST_F(SplitDetectorTest, NodesThatJoinedAfterTheFirstLossCountInTheSecond) {
-  add_children(5, 3);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 5, 5, {0}}}));
-  table.slots[0].counts = {2, 3};
-  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}}, {{kUnknownEntryNode}, 3, 0}}));
+TEST_F(SplitDetectorTest, TheReportsOfTheChildrenDecideIfNoCountCompletes) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  advance_time(kRepairHoldTime + kCountTimeout - kCountDelay - 1ms);
+  EXPECT_FALSE(table.is_closed);
+  advance_time(1ms);
+  EXPECT_TRUE(table.is_closed);
 }
 
-TEST_F(SplitDetectorTest, NoNodeIsMissingWithoutALinkFailure) {
-  add_children(21, 49);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, kAllSamples}}));
-}
-
-TEST_F(SplitDetectorTest, NoNodeIsMissingIfTheCensusReachesBothEndsOfEachFailedLink) {
-  add_children(21, 49);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 32, 32, {0}, {}, 0, 2, 0}}));
-}
-
-TEST_F(SplitDetectorTest, NodesThatLeftWhileALinkWasDownAreMissing) {
-  add_children(2, 5);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}, {2, 7}, 0, 2, 0}}));
-}
-
-TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartHasLeft) {
-  add_children(4, 6);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 4, 4, {0}}, {{6}, 6, 0}}));
-}
-
-TEST_F(SplitDetectorTest, TheGroupFailsIfItsLargestPartLeavesAfterTheCensus) {
-  add_children(9, 4);
-  EXPECT_FALSE(is_minority_after_census({{{context.self}, 9, 9, {0}}}));
-  table.slots.erase(table.slots.begin());
-  EXPECT_TRUE(is_minority_after_census({{{context.self}, 9, 0}}));
-}
-
-TEST_F(SplitDetectorTest, ASuccessorComparesAMinorityWithTheCountBeforeTheSplit) {
-  group.view = {.is_minority = true, .split_node_count = 17};
-  add_children(2, 2);
-  EXPECT_TRUE(is_minority_after_census({{{5}, 2, 2, {0}}}));
-  EXPECT_EQ(detector.get_split_node_count(), 17U);
-}
-
-TEST_F(SplitDetectorTest, ANewParentHearsOnlyOfLaterLosses) {
-  add_children(60, 40);
-  EXPECT_FALSE(is_minority_after_census({{{5}, 60, 60, {0}}}));
-  detector.hide_examined_loss();
-  table.slots[0].counts = {55, 5};
-  detector.poll();
-  EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{55, 5}));
-}
-
-TEST_F(SplitDetectorTest, TheCountsDecideIfNoCensusCompletes) {
-  add_children(20, 21);
-  EXPECT_FALSE(is_minority_after(kMinorityDelay));
-  EXPECT_TRUE(is_minority_after(kCensusTimeout));
-}
-
-TEST_F(SplitDetectorTest, TheLossOfAChildCountsAfterItHasReleasedItsSlot) {
-  add_children(20, 0);
-  table.slots[0].counts.lost = 5;
-  detector.poll();
-  table.slots.clear();
-  detector.poll();
-  EXPECT_EQ(detector.get_counts().lost, 5);
-}
-
-TEST_F(SplitDetectorTest, ANodeThatWasCutOffRightAfterItsGrantCountsAsLost) {
-  add_children(1, 1);
-  allocator.handle_request({SlotRequest::Operation::kJoin, group.id, 3, 0, 3, context.now, kLease, {1}}, {3});
-  EXPECT_TRUE(is_minority_after_census({{{5}, 1, 1, {0}}}));
+TEST_F(SplitDetectorTest, ALostNodeThatIsReachableInAnotherChildIsReportedOnce) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  answer_count(50, 50);
+  table.slots.front().counts = {50};
+  advance_time({});
+  EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{50, 10}));
 }
 
 }  // namespace

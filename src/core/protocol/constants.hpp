@@ -195,19 +195,12 @@ inline constexpr Duration kRepairRankDelay = 3s;
 /// so earlier, by the second margin for each level of that group.
 inline constexpr Duration kLastRepairMargin = 2s;
 inline constexpr Duration kLastRepairLevelMargin = 1s;
-/// A coordinator takes a census once it has missed more than 1 node per kLargeLossRatio reachable ones for
-/// kMinorityDelay. If none completes within kCensusTimeout, the counts of its children decide.
+/// A coordinator counts the holders of its part once it has missed more than 1 node per kLargeLossRatio
+/// reachable ones for kCountDelay. If no count completes within kCountTimeout after the hold, the reports of
+/// its children decide.
 inline constexpr int kLargeLossRatio = 3;
-inline constexpr Duration kMinorityDelay = 1s;
-inline constexpr Duration kCensusTimeout = 10s;
-inline constexpr Duration kCensusInterval = 1s;
-inline constexpr Duration kMaxCensusAge = 30s;
-inline constexpr Duration kCensusSampleInterval = 500ms;
-inline constexpr std::size_t kCensusSampleCount = 64;
-/// The longest time from a silent link failure until the detection of the split.
-inline constexpr Duration kMaxDetectionDelay = 12s;
-
-inline constexpr std::size_t kMaxCensusParts = 128;
+inline constexpr Duration kCountDelay = 1s;
+inline constexpr Duration kCountTimeout = 10s;
 /// How long unreachable nodes count as the other part of a split.
 inline constexpr Duration kLostNodeLifetime = 20s;
 

@@ -19,6 +19,11 @@
   [[nodiscard]] auto tie_fields() const { return std::tie(__VA_ARGS__); }
 
 namespace vento {
+
+struct ReservedField {};
+/// Takes the number of a removed member in VENTO_FIELDS.
+inline constexpr ReservedField kReservedField;
+
 namespace codec {
 
 template <typename T>
@@ -47,6 +52,7 @@ inline void require(bool condition) {
   if (!condition) throw protozero::exception();
 }
 
+inline void write_field(pbf_writer& /*writer*/, Tag /*tag*/, ReservedField /*field*/) {}
 template <Scalar T>
 void write_field(pbf_writer& writer, Tag tag, T field) {
   const auto value = static_cast<std::uint64_t>(field);
@@ -96,6 +102,7 @@ inline protozero::data_view read_view(pbf_reader& reader) {
   require(reader.wire_type() == pbf_wire_type::length_delimited);
   return reader.get_view();
 }
+inline void read_field(pbf_reader& reader, ReservedField /*field*/) { reader.skip(); }
 template <Scalar T>
 void read_field(pbf_reader& reader, T& field) {
   const bool is_fixed = reader.wire_type() == pbf_wire_type::fixed64;
