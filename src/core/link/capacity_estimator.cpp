@@ -30,10 +30,28 @@ constexpr int kReportRepeatCount = 2;
 /// The interval after a full trial without a result doubles this often, up to kMinFullTrialBackoff.
 constexpr int kMaxBrokenTrialCount = 8;
 constexpr int kMaxSparePacketCount = 3;
+/// The least size of a packet that was filled with segments.
+constexpr std::int64_t kMinFilledPacketSize = 1150;
+
+std::int64_t compute_excess_rate(const TrainReport& train, Duration min_round_trip) {
+  // The jitter of a link with a long delay can compress a train.
+  const Duration min_duration = std::max(min_round_trip / 16, kMinTrainDuration);
+  const std::int64_t size = train.size - kShaperBurstSize;
+  // The second estimate leaves out the longest gap, in which the sender may have been preempted.
+  return std::max(size * 1s / std::max(train.duration, min_duration),
+                  (size - kFullPacketSize) * 1s / std::max(train.duration - train.longest_gap, min_duration));
+}
+
+}  // namespace
 
 bool is_fast(const TrainReport& train) { return train.duration * (2 * kDefaultCapacity) < train.size * 1s; }
 
-}  // namespace
+std::int64_t compute_sustained_rate(const TrainReport& train, Duration min_round_trip) {
+  if (train.size < kShaperBurstSize + kFullPacketSize) return 0;
+  // At least one full packet lay beyond the burst, and took no longer than the longest gap.
+  const Duration gap = std::max({train.longest_gap, min_round_trip / 32, kMinTrainDuration});
+  return std::max(compute_excess_rate(train, min_round_trip), kMinFilledPacketSize * 1s / gap);
+}
 
 void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train,
                                bool follows_loss) {
@@ -75,13 +93,8 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
   if (size < kMinTrainSize) {
     return;
   }
-  // The jitter of a link with a long delay can compress a train.
-  const Duration min_duration = std::max(min_round_trip / 16, kMinTrainDuration);
-  // The second estimate leaves out the longest gap, in which the sender may have been preempted.
   const std::int64_t train_rate =
-      std::max((size - kShaperBurstSize) * 1s / std::max(train.duration, min_duration),
-               (size - kShaperBurstSize - kFullPacketSize) * 1s /
-                   std::max(train.duration - train.longest_gap, min_duration));
+      std::max(compute_excess_rate(train, min_round_trip), compute_sustained_rate(train, min_round_trip));
   // A sender that is preempted several times leaves only single short gaps. They are weak evidence, so they
   // count half, and only on a short link. One standing queue undoes the result.
   const std::int64_t rate =

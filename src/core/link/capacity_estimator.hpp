@@ -14,6 +14,11 @@ namespace vento::link_detail {
 inline constexpr std::int64_t kDefaultCapacity = 32'000;
 inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 
+/// Returns whether `train` was more than twice as fast as kDefaultCapacity.
+bool is_fast(const TrainReport& train);
+/// Returns a lower bound of the rate beyond a shaper's burst, or 0 if `train` is too short for one.
+std::int64_t compute_sustained_rate(const TrainReport& train, Duration min_round_trip);
+
 /// The receiver's part.
 class TrainMeter {
  public:
@@ -54,6 +59,8 @@ class CapacityEstimator {
   /// A trial that has no result after `retry_timeout` may be repeated.
   int start_trial(Instant now, Duration retry_timeout);
 
+  /// Returns whether one padded packet may be sent without start_trial.
+  [[nodiscard]] bool allows_short_trial(Instant now) const { return now >= schedule_.next_trial_at; }
   /// In bytes per second.
   [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
   /// Returns whether `min_round_trip` is short, and no train has shown the link to be either slow or fast.

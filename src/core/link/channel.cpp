@@ -13,6 +13,7 @@ constexpr std::size_t kMaxFlightPacketCount = 48;
 /// acknowledgments.
 constexpr std::size_t kSmallPacketFlightFactor = 3;
 constexpr int kPacketsPerAcknowledgment = 4;
+constexpr int kMaxTrainLength = 9;
 constexpr PacketNumber kMaxUnheardAcknowledgmentCount = 3;
 constexpr int kMaxClockDriftPercent = 1;
 constexpr Duration kStallThreshold = 100ms;
@@ -44,6 +45,8 @@ Channel::Channel(Instant now, Duration round_trip_time, NeighborId neighbor, boo
       listener_(listener),
       counters_(counters),
       quality_(now, round_trip_time),
+      cost_(now, quality_),
+      rate_meter_(now),
       liveness_(now, is_primary, policy.probing, quality_),
       capacity_estimator_(policy.trials),
       pacer_(now, kDefaultCapacity),
@@ -127,6 +130,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   liveness_.record_reception(now, fields.busy_interval);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields);
+  cost_.record_inbound(change);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
   liveness_.set_capacity(get_capacity());
   update_pacer(now);
@@ -134,7 +138,12 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
       trial_packet_count_ == 0 && try_start_trial(now))
     ++trial_packet_count_;
-  quality_.update_cost(now, backlog_end_);
+  quality_.age_estimates(now);
+  rate_meter_.record_train(now, fields.train, std::countr_one(acknowledged_.arrived_mask) < kMaxTrainLength);
+  if (is_filled(now)) rate_meter_.record_saturation();
+  cost_.set_rate(policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate());
+  if (!is_compact_) cost_.read_multicast_fields(fields);
+  cost_.update_cost(now, backlog_end_);
   if (fields.is_probe || !fields.segments.empty()) repeat_timer_.record_acknowledgment_request();
   is_compact_ |= allows_compact_packets_ && is_slow();
 
@@ -171,6 +180,7 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
   quality_.record_outbound(change);
   const PacketNumber unheard_count = next_number_ - 1 - acknowledged_.largest;
   if (change.sent_count == 0 && unheard_count > 0) {
+    cost_.record_outbound(change);
     if (fields.is_probe && fields.segments.empty() && unheard_count >= kMaxUnheardAcknowledgmentCount) {
       // The neighbor keeps probing and hears no answer, so the outbound direction is suspect.
       request_probe(now);
@@ -178,6 +188,7 @@ void Channel::apply_acknowledgment(Instant now, Instant arrived_at, const Channe
     return;
   }
   retire_packets(now, arrived_at, fields);
+  cost_.record_outbound(change);
   for (StreamSender& sender : senders_) {
     sender.apply_acknowledgment(acknowledged_);
   }
@@ -192,6 +203,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       const Duration min_ack_delay = fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
       const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
       quality_.record_round_trip(now, round_trip);
+      cost_.record_round_trip(round_trip, get_capacity());
       if (packet->sent_at >= stall_end_) {
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
@@ -218,7 +230,7 @@ std::int64_t Channel::get_capacity() const {
   // No train crosses a marginal link. A slow one has a longer round trip, at the latest when a queue forms.
   const bool is_short = quality_.get_retransmission_timeout() <= kMaxMarginalResponseTime;
   return std::max(capacity_estimator_.get_capacity(),
-                  quality_.is_marginal() && is_short ? kMarginalCapacity : 0);
+                  cost_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
 
 bool Channel::is_slow() const {
@@ -278,7 +290,10 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   if (repeat_timer_.take_retransmission(now)) {
     for (StreamSender& sender : senders_) sender.retransmit_tail(SIZE_MAX, next_number_);
   }
-  fields.is_padded = trial_packet_count_ > 0;
+  // The first packet of a train only marks its start.
+  const bool starts_train = try_start_measurement(now);
+  is_probe_due_ |= starts_train;
+  fields.is_padded = trial_packet_count_ > 0 && !starts_train;
   if (fields.is_padded) {
     --trial_packet_count_;
     is_probe_due_ = true;
@@ -316,6 +331,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   fields.ack_delay = now - largest_received_at_;
   fields.busy_interval = fields.segments.empty() ? liveness_.get_advertised_interval(now) : 0s;
   fields.train = train_meter_.take_report();
+  if (!is_compact_ && !is_slow()) cost_.write_multicast_fields(policy_.next_hello_index, fields);
   fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
   fields.is_probe = std::exchange(is_probe_due_, false);
   fields.has_hello_report = std::exchange(is_hello_report_due_, false);
@@ -406,7 +422,7 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
     repeat_segments();
     return;
   }
-  if (!fields.segments.empty() && !fields.is_padded) try_start_trial(now);
+  if (!fields.segments.empty() && !fields.is_padded && trial_packet_count_ == 0) try_start_trial(now);
 }
 
 bool Channel::try_start_trial(Instant now) {
@@ -420,6 +436,25 @@ bool Channel::try_start_trial(Instant now) {
   trial_packet_count_ = capacity_estimator_.start_trial(now, retry_timeout);
   if (trial_packet_count_ > 0) flush_at_ = now;
   return trial_packet_count_ > 0;
+}
+
+Instant Channel::get_measurement_time() const {
+  if (policy_.configured_capacity != 0 || !has_received_packet() || cost_.is_marginal() || !flight_.empty())
+    return kNever;
+  return rate_meter_.get_deadline(quality_.get_min_round_trip(), policy_.probing, policy_.share_count);
+}
+
+bool Channel::try_start_measurement(Instant now) {
+  if (now < get_measurement_time() || trial_packet_count_ > 0) return false;
+  rate_meter_.record_attempt(now);
+  trial_packet_count_ = rate_meter_.needs_full_trial()
+                            ? capacity_estimator_.start_trial(now, quality_.get_retransmission_timeout())
+                            : static_cast<int>(capacity_estimator_.allows_short_trial(now));
+  return trial_packet_count_ > 0;
+}
+
+bool Channel::needs_hellos(Instant now) const {
+  return now < policy_.probing.busy_until && !is_compact_ && get_capacity() > 2 * kDefaultCapacity;
 }
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.
@@ -462,7 +497,8 @@ Instant Channel::get_send_time(Priority priority) const {
 }
 
 Instant Channel::get_deadline() const {
-  Instant deadline = std::min({flush_at_, liveness_.get_deadline(), repeat_timer_.get_deadline()});
+  Instant deadline =
+      std::min({flush_at_, liveness_.get_deadline(), repeat_timer_.get_deadline(), get_measurement_time()});
   for (const Priority priority : kPriorities) {
     deadline = std::min(deadline, get_send_time(priority));
   }

@@ -10,6 +10,7 @@
 #include "link/message_stream.hpp"
 #include "link/pacer.hpp"
 #include "link/priority_credits.hpp"
+#include "link/rate_meter.hpp"
 #include "link/repeat_timer.hpp"
 #include "link/size_limiter.hpp"
 
@@ -24,6 +25,7 @@ struct ChannelPolicy {
   std::int64_t configured_capacity = 0;
   /// Each channel is paced for the capacity divided by this count.
   std::int64_t share_count = 1;
+  std::uint8_t next_hello_index = 0;
 };
 
 class Channel {
@@ -75,6 +77,9 @@ class Channel {
   [[nodiscard]] bool is_shared() const { return policy_.share_count > 1; }
   [[nodiscard]] bool is_filled(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
+  /// Whether the link is in use and fast enough for frequent hellos, which measure its multicast loss.
+  [[nodiscard]] bool needs_hellos(Instant now) const;
+  LinkCost& get_link_cost() { return cost_; }
   Liveness& get_liveness() { return liveness_; }
   [[nodiscard]] const LinkQuality& get_quality() const { return quality_; }
   /// Sets the fields of `status` that describe the channel.
@@ -97,6 +102,9 @@ class Channel {
   void run_probe_timer(Instant now);
   void repeat_segments();
   bool try_start_trial(Instant now);
+  /// Starts a trial if the RateMeter needs one. Returns whether it did.
+  bool try_start_measurement(Instant now);
+  [[nodiscard]] Instant get_measurement_time() const;
   [[nodiscard]] bool may_be_fast() const;
   void detect_stall(Instant now);
   void update_pacer(Instant now);
@@ -125,6 +133,8 @@ class Channel {
   LinkListener& listener_;
   LinkCounters& counters_;
   LinkQuality quality_;
+  LinkCost cost_;
+  RateMeter rate_meter_;
   Liveness liveness_;
   CapacityEstimator capacity_estimator_;
   TrainMeter train_meter_;
@@ -137,7 +147,7 @@ class Channel {
   Instant exhaustion_end_{};
   PriorityCredits credits_;
   SizeLimiter size_limiter_{quality_};
-  RepeatTimer repeat_timer_{quality_};
+  RepeatTimer repeat_timer_{quality_, cost_};
   DirectoryThrottle directory_throttle_;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};

@@ -11,6 +11,7 @@ constexpr int kRoundTripsPerHello = 40;
 constexpr Duration kMaxIsolatedHelloInterval = 2s;
 constexpr Duration kMaxUnverifiedHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
+constexpr Duration kBusyHelloInterval = 500ms;
 constexpr Duration kHelloTokenRotation = 1s;
 /// Retries within this time are not idle traffic, so idle_interval_scale does not apply to them.
 constexpr Duration kUnscaledPeriod = 10s;
@@ -102,6 +103,12 @@ void Interface::postpone_hello(Duration min_interval) {
   schedule_hello(std::max(next_hello_at_, previous_hello_at_ + min_interval));
 }
 
+void Interface::request_hello(Instant now) {
+  const Duration interval = adjust_interval(now, kBusyHelloInterval * (1 + neighbor_count_ / 4), {});
+  if (previous_hello_at_ + interval < next_hello_at_)
+    schedule_hello(std::max(now, previous_hello_at_ + interval));
+}
+
 void Interface::record_hello_report(Instant now, Random& random) {
   if (!is_multicast_verified_) {
     is_multicast_verified_ = true;
@@ -116,7 +123,7 @@ void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hell
   }
   previous_hello_at_ = now;
   hello.token = hello_token_;
-  hello.hello_index = hello_index_++;
+  hello.hello_index = policy_.next_hello_index++;
   hello.requests_hello_report = !is_multicast_verified_;
   schedule_hello(now + random.add_jitter(get_hello_interval(now)));
 }

@@ -24,6 +24,8 @@ class Interface {
 
   /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.
   void restart_discovery(Instant now);
+  /// Keeps hellos frequent enough for the neighbors to measure their loss within seconds.
+  void request_hello(Instant now);
   void record_hello_report(Instant now, Random& random);
   /// Sets the fields that are specific to a hello, and schedules the next one.
   void prepare_hello(Instant now, Random& random, HandshakeFields& hello);
@@ -73,7 +75,6 @@ class Interface {
   std::uint32_t generation_;
   std::uint32_t idle_interval_scale_;
   std::uint32_t neighbor_count_ = 0;
-  std::uint8_t hello_index_ = 0;
   bool is_multicast_verified_ = false;
 };
 

@@ -5,7 +5,6 @@
 namespace vento::link_detail {
 namespace {
 
-constexpr float kLossHistorySize = 256;
 /// A longer gap is an outage, which says little about the loss ratio.
 constexpr std::uint64_t kMaxCountedGap = 6;
 constexpr float kMinLossSampleCount = 12;
@@ -27,19 +26,9 @@ constexpr Duration kShortQueueingDelay = 500ms;
 constexpr Duration kMaxCongestedAckDelay = 900ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
-constexpr Duration kCostUpdateInterval = 5s;
 /// A link that is merely long must not count as filled for good.
 constexpr int kAssumedCongestionUpdates = 12;
-constexpr int kMaxDeferredUpdates = 12;
 constexpr float kLossDecayPerUpdate = 31.0F / 32;
-constexpr Duration kFreeRoundTrip = 20ms;
-constexpr Duration kRoundTripPerCostUnit = 4ms;
-constexpr std::int64_t kMaxDelayCost = 96;
-constexpr float kMinDeliveryRatio = 1.0F / 64;
-/// The round-trip losses at which a link becomes marginal and recovers: 43% and 35% in each direction.
-constexpr float kMarginalLoss = 0.68F;
-constexpr float kRecoveredLoss = 0.58F;
-constexpr float kMinMarginalLostCount = 4;
 
 Duration to_congestion_delay(Duration round_trip) {
   return std::clamp(round_trip - kUncongestedRoundTrip, Duration::zero(), kMaxRetransmissionTimeout);
@@ -52,10 +41,12 @@ void LossEstimator::record_change(const WindowChange& change) {
       static_cast<float>(std::min(change.sent_count, change.arrived_count + kMaxCountedGap));
   sent_count_ += sent_count;
   lost_count_ = std::max(0.0F, lost_count_ + sent_count - static_cast<float>(change.arrived_count));
-  if (sent_count_ > kLossHistorySize) {
+  if (sent_count_ > history_size_) {
     scale_history(0.75F);
   }
 }
+
+void LossEstimator::age_history() { scale_history(kLossDecayPerUpdate); }
 
 void LossEstimator::scale_history(float factor) {
   sent_count_ *= factor;
@@ -76,7 +67,7 @@ LinkQuality::LinkQuality(Instant now, Duration handshake_round_trip_time)
       previous_minimum_(handshake_round_trip_time),
       min_congestion_delay_(to_congestion_delay(handshake_round_trip_time)),
       minimum_period_start_(now),
-      cost_updated_at_(now) {}
+      aged_at_(now) {}
 
 void LinkQuality::record_response_time(Duration sample) {
   sample = std::min(sample, 2 * smoothed_round_trip_ + kMaxResponseTimeStep);
@@ -118,45 +109,12 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
   }
 }
 
-void LinkQuality::update_marginal_flag() {
-  // Loss in a full queue follows the traffic, so a cost that reflected it would oscillate.
-  const bool has_evidence =
-      get_queueing_delay() == 0s &&
-      inbound_loss_.get_lost_count() + outbound_loss_.get_lost_count() >= kMinMarginalLostCount;
-  is_marginal_ = is_marginal_ ? get_round_trip_loss() > kRecoveredLoss
-                              : has_evidence && get_round_trip_loss() > kMarginalLoss;
-}
-
-void LinkQuality::update_cost(Instant now, Instant routing_time) {
-  update_marginal_flag();
-  // A link that has only just recovered loses half of its round trips.
-  if (is_marginal_) cost_ = 2 * kBaseCost;
-  if (now - cost_updated_at_ < kCostUpdateInterval) {
-    return;
-  }
-  cost_updated_at_ = now;
+void LinkQuality::age_estimates(Instant now) {
+  if (now - aged_at_ < kEstimateUpdateInterval) return;
+  aged_at_ = now;
   assumed_update_count_ = std::max(assumed_update_count_ - 1, 0);
-  const std::uint32_t target = compute_target_cost();
-  const auto [lower_cost, higher_cost] = std::minmax({target, cost_});
-  const bool is_due = 2 * higher_cost >= 3 * lower_cost || (target == kBaseCost && target != cost_);
-  // After a mass start all costs change at once, and each change reroutes whole groups.
-  const bool is_deferred = is_due && higher_cost < 3 * lower_cost &&
-                           routing_time > now - kCostUpdateInterval &&
-                           deferred_update_count_ < kMaxDeferredUpdates;
-  deferred_update_count_ = is_deferred ? deferred_update_count_ + 1 : 0;
-  if (is_due && !is_deferred) cost_ = target;
-
-  inbound_loss_.scale_history(kLossDecayPerUpdate);
-  outbound_loss_.scale_history(kLossDecayPerUpdate);
-}
-
-std::uint32_t LinkQuality::compute_target_cost() const {
-  const float delivery_ratio =
-      (1 - inbound_loss_.get_ratio_lower_bound()) * (1 - outbound_loss_.get_ratio_lower_bound());
-  const std::int64_t delay_cost =
-      has_round_trip_estimate_ ? (get_min_round_trip() - kFreeRoundTrip) / kRoundTripPerCostUnit : 0;
-  return static_cast<std::uint32_t>(kBaseCost / std::max(delivery_ratio, kMinDeliveryRatio)) +
-         static_cast<std::uint32_t>(std::clamp<std::int64_t>(delay_cost, 0, kMaxDelayCost));
+  inbound_loss_.age_history();
+  outbound_loss_.age_history();
 }
 
 Duration LinkQuality::get_queue_margin() const {

@@ -1,24 +1,25 @@
-// Estimates of one adjacency's round-trip time and loss, and the routing cost that follows from them.
+// Estimates of one adjacency's round-trip time and loss.
 //
-// Loss is counted from gaps in packet numbers, never from timeouts, and the cost uses the minimum round-trip
-// time. A process that is scheduled late therefore changes neither.
+// Loss is counted from gaps in packet numbers, never from timeouts, so a process that is scheduled late does
+// not change it.
 #pragma once
 
 #include "link/packet_window.hpp"
 
 namespace vento::link_detail {
 
-inline constexpr std::uint32_t kBaseCost = 16;
-/// Above the penalties of connectivity identities, so that none retires in favor of a marginal link.
-inline constexpr std::uint32_t kMarginalCost = 1U << 18;
+inline constexpr Duration kEstimateUpdateInterval = 5s;
 /// How long an acknowledgment may wait for a message to share its packet.
 inline constexpr Duration kAckDelay = 5ms;
 
-/// The loss ratio of one direction over roughly the latest 256 packets.
+/// The loss ratio of one direction over roughly the latest `history_size` packets.
 class LossEstimator {
  public:
+  explicit LossEstimator(float history_size = 256) : history_size_(history_size) {}
+
   void record_change(const WindowChange& change);
-  void scale_history(float factor);
+  /// Call once per kEstimateUpdateInterval, so that an idle link forgets too.
+  void age_history();
   [[nodiscard]] float get_ratio() const;
   /// The ratio less one packet and one standard deviation.
   [[nodiscard]] float get_ratio_lower_bound() const;
@@ -26,6 +27,9 @@ class LossEstimator {
   [[nodiscard]] float get_lost_count() const { return lost_count_; }
 
  private:
+  void scale_history(float factor);
+
+  float history_size_;
   float sent_count_ = 0;
   float lost_count_ = 0;
 };
@@ -44,13 +48,10 @@ class LinkQuality {
   void assume_congestion();
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
-  /// Recomputes the cost, at most once in 5 s.
-  /// `routing_time` is when the channel last sent routes. A small change waits until they are stable.
-  void update_cost(Instant now, Instant routing_time);
+  void age_estimates(Instant now);
 
-  [[nodiscard]] std::uint32_t get_cost() const { return is_marginal_ ? kMarginalCost : cost_; }
-  /// Returns whether most round trips fail, other than in a queue.
-  [[nodiscard]] bool is_marginal() const { return is_marginal_; }
+  /// Returns whether get_min_round_trip has had samples from after a mass start.
+  [[nodiscard]] bool has_round_trip_estimate() const { return has_round_trip_estimate_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
@@ -76,8 +77,6 @@ class LinkQuality {
 
  private:
   [[nodiscard]] Duration get_congested_ack_delay() const;
-  void update_marginal_flag();
-  [[nodiscard]] std::uint32_t compute_target_cost() const;
 
   LossEstimator inbound_loss_;
   LossEstimator outbound_loss_;
@@ -89,14 +88,11 @@ class LinkQuality {
   Duration congestion_delay_{};
   Duration min_congestion_delay_;
   Instant minimum_period_start_;
-  /// The cost updates until assume_congestion expires.
+  /// The calls of age_estimates until assume_congestion expires.
   int assumed_update_count_ = 0;
-  int deferred_update_count_ = 0;
-  Instant cost_updated_at_;
+  Instant aged_at_;
   std::uint32_t period_sample_count_ = 0;
-  std::uint32_t cost_ = kBaseCost;
   bool has_round_trip_estimate_ = false;
-  bool is_marginal_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -156,6 +156,8 @@ TEST(LivenessScenarioTest, IdleIntervalScaleStretchesOnlyIdleTraffic) {
     network.restart_host(host);
   }
   ASSERT_TRUE(network.wait_for_adjacency(1ms));
+  // Both ends measure the rate first.
+  network.run_for(10ms);
   EXPECT_LT(count_sent_bytes(network, 24h), 3000U);
   network.set_loss(100);
   network.run_busy_for(3s);

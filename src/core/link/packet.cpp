@@ -35,6 +35,8 @@ enum Field : std::uint8_t {
   kTrainLongestGap = 22,
   kFragmentHeader = 23,
   kTrainPeakRate = 24,
+  kLatestHelloIndex = 25,
+  kMulticastLoss = 26,
   kBusyInterval = 30,
 };
 
@@ -129,6 +131,8 @@ void write_channel_body(Writer& writer, const ChannelFields& channel, bool is_co
   write_varint(writer, kTrainDuration, channel.train.duration.count());
   write_varint(writer, kTrainLongestGap, channel.train.longest_gap.count());
   write_varint(writer, kTrainPeakRate, channel.train.peak_rate);
+  if (channel.latest_hello_index) writer.add_uint32(kLatestHelloIndex, *channel.latest_hello_index);
+  write_varint(writer, kMulticastLoss, channel.multicast_loss_percent);
   for (const Segment& segment : channel.segments) {
     const std::uint64_t header = segment.sequence << 3U | static_cast<unsigned>(segment.priority) << 1U |
                                  (segment.ends_message ? 1U : 0U);
@@ -206,6 +210,12 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kTrainPeakRate):
         channel.train.peak_rate = std::min(reader.get_uint32(), kMaxPeakRate);
+        break;
+      case as_varint(kLatestHelloIndex):
+        channel.latest_hello_index = static_cast<std::uint8_t>(reader.get_uint32());
+        break;
+      case as_varint(kMulticastLoss):
+        channel.multicast_loss_percent = static_cast<std::uint8_t>(std::min(reader.get_uint32(), 100U));
         break;
       case as_varint(kFragmentHeader):
         fragment_header = reader.get_uint64();

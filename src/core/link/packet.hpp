@@ -110,6 +110,9 @@ struct ChannelFields {
   bool has_hello_report = false;
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
+  /// Only without segments: the index of the sender's latest hello, and how many of the receiver's it misses.
+  std::optional<std::uint8_t> latest_hello_index;
+  std::uint8_t multicast_loss_percent = 0;
   SegmentList segments;
   /// The sender has user traffic for the link, and probes it at this interval. Otherwise 0. Only in a packet
   /// without segments.

@@ -88,7 +88,10 @@ void Peer::receive_hello(Instant now, const HandshakeFields& hello) {
   if (!session_ || hello.incarnation != session_->info.incarnation ||
       hello.interface_generation != session_->interface_generation) {
     challenge_sender(now, hello);
-  } else if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
+    return;
+  }
+  session_->channel.get_link_cost().record_hello(hello.hello_index);
+  if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
     consecutive_hello_count_ = 0;
     session_->channel.request_hello_report(now);
   }
@@ -119,9 +122,9 @@ void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
     // Either a replay, or the peer still has a session that this end lost.
     ++context_.local.counters.replayed_packet_count;
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
-  } else if (session_->channel.receive_packet(now, arrived_at, fields.channel) &&
-             fields.channel.has_hello_report) {
-    interface_->record_hello_report(now, context_.random);
+  } else if (session_->channel.receive_packet(now, arrived_at, fields.channel)) {
+    if (fields.channel.has_hello_report) interface_->record_hello_report(now, context_.random);
+    if (session_->channel.needs_hellos(now)) interface_->request_hello(now);
   }
 }
 
@@ -339,13 +342,13 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
 
 std::uint32_t Peer::get_cost() const {
   const std::uint32_t configured_cost = interface_->get_config().cost;
-  return configured_cost != 0 ? configured_cost : session_->channel.get_quality().get_cost();
+  return configured_cost != 0 ? configured_cost : session_->channel.get_link_cost().get_cost();
 }
 
 void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
-    const bool is_marginal = session_->channel.get_quality().is_marginal();
+    const bool is_marginal = session_->channel.get_link_cost().is_marginal();
     const bool is_suspect = session_->channel.get_liveness().is_suspect();
     const bool has_suspicion_changed = std::exchange(session_->info.is_suspect, is_suspect) != is_suspect;
     if (has_suspicion_changed && is_suspect) {

@@ -4,13 +4,13 @@
 // repeated, a message needs 5 attempts instead.
 #pragma once
 
-#include "link/link_quality.hpp"
+#include "link/link_cost.hpp"
 
 namespace vento::link_detail {
 
 class RepeatTimer {
  public:
-  explicit RepeatTimer(const LinkQuality& quality) : quality_(quality) {}
+  RepeatTimer(const LinkQuality& quality, const LinkCost& cost) : quality_(quality), cost_(cost) {}
 
   /// Records a packet that this end has to acknowledge.
   void record_acknowledgment_request() { acknowledgment_count_ = is_enabled() ? kAcknowledgmentCount : 0; }
@@ -32,11 +32,10 @@ class RepeatTimer {
   /// One of these arrives with a probability of 73% at 85% loss.
   static constexpr int kAcknowledgmentCount = 8;
 
-  [[nodiscard]] bool is_enabled() const {
-    return quality_.is_marginal() && quality_.get_queue_margin() == 0s;
-  }
+  [[nodiscard]] bool is_enabled() const { return cost_.is_marginal() && quality_.get_queue_margin() == 0s; }
 
   const LinkQuality& quality_;
+  const LinkCost& cost_;
   Instant segment_time_ = kNever;
   int acknowledgment_count_ = 0;
 };

@@ -1,0 +1,59 @@
+// The routing cost of one adjacency: an estimate of the airtime of a packet, from the rate and the loss.
+//
+// No input may follow the load, or traffic would oscillate between two paths. The cost therefore uses the
+// minimum round trip, and ignores loss while the link has a queue.
+#pragma once
+
+#include "link/multicast_meter.hpp"
+
+namespace vento::link_detail {
+
+inline constexpr std::uint32_t kBaseCost = 16;
+/// Above the penalties of connectivity identities, so that none retires in favor of a marginal link.
+inline constexpr std::uint32_t kMarginalCost = 1U << 18;
+
+class LinkCost {
+ public:
+  LinkCost(Instant now, const LinkQuality& quality) : quality_(quality), updated_at_(now) {}
+
+  /// `rate` is in bytes per second, or 0 if it is unknown. The first rate changes the cost at once.
+  void set_rate(std::int64_t rate);
+  void record_round_trip(Duration sample, std::int64_t capacity);
+  void record_inbound(const WindowChange& change);
+  void record_outbound(const WindowChange& change);
+  void record_hello(std::uint8_t index);
+  /// Reads and writes the fields by which both ends share their evidence of multicast loss.
+  void read_multicast_fields(const ChannelFields& fields);
+  void write_multicast_fields(std::uint8_t next_hello_index, ChannelFields& fields);
+  /// Updates is_marginal at once, and otherwise the cost at most once in 5 s.
+  /// `routing_time` is when the channel last sent routes. A small change waits until they are stable.
+  void update_cost(Instant now, Instant routing_time);
+
+  [[nodiscard]] std::uint32_t get_cost() const { return is_marginal_ ? kMarginalCost : cost_; }
+  /// Returns whether most round trips fail, other than in a queue.
+  [[nodiscard]] bool is_marginal() const { return is_marginal_; }
+
+ private:
+  void update_marginal_flag();
+  void update_loss_factor();
+  [[nodiscard]] std::uint32_t compute_target_cost() const;
+
+  const LinkQuality& quality_;
+  LossEstimator inbound_loss_;
+  LossEstimator outbound_loss_;
+  /// Both at the latest round-trip sample.
+  std::pair<LossEstimator, LossEstimator> sampled_losses_{inbound_loss_, outbound_loss_};
+  MulticastMeter inbound_multicast_;
+  float outbound_multicast_loss_ = 0;
+  float loss_factor_ = 1;
+  std::int64_t rate_ = 0;
+  Instant updated_at_;
+  int deferred_update_count_ = 0;
+  std::uint32_t cost_ = kBaseCost;
+  std::optional<std::uint8_t> sent_hello_index_;
+  bool is_marginal_ = false;
+  /// The latest round trip included a queue.
+  bool has_queue_ = false;
+};
+
+}  // namespace vento::link_detail

@@ -1,0 +1,107 @@
+// All times are simulated.
+#include "link/link_cost.hpp"
+
+#include <gtest/gtest.h>
+
+#include "link/test_network.hpp"
+
+namespace vento::link_test {
+namespace {
+
+using link_detail::kBaseCost;
+using link_detail::LinkCost;
+using link_detail::LinkQuality;
+
+/// Returns when the cost of a link with `round_trip_time` first changes.
+Duration measure_cost_delay(Duration round_trip_time, bool are_routes_changing) {
+  const Instant start(1h);
+  LinkQuality quality(start, round_trip_time);
+  LinkCost cost(start, quality);
+  Instant now = start;
+  while (cost.get_cost() == kBaseCost && now < start + 10min) {
+    now += 1s;
+    quality.record_round_trip(now, round_trip_time);
+    cost.update_cost(now, are_routes_changing ? now : start);
+  }
+  return now - start;
+}
+
+TEST(LinkCost, OnlyASmallChangeWaitsForStableRoutesAndAtMostAMinute) {
+  EXPECT_EQ(measure_cost_delay(60ms, false), 10s);
+  EXPECT_EQ(measure_cost_delay(60ms, true), 70s);
+  EXPECT_EQ(measure_cost_delay(200ms, true), 10s);
+}
+
+TEST(LinkCost, ALinkIsMarginalAfterFourLossesAndRecovers) {
+  const LinkQuality quality(Instant(1h), 5ms);
+  LinkCost cost(Instant(1h), quality);
+  const auto receive_packet = [&](std::uint64_t lost_count) {
+    cost.record_inbound({lost_count + 1, 1});
+    cost.update_cost(Instant(1h), {});
+    return cost.is_marginal();
+  };
+  EXPECT_FALSE(receive_packet(3));
+  EXPECT_TRUE(receive_packet(2));
+  EXPECT_EQ(cost.get_cost(), link_detail::kMarginalCost);
+  EXPECT_TRUE(receive_packet(0));
+  EXPECT_FALSE(receive_packet(0));
+}
+
+std::uint32_t get_cost(const Network& network) { return network.left.link->get_neighbors().at(0).info.cost; }
+
+class LinkCostTest : public testing::TestWithParam<int> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, LinkCostTest, testing::Range(0, 10));
+
+TEST_P(LinkCostTest, FollowsTheRate) {
+  for (const auto& [rate_kbit, expected_cost] : {std::pair{256, 500}, {2000, 64}, {12'000, 16}}) {
+    for (const std::int64_t burst_size : {0, 1600, 4096}) {
+      Network network(GetParam(), {.delay = 1ms + 3ms * GetParam(),
+                                   .loss_percent = 1,
+                                   .rate_kbit = rate_kbit,
+                                   .shaper_burst_size = burst_size});
+      network.run_for(30s);
+      EXPECT_NEAR(get_cost(network), expected_cost, expected_cost * 0.5 + 8)
+          << rate_kbit << " " << burst_size;
+    }
+  }
+}
+
+TEST_P(LinkCostTest, RisesAndReturnsWhenABusyLinkDegrades) {
+  constexpr Conditions kClean{.delay = 3ms, .rate_kbit = 20'000};
+  for (const Conditions& degraded :
+       {Conditions{.delay = 3ms, .loss_percent = 30, .rate_kbit = 20'000},
+        Conditions{.delay = 3ms, .multicast_loss_percent = 80, .rate_kbit = 20'000},
+        Conditions{.delay = 3ms, .multicast_loss_percent = 100, .rate_kbit = 20'000},
+        Conditions{.delay = 3ms, .rate_kbit = 1000}}) {
+    Network network(GetParam(), kClean);
+    network.run_busy_for(2min);
+    network.left.conditions = network.right.conditions = degraded;
+    network.run_busy_for(28s);
+    EXPECT_GT(get_cost(network), 3 * kBaseCost)
+        << degraded.loss_percent << " " << degraded.multicast_loss_percent;
+    // The traffic has left the link, and must not return.
+    for (int minute = 0; minute < 30; ++minute) {
+      network.run_for(1min);
+      EXPECT_GT(get_cost(network), 3 * kBaseCost) << minute;
+    }
+    network.left.conditions = network.right.conditions = kClean;
+    network.run_for(30min);
+    EXPECT_EQ(get_cost(network), kBaseCost)
+        << degraded.loss_percent << " " << degraded.multicast_loss_percent;
+  }
+}
+
+TEST_P(LinkCostTest, IgnoresAnOverloadedQueue) {
+  Network network(GetParam(),
+                  {.delay = 3ms, .rate_kbit = 12'000, .max_queue_delay = GetParam() % 2 == 0 ? 11ms : 300ms});
+  network.run_for(10s);
+  // The link is offered 150% of its rate.
+  for (const Instant end = network.now + 40s; network.now < end;) {
+    network.left.enqueue_frame(network.now, 1500);
+    network.run_busy_for(network.draw_duration(1333us));
+  }
+  EXPECT_EQ(network.left.cost_change_count + network.right.cost_change_count, 0);
+}
+
+}  // namespace
+}  // namespace vento::link_test

@@ -1,0 +1,49 @@
+// The rate of one link for its routing cost, and when to measure it.
+//
+// The spacing of a train does not depend on the queue in front of it, so neither does this rate. A preempted
+// sender only stretches a train, so the higher of the latest two results counts.
+#pragma once
+
+#include "base/backoff.hpp"
+#include "link/capacity_estimator.hpp"
+#include "link/liveness.hpp"
+
+namespace vento::link_detail {
+
+/// 8 Mbit/s in bytes per second. On faster links, the fixed airtime of a frame outweighs its size.
+inline constexpr std::int64_t kReferenceRate = 1'000'000;
+
+class RateMeter {
+ public:
+  explicit RateMeter(Instant now) : start_time_(now) {}
+
+  /// With `has_loss`, one of the latest packets did not arrive.
+  void record_train(Instant now, const TrainReport& train, bool has_loss);
+  /// Records that user traffic fills the link. Without a result, it then counts as slow until it is idle.
+  void record_saturation() { latest_rate_ = get_rate() == 0 ? kDefaultCapacity : latest_rate_; }
+  /// Records that get_deadline has passed, whether or not a trial could start.
+  void record_attempt(Instant now) { retry_at_ = now + retry_backoff_.take_interval(); }
+
+  /// Returns when the next trial is due.
+  [[nodiscard]] Instant get_deadline(Duration min_round_trip, const ProbePolicy& policy,
+                                     std::int64_t share_count) const;
+  /// Returns whether one padded packet has not been enough.
+  [[nodiscard]] bool needs_full_trial() const { return needs_full_trial_; }
+  /// In bytes per second, at most kReferenceRate. 0 before the first result.
+  [[nodiscard]] std::int64_t get_rate() const { return std::max(latest_rate_, previous_rate_); }
+
+ private:
+  void record_rate(Instant now, std::int64_t rate);
+
+  Instant start_time_;
+  Instant result_time_;
+  Instant retry_at_ = Instant::min();
+  Backoff retry_backoff_{50ms, 15min};
+  std::int64_t latest_rate_ = 0;
+  std::int64_t previous_rate_ = 0;
+  bool needs_full_trial_ = false;
+  /// The latest result is kReferenceRate, or similar to the previous one.
+  bool is_confirmed_ = false;
+};
+
+}  // namespace vento::link_detail
