@@ -50,7 +50,7 @@ std::int64_t compute_sustained_rate(const TrainReport& train, Duration min_round
   if (train.size < kShaperBurstSize + kFullPacketSize) return 0;
   // At least one full packet lay beyond the burst, and took no longer than the longest gap.
   const Duration gap = std::max({train.longest_gap, min_round_trip / 32, kMinTrainDuration});
-  return std::max(compute_excess_rate(train, min_round_trip), kMinFilledPacketSize * 1s / gap);
+  return std::max<std::int64_t>(compute_excess_rate(train, min_round_trip), kMinFilledPacketSize * 1s / gap);
 }
 
 void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train,
