@@ -6,7 +6,9 @@
 #include <netinet/in.h>
 #include <sys/ioctl.h>
 
+#include <asio/post.hpp>
 #include <map>
+#include <thread>
 
 #include "relay/link_direction.hpp"
 #include "relay/tunnel_meter.hpp"
@@ -26,6 +28,11 @@ using namespace std::chrono_literals;
 constexpr int kSocketBufferSize = 1 << 26;
 /// Frames read before timers and commands get their turn.
 constexpr int kReceiveBatchSize = 64;
+/// A busy relay sleeps between its passes, because waking it for each arrival and each delivery costs more
+/// than the forwarding. That adds about this time to a link's delay, so it needs links with a much longer
+/// one.
+constexpr auto kPassInterval = 200us;
+constexpr double kMinDelayMsForSleep = 1;
 
 using MacAddress = std::array<std::uint8_t, ETH_ALEN>;
 
@@ -42,6 +49,8 @@ class Relay {
       if (const Json& host = item.at("remote_host"); !host.is_null()) {
         port.remote_host = host.get<int>();
         heartbeat_ports_.emplace(host, item.at("index"));
+      } else if (item.at("attributes").value("delay_ms", 0.0) < kMinDelayMsForSleep) {
+        can_sleep_ = false;
       }
     }
     const int enabled = 1;
@@ -97,7 +106,8 @@ class Relay {
   };
 
   void receive_frames() {
-    for (int count = 0; count < kReceiveBatchSize; ++count) {
+    int count = 0;
+    for (; count < kReceiveBatchSize; ++count) {
       sockaddr_ll source{};
       socklen_t source_size = sizeof source;
       const auto size = recvfrom(socket_.native_handle(), buffer_.data(), buffer_.size(), MSG_DONTWAIT,
@@ -109,8 +119,15 @@ class Relay {
         forward_frame(port->second, bytes);
       }
     }
-    socket_.async_wait(asio::posix::descriptor_base::wait_read,
-                       [this](std::error_code) { receive_frames(); });
+    send_due_frames();
+    if (count == 0 || !can_sleep_) {
+      schedule_next_frame();
+      socket_.async_wait(asio::posix::descriptor_base::wait_read,
+                         [this](std::error_code) { receive_frames(); });
+      return;
+    }
+    if (count < kReceiveBatchSize) std::this_thread::sleep_for(kPassInterval);
+    asio::post(worker_.get_context(), [this] { receive_frames(); });
   }
 
   /// Records for how long the last frame waited in the socket.
@@ -146,9 +163,8 @@ class Relay {
         continue;
       const Delivery delivery = link.direction.transmit_frame(frame, now_s, generator_);
       for (int copy = 0; copy < delivery.copy_count; ++copy) {
-        const auto entry = queue_.emplace(
-            now_s + delivery.delay_s, DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
-        if (entry == queue_.begin()) send_due_frames();
+        queue_.emplace(now_s + delivery.delay_s,
+                       DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
       }
     }
   }
@@ -176,11 +192,16 @@ class Relay {
     while (!queue_.empty() && queue_.begin()->first <= worker_.get_time()) {
       send_frame(std::move(queue_.extract(queue_.begin()).mapped()));
     }
+  }
+
+  void schedule_next_frame() {
     if (queue_.empty()) return;
     const std::chrono::duration<double> delay(queue_.begin()->first - worker_.get_time());
     timer_.expires_after(std::chrono::ceil<std::chrono::microseconds>(delay));
     timer_.async_wait([this](std::error_code error) {
-      if (!error) send_due_frames();
+      if (error) return;
+      send_due_frames();
+      schedule_next_frame();
     });
   }
 
@@ -225,6 +246,7 @@ class Relay {
   /// The interface index of one tunnel to each remote host.
   std::map<int, int> heartbeat_ports_;
   TunnelMeter tunnels_;
+  bool can_sleep_ = true;
   std::chrono::duration<double> max_backlog_{};
   /// By delivery time.
   std::multimap<double, DelayedFrame> queue_;

@@ -1,5 +1,7 @@
 // vento-lab-traffic sends and receives the flows and probes of all nodes on this host. Its input carries the
 // recorder's `address` and `stable_address` lines and the lab's `running`, `time_zero` and `end` commands.
+#include <thread>
+
 #include "traffic/flow_generator.hpp"
 #include "traffic/locator_exchange.hpp"
 #include "traffic/prober.hpp"
@@ -8,6 +10,8 @@ namespace vento::lab {
 namespace {
 
 using namespace std::chrono_literals;
+
+constexpr std::chrono::milliseconds kFlowInterval = 1ms;
 
 enum class Phase : std::uint8_t { kColdStart, kScenario, kEnded };
 
@@ -21,8 +25,12 @@ void run_traffic(Worker& worker) {
   worker.wait_for_origin();
 
   if (!worker.get_config().at("flows").empty()) {
-    worker.schedule_periodic(1ms, [&] {
-      if (phase == Phase::kScenario) flows.send_due_packets(worker.get_time());
+    worker.schedule_periodic(kFlowInterval, [&] {
+      if (phase != Phase::kScenario) return;
+      const auto start = std::chrono::steady_clock::now();
+      flows.send_due_packets(worker.get_time());
+      // Packets that arrive meanwhile are read together, and wake no thread.
+      std::this_thread::sleep_until(start + kFlowInterval);
     });
   }
   worker.schedule_periodic(1ms * worker.get_config().at("probe_interval_ms").get<int>(), [&] {
