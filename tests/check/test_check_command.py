@@ -1,13 +1,12 @@
 """Tests the exit statuses and outputs of vento-check."""
 
 import json
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
+from vento_lab import get_program_path
 
-BIN_DIRECTORY = Path(os.environ.get("VENTO_BIN_DIR", Path(__file__).parents[2] / "build/bin")).resolve()
+
 END = {"type": "end", "t": 40}
 
 
@@ -38,7 +37,7 @@ def run_check(tmp_path):
         (tmp_path / f"{node}.jsonl").write_text(format_lines([*make_node_entries(node), END]))
 
     def run_command(*arguments, stdin=""):
-        command = [BIN_DIRECTORY / "vento-check", "scenario.json", *arguments]
+        command = [get_program_path("vento-check"), "scenario.json", *arguments]
         return subprocess.run(command, cwd=tmp_path, input=stdin, capture_output=True, text=True, timeout=60)
 
     return run_command

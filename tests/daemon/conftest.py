@@ -1,17 +1,12 @@
-import tempfile
-from pathlib import Path
-
 import pytest
 from daemon_network import Network
 
 
 @pytest.fixture
 def network():
-    # The paths of pytest's tmp_path can exceed the 107 bytes of a Unix socket address.
-    with tempfile.TemporaryDirectory(prefix="vento-") as directory:
-        instance = Network(Path(directory))
-        yield instance
-        instance.close()
+    instance = Network()
+    yield instance
+    instance.close()
 
 
 @pytest.fixture

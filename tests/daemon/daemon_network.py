@@ -1,20 +1,20 @@
-"""Real daemons in network namespaces that belong to one user namespace and end with the test."""
+"""Real daemons in the lab's containers, which belong to one user namespace and end with the test."""
 
 import json
-import os
 import shlex
 import signal
 import subprocess
 import time
 from contextlib import contextmanager
 from itertools import permutations
-from pathlib import Path
 
-BIN_DIRECTORY = Path(os.environ.get("VENTO_BIN_DIR", Path(__file__).parents[2] / "build/bin")).resolve()
-VENTOD = BIN_DIRECTORY / "ventod"
-VENTOCTL = BIN_DIRECTORY / "ventoctl"
+from vento_lab import get_program_path
+from vento_lab.containers import Container
+from vento_lab.sandbox import Sandbox
+
+VENTOD = get_program_path("ventod")
+VENTOCTL = get_program_path("ventoctl")
 LINK_PORT = 26901
-ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
 
 
 def wait_until(predicate, timeout_s=30):
@@ -70,15 +70,7 @@ class Host:
     def __init__(self, network, name):
         self.network = network
         self.name = name
-        self.process_id = network.create_namespace([*network.command_prefix, "unshare", "--net"])
-        self.command_prefix = [
-            "nsenter",
-            f"--target={self.process_id}",
-            "-U",
-            "-m",
-            "-n",
-            "--preserve-credentials",
-        ]
+        self.container = Container(network.sandbox, network.container)
         self.directory = network.directory / name
         self.state_directory = self.directory / "state"
         self.state_directory.mkdir(parents=True)
@@ -93,21 +85,12 @@ class Host:
 
     def run_command(self, command, check=True, stdin_text=""):
         arguments = shlex.split(command) if isinstance(command, str) else command
-        result = subprocess.run(
-            [*self.command_prefix, *arguments],
-            input=stdin_text,
-            capture_output=True,
-            text=True,
-            env=ENVIRONMENT,
-            timeout=120,
-        )
+        result = self.container.run_process(arguments, stdin_text, timeout_s=120)
         assert not check or result.returncode == 0, f"{command} failed: {result.stdout}{result.stderr}"
         return result
 
     def start_process(self, arguments, **options):
-        return self.network.start_process(
-            [*self.command_prefix, "setpriv", "--pdeathsig=KILL", *arguments], **options
-        )
+        return self.container.start_process(arguments, text=True, **options)
 
     def query_ip(self, arguments):
         return json.loads(self.run_command(f"ip -json -6 {arguments}").stdout or "[]")
@@ -182,25 +165,13 @@ class Host:
 
 
 class Network:
-    def __init__(self, directory):
-        self.directory = directory
-        self.processes = []
+    def __init__(self):
+        self.sandbox = Sandbox()
+        # Its path is short enough for the 107 bytes of a Unix socket address, unlike pytest's tmp_path.
+        self.directory = self.sandbox.disk_directory
+        self.container = Container(self.sandbox)
         self.hosts = []
         self.mesh_key = generate_key()
-        process_id = self.create_namespace(["unshare", "--map-root-user", "--mount"])
-        self.command_prefix = ["nsenter", f"--target={process_id}", "-U", "-m", "--preserve-credentials"]
-
-    def start_process(self, arguments, **options):
-        self.processes.append(subprocess.Popen(arguments, text=True, env=ENVIRONMENT, **options))
-        return self.processes[-1]
-
-    def create_namespace(self, unshare_command):
-        """Returns the ID of a process that holds the namespace until its standard input closes."""
-        process = self.start_process(
-            [*unshare_command, "sh", "-c", "echo; exec cat"], stdin=subprocess.PIPE, stdout=subprocess.PIPE
-        )
-        assert process.stdout.readline(), f"{unshare_command} failed"
-        return process.pid
 
     def add_host(self):
         self.hosts.append(Host(self, str(len(self.hosts))))
@@ -209,7 +180,7 @@ class Network:
     def add_link(self, first, second, name_prefix="mesh"):
         first_name, second_name = f"{name_prefix}-{second.name}", f"{name_prefix}-{first.name}"
         first.run_command(
-            f"ip link add {first_name} up type veth peer {second_name} netns {second.process_id}"
+            f"ip link add {first_name} up type veth peer {second_name} netns {second.container.process_id}"
         )
         second.run_command(f"ip link set {second_name} up")
 
@@ -234,12 +205,11 @@ class Network:
         return hosts
 
     def close(self):
-        for process in reversed(self.processes):
-            with process:
-                process.kill()
+        self.sandbox.kill_processes()
         for host in self.hosts[:5]:
             print(
                 f"--- end of the log of host {host.name}",
                 *host.log_path.read_text().splitlines()[-25:],
                 sep="\n",
             )
+        self.sandbox.close()

@@ -3,7 +3,6 @@
 import re
 import shutil
 import signal
-import subprocess
 import time
 
 import pytest
@@ -129,7 +128,7 @@ def test_flushed_ingress_filter_is_restored(pair):
 
 def test_missing_tun_device_is_reported_and_locators_work(network):
     hosts = network.add_chain(2)
-    subprocess.run([*network.command_prefix, "mount", "-t", "tmpfs", "none", "/dev/net"], check=True)
+    network.container.run_process(["mount", "-t", "tmpfs", "none", "/dev/net"]).check_returncode()
     start_mesh(hosts)
     wait_until(lambda: get_stable_address(hosts[0]) is None)
     status = hosts[0].get_report("status")

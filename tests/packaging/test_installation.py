@@ -7,9 +7,9 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from daemon_network import ENVIRONMENT
 
 REPOSITORY = Path(__file__).parents[2]
+ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
 
 
 def run_command(*command, **options):

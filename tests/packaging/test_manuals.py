@@ -5,14 +5,15 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from daemon_network import BIN_DIRECTORY, VENTOD, generate_key
+from daemon_network import VENTOD, generate_key
+from vento_lab import get_program_path
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
 
 
 def list_help_entries(program):
     """Returns the options and commands that `program --help` lists."""
-    text = subprocess.check_output([BIN_DIRECTORY / program, "--help"], text=True)
+    text = subprocess.check_output([get_program_path(program), "--help"], text=True)
     return set(re.findall(r"^ {2,4}(?:--)?([a-z][a-z-]+)", text, re.MULTILINE)) - {"help", "version"}
 
 
