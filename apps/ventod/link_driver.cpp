@@ -1,6 +1,7 @@
 #include "link_driver.hpp"
 
 #include <fmt/format.h>
+#include <netinet/icmp6.h>
 
 #include <bit>
 
@@ -13,8 +14,20 @@ namespace {
 constexpr Duration kSampleInterval = 1500ms;
 /// A flood must not starve the timers and the other descriptors.
 constexpr int kMaxPacketsPerDispatch = 2048;
+/// Holds about a thousand echo requests.
+constexpr int kEchoBufferSize = 512 << 10;
 
 }  // namespace
+
+LinkDriver::LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
+                       Logger& logger)
+    : link_layer_(link_layer),
+      socket_(socket),
+      interface_table_(interface_table),
+      logger_(logger),
+      echo_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})) {
+  set_buffer_sizes(echo_socket_, kEchoBufferSize);
+}
 
 const LinkDriver::ActiveInterface* LinkDriver::find_interface(InterfaceIndex index) const {
   const auto entry = active_interfaces_.find(index);
@@ -102,9 +115,20 @@ void LinkDriver::probe_firewall() {
   }
 }
 
+void LinkDriver::report_echo_replies() {
+  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+    std::array<std::uint8_t, sizeof(icmp6_hdr)> header{};
+    const std::optional<Datagram> request = receive_datagram(echo_socket_, header);
+    if (!request) return;
+    // The index is 0 unless the source is link-local.
+    link_layer_.report_control_packet(request->interface_index);
+  }
+}
+
 void LinkDriver::poll(Instant now) {
   if (now < get_next_deadline()) return;
   sample_at_ = now + kSampleInterval;
+  report_echo_replies();
   try {
     const auto counters = read_transmit_counters();
     for (const auto& [index, interface] : active_interfaces_) {

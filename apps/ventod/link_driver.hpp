@@ -19,8 +19,8 @@ class LinkDriver {
     std::string_view firewall_state = "untested";
   };
 
-  LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table, Logger& logger)
-      : link_layer_(link_layer), socket_(socket), interface_table_(interface_table), logger_(logger) {}
+  LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
+             Logger& logger);
 
   /// Passes the interface table's changes to the link layer.
   void update_interfaces(Instant now, const Config& config);
@@ -40,12 +40,17 @@ class LinkDriver {
  private:
   void activate_interface(Instant now, const MeshInterface& interface, const Config& config);
   void deactivate_interface(Instant now, InterfaceIndex index, std::string_view reason);
+  /// Tells the link layer of the kernel's replies to the neighbors' probes. As user traffic, they would cause
+  /// further probes.
+  void report_echo_replies();
 
   LinkLayer& link_layer_;
   LinkSocket& socket_;
   KernelInterfaceTable& interface_table_;
   Logger& logger_;
   std::map<InterfaceIndex, ActiveInterface> active_interfaces_;
+  /// Gets a copy of each echo request, and is read with the transmit counters.
+  FileDescriptor echo_socket_;
   Instant sample_at_;
   std::uint64_t send_failure_count_ = 0;
 };

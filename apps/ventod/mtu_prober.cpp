@@ -39,7 +39,7 @@ PeerAddress get_peer_address(const NeighborStatus& neighbor) {
 
 }  // namespace
 
-MtuProber::MtuProber(const LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger)
+MtuProber::MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger)
     : link_layer_(link_layer),
       kernel_(kernel),
       event_loop_(event_loop),
@@ -125,13 +125,9 @@ void MtuProber::start_probe(Instant now, const NeighborStatus& neighbor) {
   link.is_probed = true;
   link.probe_round_trip_time = kMinReplyTimeout;
   if (link.interface_mtu <= kMinIpv6Mtu) return;
-  socket_ = FileDescriptor(socket(AF_INET6, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMPV6));
+  socket_ = open_icmp_socket({ICMP6_ECHO_REPLY});
   // Without CAP_NET_RAW, the MTU of the interface applies.
   if (!socket_.is_open()) return;
-  icmp6_filter filter{};
-  ICMP6_FILTER_SETBLOCKALL(&filter);
-  ICMP6_FILTER_SETPASS(ICMP6_ECHO_REPLY, &filter);
-  set_socket_option(socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_replies(); });
   probe_ = {peer, MtuSearch(link.interface_mtu), neighbor.pacing_rate_kbit, neighbor.info.round_trip_time};
   send_attempt(now, *probe_);
@@ -149,8 +145,10 @@ void MtuProber::send_attempt(Instant now, Probe& probe) {
   Bytes request(size - sizeof(ip6_hdr));
   std::memcpy(request.data(), &header, sizeof(header));
   // A failed send is a lost packet.
-  for (const ByteSpan payload : {ByteSpan(request), ByteSpan(request).first(sizeof(header))})
-    send_datagram(socket_, {probe.peer.first, {}, probe.peer.second, payload}, 0);
+  for (const ByteSpan payload : {ByteSpan(request), ByteSpan(request).first(sizeof(header))}) {
+    if (send_datagram(socket_, {probe.peer.first, {}, probe.peer.second, payload}, 0) == 0)
+      link_layer_.report_control_packet(probe.peer.first);
+  }
 }
 
 void MtuProber::receive_replies() {

@@ -17,7 +17,7 @@ namespace vento {
 
 class MtuProber {
  public:
-  MtuProber(const LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger);
+  MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger);
 
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return probe_ ? probe_->deadline : kNever; }
@@ -61,7 +61,7 @@ class MtuProber {
   void apply_result(const Probe& probe);
   void stop_probe();
 
-  const LinkLayer& link_layer_;
+  LinkLayer& link_layer_;
   Kernel& kernel_;
   EventLoop& event_loop_;
   Logger& logger_;

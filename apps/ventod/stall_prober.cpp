@@ -4,6 +4,7 @@
 #include <netinet/ip6.h>
 #include <netinet/udp.h>
 
+#include "os/link_socket.hpp"
 #include "os/sockets.hpp"
 
 namespace vento {
@@ -30,7 +31,10 @@ struct Answer {
 
 void StallProber::send_probes(Instant now) {
   for (const auto& [index, address] : link_layer_.take_silent_neighbors()) {
-    if (!socket_.is_open()) open_socket();
+    if (!socket_.is_open()) {
+      socket_ = open_icmp_socket({ICMP6_ECHO_REPLY, ICMP6_DST_UNREACH});
+      set_control_priority(socket_);
+    }
     close_at_ = now + kIdleSocketTimeout;
     // After any error, such as a missing CAP_NET_RAW, the neighbor has the ordinary failure timeout.
     send_datagram(socket_, {index, {}, address, kEchoRequest}, 0);
@@ -39,15 +43,6 @@ void StallProber::send_probes(Instant now) {
     socket_ = FileDescriptor();
     exited_neighbors_.clear();
   }
-}
-
-void StallProber::open_socket() {
-  socket_ = FileDescriptor(socket(AF_INET6, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMPV6));
-  icmp6_filter filter{};
-  ICMP6_FILTER_SETBLOCKALL(&filter);
-  ICMP6_FILTER_SETPASS(ICMP6_ECHO_REPLY, &filter);
-  ICMP6_FILTER_SETPASS(ICMP6_DST_UNREACH, &filter);
-  set_socket_option(socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
 }
 
 void StallProber::receive_answers(Instant now) {

@@ -23,8 +23,6 @@ class StallProber {
   void send_probes(Instant now);
 
  private:
-  void open_socket();
-
   LinkLayer& link_layer_;
   /// Open only while a neighbor is silent, since it gets a copy of every echo reply to this host.
   FileDescriptor socket_;

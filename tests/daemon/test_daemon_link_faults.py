@@ -103,3 +103,13 @@ def test_both_ends_suspect_a_one_way_cut_before_they_lose_the_adjacency(network)
         wait_until(lambda: host.get_events("neighbor_lost"))
         assert host.get_events("neighbor_lost")[0] in host.get_events("neighbor_suspected")
     wait_until(lambda: first.send_ping(last.get_locator()))
+
+
+def test_echo_replies_do_not_keep_a_lossy_link_busy(pair):
+    first, second = pair
+    for host in pair:
+        host.add_firewall_rule("input", f"udp dport {LINK_PORT} numgen inc mod 2 == 0 drop")
+    ping = first.start_process(["ping", "-q", "-i", "0.05", second.get_locator()])
+    wait_until(lambda: all(host.get_report("neighbors")[0]["is_busy"] for host in pair))
+    ping.kill()
+    wait_until(lambda: not any(host.get_report("neighbors")[0]["is_busy"] for host in pair))

@@ -16,10 +16,14 @@ constexpr Duration kOutdatedSummaryTime = 6s;
 
 }  // namespace
 
-Instant Gossip::NeighborState::estimate_clock(Instant now) const {
-  if (local_time == kNever) return {};
-  const Duration elapsed = now - local_time;
-  return remote_time + elapsed - elapsed / kClockDriftDivisor;
+Instant Gossip::NeighborState::estimate_clock(Instant now, const NeighborInfo& info) const {
+  const auto advance_clock = [now](Instant clock, Instant read_at) {
+    const Duration elapsed = now - std::min(read_at, now);
+    return clock + elapsed - elapsed / kClockDriftDivisor;
+  };
+  return std::max(
+      advance_clock(remote_time, local_time),
+      advance_clock(info.beacon_clock, info.beacon_clock != Instant{} ? info.beacon_time : kNever));
 }
 
 void Gossip::record_loss(NeighborId neighbor) {
@@ -94,7 +98,8 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   if (message->standby && standby_.handle_report(neighbor, *message->standby)) begin_epoch(neighbor);
   if (!standby_.accepts_messages(neighbor)) return true;
   NeighborState& state = neighbors_.at(neighbor);
-  state.remote_time = std::max(message->clock, state.estimate_clock(context_.now));
+  state.remote_time =
+      std::max(message->clock, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)));
   state.local_time = context_.now;
   if (!message->views.empty() &&
       context_.now - state.last_send_time > context_.lease_duration / kRenewalsPerLease / 2) {
@@ -112,11 +117,20 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     }
     if (scope != nullptr) scope->apply_update(neighbor, std::move(update));
   }
+  // The neighbor may now depend on this node for a renewal that was not flooded.
+  if (!message->updates.empty() && lacks_view(neighbor)) links_.request_batched_transmission(neighbor);
   // Ignoring further routes would lose them permanently, and the waves behind them would still succeed.
   if (!message->updates.empty() && get_route_size(neighbor) > kMaxNeighborRouteSize)
     links_.abort_adjacency(neighbor);
   waves_.handle_batch(neighbor, std::move(message->waves));
   return true;
+}
+
+bool Gossip::lacks_view(NeighborId neighbor) const {
+  return std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
+    const auto known = entry.second.peer_versions.find(neighbor);
+    return known != entry.second.peer_versions.end() && known->second < entry.second.view.version;
+  });
 }
 
 std::size_t Gossip::get_route_size(NeighborId neighbor) const {
@@ -136,7 +150,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
   if (std::exchange(state.needs_summary, false)) message.summary = summary_;
   message.hints = hints_.take_hints(neighbor);
-  collect_views(neighbor, state.estimate_clock(context_.now), message.views);
+  collect_views(neighbor, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)), message.views);
 
   // Routes can change faster than a slow link sends them, and waves would then wait indefinitely.
   int batch_count = state.partial_message_count < kMaxPartialMessages ? 1 : kMaxPartialMessages;

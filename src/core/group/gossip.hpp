@@ -59,13 +59,14 @@ class Gossip {
     Instant local_time = kNever;
 
     /// Returns a lower bound of the neighbor's clock.
-    [[nodiscard]] Instant estimate_clock(Instant now) const;
+    [[nodiscard]] Instant estimate_clock(Instant now, const NeighborInfo& info) const;
   };
 
   void begin_exchange(NeighborId neighbor);
   void end_exchange(NeighborId neighbor);
   void begin_epoch(NeighborId neighbor);
   void record_loss(NeighborId neighbor);
+  [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;
   /// Appends one batch of routes. Returns false if some did not fit.

@@ -55,6 +55,63 @@ TEST(Gossip, SummaryMarksAGroupWhoseCoordinatorIsBehindAFilledLink) {
   }
 }
 
+/// A member on a segment with beacons. The neighbor has its own path to the coordinator, and the latest view.
+class SharedSegmentGossip : public testing::Test, protected TestLayers {
+ protected:
+  SharedSegmentGossip() : TestLayers(5) {
+    network.run_for(30s);
+    routes.set_peer(neighbor, 1);
+    routes.apply_update(neighbor, {.routes = {{kAnchorDestination}}});
+    EXPECT_TRUE(publish_view(1, kLease));
+  }
+
+  /// Returns whether the link layer asks for a message to the neighbor.
+  bool is_transmission_requested() {
+    network.left.messages_to_produce = {Bytes(1)};
+    network.run_for(1s);
+    return network.left.messages_to_produce.empty();
+  }
+
+  bool publish_view(std::uint64_t counter, Duration lease, std::uint32_t node_count = 1) {
+    context.now = network.now;
+    const Binding binding{.parent = 8, .grant = 1, .deadline = context.now + lease};
+    groups.accept_view({kGroup, {1, counter}, {{binding}}, node_count}, 0);
+    return is_transmission_requested();
+  }
+
+  GossipMessage produce_message() {
+    return decode_message<GossipMessage>(gossip.produce_message(neighbor)).value_or(GossipMessage{});
+  }
+
+  RouteScope& routes = groups.found_group(kGroup, 1)->routes;
+};
+
+TEST_F(SharedSegmentGossip, FloodsEveryViewButARoutineRenewal) {
+  EXPECT_FALSE(publish_view(2, kLease));
+  EXPECT_TRUE(publish_view(3, kLease, 2));
+  network.run_for(kLease - kMinUnfloodedLease);
+  EXPECT_TRUE(publish_view(4, kLease, 2));
+}
+
+TEST_F(SharedSegmentGossip, SendsARenewalOnceTheNeighborDependsOnThisNode) {
+  produce_message();
+  ASSERT_FALSE(publish_view(2, kLease));
+  const ScopeUpdate update{.handle = groups.find_group(kGroup)->handle,
+                           .routes = {{.destination = kAnchorDestination, .is_withdrawn = true}}};
+  ASSERT_TRUE(gossip.handle_message(neighbor, encode_message(GossipMessage{.updates = {update}})));
+  EXPECT_TRUE(is_transmission_requested());
+  EXPECT_TRUE(publish_view(3, kLease));
+}
+
+TEST_F(SharedSegmentGossip, BeaconsKeepTheEstimateOfTheNeighborsClockRecent) {
+  network.run_for(1h);
+  publish_view(2, kLease);
+  // All hosts of the test network have the same clock.
+  const Instant deadline = produce_message().views.at(0).holder.bindings.at(0).deadline;
+  EXPECT_LE(deadline, context.now + kLease);
+  EXPECT_GT(deadline, context.now + kLease - 1s);
+}
+
 TEST(Gossip, DelayAndDriftOnlyShortenALease) {
   constexpr std::int64_t kMaxDriftPpm = 1'000'000 / kClockDriftDivisor;
   for (std::uint64_t seed = 0; seed < 400; ++seed) {

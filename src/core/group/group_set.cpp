@@ -58,10 +58,16 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   if (view.version <= group->view.version) return;
   view.holder.merge_deadlines(group->view.holder);
   record_lease_duration(view.lease_duration);
-  group->view = std::move(view);
+  const GroupView previous = std::exchange(group->view, std::move(view));
   attach_parents(group->view.holder, group->level, MemberRole::kIdentity);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
-    if (neighbor != source) links_.request_transmission(neighbor);
+    // On a shared segment, a flood grows with the pairs of nodes. A neighbor whose path to the coordinator
+    // avoids this node gets a renewal along that path, and from here only together with another message.
+    const auto anchors = group->routes.get_candidates(kAnchorDestination);
+    const bool can_wait = links_.has_beacons(neighbor) &&
+                          std::ranges::find(anchors, neighbor, &Route::next_hop) != anchors.end() &&
+                          group->view.is_routine_renewal(previous, context_.now + kMinUnfloodedLease);
+    if (neighbor != source && !can_wait) links_.request_transmission(neighbor);
   }
   context_.request_pass();
 }

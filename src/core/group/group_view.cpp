@@ -57,4 +57,15 @@ GroupId derive_group_id(NetworkId network_id, int level) {
   return level == kTopLevel ? network_id : derive_group_id(network_id, level + 1) * kMultiplier;
 }
 
+bool GroupView::is_routine_renewal(const GroupView& previous, Instant min_deadline) const {
+  if (holder != previous.holder) return false;
+  GroupView renewed = previous;
+  renewed.version.second = version.second;
+  for (std::size_t index = 0; index < holder.bindings.size(); ++index) {
+    Instant& deadline = renewed.holder.bindings[index].deadline;
+    if (std::exchange(deadline, holder.bindings[index].deadline) < min_deadline) return false;
+  }
+  return encode_message(renewed) == encode_message(*this);
+}
+
 }  // namespace vento

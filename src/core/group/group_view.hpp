@@ -96,6 +96,10 @@ struct GroupView {
   /// Another network has recently had no slot for the group.
   bool was_refused = false;
 
+  /// Returns whether this view differs from `previous` only in its version counter and its deadlines, and no
+  /// lease of `previous` ends before `min_deadline`.
+  [[nodiscard]] bool is_routine_renewal(const GroupView& previous, Instant min_deadline) const;
+
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse,
                kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField)
 };

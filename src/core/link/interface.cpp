@@ -12,6 +12,11 @@ constexpr Duration kMaxIsolatedHelloInterval = 2s;
 constexpr Duration kMaxUnverifiedHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
 constexpr Duration kBusyHelloInterval = 500ms;
+/// With this many neighbors, hellos are beacons. Up to 50 nodes send five a second in total.
+constexpr std::uint32_t kMinBeaconNeighborCount = 4;
+constexpr Duration kBeaconIntervalPerNeighbor = 200ms;
+constexpr Duration kMinBeaconInterval = 4s;
+constexpr Duration kMaxBeaconInterval = 10s;
 constexpr Duration kHelloTokenRotation = 1s;
 /// Retries within this time are not idle traffic, so idle_interval_scale does not apply to them.
 constexpr Duration kUnscaledPeriod = 10s;
@@ -126,12 +131,20 @@ void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hell
   hello.hello_index = policy_.next_hello_index++;
   hello.requests_hello_report = !is_multicast_verified_;
   schedule_hello(now + random.add_jitter(get_hello_interval(now)));
+  if (neighbor_count_ >= kMinBeaconNeighborCount) {
+    hello.beacon_interval = next_hello_at_ - now;
+    hello.clock = now;
+  }
 }
 
 Duration Interface::get_hello_interval(Instant now) const {
   const Duration elapsed = now - discovery_start_;
   if (is_multicast_verified_) {
-    return adjust_interval(now, std::min(1s + 3 * elapsed, kSteadyHelloInterval), elapsed);
+    const Duration steady_interval = neighbor_count_ < kMinBeaconNeighborCount
+                                         ? kSteadyHelloInterval
+                                         : std::clamp(kBeaconIntervalPerNeighbor * neighbor_count_,
+                                                      kMinBeaconInterval, kMaxBeaconInterval);
+    return adjust_interval(now, std::min(1s + 3 * elapsed, steady_interval), elapsed);
   }
   const Duration limit = neighbor_count_ == 0 ? kMaxIsolatedHelloInterval : kMaxUnverifiedHelloInterval;
   return adjust_interval(

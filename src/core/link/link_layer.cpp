@@ -204,6 +204,10 @@ void LinkLayer::report_transmit_counter(Instant now, InterfaceIndex index, std::
   }
 }
 
+void LinkLayer::report_control_packet(InterfaceIndex index) {
+  if (Interface* interface = state_->find_interface(index)) interface->record_control_packet();
+}
+
 std::vector<PeerAddress> LinkLayer::take_silent_neighbors() {
   return std::exchange(state_->context.silent_neighbors, {});
 }
@@ -251,6 +255,11 @@ bool LinkLayer::is_silent(NeighborId neighbor) const {
 Duration LinkLayer::get_slow_round_trip(NeighborId neighbor) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_quality().get_slow_round_trip() : Duration{};
+}
+
+bool LinkLayer::has_beacons(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().get_liveness().has_beacons(state_->now);
 }
 
 bool LinkLayer::is_fast_point_to_point(NeighborId neighbor) const {

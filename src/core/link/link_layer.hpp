@@ -55,6 +55,8 @@ class LinkLayer {
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
+  /// Reports a packet of the host that the transmit counter includes, and that is not user traffic.
+  void report_control_packet(InterfaceIndex index);
   /// Returns the neighbors that have missed a probe since the last call. The host sends one packet to
   /// the kernel of each.
   std::vector<PeerAddress> take_silent_neighbors();
@@ -84,6 +86,8 @@ class LinkLayer {
   [[nodiscard]] bool is_suspect(NeighborId neighbor) const;
   /// Returns whether the neighbor has left several probes unanswered, although the adjacency is still up.
   [[nodiscard]] bool is_silent(NeighborId neighbor) const;
+  /// Returns whether `neighbor` is on a segment of many nodes, and NeighborInfo::beacon_clock is recent.
+  [[nodiscard]] bool has_beacons(NeighborId neighbor) const;
   /// Returns whether the link has a short round trip, and `neighbor` is alone on its interface.
   [[nodiscard]] bool is_fast_point_to_point(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.

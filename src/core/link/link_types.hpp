@@ -82,6 +82,10 @@ struct NeighborInfo {
   /// The link has probably failed, although the adjacency is still up. This may change routes, and nothing
   /// that is costly to undo.
   bool is_suspect = false;
+  /// The neighbor's clock showed at least `beacon_clock` at the local time `beacon_time`. Both are 0 until a
+  /// beacon has arrived.
+  Instant beacon_clock{};
+  Instant beacon_time{};
   /// Most round trips fail. A change is reported by handle_cost_change.
   bool is_marginal = false;
   /// The neighbor can put the link on standby, which version 0.1.0 cannot.

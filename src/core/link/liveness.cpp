@@ -30,6 +30,9 @@ constexpr Duration kMaxCongestedProbeInterval = 5s;
 constexpr std::int64_t kBytesPerRapidProbe = 10'000;
 constexpr Duration kRemoteBusyDuration = 2s;
 constexpr Duration kVerificationTime = 1s;
+constexpr Duration kMaxBeaconTimeout = 14s;
+constexpr Duration kBeaconMargin = 1s;
+constexpr int kMaxMissedBeaconCount = 3;
 
 }  // namespace
 
@@ -38,6 +41,16 @@ void Liveness::record_reception(Instant now, Duration busy_interval) {
   if (busy_interval == 0s) return;
   remote_interval_ = busy_interval;
   remote_busy_until_ = now + kRemoteBusyDuration;
+}
+
+void Liveness::record_beacon(Instant now, Duration interval) {
+  if (retry_count_ > 0) return;
+  beacon_at_ = now;
+  beacon_timeout_ = std::clamp(interval + kBeaconMargin, kIdleProbeInterval, kMaxBeaconTimeout);
+}
+
+bool Liveness::has_beacons(Instant now) const {
+  return now < beacon_at_ + kMaxMissedBeaconCount * beacon_timeout_;
 }
 
 void Liveness::set_capacity(std::int64_t capacity) {
@@ -106,7 +119,7 @@ void Liveness::record_kernel_answer(Instant now, Duration max_stall_time) {
   // Earlier, the probes were more likely lost.
   if (retry_count_ < kFirstStallRetry) return;
   stall_retry_limit_ = retry_count_ + 3 * kRetriesPerKernelProbe;
-  stall_deadline_ = progress_at_ + max_stall_time;
+  stall_deadline_ = get_alive_time() + max_stall_time;
 }
 
 Instant Liveness::get_deadline() const {
@@ -118,6 +131,8 @@ Instant Liveness::get_deadline() const {
     interval = get_busy_interval();
   } else if (progress_at_ + remote_interval_ < remote_busy_until_) {
     interval = std::max(get_busy_interval(), remote_interval_);
+  } else if (has_beacons(progress_at_)) {
+    return get_alive_time() + beacon_timeout_;
   }
   const int advance_count = (starts_next_exchange_ ? 2 : 0) + (is_primary_ ? 1 : 0);
   return progress_at_ + interval - advance_count * interval / kAdvanceDivisor;
@@ -146,7 +161,7 @@ Duration Liveness::get_failure_timeout() const {
   Duration timeout = kIdleFailureTimeout;
   if (is_silent && waiting_since_ >= policy_.busy_until) {
     // No traffic is at risk, so a stalled neighbor gets the whole detection time of an idle link.
-    timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - progress_at_));
+    timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - get_alive_time()));
   } else if (is_silent && quality_.has_loss_estimate()) {
     timeout = kBusyFailureTimeout;
   }

@@ -4,6 +4,9 @@
 // no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
 // probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
 // answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send.
+//
+// On a shared segment, multicast beacons replace the probes of an idle link. They prove one direction; if the
+// other fails, the neighbor probes, and its unacknowledged probes make this end do the same.
 #pragma once
 
 #include <utility>
@@ -39,6 +42,8 @@ class Liveness {
   void record_transmission(Instant now);
   /// Records any fresh packet from the neighbor, with its ChannelFields::busy_interval.
   void record_reception(Instant now, Duration busy_interval);
+  /// Records a fresh beacon, which announces the next within `interval`.
+  void record_beacon(Instant now, Duration interval);
   void record_round_trip(Instant now, Duration sample) { suspicion_.record_round_trip(now, sample); }
   /// `capacity` is in bytes per second.
   void set_capacity(std::int64_t capacity);
@@ -60,17 +65,22 @@ class Liveness {
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
   [[nodiscard]] bool is_suspect() const { return suspicion_.is_suspect(); }
+  /// Returns whether the neighbor's beacons arrive, apart from random loss.
+  [[nodiscard]] bool has_beacons(Instant now) const;
   /// Returns the value of ChannelFields::busy_interval.
   [[nodiscard]] Duration get_advertised_interval(Instant now) const;
   [[nodiscard]] bool is_waiting() const { return waiting_since_ != kNever; }
   [[nodiscard]] std::uint32_t get_retry_count() const { return retry_count_; }
   /// See NeighborInfo::silence.
-  [[nodiscard]] Duration get_silence(Instant now) const { return retry_count_ > 0 ? now - progress_at_ : 0s; }
+  [[nodiscard]] Duration get_silence(Instant now) const {
+    return retry_count_ > 0 ? now - get_alive_time() : 0s;
+  }
 
  private:
   [[nodiscard]] Duration get_retry_timeout() const {
     return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
   }
+  [[nodiscard]] Instant get_alive_time() const { return std::max(progress_at_, beacon_at_); }
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
@@ -86,6 +96,9 @@ class Liveness {
   Instant remote_busy_until_ = Instant::min();
   Duration remote_interval_{};
   Instant verification_end_ = Instant::min();
+  /// The latest beacon that arrived while no probe was overdue, and the time until the next is overdue.
+  Instant beacon_at_ = Instant::min();
+  Duration beacon_timeout_{};
   Instant progress_at_;
   Instant probed_at_{};
   Instant waiting_since_ = kNever;

@@ -38,6 +38,8 @@ enum Field : std::uint8_t {
   kLatestHelloIndex = 25,
   kMulticastLoss = 26,
   kBusyInterval = 30,
+  kBeaconInterval = 31,
+  kClock = 32,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -49,6 +51,8 @@ constexpr std::uint64_t kCompactSupportFlag = 32;
 constexpr std::uint64_t kStandbySupportFlag = 64;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
+/// Arithmetic on a decoded clock must not overflow.
+constexpr std::uint64_t kMaxClockMilliseconds = 1ULL << 46;
 constexpr std::size_t kPaddingOverhead = 4;
 constexpr std::size_t kMaxFieldsSize = kMaxPacketSize - 1 - kTagSize;
 
@@ -92,6 +96,8 @@ void write_handshake(Writer& writer, const HandshakeFields& handshake) {
   write_fixed64(writer, kToken, handshake.token);
   writer.add_fixed32(kTimestamp, handshake.timestamp);
   write_varint(writer, kHelloIndex, handshake.hello_index);
+  write_varint(writer, kBeaconInterval, handshake.beacon_interval / 1ms);
+  write_varint(writer, kClock, handshake.clock.time_since_epoch() / 1ms);
   write_fixed64(writer, kNodeId, handshake.node_id);
   if (handshake.echoed_token != 0) {
     writer.add_fixed64(kEchoedToken, handshake.echoed_token);
@@ -254,6 +260,12 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kHelloIndex):
         handshake.hello_index = static_cast<std::uint8_t>(reader.get_uint32());
+        break;
+      case as_varint(kBeaconInterval):
+        handshake.beacon_interval = 1ms * reader.get_uint32();
+        break;
+      case as_varint(kClock):
+        handshake.clock = Instant(1ms * std::min(reader.get_uint64(), kMaxClockMilliseconds));
         break;
       case as_fixed64(kNodeId):
         handshake.node_id = reader.get_fixed64();

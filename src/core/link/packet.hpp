@@ -62,6 +62,9 @@ struct HandshakeFields {
   bool accepts_compact_packets = false;
   /// In a challenge or accept: see NeighborInfo::accepts_standby.
   bool accepts_standby = false;
+  /// Both are only in a beacon: the time until the next one, and the sender's whole clock.
+  Duration beacon_interval{};
+  Instant clock{};
 
   bool operator==(const HandshakeFields&) const = default;
 };

@@ -91,10 +91,19 @@ void Peer::receive_hello(Instant now, const HandshakeFields& hello) {
     return;
   }
   session_->channel.get_link_cost().record_hello(hello.hello_index);
+  receive_beacon(now, hello);
   if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
     consecutive_hello_count_ = 0;
     session_->channel.request_hello_report(now);
   }
+}
+
+void Peer::receive_beacon(Instant now, const HandshakeFields& hello) {
+  // A replayed beacon has an earlier clock, and any other hello has none.
+  if (hello.clock <= session_->info.beacon_clock) return;
+  session_->info.beacon_clock = hello.clock;
+  session_->info.beacon_time = now;
+  session_->channel.get_liveness().record_beacon(now, hello.beacon_interval);
 }
 
 void Peer::receive_challenge(Instant now, const PacketFields& fields) {

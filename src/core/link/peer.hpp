@@ -106,6 +106,7 @@ class Peer {
   };
 
   void receive_hello(Instant now, const HandshakeFields& hello);
+  void receive_beacon(Instant now, const HandshakeFields& hello);
   void receive_challenge(Instant now, const PacketFields& fields);
   void receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Answers a packet that does not prove its freshness.

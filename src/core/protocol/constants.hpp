@@ -18,6 +18,8 @@ inline constexpr int kClockDriftDivisor = 100;
 inline constexpr Duration kExpiredRouteLifetime = 8s;
 inline constexpr Duration kMaxLeaseDuration = 24h;
 inline constexpr int kRenewalsPerLease = 5;
+/// A lease with this much time left outlasts the failure of the path over which its renewal is sent.
+inline constexpr Duration kMinUnfloodedLease = 60s;
 /// Routine renewals wait up to lease / kRenewalBatchDivisor to share one quorum round.
 inline constexpr int kRenewalBatchDivisor = 20;
 /// Least interval between two reports of a changed node count to the parent group.

@@ -1,5 +1,6 @@
 #include "os/sockets.hpp"
 
+#include <netinet/icmp6.h>
 #include <bit>
 #include <cstring>
 
@@ -53,6 +54,15 @@ Instant compute_arrival_time(const cmsghdr& control) {
 FileDescriptor open_socket(int family, int type, int protocol) {
   return FileDescriptor(
       check_system_call(socket(family, type | SOCK_CLOEXEC, protocol), "cannot open a socket"));
+}
+
+FileDescriptor open_icmp_socket(std::initializer_list<std::uint8_t> types) {
+  FileDescriptor descriptor(socket(AF_INET6, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMPV6));
+  icmp6_filter filter{};
+  ICMP6_FILTER_SETBLOCKALL(&filter);
+  for (const std::uint8_t type : types) ICMP6_FILTER_SETPASS(type, &filter);
+  set_socket_option(descriptor, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
+  return descriptor;
 }
 
 void set_buffer_sizes(const FileDescriptor& socket, int byte_count) {

@@ -13,6 +13,9 @@
 namespace vento {
 
 FileDescriptor open_socket(int family, int type, int protocol = 0);
+/// Returns a non-blocking raw socket that receives the ICMPv6 messages of `types`. It is not open without
+/// CAP_NET_RAW.
+FileDescriptor open_icmp_socket(std::initializer_list<std::uint8_t> types);
 
 /// Returns 0, or -1 with errno set.
 template <typename Value>
