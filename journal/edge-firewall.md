@@ -20,6 +20,10 @@ node that was no gateway at all. A gateway on a home uplink announced `default` 
 The first reply to a client waits in the daemon for a lookup. On its return it looked like a new connection, clashed with the
 masqueraded one, and got another source port. Packets from `vento-lookup` are therefore not tracked, except for the node's own.
 
+## Measurements
+
+With 200,000 foreign routes and a health check, a gateway takes 0.2% of a core. It took half a core.
+
 ## Limits
 
 A prefix of the home that the gateway can neither see on a link nor in an advertisement looks like the Internet.

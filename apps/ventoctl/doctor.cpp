@@ -150,16 +150,29 @@ void check_gateway(Findings& findings, const Json& status) {
       {"no_route", "the node has no route of its own to it"},
       {"no_address", "the uplink has no address to masquerade to"},
       {"no_reply", "no health-check address answers requests from a mesh address"},
+      {"no_tunnel", "IPv4 needs the stable address layer"},
       {"no_firewall", "the edge firewall is not installed"}};
   if (const Json error = status.value("edge_firewall_error", Json()); !error.is_null())
     findings.add_failure("edge_firewall", error.get<std::string>());
-  for (const Json& announcement : status.at("announcements")) {
+  Json announcements = status.at("announcements");
+  if (const Json state = status.value("ipv4_announcement", Json()); !state.is_null())
+    announcements.push_back({{"prefix", "0.0.0.0/0"}, {"state", state}});
+  const auto is_default = [](const Json& item) { return get_text(item, "prefix").ends_with("/0"); };
+  const bool has_default = std::ranges::any_of(
+      announcements, [&](const Json& item) { return is_default(item) && item.at("state") == "announced"; });
+  for (const Json& announcement : announcements) {
     const auto explanation = explanations.find(get_text(announcement, "state"));
     if (explanation == explanations.end()) continue;
-    findings.add_failure(
-        "gateway", fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"), explanation->second));
+    const std::string detail =
+        fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"), explanation->second);
+    // Many uplinks have only one IP version.
+    if (has_default && is_default(announcement) && explanation->first != "no_reply") {
+      findings.add_warning("gateway", detail);
+    } else {
+      findings.add_failure("gateway", detail);
+    }
   }
-  if (!status.at("announcements").empty()) findings.finish_check("gateway", "every prefix is announced");
+  if (!announcements.empty()) findings.finish_check("gateway", "every prefix is announced");
 }
 
 }  // namespace

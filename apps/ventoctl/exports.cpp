@@ -90,6 +90,8 @@ Json build_metrics(const Json& status, const Json& neighbors) {
     metrics.add_sample({{"prefix", announcement.at("prefix")}},
                        announcement.at("state") == "announced" ? 1 : 0);
   }
+  if (const Json state = status.value("ipv4_announcement", Json()); !state.is_null())
+    metrics.add_sample({{"prefix", "0.0.0.0/0"}}, state == "announced" ? 1 : 0);
   for (const NeighborMetric& metric : kNeighborMetrics) {
     metrics.start_family(metric.name, metric.help);
     for (const Json& neighbor : neighbors) {

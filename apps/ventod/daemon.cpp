@@ -228,6 +228,7 @@ void Daemon::apply_output(Output output) {
   node_.set_pending_removals(locator_table.get_pending_removals());
   link_driver_.send_packets(output.packets);
   stall_prober_.send_probes(read_clock());
+  gateway_driver_.apply_output(output.directory);
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));

@@ -51,8 +51,9 @@ class Daemon {
   StallProber stall_prober_{node_.get_link_layer()};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
-  GatewayDriver gateway_driver_{node_, config_, kernel_, tunnel_driver_, event_loop_, logger_};
   DnsServer dns_server_{event_loop_, node_.get_name_service()};
+  GatewayDriver gateway_driver_{
+      node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};
   ServiceNotifier service_notifier_;
   std::string reload_error_;
   std::string logged_state_error_;

@@ -1,21 +1,20 @@
-// Connects the networks outside the mesh to the core and the kernel: the edge firewall, the health check and
-// the announcements.
+// Connects the networks outside the mesh to the core and the kernel: the edge firewall, the health check,
+// the announcements and the gateway routes.
 //
 // While the firewall cannot be installed, the node announces nothing and gives its LAN no addresses.
 #pragma once
 
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_monitor.hpp"
-#include "gateway/gateway_route_table.hpp"
-#include "node/node.hpp"
-#include "tunnel_driver.hpp"
+#include "gateway/ipv4_settings.hpp"
+#include "session_driver.hpp"
 
 namespace vento {
 
 class GatewayDriver {
  public:
-  GatewayDriver(Node& node, const Config& config, Kernel& kernel, TunnelDriver& tunnel_driver,
-                EventLoop& event_loop, Logger& logger);
+  GatewayDriver(Node& node, const Config& config, const NodeKey& node_key, Kernel& kernel,
+                TunnelDriver& tunnel_driver, EventLoop& event_loop, Logger& logger);
 
   /// Call before `next_config` takes effect. Throws std::system_error, and then changes nothing.
   void apply_config(Instant now, const Config& next_config);
@@ -23,6 +22,8 @@ class GatewayDriver {
   void poll_firewall(Instant now);
   /// Call after TunnelDriver::poll and before Node::poll.
   void poll(Instant now);
+  /// Call before TunnelDriver::apply_output.
+  void apply_output(const DirectoryOutput& output);
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const {
@@ -30,11 +31,19 @@ class GatewayDriver {
   }
   /// Says why the edge firewall is not installed.
   [[nodiscard]] const std::string& get_firewall_error() const { return firewall_error_; }
+  [[nodiscard]] const SessionDriver& get_session_driver() const { return session_driver_; }
 
  private:
+  /// Reads the inputs of the firewall for which no notification exists.
+  void poll_inputs();
   void update_firewall();
+  /// Logs a failure, which is repeated after a delay.
+  void apply_routes(Instant now);
   void update_routes();
+  void update_ipv4_address();
+  void update_availability(Instant now);
   void update_announcements();
+  [[nodiscard]] bool needs_counters() const;
   [[nodiscard]] StableId get_id() const { return tunnel_driver_.get_directory().get_id(); }
   [[nodiscard]] Ipv6Address get_mesh_address() const;
 
@@ -47,6 +56,11 @@ class GatewayDriver {
   UplinkTable uplink_table_{kernel_.get_links()};
   GatewayRouteTable route_table_;
   GatewayMonitor monitor_;
+  SessionDriver session_driver_;
+  Ipv4Forwarding ipv4_forwarding_;
+  std::set<std::string> ipv4_interfaces_;
+  /// The installed lease, or 0. No value until it is known.
+  std::optional<std::uint32_t> ipv4_address_;
   /// No value until netfilter has been opened.
   std::optional<EdgeFirewall> firewall_;
   std::string firewall_error_;
@@ -55,13 +69,20 @@ class GatewayDriver {
   KernelCounters kernel_counters_;
   std::uint64_t uplink_version_ = 0;
   StableId id_ = 0;
+  bool has_tunnel_ = false;
+  bool has_counters_ = false;
+  bool is_ipv4_router_ = false;
+  std::vector<Ipv6Prefix> learned_prefixes_;
   /// Without an edge, `uplink_table_` is not maintained.
   bool has_edge_ = false;
   bool needs_tables_ = true;
   bool needs_firewall_ = true;
   bool needs_routes_ = true;
+  bool needs_forwarding_ = false;
+  bool has_polled_ = false;
   bool needs_announcement_ = false;
   Instant route_retry_time_{};
+  Instant repair_time_ = kNever;
   /// When the firewall is checked and failures are retried. It is no deadline: the kernel's poll causes
   /// wakeups.
   Instant next_check_{};

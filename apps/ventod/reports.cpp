@@ -176,6 +176,25 @@ Json list_unmatched_globs(const ReportSources& sources) {
   return globs;
 }
 
+void describe_gateways(Json& report, const ReportSources& sources) {
+  std::vector<Announcement> announcements = sources.gateway_driver.get_announcements();
+  const auto ipv4 = std::ranges::find(announcements, kIpv4Space, &Announcement::prefix);
+  const Json ipv4_state = ipv4 == announcements.end() ? Json() : Json(ipv4->state);
+  if (ipv4 != announcements.end()) announcements.erase(ipv4);
+  report["announcements"] = describe_items(announcements, sources);
+  report["ipv4_announcement"] = ipv4_state;
+  const SessionDriver& sessions = sources.gateway_driver.get_session_driver();
+  report["ipv4_lease_count"] = sessions.get_lease_count();
+  for (const bool is_ipv4 : {false, true}) {
+    const GatewaySelector& selector = sessions.get_selector(is_ipv4);
+    report[is_ipv4 ? "ipv4_gateway" : "ipv6_gateway"] =
+        selector.is_confirmed() ? Json(format_address(get_stable_address(selector.get_gateway()))) : Json();
+  }
+  const std::uint32_t address = sessions.get_selector(true).get_ipv4_address();
+  report["ipv4_address"] =
+      address == 0 ? Json() : Json(format_ip_address(make_ipv4_host_prefix(address).address));
+}
+
 Json describe_status(const ReportSources& sources) {
   const NodeStatus status = sources.node.get_status();
   Json report;
@@ -222,7 +241,7 @@ Json describe_status(const ReportSources& sources) {
   report["dns_error"] = describe_optional_text(sources.dns_error);
   report["reload_error"] = describe_optional_text(sources.reload_error);
   report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);
-  report["announcements"] = describe_items(sources.gateway_driver.get_announcements(), sources);
+  describe_gateways(report, sources);
   report["edge_firewall_error"] = describe_optional_text(sources.gateway_driver.get_firewall_error());
   report["connectivity_identities"] = describe_items(status.connectivity_identities, sources);
   report["migrations"] = describe_items(status.migrations, sources);

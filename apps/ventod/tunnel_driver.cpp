@@ -72,7 +72,7 @@ void TunnelDriver::configure_kernel() {
     return;
   }
   // The filter precedes the tunnel device, which accepts packets as soon as it is up.
-  filter_ = std::make_unique<IngressFilter>();
+  filter_ = std::make_unique<IngressFilter>(is_lan_protected_ && config_.forwards_ipv4());
   filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_latest_deadline());
   update_interfaces();
   close_lookup_device();
@@ -148,7 +148,11 @@ void TunnelDriver::receive_datagrams() {
 
 void TunnelDriver::receive_mtu_errors() {
   fragmenter_.receive_errors([this](const Ipv6Prefix& prefix, const Ipv6Address& locator) {
-    apply_output({.routes = {{prefix, locator}}});
+    if (prefix.length == 0) {
+      has_default_route_error_ = true;
+    } else {
+      apply_output({.routes = {{prefix, locator}}});
+    }
   });
 }
 

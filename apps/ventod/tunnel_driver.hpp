@@ -38,6 +38,10 @@ class TunnelDriver {
   /// Says why the layer is not active although it is enabled.
   [[nodiscard]] const std::string& get_error() const { return error_; }
   [[nodiscard]] Directory& get_directory() const { return directory_; }
+  [[nodiscard]] const TunnelTable& get_table() const { return table_; }
+  Fragmenter& get_fragmenter() { return fragmenter_; }
+  /// Returns true once after the tunnel to the default gateway has begun to require fragmentation.
+  bool take_default_route_error() { return std::exchange(has_default_route_error_, false); }
 
  private:
   void configure_kernel();
@@ -67,6 +71,7 @@ class TunnelDriver {
   Instant next_filter_check_{};
   bool needs_setup_ = true;
   bool is_lan_protected_ = false;
+  bool has_default_route_error_ = false;
   bool has_failed_ = false;
   bool is_failure_temporary_ = false;
   std::string error_;

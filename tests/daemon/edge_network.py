@@ -9,6 +9,7 @@ PEER_COMMAND = [sys.executable, "-S", Path(__file__).with_name("transport_peer.p
 SERVER = "2001:db8:9::1"
 IPV4_SERVER = "198.51.100.1"
 UPLINK_ADDRESS = "2001:db8:2::2"
+IPV4_UPLINK_ADDRESS = "203.0.113.2"
 ON_LINK_HOST = "2001:db8:2::1"
 PRIVATE_HOST = "fd12::1"
 
@@ -62,6 +63,8 @@ def add_home_uplink(network, router, route="default"):
         f"ip address add {UPLINK_ADDRESS}/64 dev {router_device} nodad",
         f"ip address add fe80::2/64 dev {router_device} nodad",
         f"ip -6 route add {route} via fe80::1 dev {router_device}",
+        f"ip address add {IPV4_UPLINK_ADDRESS}/24 dev {router_device}",
+        f"ip route add default via 203.0.113.1 dev {router_device}",
     )
     start_server(upstream)
     return upstream
@@ -74,6 +77,10 @@ def add_lan(network, router):
         end.run_command("sysctl net.ipv6.conf.default.accept_dad=0")
     network.add_link(router, host, "lan")
     host.run_command(f"ip token set ::5 dev lan-{router.name}")
+    router.run_command(f"ip address add 192.168.1.1/24 dev lan-{host.name}")
+    run_script(
+        host, f"ip address add 192.168.1.5/24 dev lan-{router.name}", "ip route add default via 192.168.1.1"
+    )
     return host, f'lan-interface = "lan-{host.name}"\n'
 
 

@@ -57,6 +57,9 @@ def test_failover_through_a_gateway_that_keeps_its_own_default_route(chain, near
     assert near.query_ip(f"route get {SERVER}")[0]["dev"] == f"wan-{near_upstream.name}"
     if state == "no_reply":
         near_upstream.run_command("nft flush ruleset")
+        wait_until(lambda: near.get_report("status")["announcements"][0]["state"] == "announced")
+        assert identify_upstream(client) == "far"
+        chain[2].reload_daemon()
         wait_until(lambda: identify_upstream(client) == "near")
 
 
@@ -94,7 +97,7 @@ def test_replies_reach_the_stable_address_and_the_locator(chain, near_upstream):
 def test_node_keeps_its_own_uplink(network, chain, near_upstream):
     client = chain[0]
     own_upstream = add_upstream(network, client)
-    assert len(client.query_ip("route show default")) == 2
+    assert client.query_ip("route show default proto 118")
     assert client.query_ip(f"route get {SERVER}")[0]["dev"] == f"wan-{own_upstream.name}"
 
 

@@ -6,6 +6,7 @@
     stream ADDRESS         Downloads until the standard input closes, and prints the longest stall in seconds
 """
 
+import contextlib
 import select
 import socket
 import sys
@@ -50,7 +51,8 @@ def serve_clients():
         else:
             _, destination, _, source = receiver.recvmsg(2000, 100)
             print(format_source(source), flush=True)
-            receiver.sendmsg([format_source(source).encode()], destination, 0, source)
+            with contextlib.suppress(OSError):  # The source may have no route.
+                receiver.sendmsg([format_source(source).encode()], destination, 0, source)
 
 
 def exchange_datagram(address, timeout_s="1", source="", size="1"):

@@ -66,6 +66,16 @@ def test_zone_has_the_mesh_and_tunnel_devices(router):
     assert values["firewall.vento_exposed.dest_ip"] == "fc00::/8 2001:db8:1::5"
 
 
+def test_ipv4_passes_only_through_the_tunnel(router):
+    values = router.read_values()
+    assert (values["firewall.vento_ipv4.device"], values["firewall.vento_ipv4.family"]) == (
+        "vento-stable",
+        "ipv4",
+    )
+    assert values["firewall.vento_ipv4_from_lan.src"] == "lan"
+    assert values["firewall.vento_ipv4_uplink.dest"] == "wan"
+
+
 def test_odhcpd_agrees_with_the_daemon(router):
     values = router.read_values()
     assert (values["dhcp.cfg01.ra_default"], values["dhcp.cfg01.ra_hoplimit"]) == ("2", "255")

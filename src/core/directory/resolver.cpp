@@ -113,6 +113,7 @@ void Resolver::handle_update(const LocatorRecord& update) {
 
 void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& record) {
   if (record.incarnation == entry.incarnation && record.sequence <= entry.sequence) return;
+  if (entry.locator != record.locator) endpoint_.output.moved_ids.push_back(id);
   entry.locator = record.locator;
   entry.incarnation = record.incarnation;
   entry.sequence = record.sequence;

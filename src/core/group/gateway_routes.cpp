@@ -3,6 +3,31 @@
 #include <sodium.h>
 
 namespace vento {
+namespace {
+
+/// For each IP version.
+constexpr std::uint64_t kOfferDestinationCount = 32;
+
+bool is_offer(const Route& route) {
+  return route.destination.id < 2 * kOfferDestinationCount && route.value != 0 && route.value >> 56 == 0 &&
+         route.detail.empty();
+}
+
+/// Keeps the node's present destination. Otherwise it prefers one that no other gateway originates.
+Route make_offer(const RouteScope& scope, GatewayId gateway_id, bool is_ipv4) {
+  const auto get_destination = [&](std::uint64_t offset) {
+    return Destination{DestinationKind::kGateway, (is_ipv4 ? kOfferDestinationCount : 0) +
+                                                      (gateway_id + offset) % kOfferDestinationCount};
+  };
+  std::optional<Destination> selected;
+  for (std::uint64_t offset = 0; offset < kOfferDestinationCount; ++offset) {
+    const Route* route = scope.find_route(get_destination(offset));
+    if (route == nullptr ? !selected : route->next_hop == 0) selected = get_destination(offset);
+  }
+  return {.destination = selected.value_or(get_destination(0)), .value = gateway_id};
+}
+
+}  // namespace
 
 Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id) {
   Route route{.destination = {DestinationKind::kGateway},
@@ -25,7 +50,34 @@ std::optional<Ipv6Prefix> parse_gateway_route(const Route& route) {
   return prefix;
 }
 
+void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements) {
+  std::vector<Route> routes;
+  routes.reserve(announcements.prefixes.size() + 2);
+  for (const Ipv6Prefix& prefix : announcements.prefixes)
+    routes.push_back(make_gateway_route(prefix, announcements.gateway_id));
+  if (announcements.offers_ipv6) routes.push_back(make_offer(scope, announcements.gateway_id, false));
+  if (announcements.offers_ipv4) routes.push_back(make_offer(scope, announcements.gateway_id, true));
+  scope.set_origins(DestinationKind::kGateway, routes);
+}
+
+GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
+  std::vector<const Route*> routes = scope.list_routes(DestinationKind::kGateway);
+  std::ranges::stable_sort(routes, {}, &Route::cost);
+  GatewayView view;
+  for (const Route* route : routes) {
+    if (route->next_hop == 0) continue;
+    if (!is_offer(*route)) {
+      if (!is_ipv4 && parse_gateway_route(*route) == Ipv6Prefix{}) view.routed_gateway = route->value;
+    } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4) {
+      view.candidates.push_back(route->value);
+    }
+  }
+  return view;
+}
+
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
+  // A session needs no route but that to the gateway's locator, so every offer is passed on.
+  if (is_offer(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
   return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value);
 }

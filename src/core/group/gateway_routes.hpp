@@ -2,6 +2,9 @@
 //
 // The route to an announced prefix has the prefix in `detail`, a hash of it as its `id`, and the GatewayId of
 // its origin as its `value`. All gateways to one prefix thus originate the same destination.
+//
+// A default gateway also originates an offer for each IP version: a route without `detail`, whose `id` is one
+// of a fixed number. A node thus knows the nearest gateway and some alternatives, however many there are.
 #pragma once
 
 #include "address/announcement.hpp"
@@ -12,6 +15,8 @@ namespace vento {
 Route make_gateway_route(const Ipv6Prefix& prefix, GatewayId gateway_id);
 /// Returns no value unless `route` has a prefix that a gateway may announce.
 std::optional<Ipv6Prefix> parse_gateway_route(const Route& route);
+void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& announcements);
+GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4);
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy);
 
 }  // namespace vento

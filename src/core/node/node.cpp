@@ -242,11 +242,12 @@ void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
   components_->held_locators.set_pending_removals(addresses);
 }
 
-void Node::set_announcements(const std::vector<Ipv6Prefix>& prefixes, GatewayId gateway_id) {
-  std::vector<Route> routes(prefixes.size());
-  std::ranges::transform(prefixes, routes.begin(),
-                         [&](const Ipv6Prefix& prefix) { return make_gateway_route(prefix, gateway_id); });
-  components_->groups.get_global_routes().set_origins(DestinationKind::kGateway, routes);
+void Node::set_announcements(const GatewayAnnouncements& announcements) {
+  originate_gateway_routes(components_->groups.get_global_routes(), announcements);
+}
+
+GatewayView Node::find_gateways(bool is_ipv4) const {
+  return find_default_gateways(components_->groups.get_global_routes(), is_ipv4);
 }
 
 void Node::set_gateway_policy(GatewayPolicy policy) {

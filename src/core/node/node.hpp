@@ -74,13 +74,14 @@ class Node {
   /// other removal of an Output counts as complete at the next poll.
   void set_pending_removals(const std::set<Ipv6Address>& addresses);
   /// Sets the prefixes outside the mesh that this node is a gateway to.
-  void set_announcements(const std::vector<Ipv6Prefix>& prefixes, GatewayId gateway_id = 0);
+  void set_announcements(const GatewayAnnouncements& announcements);
   /// Announcements that `policy` refuses are neither used nor passed on.
   void set_gateway_policy(GatewayPolicy policy);
   /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.
   void begin_shutdown();
   [[nodiscard]] bool is_shutdown_complete() const;
 
+  [[nodiscard]] GatewayView find_gateways(bool is_ipv4) const;
   [[nodiscard]] NodeStatus get_status() const;
   [[nodiscard]] std::vector<RouteStatus> get_routes() const;
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "address/ipv6.hpp"
@@ -19,6 +20,22 @@ inline bool is_too_short_to_announce(const Ipv6Prefix& prefix) {
 
 /// The 56 bits that identify the stable /64 of a gateway. 0 if it is unknown.
 using GatewayId = std::uint64_t;
+
+struct GatewayAnnouncements {
+  GatewayId gateway_id = 0;
+  std::vector<Ipv6Prefix> prefixes;
+  /// The node accepts sessions as a default gateway.
+  bool offers_ipv6 = false;
+  bool offers_ipv4 = false;
+};
+
+/// The other default gateways for one IP version.
+struct GatewayView {
+  /// Those that accept sessions, nearest first.
+  std::vector<GatewayId> candidates;
+  /// The origin of the hop-by-hop default route.
+  std::optional<GatewayId> routed_gateway;
+};
 
 /// An empty list accepts everything.
 struct GatewayPolicy {

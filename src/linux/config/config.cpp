@@ -2,6 +2,8 @@
 
 #include <fnmatch.h>
 
+#include "os/special_prefixes.hpp"
+
 namespace vento {
 
 std::uint32_t find_interface_setting(const std::vector<InterfaceSetting>& settings,
@@ -11,5 +13,7 @@ std::uint32_t find_interface_setting(const std::vector<InterfaceSetting>& settin
   }
   return 0;
 }
+
+bool Config::is_ipv4_gateway() const { return std::ranges::count(announced_prefixes, kIpv4Space) != 0; }
 
 }  // namespace vento

@@ -41,6 +41,7 @@ struct Config {
   std::chrono::seconds lease_duration = 300s;
   std::vector<InterfaceSetting> interface_rates_kbit;
   std::vector<InterfaceSetting> interface_costs;
+  /// In these two, IPv4 values lie in kIpv4Space.
   std::vector<Ipv6Prefix> announced_prefixes;
   std::vector<Ipv6Address> health_check_addresses;
   bool is_masquerading = true;
@@ -53,6 +54,8 @@ struct Config {
   std::string host_name;
   LogFormat log_format = LogFormat::kText;
 
+  [[nodiscard]] bool is_ipv4_gateway() const;
+  [[nodiscard]] bool forwards_ipv4() const { return is_ipv4_gateway() || !lan_interface.empty(); }
   bool operator==(const Config&) const = default;
 };
 

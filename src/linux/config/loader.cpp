@@ -11,6 +11,7 @@
 #include "config/mesh_key.hpp"
 #include "config/text.hpp"
 #include "os/files.hpp"
+#include "os/special_prefixes.hpp"
 
 namespace vento {
 namespace {
@@ -97,9 +98,12 @@ void check_consistency(const Config& config) {
   if (!config.lan_interface.empty() && !config.has_stable_address)
     throw ConfigError("lan-interface: cannot be combined with no-stable-address");
   for (const Ipv6Address& address : config.health_check_addresses) {
-    const auto contains_address = [&](const Ipv6Prefix& prefix) { return prefix.contains({address, 128}); };
+    const auto contains_address = [&](const Ipv6Prefix& prefix) {
+      return covers_prefix(prefix, {address, 128});
+    };
     if (std::none_of(config.announced_prefixes.begin(), config.announced_prefixes.end(), contains_address)) {
-      throw ConfigError(fmt::format("health-check: {} is in no announced prefix", format_address(address)));
+      throw ConfigError(
+          fmt::format("health-check: {} is in no announced prefix", format_ip_address(address)));
     }
   }
 }

@@ -48,7 +48,7 @@ TEST_F(ConfigTest, FlagsAndKeysAreEquivalent) {
       group-sizes = [4, 8]
       lease_seconds = 20
       interface-cost = "eth1=99"
-      announce = ["::/0"]
+      announce = ["::/0", "0.0.0.0/0"]
       health-check = "2001:db8::1"
       log-format = "json"
       interface-rate = ["wlan0=64", "wlan*=256"]

@@ -32,9 +32,11 @@ bool parse_choice(const std::string& text, std::string_view first, std::string_v
 }
 
 Ipv6Address parse_probe_address(const std::string& text) {
-  const auto address = parse_address(text);
+  const bool is_dotted = text.find(':') == std::string::npos && text.find('.') != std::string::npos;
+  const auto address = parse_address(is_dotted ? "::ffff:" + text : text);
   if (!address || !is_external_prefix({*address, 128})) {
-    throw ConfigError(fmt::format("expected a global IPv6 address outside the mesh, got '{}'", text));
+    throw ConfigError(
+        fmt::format("expected an IPv4 address, or a global IPv6 address outside the mesh, got '{}'", text));
   }
   return *address;
 }
@@ -70,6 +72,7 @@ GatewayId parse_gateway_id(const std::string& text) {
 }
 
 Ipv6Prefix parse_announced_prefix(const std::string& text) {
+  if (text == "0.0.0.0/0") return kIpv4Space;
   const Ipv6Prefix prefix = parse_prefix(text);
   if (is_ipv4_prefix(prefix)) throw ConfigError(fmt::format("'{}' is an IPv4-mapped prefix", text));
   if (!is_external_prefix(prefix)) {
@@ -150,9 +153,12 @@ constexpr auto kOptions = std::to_array<Option>({
      apply_list<&Config::interface_costs, parse_interface_setting<65'535>>},
     {"announce", Kind::kList, "PREFIX",
      "Be a gateway to PREFIX, or to 'default', while its health check passes",
-     apply_list<&Config::announced_prefixes, parse_announced_prefix>},
+     [](Config& config, const OptionValues& values) {
+       config.announced_prefixes = parse_list<parse_announced_prefix>(values);
+       if (std::ranges::count(values, "default") != 0) config.announced_prefixes.push_back(kIpv4Space);
+     }},
     {"health-check", Kind::kList, "ADDRESS",
-     "Address in an announced prefix that must answer ICMPv6 echo requests",
+     "Address in an announced prefix that must answer ICMP echo requests",
      apply_list<&Config::health_check_addresses, parse_probe_address>},
     {"no-masquerade", Kind::kSwitch, "", "Keep mesh source addresses, because the upstream routes them back",
      [](Config& config, const OptionValues& values) {

@@ -3,6 +3,7 @@
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <netinet/icmp6.h>
 
+#include "gateway/ipv4_lease_table.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
 
@@ -14,6 +15,10 @@ using enum AddressField;
 constexpr const char* kMeshSet = "mesh";
 constexpr const char* kForwardChain = "forward";
 constexpr const char* kMeshChain = "from_mesh";
+constexpr const char* kIpv4Chain = "from_ipv4_client";
+/// For IPv6 and IPv4.
+constexpr std::array kSentCounters{"sent_ipv6", "sent_ipv4"};
+constexpr std::array kReceivedCounters{"received_ipv6", "received_ipv4"};
 constexpr const char* kTranslationChain = "translate";
 /// How nft(8) displays the keys of the set: as interface names.
 constexpr std::uint32_t kInterfaceNameType = 41;
@@ -25,6 +30,15 @@ constexpr std::uint32_t kNewState = NF_CT_STATE_BIT(IP_CT_NEW);
 constexpr std::uint32_t kReplyStates = NF_CT_STATE_BIT(IP_CT_ESTABLISHED) | NF_CT_STATE_BIT(IP_CT_RELATED);
 /// An encapsulated segment fits the smallest IPv6 MTU, so no connection depends on path MTU discovery.
 constexpr std::uint16_t kMaxSegmentSize = 1280 - kTunnelOverhead - 60;
+/// The IPv4 prefixes that are not part of the Internet.
+constexpr std::array kPrivateIpv4Prefixes{
+    make_ipv4_prefix({0}, 8),          make_ipv4_prefix({10}, 8),        kIpv4LeaseSpace,
+    make_ipv4_prefix({127}, 8),        make_ipv4_prefix({169, 254}, 16), make_ipv4_prefix({172, 16}, 12),
+    make_ipv4_prefix({192, 0, 0}, 24), make_ipv4_prefix({192, 168}, 16), make_ipv4_prefix({224}, 3)};
+
+RuleWriter match_ipv4_interface(RuleWriter rule, std::uint32_t key, std::string_view name) {
+  return rule.match_family(NFPROTO_IPV4).match_metadata(key, pad_name(name));
+}
 
 RuleWriter match_mesh_interface(RuleWriter rule, std::uint32_t key) {
   return rule.load_metadata(key).compare_set(NFT_CMP_EQ, kMeshSet);
@@ -40,9 +54,9 @@ void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
   if (is_installed_ && policy == policy_) return;
   is_installed_ = false;
   // A transaction is slow on a host with many namespaces, and most nodes need no table.
-  if (policy || table_.is_present()) {
+  if (const bool is_present = table_.is_present(); policy || is_present) {
     table_.begin_transaction();
-    table_.queue_removal();
+    if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
     if (policy) queue_table(*policy);
     table_.commit_transaction();
     table_.record_content(kMeshSet);
@@ -62,10 +76,60 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   std::set<std::string> names = policy.mesh_interfaces;
   names.insert({kTunnelDeviceName, kLookupDeviceName});
   for (const std::string& name : names) table_.queue_element(NFT_MSG_NEWSETELEM, kMeshSet, pad_name(name));
+  if (policy.has_counters) queue_counter_chains(policy);
+  if (!policy.has_edge) return;
   queue_tracking_chains(policy);
   queue_mesh_chain(policy);
   queue_forward_chain(policy);
-  if (!policy.translations.empty()) queue_translation_chain(policy);
+  if (policy.is_gateway || !policy.lan_interface.empty()) queue_translation_chain(policy);
+  table_.queue_base_chain("input", NF_INET_LOCAL_IN);
+  match_ipv4_interface(table_.queue_rule("input"), NFT_META_IIFNAME, kTunnelDeviceName)
+      .match_connection_states(~kReplyStates)
+      .drop_packet();
+}
+
+TrafficCounts EdgeFirewall::read_traffic_counts(bool is_ipv4) {
+  return {table_.read_packet_count(kSentCounters.at(is_ipv4 ? 1 : 0)),
+          table_.read_packet_count(kReceivedCounters.at(is_ipv4 ? 1 : 0))};
+}
+
+void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
+  for (const bool is_sent : {true, false}) {
+    const char* chain = is_sent ? "count_sent" : "count_received";
+    const auto& counters = is_sent ? kSentCounters : kReceivedCounters;
+    const std::uint32_t key = is_sent ? NFT_META_OIFNAME : NFT_META_IIFNAME;
+    const AddressField remote = is_sent ? kDestination : kSource;
+    for (const char* counter : counters) table_.queue_counter(counter);
+    table_.queue_base_chain(chain, is_sent ? NF_INET_POST_ROUTING : NF_INET_PRE_ROUTING);
+    match_ipv4_interface(table_.queue_rule(chain), key, kTunnelDeviceName)
+        .match_prefix(remote, kIpv4LeaseSpace, NFT_CMP_NEQ)
+        .count_packet(counters[1]);
+    table_.queue_rule(chain).match_prefix(remote, kGlobalSpace, NFT_CMP_NEQ).accept_packet();
+    for (const Ipv6Prefix& prefix : policy.uncounted_prefixes)
+      table_.queue_rule(chain).match_prefix(remote, prefix).accept_packet();
+    match_mesh_interface(table_.queue_rule(chain), key)
+        .match_prefix(is_sent ? kSource : kDestination, policy.stable_prefix)
+        .count_packet(counters[0]);
+    // A locator is the source only if an application binds to it.
+    if (is_sent)
+      table_.queue_rule(chain)
+          .match_family(NFPROTO_IPV6)
+          .match_metadata(key, pad_name(kTunnelDeviceName))
+          .count_packet(counters[0]);
+  }
+}
+
+void EdgeFirewall::queue_ipv4_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kIpv4Chain); };
+  table_.queue_chain(kIpv4Chain);
+  for (const Ipv6Prefix& prefix : kPrivateIpv4Prefixes)
+    add_rule().match_prefix(kDestination, prefix).drop_packet();
+  for (const std::string& name : policy.ipv4.uplinks)
+    add_rule()
+        .match_metadata(NFT_META_OIFNAME, pad_name(name))
+        .match_connection_states(kNewState)
+        .accept_packet();
+  add_rule().drop_packet();
 }
 
 void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
@@ -96,6 +160,7 @@ void EdgeFirewall::queue_forward_chain(const EdgePolicy& policy) {
         .match_prefix(field, kStableSpace, NFT_CMP_NEQ)
         .match_prefix(field, kLocatorSpace, NFT_CMP_NEQ)
         .clamp_mss(kMaxSegmentSize);
+    match_ipv4_interface(add_rule(), key, kTunnelDeviceName).clamp_mss(kMaxSegmentSize);
   }
   add_rule().match_connection_states(kReplyStates).accept_packet();
   // These packets have passed this chain before.
@@ -121,11 +186,20 @@ void EdgeFirewall::queue_forward_chain(const EdgePolicy& policy) {
         .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ)
         .drop_packet();
   }
+  // Only the LAN uses the node's IPv4 lease, and an uplink forwards only replies.
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName)
+      .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ)
+      .drop_packet();
+  for (const std::string& name : policy.ipv4.uplinks) {
+    if (!policy.ipv4.is_router && name != policy.lan_interface)
+      match_ipv4_interface(add_rule(), NFT_META_IIFNAME, name).drop_packet();
+  }
   match_mesh_interface(add_rule(), NFT_META_IIFNAME).set_verdict(NFT_GOTO, kMeshChain);
 }
 
 void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   const auto add_rule = [this] { return table_.queue_rule(kMeshChain); };
+  if (policy.ipv4.is_gateway) queue_ipv4_chain(policy);
   table_.queue_chain(kMeshChain);
   for (const Ipv6Prefix& space : kMeshSpaces)
     match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(kDestination, space).accept_packet();
@@ -150,6 +224,11 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
 
   for (const Ipv6Prefix& prefix : policy.local_prefixes)
     add_rule().match_prefix(kDestination, prefix).drop_packet();
+  if (policy.ipv4.is_gateway) {
+    match_ipv4_interface(add_rule(), NFT_META_IIFNAME, kTunnelDeviceName)
+        .match_prefix(kSource, kIpv4LeaseSpace)
+        .set_verdict(NFT_GOTO, kIpv4Chain);
+  }
   for (const std::string& name : policy.uplinks) {
     if (!policy.is_default_gateway) break;
     // A packet of any other state would leave without translation.
@@ -167,6 +246,14 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
 void EdgeFirewall::queue_translation_chain(const EdgePolicy& policy) {
   const auto add_rule = [this] { return table_.queue_rule(kTranslationChain); };
   table_.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).masquerade_source();
+  match_ipv4_interface(add_rule(), NFT_META_IIFNAME, kTunnelDeviceName).masquerade_source();
+  for (const std::string& name : policy.ipv4.uplinks) {
+    if (policy.lan_interface.empty() || (policy.ipv4.is_router && !policy.ipv4.is_gateway)) break;
+    match_ipv4_interface(add_rule(), NFT_META_IIFNAME, policy.lan_interface)
+        .match_metadata(NFT_META_OIFNAME, pad_name(name))
+        .masquerade_source();
+  }
   for (const Ipv6Prefix& space : kMeshSpaces) add_rule().match_prefix(kDestination, space).accept_packet();
   add_rule()
       .match_prefix(kSource, kStableSpace, NFT_CMP_NEQ)

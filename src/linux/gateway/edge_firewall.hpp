@@ -9,6 +9,11 @@
 
 namespace vento {
 
+struct TrafficCounts {
+  std::uint64_t sent = 0;
+  std::uint64_t received = 0;
+};
+
 /// Every member throws std::system_error. The table stays in the kernel, which keeps forwarding.
 class EdgeFirewall {
  public:
@@ -18,9 +23,14 @@ class EdgeFirewall {
   void set_policy(const std::optional<EdgePolicy>& policy);
   /// Returns false if another program has changed the table, which the next set_policy then replaces.
   bool check_table();
+  /// Returns the packets of this node and its LAN through the mesh to the Internet and back. A change of the
+  /// policy resets them.
+  TrafficCounts read_traffic_counts(bool is_ipv4);
 
  private:
   void queue_table(const EdgePolicy& policy);
+  void queue_counter_chains(const EdgePolicy& policy);
+  void queue_ipv4_chain(const EdgePolicy& policy);
   void queue_tracking_chains(const EdgePolicy& policy);
   void queue_forward_chain(const EdgePolicy& policy);
   void queue_mesh_chain(const EdgePolicy& policy);

@@ -17,7 +17,7 @@ void add_translations(EdgePolicy& policy, const Config& config, const LinkMap& l
                       const UplinkTable& uplink_table) {
   for (const Ipv6Prefix& prefix : config.announced_prefixes) {
     const IpRoute* route = uplink_table.find_route(prefix);
-    if (route == nullptr) continue;
+    if (route == nullptr || prefix == kIpv4Space) continue;
     // Without an address, only a return route can deliver the replies.
     if (!uplink_table.has_source_address(*route)) {
       if (prefix == kDefaultPrefix) return;
@@ -48,8 +48,9 @@ bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInter
 
 EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
-                            const Ipv6Prefix& stable_prefix) {
-  EdgePolicy policy{.stable_prefix = stable_prefix,
+                            const Ipv6Prefix& stable_prefix, bool is_ipv4_router) {
+  EdgePolicy policy{.has_edge = has_mesh_edge(config, links, interface_table),
+                    .stable_prefix = stable_prefix,
                     .uplinks = list_names(links, uplink_table.list_uplinks(false)),
                     .lan_interface = config.lan_interface,
                     .local_prefixes = uplink_table.list_local_prefixes(),
@@ -62,7 +63,7 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
   for (const Ipv6Prefix& prefix : config.announced_prefixes) {
     if (prefix == kDefaultPrefix) {
       policy.is_default_gateway = true;
-    } else {
+    } else if (prefix != kIpv4Space) {
       policy.announced_prefixes.push_back(prefix);
     }
   }
@@ -70,6 +71,15 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
     if (kInterfaceIdentifiers.contains(prefix))
       std::copy_n(stable_prefix.address.begin(), stable_prefix.length / 8, prefix.address.begin());
     policy.exposed_prefixes.push_back(prefix);
+  }
+  if (config.forwards_ipv4()) {
+    policy.ipv4 = {list_names(links, uplink_table.list_uplinks(true)), config.is_ipv4_gateway(),
+                   is_ipv4_router};
+    // The LAN's own default route, or that of another routing protocol, is no uplink.
+    std::erase_if(policy.ipv4.uplinks, [&](const std::string& name) {
+      return !policy.ipv4.is_gateway &&
+             (name == policy.lan_interface || policy.mesh_interfaces.contains(name));
+    });
   }
   if (config.is_masquerading) add_translations(policy, config, links, uplink_table);
   return policy;

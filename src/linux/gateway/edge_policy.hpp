@@ -17,7 +17,22 @@ struct Translation {
   bool operator==(const Translation&) const = default;
 };
 
+struct Ipv4Policy {
+  /// Those on which the node forwards IPv4.
+  std::set<std::string> uplinks;
+  bool is_gateway = false;
+  /// Another program has enabled forwarding, and so decides what passes between the uplinks and the LAN.
+  bool is_router = false;
+
+  bool operator==(const Ipv4Policy&) const = default;
+};
+
 struct EdgePolicy {
+  /// Without an edge, the table has only the counters, and needs no connection tracking.
+  bool has_edge = false;
+  /// The table counts the node's traffic with the Internet, except that with `uncounted_prefixes`.
+  bool has_counters = false;
+  std::vector<Ipv6Prefix> uncounted_prefixes;
   Ipv6Prefix stable_prefix;
   std::set<std::string> mesh_interfaces;
   /// The mesh interfaces that also carry another routing protocol, whose packets are not filtered.
@@ -30,6 +45,7 @@ struct EdgePolicy {
   /// The other prefixes next to the router, which do not.
   std::set<Ipv6Prefix> local_prefixes;
   std::vector<Translation> translations;
+  Ipv4Policy ipv4;
   bool is_gateway = false;
   bool is_default_gateway = false;
 
@@ -41,6 +57,6 @@ bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInter
 
 EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
-                            const Ipv6Prefix& stable_prefix);
+                            const Ipv6Prefix& stable_prefix, bool is_ipv4_router);
 
 }  // namespace vento

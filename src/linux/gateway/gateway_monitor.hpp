@@ -2,7 +2,7 @@
 //
 // A prefix is healthy while the node has its own route to it, on an interface with carrier, and replies can
 // return. If health check addresses lie in the prefix, one of them must answer echo requests that leave
-// through that interface. The requests have a mesh source address, like the packets of clients.
+// through that interface. The IPv6 requests have a mesh source address, like the packets of clients.
 #pragma once
 
 #include "config/config.hpp"
@@ -13,7 +13,7 @@ namespace vento {
 
 struct Announcement {
   Ipv6Prefix prefix;
-  /// "announced", "no_route", "no_address", "no_reply" or "no_firewall".
+  /// "announced", "no_route", "no_address", "no_reply", "no_firewall" or "no_tunnel".
   std::string_view state;
 
   [[nodiscard]] bool is_announced() const { return state == "announced"; }
@@ -30,7 +30,9 @@ class GatewayMonitor {
   /// Throws std::system_error, and changes nothing, if it cannot open its ICMP sockets.
   void set_targets(Instant now, const Config& config);
   /// Returns true if get_announcements has changed.
-  bool poll(Instant now, bool has_firewall);
+  bool poll(Instant now, bool has_firewall, bool has_tunnel);
+  /// Returns whether the first probes may still be answered.
+  [[nodiscard]] bool is_starting(Instant now) const { return now < start_end_; }
   [[nodiscard]] Instant get_next_deadline() const { return probe_at_; }
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const { return announcements_; }
 
@@ -46,14 +48,18 @@ class GatewayMonitor {
   };
 
   void send_probes();
+  void send_ipv4_probe(const Ipv6Address& address);
   void receive_replies();
+  void receive_ipv4_replies();
+  void record_reply(const Ipv6Address& source, const EchoMessage& reply);
   [[nodiscard]] std::string_view evaluate_prefix(Instant now, const Ipv6Prefix& prefix) const;
 
   EventLoop& event_loop_;
   const UplinkTable& uplink_table_;
   std::function<Ipv6Address()> get_source_;
-  /// Open only with a health check address.
+  /// Open only with a health check address of their IP version.
   FileDescriptor echo_socket_;
+  FileDescriptor ipv4_echo_socket_;
   EchoMessage request_;
   std::set<Ipv6Prefix> prefixes_;
   bool is_masquerading_ = true;
@@ -61,6 +67,7 @@ class GatewayMonitor {
   std::map<Ipv6Address, Instant> reply_deadlines_;
   std::vector<Announcement> announcements_;
   Instant probe_at_ = kNever;
+  Instant start_end_ = kNever;
 };
 
 }  // namespace vento

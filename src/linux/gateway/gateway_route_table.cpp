@@ -26,6 +26,16 @@ void GatewayRouteTable::set_routes(const std::vector<IpRoute>& routes) {
     if (!previous || previous.mapped() != route) queue_route_request(client_, RTM_NEWROUTE, route);
   }
   for (const auto& [key, route] : previous_routes) queue_route_request(client_, RTM_DELROUTE, route);
+  commit_changes();
+}
+
+void GatewayRouteTable::replace_route(const IpRoute& route) {
+  if (std::exchange(routes_[route.get_key()], route) == route) return;
+  queue_route_request(client_, RTM_NEWROUTE, route);
+  commit_changes();
+}
+
+void GatewayRouteTable::commit_changes() {
   const bool was_stale = std::exchange(is_stale_, true);
   execute_requests(client_, "cannot set a gateway route", ESRCH);
   is_stale_ = was_stale;

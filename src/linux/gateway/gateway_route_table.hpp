@@ -14,7 +14,9 @@ class GatewayRouteTable {
 
   /// Reads the installed routes, which the next set_routes corrects, and returns them.
   std::vector<IpRoute> load_routes();
+  /// Of several routes with one key, the first counts.
   void set_routes(const std::vector<IpRoute>& routes);
+  void replace_route(const IpRoute& route);
   void apply_notification(const nlmsghdr& message);
   void mark_stale() { is_stale_ |= !routes_.empty(); }
   /// The installed routes may differ from the last ones that were loaded or set.
@@ -22,6 +24,8 @@ class GatewayRouteTable {
 
  private:
   using RouteMap = std::map<decltype(IpRoute().get_key()), IpRoute>;
+
+  void commit_changes();
 
   NetlinkClient client_{NETLINK_ROUTE};
   const std::uint32_t port_id_ = client_.get_port_id();

@@ -39,16 +39,19 @@ std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
   const bool is_ipv4 = header.rtm_family == AF_INET;
   if ((!is_ipv4 && header.rtm_family != AF_INET6) || (header.rtm_flags & RTM_F_CLONED) != 0) return {};
   const NetlinkAttributes attributes(message, sizeof(header));
-  IpRoute route{.prefix = {parse_ip_address(attributes.get_bytes(RTA_DST)), header.rtm_dst_len},
-                .source = {parse_ip_address(attributes.get_bytes(RTA_SRC)), header.rtm_src_len},
-                .table = attributes.get_value<std::uint32_t>(RTA_TABLE).value_or(header.rtm_table),
-                .metric = attributes.get_value<std::uint32_t>(RTA_PRIORITY).value_or(0),
-                .interface_index = attributes.get_value<InterfaceIndex>(RTA_OIF).value_or(0),
-                .next_hop = parse_next_hop(attributes),
-                .locator = parse_ip_address(
-                    NetlinkAttributes(attributes.get_bytes(RTA_ENCAP)).get_bytes(LWTUNNEL_IP6_DST)),
-                .protocol = header.rtm_protocol,
-                .type = header.rtm_type};
+  IpRoute route{
+      .prefix = {parse_ip_address(attributes.get_bytes(RTA_DST)), header.rtm_dst_len},
+      .source = {parse_ip_address(attributes.get_bytes(RTA_SRC)), header.rtm_src_len},
+      .table = attributes.get_value<std::uint32_t>(RTA_TABLE).value_or(header.rtm_table),
+      .metric = attributes.get_value<std::uint32_t>(RTA_PRIORITY).value_or(0),
+      .interface_index = attributes.get_value<InterfaceIndex>(RTA_OIF).value_or(0),
+      .next_hop = parse_next_hop(attributes),
+      .locator =
+          parse_ip_address(NetlinkAttributes(attributes.get_bytes(RTA_ENCAP)).get_bytes(LWTUNNEL_IP6_DST)),
+      .mtu =
+          NetlinkAttributes(attributes.get_bytes(RTA_METRICS)).get_value<std::uint32_t>(RTAX_MTU).value_or(0),
+      .protocol = header.rtm_protocol,
+      .type = header.rtm_type};
   if (!is_ipv4 && is_ipv4_prefix(route.prefix)) return {};
   if (is_ipv4 && route.prefix.length == 0) route.prefix.address = kIpv4Space.address;
   if (is_ipv4) route.prefix.length += kIpv4Space.length;
@@ -97,6 +100,11 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
   if (type == RTM_DELROUTE) return;
   put_attribute(message, RTA_OIF, route.interface_index);
   if (route.next_hop != Ipv6Address{}) put_ip_address(message, RTA_GATEWAY, route.next_hop);
+  if (route.mtu != 0) {
+    nlattr* metrics = mnl_attr_nest_start(&message, RTA_METRICS);
+    put_attribute(message, RTAX_MTU, route.mtu);
+    mnl_attr_nest_end(&message, metrics);
+  }
   if (route.locator == Ipv6Address{}) return;
   put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
   nlattr* encapsulation = mnl_attr_nest_start(&message, RTA_ENCAP);
@@ -104,6 +112,14 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
   put_attribute(message, LWTUNNEL_IP6_DST, route.locator);
   put_attribute(message, LWTUNNEL_IP6_HOPLIMIT, std::uint8_t{255});
   mnl_attr_nest_end(&message, encapsulation);
+}
+
+void queue_ipv4_address_request(NetlinkClient& client, std::uint16_t type, const IpAddress& entry) {
+  const ifaddrmsg header{.ifa_family = AF_INET,
+                         .ifa_prefixlen = static_cast<std::uint8_t>(entry.prefix_length - kIpv4Space.length),
+                         .ifa_index = entry.interface_index};
+  put_ip_address(client.queue_request(type, type == RTM_NEWADDR ? NLM_F_CREATE | NLM_F_REPLACE : 0, header),
+                 IFA_LOCAL, entry.address);
 }
 
 void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t protocol,

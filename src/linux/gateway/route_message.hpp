@@ -17,6 +17,8 @@ struct IpRoute {
   Ipv6Address next_hop{};
   /// The end of the tunnel, or all zero.
   Ipv6Address locator{};
+  /// 0 for that of the interface.
+  std::uint32_t mtu = 0;
   std::uint8_t protocol = kGatewayRouteProtocol;
   std::uint8_t type = RTN_UNICAST;
 
@@ -39,6 +41,8 @@ std::optional<IpAddress> parse_interface_address(const nlmsghdr& message);
 
 /// `type` is RTM_NEWROUTE or RTM_DELROUTE.
 void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route);
+/// `type` is RTM_NEWADDR or RTM_DELADDR.
+void queue_ipv4_address_request(NetlinkClient& client, std::uint16_t type, const IpAddress& entry);
 
 /// Dumps the routes or addresses of both IP versions. A `protocol` of 0 selects all routes. `restart`
 /// precedes every attempt. Throws std::system_error.

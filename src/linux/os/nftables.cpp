@@ -189,11 +189,6 @@ nlmsghdr& NftablesTable::queue_request(int type, std::uint16_t flags) {
   return message;
 }
 
-void NftablesTable::queue_removal() {
-  queue_request(NFT_MSG_NEWTABLE, NLM_F_CREATE);
-  queue_request(NFT_MSG_DELTABLE);
-}
-
 void NftablesTable::queue_creation() {
   put_attribute(queue_request(NFT_MSG_NEWTABLE, NLM_F_CREATE), NFTA_TABLE_FLAGS, std::uint32_t{0});
 }

@@ -84,8 +84,6 @@ class NftablesTable {
   void commit_transaction();
 
   nlmsghdr& queue_request(int type, std::uint16_t flags = 0);
-  /// Also succeeds if the table is absent.
-  void queue_removal();
   /// Creates the table, or activates a dormant one.
   void queue_creation();
   void queue_chain(const char* name);

@@ -14,21 +14,33 @@ constexpr std::size_t kMaxFileSize = 16 << 20;
 /// Eight receive columns and the transmitted bytes precede it.
 constexpr int kTransmittedPacketsColumn = 10;
 
-std::string get_setting_path(const std::string& interface_name, const std::string& setting) {
-  return "/proc/sys/net/ipv6/conf/" + interface_name + "/" + setting;
+std::string get_setting_path(const char* family, const std::string& interface_name,
+                             const std::string& setting) {
+  return std::string("/proc/sys/net/") + family + "/conf/" + interface_name + "/" + setting;
+}
+
+void write_setting(const std::string& path, int value) {
+  const std::string text = std::to_string(value);
+  const FileDescriptor file(check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
+  check_system_call(write(file.get(), text.data(), text.size()), path);
 }
 
 }  // namespace
 
 int read_ipv6_setting(const std::string& interface_name, const std::string& setting) {
-  return std::stoi(read_file(get_setting_path(interface_name, setting), kMaxFileSize));
+  return std::stoi(read_file(get_setting_path("ipv6", interface_name, setting), kMaxFileSize));
 }
 
 void write_ipv6_setting(const std::string& interface_name, const std::string& setting, int value) {
-  const std::string path = get_setting_path(interface_name, setting);
-  const std::string text = std::to_string(value);
-  const FileDescriptor file(check_system_call(open(path.c_str(), O_WRONLY | O_CLOEXEC), path));
-  check_system_call(write(file.get(), text.data(), text.size()), path);
+  write_setting(get_setting_path("ipv6", interface_name, setting), value);
+}
+
+int read_ipv4_setting(const std::string& interface_name, const std::string& setting) {
+  return std::stoi(read_file(get_setting_path("ipv4", interface_name, setting), kMaxFileSize));
+}
+
+void write_ipv4_setting(const std::string& interface_name, const std::string& setting, int value) {
+  write_setting(get_setting_path("ipv4", interface_name, setting), value);
 }
 
 std::map<std::string, std::uint64_t> read_transmit_counters() {

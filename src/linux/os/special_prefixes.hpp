@@ -21,6 +21,11 @@ constexpr Ipv6Prefix make_ipv4_prefix(std::array<std::uint8_t, 4> bytes, int len
 inline constexpr Ipv6Prefix kIpv4Space = make_ipv4_prefix({}, 0);
 inline bool is_ipv4_prefix(const Ipv6Prefix& prefix) { return kIpv4Space.contains(prefix); }
 
+inline std::string format_ip_address(const Ipv6Address& address) {
+  const std::string text = format_address(address);
+  return is_ipv4_prefix({address, 128}) ? text.substr(text.rfind(':') + 1) : text;
+}
+
 /// Like Ipv6Prefix::contains, except that no IPv6 prefix covers an IPv4 prefix.
 inline bool covers_prefix(const Ipv6Prefix& outer, const Ipv6Prefix& inner) {
   return outer.contains(inner) && is_ipv4_prefix(outer) == is_ipv4_prefix(inner);

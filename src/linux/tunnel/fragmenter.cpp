@@ -20,16 +20,17 @@ constexpr int kMaxErrorsPerDispatch = 64;
 /// VXLAN-GPE: the flags I and P, the next protocol IPv6, and the network identifier.
 constexpr std::array<std::uint8_t, 8> kVxlanHeader{0x0c, 0, 0, 2, 0, 0, kVxlanNetworkId, 0};
 
-/// Returns ::/0 if `packet` is shorter than an IPv6 header.
+/// Returns ::/0 for a destination outside the stable space, and ::/128 if `packet` has no IPv6 header.
 Ipv6Prefix parse_destination_prefix(ByteSpan packet) {
-  if (packet.size() < sizeof(ip6_hdr)) return {};
+  if (packet.size() < sizeof(ip6_hdr) || packet[0] >> 4 != 6) return {{}, 128};
   Ipv6Prefix prefix{{}, kStablePrefixLength};
   std::ranges::copy(packet.subspan(offsetof(ip6_hdr, ip6_dst), kStablePrefixLength / 8),
                     prefix.address.begin());
-  return prefix;
+  return kStableSpace.contains(prefix) ? prefix : Ipv6Prefix{};
 }
 
-/// Returns the kernel's path MTU less the tunnel's headers, or kTunnelMtu if `locator` has no route.
+}  // namespace
+
 std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
   const FileDescriptor query_socket(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   std::uint32_t path_mtu = 0;
@@ -38,8 +39,6 @@ std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
                          getsockopt(query_socket.get(), IPPROTO_IPV6, IPV6_MTU, &path_mtu, &size) == 0;
   return has_route ? path_mtu - kTunnelOverhead : kTunnelMtu;
 }
-
-}  // namespace
 
 Fragmenter::Fragmenter()
     : data_socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),

@@ -12,6 +12,9 @@
 
 namespace vento {
 
+/// Returns the kernel's path MTU less the tunnel's headers, or kTunnelMtu if `locator` has no route.
+std::uint32_t query_inner_mtu(const Ipv6Address& locator);
+
 class Fragmenter {
  public:
   using RouteHandler = std::function<void(const Ipv6Prefix& prefix, const Ipv6Address& locator)>;

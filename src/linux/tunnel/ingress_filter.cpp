@@ -16,7 +16,7 @@ constexpr std::uint32_t kInterfaceIndexType = 20;
 
 }  // namespace
 
-IngressFilter::IngressFilter()
+IngressFilter::IngressFilter(bool accepts_ipv4)
     : table_("vento", "cannot install the ingress filter (needs CONFIG_NF_TABLES_INET)") {
   // A transaction that activates a dormant table cannot also create base chains.
   table_.begin_transaction();
@@ -29,8 +29,13 @@ IngressFilter::IngressFilter()
                 htonl(NFT_SET_TIMEOUT));
   table_.queue_set_flush(kLocatorSetName);
   queue_output_chain();
-  queue_ingress_chain("input", NF_INET_LOCAL_IN);
-  queue_ingress_chain("forward", NF_INET_FORWARD);
+  queue_ingress_chain("input", NF_INET_LOCAL_IN, accepts_ipv4);
+  table_.queue_rule("input")
+      .match_udp_ports(kSessionPort, kSessionPort)
+      .match_family(NFPROTO_IPV6)
+      .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+      .drop_packet();
+  queue_ingress_chain("forward", NF_INET_FORWARD, accepts_ipv4);
   table_.commit_transaction();
   table_.record_content(kInterfaceSetName);
 }
@@ -60,13 +65,14 @@ void IngressFilter::set_locator_deadline(Instant now, Instant deadline) {
   table_.commit_transaction();
 }
 
-void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook) {
+void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook, bool accepts_ipv4) {
   table_.queue_base_chain(name, hook);
   RuleWriter port_rule = table_.queue_rule(name);
   port_rule.match_udp_ports(kDirectoryPort, kTunnelPort);
   if (hook == NF_INET_FORWARD) port_rule.match_prefix(AddressField::kDestination, kLocatorSpace);
   port_rule.load_metadata(NFT_META_IIF).compare_set(NFT_CMP_NEQ, kInterfaceSetName).drop_packet();
 
+  if (accepts_ipv4) return;
   table_.queue_rule(name)
       .match_family(NFPROTO_IPV4)
       .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))

@@ -4,6 +4,7 @@
 //     set mesh { type iface_index }
 //     set addressed { type nf_proto; flags timeout }
 //     chain input   { udp dport 26902-26903 iif != @mesh drop }
+//     chain input   { meta nfproto ipv6 udp dport 26904 iifname != "vento-stable" drop }
 //     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
 //     # In both chains, because VXLAN-GPE can also carry IPv4:
 //     meta nfproto ipv4 iifname "vento-stable" drop
@@ -22,7 +23,8 @@ namespace vento {
 class IngressFilter {
  public:
   /// Atomically replaces the rules. The interfaces of a previous daemon stay until set_interfaces.
-  IngressFilter();
+  /// `accepts_ipv4` leaves the IPv4 packets from the tunnel to the edge firewall.
+  explicit IngressFilter(bool accepts_ipv4);
 
   void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
   /// Without a locator, the kernel selects the stable address as the source of packets to locators. Replies
@@ -33,7 +35,7 @@ class IngressFilter {
   bool is_installed() { return !table_.has_changed(); }
 
  private:
-  void queue_ingress_chain(const char* name, std::uint32_t hook);
+  void queue_ingress_chain(const char* name, std::uint32_t hook, bool accepts_ipv4);
   void queue_output_chain();
 
   NftablesTable table_;

@@ -22,6 +22,8 @@ class TunnelTable {
   std::map<Ipv6Prefix, Ipv6Address> read_routes();
   /// No value removes a route. A route that requires fragmentation leads to the lookup device.
   void change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators);
+  [[nodiscard]] InterfaceIndex get_tunnel_index() const { return tunnel_index_; }
+  [[nodiscard]] InterfaceIndex get_lookup_index() const { return lookup_index_; }
 
  private:
   nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index);

@@ -1,0 +1,90 @@
+// Both ends of the sessions between default gateways and their clients: the socket, the choice of a gateway
+// for each IP version, the IPv4 leases, and the tunnel routes that follow from them.
+#pragma once
+
+#include "gateway/edge_firewall.hpp"
+#include "gateway/gateway_route_table.hpp"
+#include "gateway/gateway_selector.hpp"
+#include "gateway/ipv4_lease_table.hpp"
+#include "node/node.hpp"
+#include "tunnel_driver.hpp"
+
+namespace vento {
+
+/// What a gateway answers to the requests for one IP version.
+enum class Availability : std::uint8_t { kUnavailable, kUnknown, kAvailable };
+
+class SessionDriver {
+ public:
+  /// Throws std::system_error if the UDP port is in use.
+  SessionDriver(Node& node, const Config& config, const NodeKey& node_key, TunnelDriver& tunnel_driver,
+                GatewayRouteTable& route_table, EventLoop& event_loop, Logger& logger);
+
+  /// Continues the sessions that a previous daemon has left in `routes`.
+  void adopt_routes(Instant now, const std::vector<IpRoute>& routes);
+  void set_availability(bool is_ipv4, Availability availability) {
+    availability_.at(is_ipv4 ? 1 : 0) = availability;
+  }
+  /// Call before the directory's datagrams are sent, which acknowledge the moves.
+  void apply_moves(const std::vector<StableId>& moved_ids);
+  /// `firewall` has the traffic counters, and is null if it is not installed.
+  void poll(Instant now, EdgeFirewall* firewall);
+  [[nodiscard]] Instant get_next_deadline() const;
+
+  /// Returns true once after the result of list_routes or get_ipv4_address has changed.
+  bool take_change() { return std::exchange(has_changed_, false); }
+  /// `default_source` restricts the IPv6 default route.
+  std::vector<IpRoute> list_routes(const Ipv6Prefix& default_source);
+  /// Returns whether a gateway is known, so that the firewall has to count the traffic.
+  [[nodiscard]] bool has_seen_gateway() const { return has_seen_gateway_; }
+  [[nodiscard]] const GatewaySelector& get_selector(bool is_ipv4) const {
+    return clients_.at(is_ipv4 ? 1 : 0).selector;
+  }
+  [[nodiscard]] std::size_t get_lease_count() const { return lease_table_.get_leases().size(); }
+
+ private:
+  /// What the kernel's state for one IP version derives from.
+  struct Session {
+    GatewayId gateway_id = 0;
+    Ipv6Address locator{};
+    std::uint32_t ipv4_address = 0;
+    std::uint32_t mtu = 0;
+
+    bool operator==(const Session&) const = default;
+  };
+
+  struct Client {
+    bool is_ipv4;
+    GatewaySelector selector;
+    TrafficCounts traffic_counts;
+    Session session;
+  };
+
+  void receive_messages();
+  void answer_request(Instant now, StableId client_id, SessionMessage message);
+  void send_message(StableId id, const SessionMessage& message);
+  void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
+  void poll_client(Instant now, Client& client, EdgeFirewall* firewall);
+  void update_session(Instant now, Client& client, bool has_reply = false);
+  [[nodiscard]] IpRoute make_lease_route(const Ipv4Lease& lease) const;
+
+  Node& node_;
+  const Config& config_;
+  TunnelDriver& tunnel_driver_;
+  GatewayRouteTable& route_table_;
+  Logger& logger_;
+  FileDescriptor socket_;
+  /// IPv6 and IPv4.
+  std::array<Client, 2> clients_;
+  std::array<Availability, 2> availability_{Availability::kUnknown, Availability::kUnknown};
+  Ipv4LeaseTable lease_table_;
+  /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.
+  std::vector<IpRoute> inherited_routes_;
+  Instant inherited_expiry_ = kNever;
+  Instant next_poll_{};
+  Instant next_maintenance_{};
+  bool has_seen_gateway_ = false;
+  bool has_changed_ = false;
+};
+
+}  // namespace vento

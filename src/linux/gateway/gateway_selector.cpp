@@ -1,0 +1,165 @@
+#include "gateway/gateway_selector.hpp"
+
+namespace vento {
+namespace {
+
+/// Five probes must be lost while packets wait for an answer. Twice the round trip is added.
+constexpr Duration kTrafficTimeout = 900ms;
+constexpr Duration kMaxRoundTrip = 3s;
+/// Without such packets, the gateway's daemon has time to restart.
+constexpr Duration kIdleTimeout = 10s;
+/// Other gateways are probed this long before the timeout. One must have answered for half of that time, so
+/// that the end of the client's own outage causes no change.
+constexpr Duration kSearchLeadTime = 600ms;
+/// Traffic from a gateway does not show that it is healthy.
+constexpr Duration kBusyRenewalInterval = 5s;
+/// The tunnel route to a silent gateway stays this long if there is no other.
+constexpr Duration kRouteRetentionTime = 15s;
+/// After the timeout, the interval between probes is this fraction of the time since.
+constexpr int kProbeBackoffDivisor = 8;
+/// A translator keeps an idle TCP connection for this long (RFC 5382).
+constexpr Duration kSessionIdleLifetime = 124min;
+/// The nearest alternatives are in every search, and the others take turns.
+constexpr std::size_t kNearestAlternativeCount = 2;
+
+bool has_gateway(const std::vector<GatewayId>& ids, GatewayId id) {
+  return std::ranges::find(ids, id) != ids.end();
+}
+
+/// Returns whether the routed gateway accepts no sessions, and so is usable only without a tunnel.
+bool is_routed_without_session(const GatewaySelector::Input& input) {
+  return input.routed_gateway && !has_gateway(input.candidates, *input.routed_gateway);
+}
+
+}  // namespace
+
+void GatewaySelector::adopt_gateway(Instant now, GatewayId id) {
+  select_gateway(now, id, State::kConfirmed);
+  last_traffic_time_ = now;
+}
+
+void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
+  gateway_ = id;
+  state_ = state;
+  next_renewal_ = now;
+  clear_suspicion();
+}
+
+void GatewaySelector::clear_suspicion() {
+  failure_time_ = kNever;
+  next_probe_ = {};
+  has_refused_ = false;
+  alternatives_.clear();
+}
+
+Duration GatewaySelector::get_timeout() const { return kTrafficTimeout + 2 * round_trip_; }
+
+std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
+  if (input.has_sent || input.is_required) last_traffic_time_ = now;
+  if (is_idle() ? last_traffic_time_ != now : now > last_traffic_time_ + kSessionIdleLifetime) {
+    forget_gateway();
+    return {};
+  }
+  if (has_gateway(candidates_, gateway_) != has_gateway(input.candidates, gateway_)) {
+    next_renewal_ = now;
+    repetition_end_ = now + get_timeout();
+  }
+  if (!std::ranges::is_permutation(candidates_, input.candidates)) next_probe_ = {};
+  candidates_ = input.candidates;
+  if (!is_confirmed()) update_provisional_gateway(now, input);
+  if (is_idle()) return {};
+  observe_traffic(now, input);
+  if (now >= failure_time_) handle_failure(now, input);
+  return list_probe_targets(now);
+}
+
+void GatewaySelector::update_provisional_gateway(Instant now, const Input& input) {
+  if (candidates_.empty() || is_routed_without_session(input)) {
+    forget_gateway();
+  } else if (const GatewayId id = input.routed_gateway.value_or(candidates_.front()); id != gateway_) {
+    // The first connections are already translated by the routed gateway.
+    select_gateway(now, id, State::kProvisional);
+  }
+}
+
+void GatewaySelector::observe_traffic(Instant now, const Input& input) {
+  if (input.has_sent) next_renewal_ = std::min(next_renewal_, last_reply_time_ + kBusyRenewalInterval);
+  if (input.has_received && !has_refused_) {
+    clear_suspicion();
+  } else if (input.has_sent || (now >= next_renewal_ && input.is_required && !is_confirmed())) {
+    if (failure_time_ > now + get_timeout()) next_probe_ = {};
+    failure_time_ = std::min(failure_time_, now + get_timeout());
+  } else if (now >= next_renewal_) {
+    failure_time_ = std::min(failure_time_, now + kIdleTimeout);
+  }
+}
+
+void GatewaySelector::handle_failure(Instant now, const Input& input) {
+  for (const GatewayId id : candidates_) {
+    const auto found = alternatives_.find(id);
+    if (found == alternatives_.end() || now > found->second.last_reply_time + get_timeout()) continue;
+    if (!has_refused_ && now < found->second.first_reply_time + kSearchLeadTime / 2 + round_trip_) continue;
+    ipv4_address_ = found->second.ipv4_address;
+    select_gateway(now, id, State::kConfirmed);
+    return;
+  }
+  if (now >= failure_time_ + kRouteRetentionTime || is_routed_without_session(input))
+    state_ = State::kProvisional;
+}
+
+std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
+  if (failure_time_ == kNever) {
+    if (now < next_renewal_) return {};
+    // Traffic arrives, so an unanswered renewal is no failure.
+    last_reply_time_ = now;
+    next_renewal_ = now < repetition_end_ ? now : now + kBusyRenewalInterval;
+    return {gateway_};
+  }
+  if (now < next_probe_) return {};
+  next_probe_ = now + std::min((now - failure_time_) / kProbeBackoffDivisor,
+                               has_refused_ ? kBusyRenewalInterval : kSessionRenewalInterval);
+  std::vector<GatewayId> targets;
+  if (now + kSearchLeadTime >= failure_time_) {
+    targets = candidates_;
+    std::erase(targets, gateway_);
+    if (targets.size() > kNearestAlternativeCount) {
+      const std::size_t index = search_count_++ % (targets.size() - kNearestAlternativeCount);
+      targets[kNearestAlternativeCount] = targets[kNearestAlternativeCount + index];
+      targets.resize(kNearestAlternativeCount + 1);
+    }
+  }
+  targets.push_back(gateway_);
+  return targets;
+}
+
+SessionMessage GatewaySelector::make_request(Instant now) const {
+  return {SessionMessageKind::kRequest, is_ipv4_, nonce_, now.time_since_epoch()};
+}
+
+bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
+  if (is_idle() || reply.nonce != nonce_) return false;
+  const bool is_accepted = reply.kind == SessionMessageKind::kAcceptance;
+  if (sender != gateway_) {
+    if (!is_accepted || failure_time_ == kNever || !has_gateway(candidates_, sender)) return false;
+    Alternative& alternative = alternatives_[sender];
+    if (now > alternative.last_reply_time + get_timeout()) alternative.first_reply_time = now;
+    alternative.last_reply_time = now;
+    alternative.ipv4_address = reply.ipv4_address;
+    next_probe_ = {};
+    return has_refused_;
+  }
+  round_trip_ = std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kMaxRoundTrip);
+  if (!is_accepted) {
+    state_ = State::kProvisional;
+    failure_time_ = std::min(failure_time_, now);
+    return !std::exchange(has_refused_, true);
+  }
+  state_ = State::kConfirmed;
+  ipv4_address_ = reply.ipv4_address;
+  last_reply_time_ = now;
+  next_renewal_ = now + kSessionRenewalInterval;
+  clear_suspicion();
+  return false;
+}
+
+}  // namespace vento

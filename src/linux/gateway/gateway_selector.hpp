@@ -1,0 +1,93 @@
+// A client's choice of its default gateway for one IP version. It does no I/O.
+//
+// A change of the gateway resets every translated connection, so the choice changes only after a failure.
+//
+//   kIdle --------traffic--------> kProvisional --acceptance--> kConfirmed
+//     ^                             |      ^                       |
+//     +-----no gateway is known-----+      +--refusal or timeout---+
+//
+// The gateway is probed while packets leave and none return. If it stays silent, other gateways are probed
+// too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route.
+#pragma once
+
+#include <map>
+#include <optional>
+
+#include "gateway/session_message.hpp"
+
+namespace vento {
+
+/// The interval at which the host polls a selector that is not idle.
+inline constexpr Duration kSelectorPollInterval = 200ms;
+
+class GatewaySelector {
+ public:
+  struct Input {
+    /// The gateways that accept sessions, nearest first.
+    std::vector<GatewayId> candidates;
+    /// The origin of the hop-by-hop default route, which carries the packets until a gateway is confirmed.
+    std::optional<GatewayId> routed_gateway;
+    /// Whether packets have left for the Internet, and arrived from it, since the last poll.
+    bool has_sent = false;
+    bool has_received = false;
+    /// No packet can leave without a session.
+    bool is_required = false;
+  };
+
+  GatewaySelector(bool is_ipv4, std::uint64_t nonce) : is_ipv4_(is_ipv4), nonce_(nonce) {}
+
+  /// Continues the session of a previous daemon.
+  void adopt_gateway(Instant now, GatewayId id);
+  void forget_gateway() { *this = GatewaySelector(is_ipv4_, nonce_); }
+  /// Returns the gateways to send make_request to.
+  std::vector<GatewayId> poll(Instant now, const Input& input);
+  [[nodiscard]] SessionMessage make_request(Instant now) const;
+  /// Returns true if a poll is due at once.
+  bool handle_reply(Instant now, GatewayId sender, const SessionMessage& reply);
+
+  [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
+  /// Returns 0 if the selector is idle.
+  [[nodiscard]] GatewayId get_gateway() const { return gateway_; }
+  [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
+  /// Returns 0 until the confirmed gateway has sent the address.
+  [[nodiscard]] std::uint32_t get_ipv4_address() const { return is_confirmed() ? ipv4_address_ : 0; }
+
+ private:
+  enum class State : std::uint8_t { kIdle, kProvisional, kConfirmed };
+
+  /// Another gateway that has answered during the current suspicion.
+  struct Alternative {
+    Instant first_reply_time;
+    Instant last_reply_time;
+    std::uint32_t ipv4_address = 0;
+  };
+
+  void select_gateway(Instant now, GatewayId id, State state);
+  void update_provisional_gateway(Instant now, const Input& input);
+  void observe_traffic(Instant now, const Input& input);
+  void handle_failure(Instant now, const Input& input);
+  void clear_suspicion();
+  std::vector<GatewayId> list_probe_targets(Instant now);
+  [[nodiscard]] Duration get_timeout() const;
+
+  bool is_ipv4_;
+  std::uint64_t nonce_;
+  State state_ = State::kIdle;
+  GatewayId gateway_ = 0;
+  std::uint32_t ipv4_address_ = 0;
+  Duration round_trip_{};
+  std::vector<GatewayId> candidates_;
+  Instant last_traffic_time_{};
+  Instant last_reply_time_{};
+  Instant next_renewal_{};
+  /// After a change of the gateway's offer, an unanswered renewal is repeated at every poll until this time.
+  Instant repetition_end_{};
+  Instant next_probe_{};
+  /// When the gateway counts as failed unless it answers. kNever while it is not suspected.
+  Instant failure_time_ = kNever;
+  bool has_refused_ = false;
+  std::map<GatewayId, Alternative> alternatives_;
+  std::size_t search_count_ = 0;
+};
+
+}  // namespace vento

@@ -1,0 +1,127 @@
+#include "gateway/gateway_selector.hpp"
+
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "gateway/ipv4_lease_table.hpp"
+
+namespace vento {
+namespace {
+
+class GatewaySelectorTest : public testing::Test {
+ protected:
+  /// Polls for `duration`. The gateways in `accepting` and `refusing` answer at once.
+  void run_for(Duration duration) {
+    for (const Instant end = now + duration; now < end; now += kSelectorPollInterval) {
+      for (const GatewayId id : selector.poll(now, input)) {
+        ++request_count;
+        SessionMessage reply = selector.make_request(now);
+        reply.kind = accepting.contains(id) ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
+        if (accepting.contains(id) || refusing.contains(id)) selector.handle_reply(now, id, reply);
+      }
+    }
+  }
+  void SetUp() override {
+    run_for(1s);
+    ASSERT_TRUE(selector.is_confirmed());
+    ASSERT_EQ(selector.get_gateway(), 1U);
+    request_count = 0;
+  }
+
+  Instant now{1h};
+  GatewaySelector selector{false, 7};
+  GatewaySelector::Input input{.candidates = {1, 2}, .routed_gateway = 1, .has_sent = true};
+  std::set<GatewayId> accepting{1, 2};
+  std::set<GatewayId> refusing;
+  int request_count = 0;
+};
+
+TEST_F(GatewaySelectorTest, StaysWhenANearerGatewayAppears) {
+  input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true};
+  run_for(10min);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
+TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutHelpFromRouting) {
+  accepting = {2};
+  run_for(1200ms);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+}
+
+TEST_F(GatewaySelectorTest, FindsTheOnlyWorkingGatewayOfMany) {
+  input.candidates = {1, 2, 3, 4, 5, 6, 7};
+  accepting = {7};
+  run_for(5s);
+  EXPECT_EQ(selector.get_gateway(), 7U);
+}
+
+TEST_F(GatewaySelectorTest, StaysWithASilentDaemonWhoseKernelForwards) {
+  accepting = {2};
+  input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true, .has_received = true};
+  run_for(10min);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
+TEST_F(GatewaySelectorTest, LeavesARefusingGatewayDespiteItsTraffic) {
+  accepting = {2};
+  refusing = {1};
+  input.has_received = true;
+  run_for(6s);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+}
+
+TEST_F(GatewaySelectorTest, RepeatsALostProbeAfterAWithdrawal) {
+  accepting = {2};
+  input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true, .has_received = true};
+  run_for(400ms);
+  refusing = {1};
+  run_for(600ms);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+}
+
+TEST_F(GatewaySelectorTest, StaysAfterItsOwnOutage) {
+  accepting = {};
+  run_for(5s);
+  accepting = {1, 2};
+  run_for(5s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
+TEST_F(GatewaySelectorTest, YieldsToARoutedGatewayWithoutSessions) {
+  accepting = {};
+  input = {.routed_gateway = 0, .has_sent = true};
+  run_for(2s);
+  EXPECT_TRUE(selector.is_idle());
+}
+
+TEST_F(GatewaySelectorTest, IdleSessionIsCheapAndEnds) {
+  input.has_sent = false;
+  run_for(10min);
+  EXPECT_LE(request_count, 10min / kSessionRenewalInterval + 1);
+  run_for(2h);
+  EXPECT_TRUE(selector.is_idle());
+}
+
+TEST_F(GatewaySelectorTest, IgnoresAReplyWithAnotherNonce) {
+  selector.handle_reply(now, 1, {SessionMessageKind::kRefusal, false, 8});
+  EXPECT_TRUE(selector.is_confirmed());
+}
+
+TEST(Ipv4LeaseTable, AddressesAreDistinctBoundedAndEqualAfterARestart) {
+  Ipv4LeaseTable table(NodeKey{1});
+  std::set<std::uint32_t> addresses;
+  for (std::uint64_t id = 1; id <= kMaxIpv4LeaseCount; ++id) {
+    const std::uint32_t address = table.renew_lease({}, id)->address;
+    EXPECT_TRUE(kIpv4LeaseSpace.contains(make_ipv4_host_prefix(address)));
+    EXPECT_TRUE(addresses.insert(address).second);
+  }
+  EXPECT_EQ(table.renew_lease({}, kMaxIpv4LeaseCount + 1), nullptr);
+  EXPECT_EQ(Ipv4LeaseTable(NodeKey{1}).renew_lease({}, 1)->address,
+            table.renew_lease(Instant{1s}, 1)->address);
+  EXPECT_TRUE(table.remove_expired_leases(Instant{kIpv4LeaseLifetime}));
+  EXPECT_EQ(table.get_leases().size(), 1U);
+}
+
+}  // namespace
+}  // namespace vento

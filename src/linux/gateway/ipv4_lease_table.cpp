@@ -1,0 +1,47 @@
+#include "gateway/ipv4_lease_table.hpp"
+
+#include <sodium.h>
+
+namespace vento {
+namespace {
+
+constexpr std::uint32_t kFirstLeaseAddress = 100U << 24 | 64U << 16;
+constexpr std::uint32_t kLeaseAddressCount = 1U << (128 - kIpv4LeaseSpace.length);
+
+}  // namespace
+
+Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address) {
+  std::array<std::uint8_t, 4> bytes{};
+  boost::endian::store_big_u32(bytes.data(), address);
+  return make_ipv4_prefix(bytes, 32);
+}
+
+Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
+  Ipv4Lease* lease = find_lease(client_id);
+  if (lease == nullptr) {
+    if (leases_.size() >= kMaxIpv4LeaseCount) return nullptr;
+    std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
+    boost::endian::store_big_u64(hash.data(), client_id);
+    lease = &leases_[client_id];
+    while (lease->address == 0 || !addresses_.insert(lease->address).second) {
+      const auto input = hash;
+      crypto_generichash(hash.data(), hash.size(), input.data(), input.size(), key_.data(), key_.size());
+      lease->address = kFirstLeaseAddress + boost::endian::load_big_u32(hash.data()) % kLeaseAddressCount;
+    }
+  }
+  lease->expiry = now + kIpv4LeaseLifetime;
+  return lease;
+}
+
+Ipv4Lease* Ipv4LeaseTable::find_lease(std::uint64_t client_id) {
+  const auto found = leases_.find(client_id);
+  return found == leases_.end() ? nullptr : &found->second;
+}
+
+bool Ipv4LeaseTable::remove_expired_leases(Instant now) {
+  return std::erase_if(leases_, [&](const auto& entry) {
+           return now >= entry.second.expiry && addresses_.erase(entry.second.address) != 0;
+         }) != 0;
+}
+
+}  // namespace vento

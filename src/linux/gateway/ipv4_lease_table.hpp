@@ -1,0 +1,48 @@
+// The IPv4 addresses that a gateway has leased to its clients. It does no I/O.
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "gateway/session_message.hpp"
+#include "os/special_prefixes.hpp"
+
+namespace vento {
+
+/// The shared address space of RFC 6598.
+inline constexpr Ipv6Prefix kIpv4LeaseSpace = make_ipv4_prefix({100, 64, 0, 0}, 10);
+/// The directory keeps no more correspondents.
+inline constexpr std::size_t kMaxIpv4LeaseCount = 4096;
+
+/// Returns the host prefix of `address`, which is in host byte order.
+Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address);
+
+struct Ipv4Lease {
+  std::uint32_t address = 0;
+  Ipv6Address locator{};
+  std::uint32_t mtu = 0;
+  Instant expiry;
+};
+
+class Ipv4LeaseTable {
+ public:
+  /// An address is a keyed hash of the client's ID. It is thus the same after a restart, and no client can
+  /// choose one that the gateway's upstream uses.
+  explicit Ipv4LeaseTable(const NodeKey& key) : key_(key) {}
+
+  /// Creates or extends the lease of `client_id`. Returns null if the table is full.
+  Ipv4Lease* renew_lease(Instant now, std::uint64_t client_id);
+  /// Returns null if `client_id` has no lease.
+  Ipv4Lease* find_lease(std::uint64_t client_id);
+  /// Returns true if it removed any.
+  bool remove_expired_leases(Instant now);
+  [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const { return leases_; }
+
+ private:
+  NodeKey key_;
+  std::map<std::uint64_t, Ipv4Lease> leases_;
+  std::set<std::uint32_t> addresses_;
+};
+
+}  // namespace vento

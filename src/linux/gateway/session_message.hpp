@@ -1,0 +1,30 @@
+// The messages between a gateway and its clients. They are UDP datagrams between stable addresses, so they
+// test the tunnel that the clients' packets take, and the directory follows the moves of both ends.
+#pragma once
+
+#include "address/announcement.hpp"
+#include "wire/codec.hpp"
+
+namespace vento {
+
+/// A client renews its session at this interval, and a gateway keeps an IPv4 lease for several of them.
+inline constexpr Duration kSessionRenewalInterval = 40s;
+inline constexpr Duration kIpv4LeaseLifetime = 180s;
+
+enum class SessionMessageKind : std::uint8_t { kRequest, kAcceptance, kRefusal };
+
+/// A reply repeats the other fields of its request.
+struct SessionMessage {
+  SessionMessageKind kind{};
+  bool is_ipv4 = false;
+  std::uint64_t nonce = 0;
+  /// The client's clock at the request.
+  Duration timestamp{};
+  /// The leased address, in the acceptance of an IPv4 request.
+  std::uint32_t ipv4_address = 0;
+
+  [[nodiscard]] bool is_valid() const { return kind <= SessionMessageKind::kRefusal; }
+  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address)
+};
+
+}  // namespace vento

@@ -1,0 +1,215 @@
+"""IPv4 for LAN hosts, and clients that stay with their gateway. The settings are the operator's guide's."""
+
+import re
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+from daemon_network import start_mesh, wait_until, wait_until_settled
+from edge_network import (
+    IPV4_SERVER,
+    IPV4_UPLINK_ADDRESS,
+    PEER_COMMAND,
+    SERVER,
+    add_home_uplink,
+    add_lan,
+    get_stable_address,
+    list_sources,
+    run_script,
+    send_datagram,
+    start_server,
+    transfer_bytes,
+)
+
+SERVERS = [SERVER, IPV4_SERVER]
+REPAIR_TIMEOUT_S = 3
+
+
+def read_recipe(heading):
+    """Returns the settings under `heading` in the guide, without those that the test network sets."""
+    guide = (Path(__file__).parents[2] / "docs/operators-guide.md").read_text()
+    settings = guide.split(f"\n## {heading}\n")[1].split("```toml\n")[1].split("```")[0]
+    return re.sub("^(interfaces|key-file) .*\n", "", settings, flags=re.MULTILINE)
+
+
+def add_gateway(network, router, index=0):
+    """Each `index` has other public addresses, so a change of the gateway resets connections."""
+    upstream = add_home_uplink(network, router)
+    if index:
+        run_script(
+            router,
+            f"ip address delete 2001:db8:2::2/64 dev wan-{upstream.name}",
+            f"ip address add 2001:db8:2::{2 + index}/64 dev wan-{upstream.name} nodad",
+        )
+    assert router.reload_daemon(read_recipe("A gateway")) is None
+    wait_until(lambda: router.get_report("status")["ipv4_announcement"] == "announced")
+    return upstream
+
+
+def add_home(network, router):
+    host, _ = add_lan(network, router)
+    assert router.reload_daemon(read_recipe("A home router").replace("br-lan", f"lan-{host.name}")) is None
+    wait_until(lambda: all(send_datagram(host, server) for server in SERVERS))
+    return host
+
+
+def get_gateways(router):
+    status = router.get_report("status")
+    return {status["ipv6_gateway"], status["ipv4_gateway"]}
+
+
+def start_downloads(host):
+    downloads = [
+        host.start_process([*PEER_COMMAND, "stream", server], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        for server in SERVERS
+    ]
+    assert [download.stdout.readline() for download in downloads] == ["ready\n"] * 2
+    return downloads
+
+
+def finish_downloads(downloads):
+    for download in downloads:
+        download.stdin.close()
+    print("longest stalls in s:", [download.stdout.read() for download in downloads])
+    assert [download.wait(30) for download in downloads] == [0, 0]
+
+
+def test_two_homes_with_one_subnet_reach_a_server_that_ignores_mtu_errors(network, chain):
+    upstream = add_gateway(network, chain[2])
+    upstream.add_firewall_rule("input", "icmp type destination-unreachable drop")
+    for router in chain:
+        router.run_command("sysctl net.ipv4.conf.all.rp_filter=1")
+    homes = [add_home(network, router) for router in chain[:2]]
+    for host in (*homes, chain[0]):
+        assert send_datagram(host, IPV4_SERVER, 5) == IPV4_UPLINK_ADDRESS
+        assert transfer_bytes(host, IPV4_SERVER, 1_000_000, 10)
+    addresses = {router.get_report("status")["ipv4_address"] for router in chain[:2]}
+    assert len(addresses) == chain[2].get_report("status")["ipv4_lease_count"] == 2
+    assert all(router.run_ventoctl("doctor").returncode == 0 for router in chain)
+
+
+def test_ipv4_only_uplink_serves_the_mesh_and_the_own_lan(network, pair):
+    router, gateway = pair
+    add_home_uplink(network, gateway)
+    gateway.run_command("ip -6 route delete default")
+    hosts = []
+    for node, setting in ((gateway, 'announce = "default"'), (router, "")):
+        host, lan_setting = add_lan(network, node)
+        node.reload_daemon(lan_setting + setting)
+        hosts.append(host)
+    wait_until(lambda: all(send_datagram(host, IPV4_SERVER) == IPV4_UPLINK_ADDRESS for host in hosts))
+    gateway.reload_daemon('announce = "::/0"')
+    wait_until(lambda: get_gateways(router) == {None} and not send_datagram(hosts[1], IPV4_SERVER))
+
+
+def test_ipv4_exposes_no_private_network(network, pair):
+    router, gateway = pair
+    upstream = add_gateway(network, gateway)
+    host = add_home(network, router)
+    for server in (host, router, gateway):
+        start_server(server)
+    source_count = len(list_sources(upstream))
+    lease = router.get_report("status")["ipv4_address"]
+    for address in ("203.0.113.1", "10.0.0.1", IPV4_UPLINK_ADDRESS):
+        send_datagram(host, address, 0.1)
+    # The upstream and the gateway send to the home: through the tunnel, and directly on the mesh link.
+    upstream.run_command(f"ip route add default via {IPV4_UPLINK_ADDRESS}")
+    send_datagram(upstream, lease, 0.1)
+    send_datagram(gateway, lease, 0.1)
+    neighbor = gateway.get_report("neighbors")[0]["address"]
+    for route in (
+        f"encap ip6 id 1 dst {router.get_locator()} hoplimit 9 dev vento-stable",
+        f"via inet6 {neighbor} dev mesh-{router.name}",
+    ):
+        gateway.run_command(f"ip route replace 192.168.1.0/24 {route}")
+        for forwarding in (0, 1):
+            router.run_command(f"sysctl net.ipv4.conf.mesh-{gateway.name}.forwarding={forwarding}")
+            for sender in (gateway, upstream):
+                send_datagram(sender, "192.168.1.5", 0.1)
+    assert len(list_sources(upstream)) == source_count
+    assert [list_sources(server) for server in (host, router, gateway)] == [[], [], []]
+    assert send_datagram(host, IPV4_SERVER, 5)
+
+
+def test_ipv4_state_is_restored(network, pair):
+    router, gateway = pair
+    add_gateway(network, gateway)
+    host = add_home(network, router)
+    for command in [
+        "ip route flush proto 120",
+        "ip -4 address flush dev vento-stable",
+        "sysctl net.ipv4.ip_forward=1 net.ipv4.ip_forward=0",
+        "nft flush ruleset",
+        "ip link delete vento-stable",
+    ]:
+        print(command)
+        for node in pair:
+            node.run_command(command)
+        wait_until(lambda: all(send_datagram(host, server, 0.2) for server in SERVERS), REPAIR_TIMEOUT_S)
+
+
+def test_downloads_survive_renumbering_a_nearer_gateway_and_restarts(network):
+    router, _, gateway = small_island = network.start_chain(3)
+    large_island = network.start_chain(5)
+    add_gateway(network, gateway)
+    add_gateway(network, large_island[0], 1)
+    host = add_home(network, router)
+    downloads = start_downloads(host)
+    wait_until(lambda: get_gateways(router) == {get_stable_address(gateway)})
+    previous_locators = [node.get_locator() for node in small_island]
+
+    network.add_link(router, large_island[0])
+    wait_until_settled([router, gateway, large_island[0]])
+    assert not {node.get_locator() for node in small_island} & set(previous_locators)
+    wait_until(lambda: router.query_ip("route show table 118")[0]["dev"] == f"mesh-{large_island[0].name}")
+    for node in (router, gateway):
+        node.stop_daemon(signal.SIGKILL)
+        node.start_daemon()
+        wait_until_settled([router, gateway])
+        time.sleep(1)
+    finish_downloads(downloads)
+    assert get_gateways(router) == {get_stable_address(gateway)}
+
+
+@pytest.mark.parametrize("fault", ["power", "carrier", "upstream"])
+def test_new_connections_work_after_a_gateway_fails(network, fault):
+    near, router, _, far = network.start_chain(4)
+    near_upstream = add_gateway(network, near)
+    far_upstream = add_gateway(network, far, 1)
+    host = add_home(network, router)
+    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    if fault == "carrier":
+        near_upstream.run_command(f"ip link set wan-{near.name} down")
+    else:
+        (near if fault == "power" else near_upstream).add_firewall_rule("prerouting", "drop")
+    if fault == "power":
+        near.stop_daemon(signal.SIGKILL)
+    wait_until(lambda: all([transfer_bytes(host, server, timeout_s=0.1) for server in SERVERS]), 10)
+    assert get_gateways(router) == {get_stable_address(far)}
+    assert set(list_sources(far_upstream)) == {"2001:db8:2::3", IPV4_UPLINK_ADDRESS}
+
+
+def test_accepted_gateway_is_reached_through_another_one(network, chain):
+    router, near, far = chain
+    near_upstream = add_gateway(network, near)
+    add_gateway(network, far, 1)
+    host, setting = add_lan(network, router)
+    router.reload_daemon(f'{setting}accept-gateways = "{get_stable_address(far)}"')
+    wait_until(lambda: all(send_datagram(host, server) for server in SERVERS))
+    assert list_sources(near_upstream) == []
+
+
+def test_traffic_crosses_a_link_with_the_minimum_mtu(network):
+    router, transit, gateway = hosts = network.add_chain(3)
+    for node, peer in ((transit, gateway), (gateway, transit)):
+        node.run_command(f"ip link set mesh-{peer.name} mtu 1280")
+    start_mesh(hosts)
+    add_gateway(network, gateway)
+    host = add_home(network, router)
+    wait_until(lambda: get_gateways(router) == {get_stable_address(gateway)})
+    for server in SERVERS:
+        assert transfer_bytes(host, server, 1_000_000, 10)
+        # QUIC needs 1,200 bytes.
+        wait_until(lambda: send_datagram(host, server, size=1232), 5)
