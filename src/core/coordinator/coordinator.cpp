@@ -80,7 +80,8 @@ void Coordinator::poll(bool is_shutting_down) {
   Duration hand_over_delay = is_idle || is_shutting_down ? Duration{} : kRequestTimeout;
   if (is_round_needed) hand_over_delay = kMoveTimeout;
   // A successor would restart the hold.
-  if (split_detector_.is_undecided() && !is_shutting_down) hand_over_delay = kLostNodeLifetime;
+  const bool is_deciding = split_detector_.is_undecided() || table_.is_closed != committed_table_.is_closed;
+  if (is_deciding && !is_shutting_down) hand_over_delay = kMaxLeaseDuration;
   voter_manager_.poll(group_, hand_over_delay);
   if (is_round_needed && replica_.is_committed()) start_round();
 }

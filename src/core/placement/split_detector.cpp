@@ -73,9 +73,9 @@ void SplitDetector::poll() {
       if (counts_.lost == examined_counts_.lost) {
         examined_counts_.reachable = counts_.reachable;
       } else if (context_.has_reached(baseline_time_ + kCountDelay)) {
-        // The nodes of a recent loss may have joined the other part.
-        const bool is_recent = context_.now < baseline_time_ + kLostNodeLifetime;
-        begin_hold(std::max(holder_count_ + (is_recent ? missing_count_ : 0), examined_counts_.reachable));
+        // The missing nodes may have joined the other part, for as long as they count as lost.
+        begin_hold(std::min(std::max(holder_count_ + missing_count_, examined_counts_.reachable),
+                            counts_.reachable + counts_.lost));
       }
       break;
     case State::kMinority:
