@@ -87,6 +87,7 @@ void Gossip::end_exchange(NeighborId neighbor) {
 
 void Gossip::update_link_cost(NeighborId neighbor) {
   standby_.update_neighbor(neighbor);
+  waves_.set_suspect(neighbor, links_.is_suspect(neighbor));
   groups_.get_global_routes().update_link_cost(neighbor);
   for (auto& [id, group] : groups_.get_memberships()) group.routes.update_link_cost(neighbor);
 }

@@ -108,7 +108,8 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
     group.recent_loss.record_loss(context.now - group.hold.get_failed_time(context.now), context.now);
   using enum RepairHold::State;
   const RepairHold::State failed_state = groups.get_summaries().empty() ? kIsolated : kFailed;
-  group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now);
+  group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now,
+                       group.recent_loss.get_time(context.now).value_or(context.now));
 }
 
 }  // namespace vento

@@ -16,19 +16,27 @@ class RepairHold {
     kIsolated,  ///< The node has no neighbor. It can wait longer, because its move is immediate.
   };
 
-  void set_state(State state, Instant now);
+  /// `loss_time` is when the links that this node has recently lost fell silent, or else `now`.
+  void set_state(State state, Instant now, Instant loss_time);
   /// Returns from when the part may renumber, which is kNever in State::kConnected.
   [[nodiscard]] Instant get_end_time() const;
   /// Returns how much of kRepairHoldTime the latest failures have left.
   [[nodiscard]] Duration get_remaining_time(Instant now) const;
   /// Returns for how long the latest failures have lasted in total.
   [[nodiscard]] Duration get_failed_time(Instant now) const;
+  /// Returns whether the part has failed, and its fault may have lasted for `age`.
+  [[nodiscard]] bool has_fault_age(Context& context, Duration age) const {
+    return state_ != State::kConnected &&
+           context.has_reached(state_time_ + age - detection_delay_ - failed_time_);
+  }
 
  private:
   State state_ = State::kConnected;
   Instant state_time_{};
   /// As of `state_time_`.
   Duration failed_time_{};
+  /// The time from the fault until the first of these failures, at most.
+  Duration detection_delay_{};
 };
 
 }  // namespace vento

@@ -10,15 +10,16 @@ using enum RepairHold::State;
 class RepairHoldTest : public testing::Test {
  public:
   void stay_in_state(RepairHold::State state, Duration duration) {
-    hold.set_state(state, now);
+    hold.set_state(state, now, now - silence);
     now += duration;
   }
   Duration get_hold_time(RepairHold::State state) {
-    hold.set_state(state, now);
+    hold.set_state(state, now, now - silence);
     return hold.get_end_time() - now;
   }
 
   Instant now{1h};
+  Duration silence{};
   RepairHold hold;
 };
 
@@ -37,13 +38,18 @@ TEST_F(RepairHoldTest, AnIsolatedNodeWaitsLongerAndGivesAReturningNeighborTime) 
   EXPECT_EQ(get_hold_time(kFailed), kMinRepairHoldTime);
 }
 
+TEST_F(RepairHoldTest, TheHoldOfAnIsolatedNodeCountsFromItsLinkFailure) {
+  silence = 16s;
+  EXPECT_EQ(get_hold_time(kIsolated), kMaxRepairHoldTime - silence);
+}
+
 TEST_F(RepairHoldTest, AFlappingLinkCannotExtendTheHoldBeyondItsMaximum) {
-  for (Duration time{}; time < kMaxRepairHoldTime; time += 2s) {
+  for (Duration time{}; time + 2s <= kMaxRepairHoldTime; time += 2s) {
     stay_in_state(kIsolated, 1s);
     stay_in_state(kFailed, 1s);
   }
-  EXPECT_EQ(get_hold_time(kIsolated), 0s);
-  EXPECT_EQ(get_hold_time(kFailed), 0s);
+  EXPECT_EQ(get_hold_time(kIsolated), 1s);
+  EXPECT_EQ(get_hold_time(kFailed), 1s);
 }
 
 }  // namespace

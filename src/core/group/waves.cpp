@@ -116,7 +116,16 @@ void Waves::add_neighbor(NeighborId neighbor) {
   }
 }
 
+void Waves::set_suspect(NeighborId neighbor, bool is_suspect) {
+  if (is_suspect) {
+    suspicion_times_.try_emplace(neighbor, context_.now);
+  } else {
+    suspicion_times_.erase(neighbor);
+  }
+}
+
 void Waves::remove_neighbor(NeighborId neighbor) {
+  suspicion_times_.erase(neighbor);
   if (const auto outbox = outboxes_.extract(neighbor)) total_outbox_size_ -= outbox.mapped().size;
 
   std::erase_if(waves_, [&](const auto& wave) {
@@ -142,6 +151,11 @@ void Waves::poll() {
       poll_network_wave(wave);
     } else if (!wave.is_forwarded && can_forward(wave.request)) {
       forward_wave(wave);
+    }
+    for (const auto& [neighbor, time] : suspicion_times_) {
+      if (wave.is_forwarded && wave.neighbors.contains(neighbor) &&
+          context_.has_reached(time + kWaveSuspicionTimeout))
+        wave.neighbors.erase(neighbor);
     }
     const bool is_complete =
         wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(context_, wave.request) &&

@@ -4,6 +4,10 @@
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
 // applied what the initiator knew when it started the wave.
 //
+// A wave does not wait for a neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that node
+// over any other link. In a large group, some link is always between its failure and the end of its
+// adjacency.
+//
 // A wave that exceeds a memory limit fails, at once or by its timeout. No limit makes it succeed.
 #pragma once
 
@@ -114,6 +118,7 @@ class Waves {
   /// Repeats the recent changes of network to `neighbor`, which may have been cut off or not running.
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
+  void set_suspect(NeighborId neighbor, bool is_suspect);
   void poll();
 
  private:
@@ -165,6 +170,8 @@ class Waves {
   /// Waves seen recently, and the same in order of expiry.
   std::set<WaveId> seen_ids_;
   std::deque<std::pair<Instant, WaveId>> expiries_;
+  /// Since when each suspect neighbor has been so.
+  NeighborMap<Instant> suspicion_times_;
   std::map<NeighborId, Outbox> outboxes_;
   std::size_t total_outbox_size_ = 0;
   std::size_t partial_result_size_ = 0;

@@ -174,6 +174,18 @@ TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
   EXPECT_TRUE(result.contacts.empty());
 }
 
+TEST_F(WavesTest, WaitsForASuspectNeighborOnlyBriefly) {
+  const auto poll_result = [&](bool is_suspect, Duration duration) {
+    waves.set_suspect(neighbor, is_suspect);
+    context.now += duration;
+    waves.poll();
+    return waves.take_result(wave);
+  };
+  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout - 1ms));
+  EXPECT_FALSE(poll_result(false, kWaveSuspicionTimeout));
+  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout).value().has_failed);
+}
+
 TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
   Membership& group = *groups.find_group(7);
   group.holder_time = context.now - 1s;

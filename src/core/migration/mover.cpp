@@ -213,11 +213,17 @@ void Mover::poll_announcement() {
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
   // The waves of kNotify may cross the whole mesh, where one unresponsive node must not prevent every move.
   if (state_ == State::kNotify && !has_failed &&
-      ((is_notified && can_prefer(destination)) || context_.has_reached(deadline_))) {
+      ((is_notified && can_prefer(destination)) || context_.has_reached(deadline_) || is_repair_overdue())) {
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
+}
+
+bool Mover::is_repair_overdue() const {
+  const Membership* group = groups_.get_ancestry(holder_.id).failed_group;
+  return group != nullptr && group->hold.has_fault_age(context_, kMaxRepairTime) &&
+         context_.has_reached(state_time_ + kMinRepairHoldTime);
 }
 
 // A wave that waited for a dead node completes when that node is dropped, before its groups count as failed.

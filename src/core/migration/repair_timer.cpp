@@ -15,7 +15,8 @@ bool RepairTimer::poll() {
   const bool has_failed = !is_booting && !ancestry.is_complete() && ancestry.groups.empty() &&
                           !groups_.is_repair_held(holder_.id, ancestry.failed_group);
   failure_timer_.update(context_, has_failed);
-  if (!is_booting && is_repair_overdue(ancestry) && context_.has_reached(next_founding_)) {
+  if (!is_booting && (is_repair_overdue(ancestry) || is_request_overdue(ancestry.failed_group)) &&
+      context_.has_reached(next_founding_)) {
     mover_.cancel_request();
     return mover_.can_start() && start_founding();
   }
@@ -50,6 +51,14 @@ bool RepairTimer::is_repair_overdue(const Ancestry& ancestry) const {
     return groups_.is_address_expiring(holder_.id,
                                        kLastRepairMargin + (holder_.level + 1) * kLastRepairLevelMargin);
   return holder_.level == 0 && groups_.is_address_expiring(holder_.id, kLastRepairMargin);
+}
+
+// A full destination may keep a request waiting for longer than a split may last.
+bool RepairTimer::is_request_overdue(const Membership* parent) const {
+  return mover_.get_state() == Mover::State::kCommit && mover_.get_reason() != MoveReason::kSplit &&
+         parent != nullptr && failure_timer_.has_lasted(context_, kFoundingDelay) &&
+         (failure_timer_.has_lasted(context_, kMaxFoundingDelay) ||
+          parent->hold.has_fault_age(context_, kMaxRepairHoldTime));
 }
 
 bool RepairTimer::start_founding() {

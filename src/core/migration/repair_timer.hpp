@@ -24,7 +24,7 @@ class RepairTimer {
  private:
   /// Returns whether the address is so close to its expiry that the holder cannot wait for anything.
   [[nodiscard]] bool is_repair_overdue(const Ancestry& ancestry) const;
-
+  [[nodiscard]] bool is_request_overdue(const Membership* parent) const;
   /// Restarts the timers and returns true.
   bool start_founding();
   [[nodiscard]] Duration get_rank_delay(const Membership* parent) const;

@@ -103,14 +103,12 @@ void SplitDetector::start_count(State state) {
 
 void SplitDetector::poll_count() {
   const auto result = waves_.take_result(wave_);
-  if (!result || result->has_failed) {
-    if (counts_.lost >= counts_.reachable && context_.has_reached(hold_end_ + kCountTimeout)) {
-      close_group();
-    } else if (result) {
-      start_count(state_);
-    }
+  const bool is_overdue = context_.has_reached(hold_end_ + kCountTimeout);
+  if (!result) {
+    if (is_overdue && counts_.lost >= counts_.reachable) close_group();
     return;
   }
+  // A failed wave may have missed holders, so it can only prove a majority.
   holder_count_ = result->holder_count;
   missing_count_ = table_.baseline - std::min(table_.baseline, result->former_holder_count);
   context_.log_event("holder_count",
@@ -121,6 +119,8 @@ void SplitDetector::poll_count() {
     state_ = State::kMajority;
   } else if (state_ == State::kCounting) {
     state_ = State::kMinority;
+  } else if (result->has_failed && !is_overdue) {
+    start_count(State::kRecounting);
   } else {
     close_group();
   }

@@ -96,6 +96,8 @@ inline constexpr Duration kFailureDelay = 700ms;
 /// Delay before a coordinator publishes a change of counts that no decision is waiting for.
 inline constexpr Duration kLazyPublishDelay = 1s;
 inline constexpr Duration kWaveTimeout = 30s;
+/// Longer than a false suspicion, and shorter than the time from a suspicion to the end of the adjacency.
+inline constexpr Duration kWaveSuspicionTimeout = 1s;
 /// A node refuses the waves of its neighbors once it has seen this many within 2 * kWaveTimeout.
 inline constexpr std::size_t kMaxRecentWaves = 32768;
 inline constexpr QueueBudget kWaveOutboxBudget{2U << 10, 512U << 10, 4U << 20};
@@ -179,10 +181,13 @@ inline constexpr Duration kSlowRoundTrip = 20ms;
 inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = 3s;
 
-/// How long a failed part waits for the fault to end, and how long a node without neighbors does. Detection,
-/// the hold and the moves must together take less than the promised 60 s.
+/// The longest time from a silent link failure until the end of the adjacency.
+inline constexpr Duration kMaxDetectionDelay = 12s;
+/// How long a failed part waits for the fault to end.
 inline constexpr Duration kRepairHoldTime = 10s;
-inline constexpr Duration kMaxRepairHoldTime = 40s;
+/// From the fault, which may last 60 s: the end of any hold, and of a repair's wait for its last wave.
+inline constexpr Duration kMaxRepairHoldTime = 45s;
+inline constexpr Duration kMaxRepairTime = 52s;
 /// The least hold after a change, since a link that has just returned may end the failure.
 inline constexpr Duration kMinRepairHoldTime = 3s;
 /// A hold ends this long before the lease does.
