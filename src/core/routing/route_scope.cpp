@@ -254,7 +254,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     const bool needs_answer =
         peer.answered_query < entry.query && get_metric(candidate) >= entry.lowest_metric;
     const bool has_new_holder =
-        destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value;
+        destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value &&
+        (candidate.value != entry.former_value || peer.answered_query >= entry.query);
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
     if (!is_current && !has_new_holder && !is_new_peer && candidate.path.size() > 1 &&
@@ -289,7 +290,12 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   if (selected != nullptr) {
     entry.feasible_metric = std::min(entry.feasible_metric, selected_metric);
     entry.lowest_metric = std::min(entry.lowest_metric, selected_metric);
-    entry.feasible_value = selected->value;
+    // The paths to a position's former holder are still being withdrawn, and may lead through this node.
+    if (const auto value = std::exchange(entry.feasible_value, selected->value);
+        destination.kind == DestinationKind::kChild && value != 0 && value != selected->value) {
+      entry.former_value = value;
+      entry.query = ++last_query_;
+    }
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_metric);
 }

@@ -207,6 +207,8 @@ class RouteScope {
     /// The lowest own metric since the last hold time ended, and the `value` of that route.
     Metric feasible_metric = kInfiniteMetric;
     std::uint64_t feasible_value = 0;
+    /// The holder of a child's position before `feasible_value`.
+    std::uint64_t former_value = 0;
     /// The lowest own metric so far. A path with a lower one cannot lead back through this node.
     Metric lowest_metric = kInfiniteMetric;
     Instant hold_end{};

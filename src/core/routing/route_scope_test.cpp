@@ -61,6 +61,16 @@ class RouteScopeTest : public testing::Test {
   std::vector<NeighborStatus> peers;
 };
 
+TEST_F(RouteScopeTest, ReturnsToAFormerHolderOnlyAfterAnAnswer) {
+  advertise_path(0, {41, kOrigin});
+  advertise_path(1, {42, 43, kOrigin});
+  // Peer 1 may meanwhile have switched to the path that this node advertised.
+  scope.apply_update(peers[0].id, {.routes = {{kDestination, 100, kOrigin + 1, {44, kOrigin + 1}}}});
+  scope.update_link_cost(peers[1].id);
+  EXPECT_EQ(scope.find_route(kDestination)->next_hop, peers[0].id);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
 TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
   const auto is_longer_path_accepted = [&] {
     advertise_path(0, {kOrigin});
