@@ -15,6 +15,11 @@ bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& pe
   return route && is_exportable(*route, peer);
 }
 
+bool is_locator_prefix(Destination destination) {
+  using enum DestinationKind;
+  return destination.kind == kChild || destination.kind == kNetwork || destination.kind == kExport;
+}
+
 /// A refresh repeats all routes of a peer, so it waits until more than this many further ones fit.
 constexpr std::uint16_t kRefreshMargin = 64;
 
@@ -134,6 +139,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
   for (const std::uint32_t origination : update.ended_originations) {
+    if (contains(ended_originations_, origination)) continue;
     const bool has_path = std::ranges::any_of(entries_, [&](const auto& item) {
       const auto& candidates = item.second->candidates;
       return std::ranges::find(candidates, origination, &Route::origination) != candidates.end();
@@ -247,9 +253,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
       continue;
     const bool is_current = candidate.next_hop == previous_hop;
-    if (!is_current && contains(ended_originations_, candidate.origination)) continue;
     const Peer& peer = peers_.at(candidate.next_hop);
     const Metric metric = get_metric(candidate, peer);
+    if (!is_current && (metric >= selected_metric || contains(ended_originations_, candidate.origination)))
+      continue;
     // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
     const bool needs_answer =
         peer.answered_query < entry.query && get_metric(candidate) >= entry.lowest_metric;
@@ -389,13 +396,13 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (destination.kind == DestinationKind::kChild && !has_same_forwarding)
     changed_children_.set(static_cast<Position>(destination.id));
   const bool is_origin =
-      destination.kind == DestinationKind::kNetwork && best != nullptr && best->next_hop == 0;
+      best != nullptr && best->next_hop == 0 && is_locator_prefix(destination);
   std::uint32_t origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
   // After an increase, the stale paths would be cheaper than any current one.
   if (origination != 0 && (!is_origin || cost > entry.best->cost))
     end_origination(std::exchange(origination, 0), true);
   if (is_origin && origination == 0)
-    origination = static_cast<std::uint32_t>(context_.self) + ++origination_count_;
+    origination = static_cast<std::uint32_t>(context_.random.draw_id());
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;

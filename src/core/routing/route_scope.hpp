@@ -11,7 +11,7 @@
 // If the failed link is known, a path that avoids it needs only that answer, and a path over it always waits.
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
-// When a node stops originating a network, that fact follows its paths, and no node switches to one of them.
+// When a node stops originating a prefix, that fact follows its paths, and no node switches to one of them.
 #pragma once
 
 #include <bitset>
@@ -59,7 +59,7 @@ struct Route {
   Bytes detail;
   /// Only on the wire.
   bool is_withdrawn = false;
-  /// Identifies the period for which the last node of `path` originates a network at no higher cost, or is 0.
+  /// Identifies the period for which the last node of `path` originates a prefix at no higher cost, or is 0.
   std::uint32_t origination = 0;
   /// A link of `path` is suspect. Such a route is selected only if there is no other.
   bool is_suspect = false;
@@ -275,7 +275,6 @@ class RouteScope {
   NeighborMap<Peer> peers_;
 
   std::uint32_t last_query_ = 0;
-  std::uint32_t origination_count_ = 0;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
   std::uint64_t forwarding_version_ = 0;
