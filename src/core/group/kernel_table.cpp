@@ -151,6 +151,13 @@ bool KernelTable::is_in_remote_group(const Prefix& prefix) const {
   return false;
 }
 
+bool KernelTable::is_released(const Prefix& locator) const {
+  return std::ranges::any_of(inputs_, [&](const Input& input) {
+    return input.prefix == locator.get_ancestor(1) &&
+           groups_.find_group(input.group)->routes.is_released({DestinationKind::kChild, locator.get_position(0)});
+  });
+}
+
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
   if (entry.expiry <= context_.now || entry.is_export) return false;
@@ -170,6 +177,12 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
   // A neighbor that has given up its locator would send the packets back.
   if (prefix && prefix->level == 0 && groups_.get_summaries().contains(std::exchange(entry.origin, 0)))
     entry.route = {entry.route.prefix};
+  // The former next hop of a released locator may leave the group. The default hop is safe only if the
+  // route led the same way, since that neighbor may otherwise still forward to this node.
+  if (prefix && prefix->level == 0 && entry.expiry == kNever && is_released(*prefix)) {
+    if (entry.route.interface_index != 0 && !aggregator_.is_installed(entry.route.prefix)) return false;
+    entry.route = {entry.route.prefix};
+  }
   entry.expiry = std::min(entry.expiry, context_.now + kStaleRouteLifetime);
   next_expiry_ = std::min(next_expiry_, entry.expiry + kExpiryBatchDelay);
   return true;

@@ -40,6 +40,8 @@ class KernelTable {
   [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route) const;
   /// Returns whether the longest route that encloses `prefix` is current and leads to a neighbor.
   [[nodiscard]] bool is_in_remote_group(const Prefix& prefix) const;
+  /// Returns whether the route to `locator` was lost just now because its node has given it up.
+  [[nodiscard]] bool is_released(const Prefix& locator) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
   bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.

@@ -4,6 +4,7 @@
 
 #include <gtest/gtest.h>
 
+#include "group/export_route.hpp"
 #include "group/test_layers.hpp"
 
 namespace vento {
@@ -63,6 +64,39 @@ TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   node.apply_changes();
   EXPECT_EQ(node.kernel_routes.size(), 1U);
   EXPECT_TRUE(node.kernel_routes.contains(external_prefix));
+}
+
+TEST(KernelTable, RetainsNoWithdrawnExport) {
+  Forwarder node;
+  const Prefix locator{100, {0, 0, 0, 0, 3, 4}, 0};
+  Route route = make_export_route(locator, 2);
+  for (const bool is_withdrawn : {false, true}) {
+    route.is_withdrawn = is_withdrawn;
+    node.groups.find_group(1)->routes.apply_update(node.neighbor, {.exports = {route}});
+    node.apply_changes();
+    EXPECT_EQ(node.kernel_routes.contains(locator.to_ipv6()), !is_withdrawn);
+  }
+}
+
+TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {
+  for (const bool is_released : {false, true}) {
+    TestLayers node;
+    RouteScope& scope = node.add_working_group(1, 1, {.network_id = 100}).routes;
+    scope.set_peer(node.neighbor, 1);
+    node.groups.poll();
+    KernelTable table(node.context, node.links, node.groups, {});
+    std::vector<KernelRoute> replaced_routes;
+    std::vector<Ipv6Prefix> removed_routes;
+    Route route{.destination = {DestinationKind::kChild, 5}, .path = {77}, .origination = 7};
+    scope.apply_update(node.neighbor, {.routes = {route}});
+    table.collect_changes(replaced_routes, removed_routes);
+    route.is_withdrawn = true;
+    scope.apply_update(node.neighbor, {.routes = {route}, .ended_originations = {is_released ? 7U : 8U}});
+    table.collect_changes(replaced_routes, removed_routes);
+    EXPECT_EQ(replaced_routes.back().prefix, Prefix{100}.get_ancestor(1).get_child(5).to_ipv6());
+    EXPECT_EQ(replaced_routes.back().interface_index == 0, is_released);
+    EXPECT_TRUE(removed_routes.empty());
+  }
 }
 
 TEST(KernelTable, IncrementalChangesAddUpToTheFullTable) {

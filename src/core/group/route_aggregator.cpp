@@ -10,6 +10,13 @@ bool has_same_next_hop(const KernelRoute& first, const KernelRoute& second) {
   return first.interface_index == second.interface_index && first.gateway == second.gateway;
 }
 
+/// Returns whether `neighbor` is closer to `voter` than this node, and so cannot forward back to it.
+bool is_downstream(const RouteScope& routes, const Route& voter, NeighborId neighbor) {
+  return std::ranges::any_of(routes.get_candidates(voter.destination), [&](const Route& candidate) {
+    return candidate.next_hop == neighbor && candidate.cost < voter.cost;
+  });
+}
+
 }  // namespace
 
 KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, NeighborId next_hop) {
@@ -36,11 +43,12 @@ bool RouteAggregator::update_default_hops() {
     const KernelRoute route = make_kernel_route(links_, {}, has_hop ? voter->next_hop : 0);
     hop.outdated_timer.update(context_, route != hop.route);
     // Without any voter, the stale routes that the hop covers expire first.
-    const Duration delay = hop.route.interface_index == 0
+    const bool may_loop = voter != nullptr && !is_downstream(group.routes, *voter, hop.neighbor);
+    const Duration delay = hop.route.interface_index == 0 || may_loop
                                ? Duration{}
                                : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
     if (!hop.outdated_timer.has_lasted(context_, delay)) continue;
-    hop = {route};
+    hop = {route, has_hop ? voter->next_hop : 0};
     has_changed = true;
   }
   return has_changed;

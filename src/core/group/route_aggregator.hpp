@@ -35,10 +35,15 @@ class RouteAggregator {
   /// Appends the changes that make the kernel forward as `entries`, which are sorted by prefix.
   void collect_changes(std::span<const ForwardingEntry> entries, std::vector<KernelRoute>& replaced_routes,
                        std::vector<Ipv6Prefix>& removed_routes);
+  /// Returns whether the kernel has a route for exactly `prefix`.
+  [[nodiscard]] bool is_installed(const Ipv6Prefix& prefix) const {
+    return std::ranges::binary_search(installed_routes_, prefix, {}, &KernelRoute::prefix);
+  }
 
  private:
   struct DefaultHop {
     KernelRoute route;
+    NeighborId neighbor = 0;
     ConditionTimer outdated_timer;
   };
 

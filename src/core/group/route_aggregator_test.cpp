@@ -70,6 +70,28 @@ TEST_F(RouteAggregatorTest, TheCoordinatorDropsUnassignedAddresses) {
   EXPECT_EQ(find_interface(root.get_child(2).to_ipv6()), 0U);
 }
 
+TEST_F(RouteAggregatorTest, ADefaultHopThatMayForwardBackEndsAtOnce) {
+  apply_entries({own_network});
+  scope.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1}.to_value()}, true);
+  apply_entries({own_network});
+  EXPECT_EQ(find_interface(root.get_child(2).to_ipv6()), 0U);
+}
+
+TEST_F(RouteAggregatorTest, OnlyAPartWithoutQuorumPrefersTheCoveringRouteToAStaleOrSuspectOne) {
+  std::vector entries{make_neighbor_entry(Prefix{100}), make_neighbor_entry(root.get_child(1)),
+                      make_neighbor_entry(root.get_child(2))};
+  entries[1].expiry = context.now + 1s;
+  entries[2].is_last_resort = true;
+  for (ForwardingEntry& entry : std::span(entries).subspan(1)) ++entry.route.interface_index;
+  apply_entries(entries);
+  EXPECT_EQ(kernel_routes.size(), 1U);
+
+  scope.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1, false, true}.to_value()}, true);
+  groups.poll();
+  apply_entries(entries);
+  EXPECT_EQ(kernel_routes.size(), 3U);
+}
+
 TEST_F(RouteAggregatorTest, ADefaultRouteCoversNoLocator) {
   apply_entries({{make_kernel_route(links, {}, neighbor)}, make_neighbor_entry(Prefix{101})});
   EXPECT_EQ(kernel_routes.size(), 2U);

@@ -265,8 +265,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
         (candidate.value != entry.former_value || peer.answered_query >= entry.query);
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
-    if (!is_current && !has_new_holder && !is_new_peer && candidate.path.size() > 1 &&
-        (needs_answer || needs_hold(entry, candidate))) {
+    // A neighbor that originates the same prefix may have lost the quorum together with this node.
+    const bool is_infeasible = candidate.path.size() > 1 ? needs_answer || needs_hold(entry, candidate)
+                                                         : needs_answer && origin != origins_.end();
+    if (!is_current && !has_new_holder && !is_new_peer && is_infeasible) {
       infeasible_metric = std::min(infeasible_metric, metric);
     } else if (is_current ? metric <= selected_metric : metric < selected_metric) {
       if (!is_current && is_contradicted(entry, candidate)) {
@@ -409,6 +411,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     entry.best->is_suspect = is_suspect;
     if (is_origin) entry.best->origination = origination;
   } else {
+    entry.is_released = contains(ended_originations_, entry.best->origination);
     entry.best.reset();
   }
   if (destination.kind == DestinationKind::kVoter) select_coordinator();
@@ -517,6 +520,11 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
     if (entry->second->best) routes.push_back(&*entry->second->best);
   }
   return routes;
+}
+
+bool RouteScope::is_released(Destination destination) const {
+  const Entry* entry = find_entry(destination);
+  return entry != nullptr && !entry->best && entry->is_released;
 }
 
 bool RouteScope::has_export_overflow() const {

@@ -172,6 +172,8 @@ class RouteScope {
   }
 
   [[nodiscard]] const Route* find_route(Destination destination) const;
+  /// Returns whether the route was lost just now because its origin withdrew it, and not by a failure.
+  [[nodiscard]] bool is_released(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
@@ -215,6 +217,8 @@ class RouteScope {
     /// The number of the queries that follow the latest worsening.
     std::uint32_t query = 0;
     bool is_admitted = false;
+    /// The origination of the latest route had ended when that route was lost.
+    bool is_released = false;
   };
 
   /// Outlives the entry of a destination that has become unreachable.

@@ -71,6 +71,45 @@ TEST_F(RouteScopeTest, ReturnsToAFormerHolderOnlyAfterAnAnswer) {
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
+TEST_F(RouteScopeTest, IgnoresThePathsToAReleasedChild) {
+  Route route{kDestination, 16, kOrigin, {kOrigin}};
+  route.origination = 7;
+  for (const NeighborStatus& peer : peers) scope.apply_update(peer.id, {.routes = {route}});
+  route.is_withdrawn = true;
+  scope.apply_update(peers[0].id, {.routes = {route}, .ended_originations = {7}});
+  EXPECT_TRUE(scope.is_released(kDestination));
+  EXPECT_EQ(get_next_hop_after_hold_time(), 0);
+}
+
+TEST_F(RouteScopeTest, AnnouncesTheReleaseOfAChild) {
+  scope.set_origin({kDestination}, true);
+  const std::uint32_t origination = scope.find_route(kDestination)->origination;
+  scope.set_origin({kDestination}, false);
+  std::vector<ScopeUpdate> updates;
+  std::size_t size = 0;
+  scope.collect_updates(peers[0].id, updates, size);
+  EXPECT_EQ(updates.at(0).ended_originations, std::vector{origination});
+}
+
+TEST_F(RouteScopeTest, AnOriginYieldsToAnAdjacentOriginOnlyAfterAnAnswer) {
+  scope.set_origin({kDestination, 0, kOrigin}, true);
+  advertise_path(0, {});
+  scope.set_origin({kDestination, kFallbackCost, kOrigin}, true);
+  EXPECT_EQ(scope.find_route(kDestination)->next_hop, 0);
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
+}
+
+TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
+  ScopeUpdate update;
+  for (std::uint64_t key = 1; key <= kMaxDestinationsPerScope; ++key)
+    update.exports.push_back({{DestinationKind::kExport, key}});
+  EXPECT_FALSE(scope.has_export_overflow());
+  scope.apply_update(peers[0].id, update);
+  EXPECT_TRUE(scope.has_export_overflow());
+  advertise_path(0, {kOrigin});
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
+}
+
 TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
   const auto is_longer_path_accepted = [&] {
     advertise_path(0, {kOrigin});
