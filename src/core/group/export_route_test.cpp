@@ -12,7 +12,8 @@ TEST(ExportRoute, NamesEveryPrefixInEveryScope) {
     const Prefix prefix = kLocator.get_ancestor(level);
     EXPECT_EQ(parse_global_export_route(make_export_route(prefix, kGlobalLevel)), prefix);
     for (int scope_level = level + 1; scope_level <= kTopLevel; ++scope_level)
-      EXPECT_EQ(parse_export_route(make_export_route(prefix, scope_level), prefix.get_ancestor(scope_level)), prefix);
+      EXPECT_EQ(parse_export_route(make_export_route(prefix, scope_level), prefix.get_ancestor(scope_level)),
+                prefix);
   }
 }
 

@@ -117,7 +117,8 @@ class Model {
   }
 
   // The next hop of a route has the same route, so a packet reaches one of its origins unless it meets a
-  // longer prefix first. It therefore arrives if every node has a route, and originates it only as the target.
+  // longer prefix first. It therefore arrives if every node has a route, and originates it only as the
+  // target.
   bool check_delivery() {
     exporters_ = {};
     for (bool has_changed = true; std::exchange(has_changed, false);) {
@@ -165,12 +166,10 @@ TEST(ExportRule, FailsIfItIgnoresTheExportsOfOtherParts) {
   }));
 }
 
-TEST(ExportRule, FailsIfAnOwnedGroupLimitsTheScopeOfTheExportsBelowIt) {
-  EXPECT_FALSE(delivers_all_packets([](auto groups) {
+TEST(ExportRule, FailsIfAnExportEndsAtTheParentOfItsGroup) {
+  EXPECT_FALSE(delivers_all_packets([](const auto& groups) {
     std::vector<Export> exports = select_exports(groups);
-    const EnclosingGroup& lowest = groups.back();
-    if (!lowest.is_owner && groups[groups.size() - 2].is_owner)
-      exports.back().scope_level = std::max(lowest.level + 1, lowest.exported_level);
+    for (Export& item : exports) item.scope_level = item.prefix_level + 2;
     return exports;
   }));
 }

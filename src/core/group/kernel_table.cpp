@@ -154,7 +154,8 @@ bool KernelTable::is_in_remote_group(const Prefix& prefix) const {
 bool KernelTable::is_released(const Prefix& locator) const {
   return std::ranges::any_of(inputs_, [&](const Input& input) {
     return input.prefix == locator.get_ancestor(1) &&
-           groups_.find_group(input.group)->routes.is_released({DestinationKind::kChild, locator.get_position(0)});
+           groups_.find_group(input.group)
+               ->routes.is_released({DestinationKind::kChild, locator.get_position(0)});
   });
 }
 

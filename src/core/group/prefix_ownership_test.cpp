@@ -17,7 +17,8 @@ class PrefixOwnershipTest : public testing::Test, public TestLayers {
   }
 
   void advertise_voter(Incarnation voter, bool is_suspect) {
-    Route route{{DestinationKind::kVoter, voter}, 0, VoterState{voter == 1 ? 1U : 0U, false, true}.to_value()};
+    Route route{
+        {DestinationKind::kVoter, voter}, 0, VoterState{voter == 1 ? 1U : 0U, false, true}.to_value()};
     if (voter == 1) route.detail = encode_committee(kVoters);
     route.is_suspect = is_suspect;
     routes.apply_update(neighbor, {.routes = {route}});

@@ -248,6 +248,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
   Metric infeasible_metric = kInfiniteMetric;
   bool has_contradiction = false;
+  const bool is_worsening =
+      has_worsened(entry) || (selected != nullptr && previous_hop == 0 && selected_metric > previous_metric);
   for (const Route& candidate : entry.candidates) {
     if (selected_metric == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
@@ -259,10 +261,10 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
       continue;
     // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
     const bool needs_answer =
-        peer.answered_query < entry.query && get_metric(candidate) >= entry.lowest_metric;
-    const bool has_new_holder =
-        destination.kind == DestinationKind::kChild && candidate.value != entry.feasible_value &&
-        (candidate.value != entry.former_value || peer.answered_query >= entry.query);
+        (is_worsening || peer.answered_query < entry.query) && get_metric(candidate) >= entry.lowest_metric;
+    const bool has_new_holder = destination.kind == DestinationKind::kChild &&
+                                candidate.value != entry.feasible_value &&
+                                (candidate.value != entry.former_value || peer.answered_query >= entry.query);
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
     // A neighbor that originates the same prefix may have lost the quorum together with this node.
@@ -397,14 +399,12 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (destination.kind == DestinationKind::kExport && !has_same_forwarding) ++export_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_forwarding)
     changed_children_.set(static_cast<Position>(destination.id));
-  const bool is_origin =
-      best != nullptr && best->next_hop == 0 && is_locator_prefix(destination);
+  const bool is_origin = best != nullptr && best->next_hop == 0 && is_locator_prefix(destination);
   std::uint32_t origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
   // After an increase, the stale paths would be cheaper than any current one.
   if (origination != 0 && (!is_origin || cost > entry.best->cost))
     end_origination(std::exchange(origination, 0), true);
-  if (is_origin && origination == 0)
-    origination = static_cast<std::uint32_t>(context_.random.draw_id());
+  if (is_origin && origination == 0) origination = static_cast<std::uint32_t>(context_.random.draw_id());
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;
