@@ -8,6 +8,9 @@ namespace {
 
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
+/// A withdrawn export stays for the first time, less the second for each hop to its origin.
+constexpr Duration kMaxExportRemovalDelay = 800ms;
+constexpr Duration kExportRemovalStep = 25ms;
 
 constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
 
@@ -29,7 +32,8 @@ KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route
   return {{.route = make_kernel_route(links_, prefix, route.next_hop),
            .origin = route.path.size() == 1 ? route.next_hop : 0,
            .is_last_resort = route.is_suspect || route.cost >= kFallbackCost,
-           .is_export = route.destination.kind == DestinationKind::kExport},
+           .is_export = route.destination.kind == DestinationKind::kExport,
+           .hop_count = static_cast<std::uint8_t>(route.path.size())},
           route.cost,
           route.is_suspect};
 }
@@ -159,9 +163,23 @@ bool KernelTable::is_released(const Prefix& locator) const {
   });
 }
 
+// A withdrawal spreads from the origin. A node that removed the route at once could forward by the group's
+// prefix to one that still forwards to it, so the farthest nodes go first.
+bool KernelTable::retain_export(ForwardingEntry& entry) {
+  if (entry.expiry == kNever) {
+    // An export that ends before any overlap could was an error, and hides the route to another part.
+    if (context_.now < entry.export_time + kExportOverlap / 2) return false;
+    entry.expiry = context_.now + kMaxExportRemovalDelay - entry.hop_count * kExportRemovalStep;
+  }
+  if (entry.expiry <= context_.now) return false;
+  next_expiry_ = std::min(next_expiry_, entry.expiry);
+  return true;
+}
+
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
-  if (entry.expiry <= context_.now || entry.is_export) return false;
+  if (entry.expiry <= context_.now) return false;
+  if (entry.is_export) return retain_export(entry);
   if (entry.is_inherited) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
     if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
@@ -206,8 +224,12 @@ void KernelTable::update_all_routes() {
     if (restart_filter_.is_postponed(entry.route, entry.origin)) continue;
     for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_entry(*previous);
-    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
-    entries_.push_back(entry);
+    Instant export_time = context_.now;
+    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) {
+      if (previous->expiry == kNever) export_time = std::min(export_time, previous->export_time);
+      ++previous;
+    }
+    entries_.emplace_back(entry).export_time = entry.is_export ? export_time : kNever;
   }
   std::for_each(previous, previous_entries.end(), withdraw_entry);
 }

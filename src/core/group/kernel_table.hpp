@@ -44,6 +44,7 @@ class KernelTable {
   [[nodiscard]] bool is_released(const Prefix& locator) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
   bool retain_entry(ForwardingEntry& entry);
+  bool retain_export(ForwardingEntry& entry);
   /// Returns whether the inputs changed.
   bool update_inputs();
   /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.

@@ -66,7 +66,7 @@ TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   EXPECT_TRUE(node.kernel_routes.contains(external_prefix));
 }
 
-TEST(KernelTable, RetainsNoWithdrawnExport) {
+TEST(KernelTable, RemovesAShortLivedExportAtOnce) {
   Forwarder node;
   const Prefix locator{100, {0, 0, 0, 0, 3, 4}, 0};
   Route route = make_export_route(locator, 2);
@@ -76,6 +76,27 @@ TEST(KernelTable, RetainsNoWithdrawnExport) {
     node.apply_changes();
     EXPECT_EQ(node.kernel_routes.contains(locator.to_ipv6()), !is_withdrawn);
   }
+}
+
+TEST(KernelTable, RemovesTheFartherOfTwoExportsFirst) {
+  Forwarder node;
+  const Prefix near{100, {0, 0, 0, 0, 3, 4}, 0};
+  const Prefix far{100, {0, 0, 0, 0, 3, 5}, 0};
+  ScopeUpdate update{.exports = {make_export_route(near, 2), make_export_route(far, 2)}};
+  update.exports[1].path = {77};
+  for (const bool is_withdrawn : {false, true}) {
+    node.context.now += kExportOverlap;
+    for (Route& route : update.exports) route.is_withdrawn = is_withdrawn;
+    node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
+    node.apply_changes();
+  }
+  std::vector<std::size_t> route_counts;
+  for (int step = 0; step < 100; ++step, node.context.now += 10ms) {
+    node.apply_changes();
+    route_counts.push_back(node.kernel_routes.size());
+    EXPECT_GE(node.kernel_routes.count(near.to_ipv6()), node.kernel_routes.count(far.to_ipv6()));
+  }
+  EXPECT_EQ(std::set(route_counts.begin(), route_counts.end()), (std::set<std::size_t>{0, 1, 2}));
 }
 
 TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {

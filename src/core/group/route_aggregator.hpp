@@ -23,6 +23,9 @@ struct ForwardingEntry {
   /// The route is suspect, or leads to a part that does not own the prefix.
   bool is_last_resort = false;
   bool is_export = false;
+  std::uint8_t hop_count = 0;
+  /// Since when the prefix has been exported.
+  Instant export_time = kNever;
 };
 
 class RouteAggregator {
