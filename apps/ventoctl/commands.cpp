@@ -13,6 +13,7 @@
 #include "exports.hpp"
 #include "os/clock.hpp"
 #include "table.hpp"
+#include "topology.hpp"
 #include "trace.hpp"
 
 namespace vento {
@@ -158,6 +159,16 @@ bool run_netjson(const Invocation& invocation) {
   return true;
 }
 
+bool run_topology(const Invocation& invocation) {
+  const Json graph = collect_topology(invocation.socket_path);
+  if (invocation.html_path.empty()) {
+    print_text(graph.dump(2) + "\n");
+  } else {
+    write_topology_page(graph, invocation.html_path);
+  }
+  return true;
+}
+
 constexpr auto kCommands = std::to_array<Command>({
     {"keygen", "Print a new mesh key", run_keygen},
     {"status", "Show the node's addresses, and why a join waits or a peer is rejected",
@@ -191,6 +202,7 @@ constexpr auto kCommands = std::to_array<Command>({
     {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},
     {"metrics", "Print metrics in the Prometheus text format", run_metrics},
     {"netjson", "Print the node and its neighbors as a NetJSON NetworkGraph", run_netjson},
+    {"topology", "Collect the whole mesh, and print it as a NetJSON NetworkGraph", run_topology},
 });
 
 }  // namespace

@@ -11,6 +11,8 @@ struct Invocation {
   bool prints_json = false;
   /// The argument of "resolve" and "trace".
   std::string address;
+  /// The --html option of "topology".
+  std::string html_path;
 };
 
 struct Command {

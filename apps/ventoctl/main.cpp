@@ -27,6 +27,9 @@ int run_program(int argument_count, char** arguments) {
   parser.get_subcommand("trace")
       ->add_option("ADDRESS", invocation.address, "IPv6 destination or name")
       ->required();
+  parser.get_subcommand("topology")
+      ->add_option("--html", invocation.html_path, "Write a page to FILE instead")
+      ->type_name("FILE");
   try {
     parser.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

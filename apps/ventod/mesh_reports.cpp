@@ -3,9 +3,13 @@
 #include "control/json.hpp"
 #include "os/clock.hpp"
 #include "topology/path_tracer.hpp"
+#include "topology/topology_collector.hpp"
 
 namespace vento {
 namespace {
+
+/// Bounds the time and memory of one reply.
+constexpr std::size_t kReportsPerPage = 128;
 
 Json describe_name(std::string_view name, NameService& names) {
   constexpr std::array kStateNames{"pending", "resolved", "ambiguous", "unknown", "incomplete"};
@@ -34,6 +38,31 @@ Json describe_trace(const std::map<std::uint8_t, TraceReply>& replies) {
   return {{"state", is_complete ? "complete" : "pending"}, {"links", links}};
 }
 
+Json describe_node(const NodeReport& report) {
+  Json links = Json::array();
+  for (const LinkReport& link : report.links) links.push_back(describe_link(link));
+  return {{"node_id", format_id(report.node_id)},
+          {"name", report.host_name.empty() ? Json() : Json(report.host_name)},
+          {"locators", report.locator ? Json::array({format_address(*report.locator)}) : Json::array()},
+          {"group_ids", format_ids(report.group_ids)},
+          {"links", std::move(links)}};
+}
+
+Json describe_topology(TopologyCollector& collector, std::uint64_t offset) {
+  const auto progress = collector.read_progress(read_clock());
+  if (!progress) return {{"error", "the collection has expired"}};
+  const MeshGraph& graph = *progress->graph;
+  Json nodes = Json::array();
+  for (; offset < graph.get_reports().size() && nodes.size() < kReportsPerPage; ++offset)
+    nodes.push_back(describe_node(graph.get_reports()[offset]));
+  const bool is_pending = !progress->is_complete || offset < graph.get_reports().size();
+  const char* const final_state = graph.is_truncated() ? "truncated" : "complete";
+  return {{"collection_id", format_id(progress->collection_id)},
+          {"state", is_pending ? "pending" : final_state},
+          {"known_count", graph.get_vertices().size()},
+          {"nodes", std::move(nodes)}};
+}
+
 }  // namespace
 
 std::optional<std::string> build_mesh_report(std::string_view request, Node& node) {
@@ -44,6 +73,9 @@ std::optional<std::string> build_mesh_report(std::string_view request, Node& nod
   if (const auto locator = parse_address(argument); locator && command == "start-trace")
     return serialize_json({{"token", node.get_path_tracer().start_trace(read_clock(), *locator)}});
   if (command == "trace") return serialize_json(describe_trace(node.get_path_tracer().get_replies(number)));
+  if (command == "start-topology") node.get_topology_collector().start_collection(read_clock());
+  if (command == "start-topology" || command == "topology")
+    return serialize_json(describe_topology(node.get_topology_collector(), number));
   return std::nullopt;
 }
 

@@ -4,6 +4,8 @@
 //   name NAME            Resolves the name of a node.
 //   start-trace LOCATOR  Returns a "token".
 //   trace TOKEN          Returns the links of that trace.
+//   start-topology       Starts or joins a collection.
+//   topology OFFSET      Returns the next node reports of the collection.
 #pragma once
 
 #include "node/node.hpp"

@@ -11,5 +11,6 @@ file(READ page/index.html page_template)
 string(CONFIGURE "${page_template}" page_template @ONLY)
 configure_file(page_template.hpp.in generated/viewer/page_template.hpp @ONLY)
 
-vento_add_module(viewer vento_check)
+# It needs only the types of the record, so ventoctl can link it on a router.
+vento_add_module(viewer vento_scenario vento_address)
 target_include_directories(vento_viewer PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/generated)

@@ -85,7 +85,7 @@ PageJson HtmlReport::build_page_data(const PageJson& report) const {
           {"daemon", run_.daemon},
           {"time_zero", to_page_time(time_zero_.value_or(Duration{}))},
           {"end_time", to_page_time(current_time_)},
-          {"node_ids", node_ids},
+          {"node_ids", node_labels_.empty() ? node_ids : node_labels_},
           {"links", std::move(links)},
           {"history", history_.to_json()},
           {"operations", std::move(operations)},

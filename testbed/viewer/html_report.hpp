@@ -17,7 +17,11 @@ class HtmlReport {
   /// Takes the same entries as Checker::add_entry. A time in the past counts as the current time.
   void add_entry(const RecordEntry& entry);
 
-  /// `report` is the result of Checker::finish_run.
+  /// Replaces the IDs of the scenario on the page. `labels` has a distinct entry for each node.
+  void set_node_labels(std::vector<std::string> labels) { node_labels_ = std::move(labels); }
+
+  /// `report` is the result of Checker::finish_run, or null for a snapshot, which has no timeline and no
+  /// verdicts.
   [[nodiscard]] std::string format_page(const nlohmann::ordered_json& report) const;
   /// Throws InputError if `path` cannot be written.
   void write_page(const std::filesystem::path& path, const nlohmann::ordered_json& report) const;
@@ -28,6 +32,7 @@ class HtmlReport {
   [[nodiscard]] nlohmann::ordered_json build_bridge_data() const;
 
   const Scenario& scenario_;
+  std::vector<std::string> node_labels_;
   MeshHistory history_;
   Duration current_time_{};
   std::optional<Duration> time_zero_;

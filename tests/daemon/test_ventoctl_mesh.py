@@ -1,5 +1,8 @@
 """The commands that ask other nodes."""
 
+import json
+import signal
+
 from daemon_network import wait_for_tunnels, wait_until, wait_until_settled
 
 
@@ -38,3 +41,27 @@ def test_trace_works_without_the_daemon(chain):
     first.socket_path.unlink()
     hops = first.get_report("trace", last.get_locator())
     assert [(hop["cost"], hop["result"]) for hop in hops] == [(None, "forwarded"), (None, "reached")]
+
+
+def test_topology_has_every_node_and_link(network):
+    hosts = network.add_chain(7)
+    network.add_link(hosts[1], hosts[4])
+    start_numbered_hosts(hosts)
+    statuses = [host.get_report("status") for host in hosts]
+    result = hosts[0].run_ventoctl("topology")
+    assert result.stderr.endswith("7 of 7 known nodes have replied\n")
+    graph = json.loads(result.stdout)
+    assert (graph["type"], graph["router_id"]) == ("NetworkGraph", statuses[0]["node_id"])
+    assert {
+        node["id"]: (node["label"], node["local_addresses"], node["properties"]["group_ids"])
+        for node in graph["nodes"]
+    } == {status["node_id"]: (status["name"], status["locators"], status["group_ids"]) for status in statuses}
+    assert sorted((link["source"], link["target"], link["cost"]) for link in graph["links"]) == sorted(
+        (status["node_id"], neighbor["node_id"], 20 + int(host.name))
+        for host, status in zip(hosts, statuses)
+        for neighbor in host.get_report("neighbors")
+    )
+
+    hosts[6].daemon.send_signal(signal.SIGSTOP)
+    nodes = hosts[0].get_report("topology")["nodes"]
+    assert [node["id"] for node in nodes if not node["properties"]["has_replied"]] == [statuses[6]["node_id"]]

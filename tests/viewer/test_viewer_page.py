@@ -4,9 +4,12 @@ import json
 import os
 import shutil
 import subprocess
+import tempfile
+from contextlib import closing
+from pathlib import Path
 
 import pytest
-from daemon_network import BIN_DIRECTORY, wait_until
+from daemon_network import BIN_DIRECTORY, Network, wait_until, wait_until_settled
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
@@ -256,3 +259,26 @@ def test_mesh_of_6000_nodes(page):
         record += create_locator_entries(index / 1000, node["id"], network=1, position=index)
     page.open_record(scenario=scenario, record=record, fragment="#t=4")
     assert page.get_text("#mesh-summary") == "1 network, 6,000 running, 0 moving, 2,000 without a locator"
+
+
+def test_topology_of_real_daemons(page):
+    with tempfile.TemporaryDirectory(prefix="vento-") as directory, closing(
+        Network(Path(directory))
+    ) as network:
+        first, second, third = hosts = network.start_chain(3, "--host-name=twin")
+        third.stop_daemon()
+        third.start_daemon("--host-name=roof")
+        wait_until_settled(hosts)
+        assert first.run_ventoctl("topology", "--html", page.path).returncode == 0
+        locators = {
+            "roof": third.get_locator(),
+            second.get_report("status")["unique_name"]: second.get_locator(),
+        }
+    page.browser.get(page.path.as_uri())
+    assert page.get_text("#run-description") == "3 nodes, 2 links"
+    assert page.get_text("#mesh-summary").startswith("1 network, 3 running")
+    assert "Promises" not in page.get_text("body")
+    for label, locator in locators.items():
+        page.find_element("#node-search").clear()
+        page.find_element("#node-search").send_keys(label)
+        assert locator in page.get_text("#node-details")

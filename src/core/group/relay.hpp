@@ -36,6 +36,8 @@ enum class MessageType : std::uint8_t {
   kNeighborName,
   kTraceRequest,
   kTraceReply,
+  kReportRequest,
+  kNodeReport,
 };
 
 /// How a message travels, besides its path.

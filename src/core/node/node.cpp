@@ -13,6 +13,7 @@
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
 #include "topology/path_tracer.hpp"
+#include "topology/topology_collector.hpp"
 
 namespace vento {
 namespace {
@@ -44,6 +45,8 @@ class Node::Components final : public LinkListener {
                                               config.is_node_key_stored);
       names = std::make_unique<NameService>(context, links, groups, relay, directory->get_signer());
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);
+      node_reporter = std::make_unique<NodeReporter>(context, links, groups, relay, *names, node_id);
+      topology_collector = std::make_unique<TopologyCollector>(context, relay, *node_reporter);
     }
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path& return_path) {
       if (reply.holder == context.self) {
@@ -124,6 +127,7 @@ class Node::Components final : public LinkListener {
     if (directory) directory->observe_groups();
     relay.poll();
     if (names) names->poll();
+    if (topology_collector) topology_collector->poll();
     services.waves.poll();
     survey_responder.poll();
     committees.poll();
@@ -189,6 +193,8 @@ class Node::Components final : public LinkListener {
   std::unique_ptr<Directory> directory;
   std::unique_ptr<NameService> names;
   std::unique_ptr<PathTracer> path_tracer;
+  std::unique_ptr<NodeReporter> node_reporter;
+  std::unique_ptr<TopologyCollector> topology_collector;
   std::vector<IdentityGroups> identity_groups;
   Instant expected_poll_time = kNever;
 };
@@ -205,6 +211,8 @@ Directory& Node::get_directory() { return *components_->directory; }
 NameService& Node::get_name_service() { return *components_->names; }
 
 PathTracer& Node::get_path_tracer() { return *components_->path_tracer; }
+
+TopologyCollector& Node::get_topology_collector() { return *components_->topology_collector; }
 
 Output Node::poll(Instant now) {
   Context& context = components_->context;

@@ -19,6 +19,7 @@ namespace vento {
 class Directory;
 class NameService;
 class PathTracer;
+class TopologyCollector;
 
 struct NodeConfig {
   LinkConfig link;
@@ -64,6 +65,7 @@ class Node {
   Directory& get_directory();
   NameService& get_name_service();
   PathTracer& get_path_tracer();
+  TopologyCollector& get_topology_collector();
 
   Output poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;

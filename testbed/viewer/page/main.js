@@ -13,14 +13,23 @@ class ReplayPage {
     getElement('plots').append(...this.plots.map(plot => plot.element));
     getElement('time').max = data.end_time;
 
+    if (data.report) {
+      this.showRun();
+    } else {
+      showSnapshotHeader(data);
+    }
+    this.addControlListeners();
+    this.applyFragment();
+  }
+
+  showRun() {
+    const {data} = this;
     showHeader(data);
     showOperations(data, time => this.seekTime(time));
     showReport(data.report, violation => {
       this.timeline.seekTime(violation.t);
       this.selectNode(data.node_ids.findIndex(id => Number(id) === violation.nodes[0]));
     });
-    this.addControlListeners();
-    this.applyFragment();
   }
 
   addControlListeners() {

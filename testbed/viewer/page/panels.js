@@ -85,6 +85,13 @@ function showHeader(data) {
     getElement('limit-notice').append(`${formatCount(data.omitted_event_count, 'protocol event')} omitted.`);
 }
 
+function showSnapshotHeader(data) {
+  document.title = document.querySelector('h1').textContent = 'Vento mesh';
+  document.body.classList.add('snapshot');
+  getElement('run-description').textContent =
+      `${formatCount(data.node_ids.length, 'node')}, ${formatCount(data.links.length, 'link')}`;
+}
+
 function showReport(report, onSelectViolation) {
   const {promises, end_conditions: endConditions, ...figures} = report;
   const verdicts = Object.entries({...promises, end_conditions: endConditions});

@@ -1,0 +1,132 @@
+#include "topology.hpp"
+
+#include <fmt/format.h>
+
+#include <map>
+#include <set>
+#include <thread>
+
+#include "control/control_client.hpp"
+#include "os/clock.hpp"
+#include "viewer/html_report.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Duration kProgressInterval = 1s;
+
+Json fetch_node_reports(const std::string& socket_path) {
+  Json reports = Json::array();
+  const Json collection_id = ControlClient(socket_path, "start-topology").read_reply().at("collection_id");
+  for (Instant next_progress = read_clock() + kProgressInterval;;) {
+    Json page = ControlClient(socket_path, fmt::format("topology {}", reports.size())).read_reply();
+    if (page.at("collection_id") != collection_id)
+      throw std::runtime_error("another client has restarted the collection");
+    for (Json& report : page.at("nodes")) reports.push_back(std::move(report));
+    const bool is_complete = page.at("state") != "pending";
+    if (is_complete || read_clock() >= next_progress) {
+      next_progress = read_clock() + kProgressInterval;
+      fmt::print(stderr, "{} of {} known nodes have replied\n", reports.size(),
+                 page.at("known_count").dump());
+    }
+    if (page.at("state") == "truncated")
+      throw std::runtime_error("the mesh exceeds the size limit of a collection");
+    if (is_complete) return reports;
+    if (page.at("nodes").empty()) std::this_thread::sleep_for(50ms);
+  }
+}
+
+Json build_topology_graph(const Json& reports, const Json& version) {
+  Json nodes = Json::array();
+  Json links = Json::array();
+  std::set<Json> listed_ids;
+  // Most reports have only the ID of their level 1 group.
+  std::map<Json, Json> group_paths;
+  for (const Json& report : reports) {
+    if (report.at("group_ids").size() > 1)
+      group_paths[report.at("group_ids").front()] = report.at("group_ids");
+  }
+  for (const Json& report : reports) {
+    const Json& id = report.at("node_id");
+    for (const Json& link : report.at("links")) {
+      links.push_back({{"source", id},
+                       {"target", link.at("node_id")},
+                       {"cost", link.at("cost")},
+                       {"properties", {{"loss_percent", link.at("loss_percent")}}}});
+    }
+    if (!listed_ids.insert(id).second) continue;
+    const Json& group_ids = report.at("group_ids");
+    nodes.push_back({{"id", id},
+                     {"label", report.at("name").is_null() ? id : report.at("name")},
+                     {"local_addresses", report.at("locators")},
+                     {"properties",
+                      {{"has_replied", true},
+                       {"group_ids", group_ids.size() == 1
+                                         ? group_paths.try_emplace(group_ids.front(), group_ids).first->second
+                                         : group_ids}}}});
+  }
+  for (const Json& link : links) {
+    const Json& id = link.at("target");
+    if (listed_ids.insert(id).second)
+      nodes.push_back({{"id", id},
+                       {"label", id},
+                       {"local_addresses", Json::array()},
+                       {"properties", {{"has_replied", false}, {"group_ids", Json::array()}}}});
+  }
+  return {{"type", "NetworkGraph"},
+          {"protocol", "vento"},
+          {"version", version},
+          {"metric", "cost"},
+          {"router_id", reports.at(0).at("node_id")},
+          {"nodes", std::move(nodes)},
+          {"links", std::move(links)}};
+}
+
+void add_locator(HtmlReport& page, NodeIndex index, const Json& node) {
+  if (node.at("local_addresses").empty()) return;
+  GroupsEntry groups{
+      index, parse_address(node.at("local_addresses").front().get<std::string>()).value_or(Ipv6Address{})};
+  std::ranges::transform(node.at("properties").at("group_ids").get<std::vector<std::string>>(),
+                         groups.group_ids.begin(),
+                         [](const std::string& id) { return std::stoull(id, nullptr, 16); });
+  page.add_entry({{}, groups});
+  page.add_entry({{}, AddressEntry{index, groups.address}});
+}
+
+}  // namespace
+
+Json collect_topology(const std::string& socket_path) {
+  const Json version = ControlClient(socket_path, "status").read_reply().at("version");
+  return build_topology_graph(fetch_node_reports(socket_path), version);
+}
+
+void write_topology_page(const Json& graph, const std::string& path) {
+  const Json& nodes = graph.at("nodes");
+  Scenario scenario;
+  std::map<Json, NodeIndex> indexes;
+  std::map<Json, int> label_counts;
+  for (const Json& node : nodes) {
+    indexes[node.at("id")] = scenario.nodes.size();
+    scenario.nodes.push_back({std::ssize(scenario.nodes), node.at("properties").at("has_replied") == true});
+    ++label_counts[node.at("label")];
+  }
+  std::set<std::pair<NodeIndex, NodeIndex>> pairs;
+  for (const Json& link : graph.at("links"))
+    pairs.insert(std::minmax(indexes.at(link.at("source")), indexes.at(link.at("target"))));
+  for (const auto& [source, target] : pairs) scenario.links.push_back({source, target});
+
+  HtmlReport page(scenario);
+  std::vector<std::string> labels;
+  for (const Json& node : nodes) {
+    add_locator(page, labels.size(), node);
+    // The node ID starts with the stable ID, so a shared name becomes the unique name.
+    labels.push_back(
+        label_counts.at(node.at("label")) == 1
+            ? format_value(node.at("label"))
+            : fmt::format("{}-{:.14}", format_value(node.at("label")), format_value(node.at("id"))));
+  }
+  page.set_node_labels(std::move(labels));
+  page.write_page(path, nullptr);
+}
+
+}  // namespace vento

@@ -1,0 +1,94 @@
+// Usage: topology_bench SCENARIO SEED START_S [THREAD_COUNT]
+// Simulates SCENARIO with host names. START_S after time 0, its last node collects the topology, and
+// afterwards resolves the name of the first. A START_S beyond the duration gives the figures without either.
+#include <fmt/core.h>
+
+#include "names/name_service.hpp"
+#include "sim/simulation.hpp"
+#include "topology/topology_collector.hpp"
+
+namespace vento::sim {
+namespace {
+
+class Operator {
+ public:
+  Operator(Simulation& simulation, Duration delay)
+      : simulation_(simulation), mesh_(simulation.get_mesh()), delay_(delay) {
+    timer_.set_deadline(Mesh::kStartInterval + kPollInterval);
+  }
+
+ private:
+  enum class State : std::uint8_t { kNaming, kWaiting, kCollecting, kResolving, kDone };
+  static constexpr Duration kPollInterval = 50ms;
+
+  void set_host_names() {
+    for (NodeIndex index = 0; index < mesh_.get_hosts().size(); ++index) {
+      if (!mesh_.get_host(index).is_running()) continue;
+      mesh_.get_host(index).run_command(
+          [index](Node& node) { node.get_name_service().set_host_name(fmt::format("router-{}", index)); });
+    }
+  }
+
+  /// Returns true when the step of the current state has ended.
+  bool poll_step(Node& node, Instant now) {
+    const double elapsed_s = std::chrono::duration<double>(mesh_.get_time() - step_start_).count();
+    if (state_ == State::kNaming) {
+      set_host_names();
+    } else if (state_ == State::kWaiting) {
+      if (mesh_.get_time() < simulation_.get_time_zero().value_or(mesh_.get_time() + 1h) + delay_)
+        return false;
+      node.get_topology_collector().start_collection(now);
+    } else if (state_ == State::kCollecting) {
+      const auto progress = node.get_topology_collector().read_progress(now);
+      if (!progress || !progress->is_complete) return false;
+      fmt::print("{} of {} nodes in {:.1f} s\n", progress->graph->get_reports().size(),
+                 mesh_.get_hosts().size(), elapsed_s);
+    } else {
+      const NameResolution resolution = node.get_name_service().resolve_name(now, "router-0");
+      if (resolution.state == NameResolution::State::kPending) return false;
+      fmt::print("{} owner of the name in {:.2f} s\n", resolution.nodes.size(), elapsed_s);
+    }
+    return true;
+  }
+
+  void poll() {
+    Host& host = mesh_.get_host(mesh_.get_hosts().size() - 1);
+    host.run_command([&](Node& node) {
+      if (!poll_step(node, host.get_local_time())) return;
+      state_ = static_cast<State>(static_cast<int>(state_) + 1);
+      step_start_ = mesh_.get_time();
+    });
+    if (state_ != State::kDone) timer_.set_deadline(mesh_.get_time() + kPollInterval);
+  }
+
+  Simulation& simulation_;
+  Mesh& mesh_;
+  Duration delay_;
+  State state_ = State::kNaming;
+  Duration step_start_{};
+  Timer timer_{mesh_.get_scheduler(), [this] { poll(); }};
+};
+
+int run_benchmark(const std::vector<std::string>& arguments) {
+  RunInput input = load_run_input(arguments.at(1));
+  input.settings.seed = std::stoull(arguments.at(2));
+  if (arguments.size() > 4) input.settings.thread_count = std::stoul(arguments[4]);
+  Simulation simulation(std::move(input));
+  Operator client(simulation, std::chrono::milliseconds(std::llround(1000 * std::stod(arguments.at(3)))));
+  const Report report = simulation.run_scenario();
+  for (const char* key : {"passed", "reachable_s", "settled_s"})
+    fmt::print("{} {}\n", key, report.value(key, Report()).dump());
+  return 0;
+}
+
+}  // namespace
+}  // namespace vento::sim
+
+int main(int argument_count, char** arguments) {
+  try {
+    return vento::sim::run_benchmark({arguments, arguments + argument_count});
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "usage: topology_bench SCENARIO SEED START_S [THREAD_COUNT]: {}\n", error.what());
+    return 2;
+  }
+}

@@ -1,0 +1,68 @@
+// The collection of the topology in a mesh of many groups on radio links.
+#include <gtest/gtest.h>
+
+#include "generate/scenario_kinds.hpp"
+#include "sim/mesh.hpp"
+#include "topology/topology_collector.hpp"
+
+namespace vento::sim {
+namespace {
+
+constexpr NodeIndex kNodeCount = 80;
+
+class CollectedMesh : public testing::Test {
+ protected:
+  CollectedMesh() {
+    mesh.start_hosts();
+    mesh.run_until(20s);
+  }
+
+  MeshGraph collect_graph() {
+    Host& host = mesh.get_host(0);
+    host.run_command(
+        [&](Node& node) { node.get_topology_collector().start_collection(host.get_local_time()); });
+    while (true) {
+      mesh.run_until(mesh.get_time() + 100ms);
+      const auto progress = host.get_node()->get_topology_collector().read_progress(host.get_local_time());
+      if (!progress || progress->is_complete) return progress ? *progress->graph : MeshGraph();
+    }
+  }
+
+  const RunInput input{generate_scenario("cold-start", {.graph = {.node_count = kNodeCount}}),
+                       {.group_sizes = {8, 4, 4, 4, 4, 4}}};
+  Mesh mesh{input};
+};
+
+TEST_F(CollectedMesh, HasBothDirectionsOfEveryLink) {
+  const auto get_id = [&](NodeIndex node) { return mesh.get_host(node).get_node()->get_status().node_id; };
+  std::multiset<std::pair<NodeId, NodeId>> expected_links;
+  for (const ScenarioLink& link : input.scenario.links) {
+    expected_links.emplace(get_id(link.source), get_id(link.target));
+    expected_links.emplace(get_id(link.target), get_id(link.source));
+  }
+  std::multiset<std::pair<NodeId, NodeId>> links;
+  const MeshGraph graph = collect_graph();
+  for (const NodeReport& report : graph.get_reports()) {
+    for (const LinkReport& link : report.links) links.emplace(report.node_id, link.neighbor_id);
+  }
+  EXPECT_EQ(links, expected_links);
+}
+
+TEST_F(CollectedMesh, ListsALeafThatDoesNotReply) {
+  NodeIndex leaf = 1;
+  while (mesh.get_host(leaf).get_node()->get_link_layer().get_neighbors().size() > 1) ++leaf;
+  mesh.apply_operation({OperationKind::kPause, {leaf}});
+  const MeshGraph graph = collect_graph();
+  EXPECT_EQ(graph.get_vertices().size(), kNodeCount);
+  EXPECT_EQ(graph.get_reports().size(), kNodeCount - 1);
+}
+
+TEST_F(CollectedMesh, IsDiscardedWithoutAReader) {
+  collect_graph();
+  mesh.run_until(mesh.get_time() + 11s);
+  Host& host = mesh.get_host(0);
+  EXPECT_FALSE(host.get_node()->get_topology_collector().read_progress(host.get_local_time()));
+}
+
+}  // namespace
+}  // namespace vento::sim
