@@ -4,20 +4,19 @@ import json
 import os
 import shutil
 import subprocess
-import tempfile
 from contextlib import closing
-from pathlib import Path
 
 import pytest
-from daemon_network import BIN_DIRECTORY, Network, wait_until, wait_until_settled
+from daemon_network import Network, wait_until, wait_until_settled
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
 from selenium.webdriver.common.by import By
 from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.ui import Select
+from vento_lab import get_program_path
 
-VENTO_SIM = BIN_DIRECTORY / "vento-sim"
+VENTO_SIM = get_program_path("vento-sim")
 LARGE_ID = 2**53 + 1
 SCENARIO = {
     "nodes": [{"id": 10}, {"id": LARGE_ID}, {"id": 30}],
@@ -79,7 +78,7 @@ class Page:
         (self.directory / "scenario.json").write_text(json.dumps(scenario))
         (self.directory / "record").write_text("\n".join(map(json.dumps, [*record, *extra_entries])))
         command = [
-            BIN_DIRECTORY / "vento-check",
+            get_program_path("vento-check"),
             "scenario.json",
             "record",
             "--html",
@@ -262,9 +261,7 @@ def test_mesh_of_6000_nodes(page):
 
 
 def test_topology_of_real_daemons(page):
-    with tempfile.TemporaryDirectory(prefix="vento-") as directory, closing(
-        Network(Path(directory))
-    ) as network:
+    with closing(Network()) as network:
         first, second, third = hosts = network.start_chain(3, "--host-name=twin")
         third.stop_daemon()
         third.start_daemon("--host-name=roof")
