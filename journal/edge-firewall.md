@@ -15,6 +15,7 @@ node that was no gateway at all. A gateway on a home uplink announced `default` 
 | Own UDP beside such an uplink | No learned default; a learned default for `fc00::/7` only | The second, which keeps the LAN's access. The first lookup of a socket has no source, matched the learned route, and then selected the uplink's address |
 | Ignored Packet Too Big | Clamp to the tunnel's MTU (1,384); to 1,220; to 1,164 | 1,164 passes a link of 1,280 bytes inside the tunnel. The headers' share of a packet grows from 7.7% to 9.1% |
 | Large routing tables | Dump less often; query the route; follow notifications | Notifications. A query for an address cannot tell whether a default route exists |
+| Another firewall drops forwarded packets | Read its chains; send the health check through them; a probe that is dropped at the uplink | The probe. A policy of `drop` says nothing about the rules before it, and most gateways have no health check |
 | Repair | Test that the table exists; rewrite periodically; compare the content after any transaction | The third. `nft flush table` leaves the table, and the generation number makes the idle check one query |
 
 The first reply to a client waits in the daemon for a lookup. On its return it looked like a new connection, clashed with the

@@ -150,6 +150,7 @@ void check_gateway(Findings& findings, const Json& status) {
       {"no_route", "the node has no route of its own to it"},
       {"no_address", "the uplink has no address to masquerade to"},
       {"no_reply", "no health-check address answers requests from a mesh address"},
+      {"no_forwarding", "another firewall drops the packets from vento-stable to the uplink"},
       {"no_tunnel", "IPv4 needs the stable address layer"},
       {"no_firewall", "the edge firewall is not installed"}};
   if (const Json error = status.value("edge_firewall_error", Json()); !error.is_null())

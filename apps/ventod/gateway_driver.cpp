@@ -105,6 +105,7 @@ void GatewayDriver::update_firewall() {
   ipv4_interfaces_ = policy.ipv4.uplinks;
   if (config_.forwards_ipv4()) ipv4_interfaces_.insert(kTunnelDeviceName);
   if (!config_.lan_interface.empty()) ipv4_interfaces_.insert(config_.lan_interface);
+  for (ForwardingProbe& probe : probes_) probe.restart_probes();
   needs_firewall_ = false;
 }
 
@@ -114,9 +115,23 @@ void GatewayDriver::poll(Instant now) {
     needs_routes_ = needs_announcement_ = true;
   session_driver_.poll(now, firewall_ && firewall_error_.empty() ? &*firewall_ : nullptr);
   apply_routes(now);
-  needs_announcement_ |= monitor_.poll(now, firewall_error_.empty(), has_tunnel_);
+  needs_announcement_ |= monitor_.poll(
+      now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)});
   update_availability(now);
   if (std::exchange(needs_announcement_, false)) update_announcements();
+}
+
+bool GatewayDriver::poll_probe(Instant now, bool is_ipv4) {
+  ForwardingProbe& probe = probes_.at(is_ipv4 ? 1 : 0);
+  const Ipv6Prefix prefix = is_ipv4 ? kIpv4Space : kDefaultPrefix;
+  if (!has_tunnel_ || !firewall_ || !firewall_error_.empty() ||
+      std::ranges::count(config_.announced_prefixes, prefix) == 0 ||
+      uplink_table_.find_route(prefix) == nullptr) {
+    probe.stop_probes();
+    return false;
+  }
+  probe.poll(now, *firewall_, get_stable_prefix(id_), config_.health_check_addresses);
+  return !probe.is_forwarding(now);
 }
 
 void GatewayDriver::apply_output(const DirectoryOutput& output) {
@@ -148,6 +163,12 @@ void GatewayDriver::update_routes() {
   kernel_.get_route_table().set_default_source(default_source);
   std::vector<IpRoute> routes = session_driver_.list_routes(default_source);
   for (const Ipv6Prefix& prefix : config_.announced_prefixes) {
+    // A reverse path filter requires this route.
+    if (has_tunnel_ && (prefix == kDefaultPrefix || prefix == kIpv4Space)) {
+      routes.push_back({.prefix = get_probe_source(prefix == kIpv4Space, get_stable_prefix(id_)),
+                        .metric = kUplinkMetric,
+                        .interface_index = tunnel_driver_.get_table().get_tunnel_index()});
+    }
     const IpRoute* uplink = uplink_table_.find_route(prefix);
     if (uplink == nullptr || applies_to_mesh(*uplink)) continue;
     for (const Ipv6Prefix& space : kMeshSpaces) {
@@ -184,7 +205,8 @@ void GatewayDriver::update_availability(Instant now) {
         std::ranges::find(announcements, is_ipv4 ? kIpv4Space : kDefaultPrefix, &Announcement::prefix);
     Availability availability = Availability::kUnavailable;
     if (found != announcements.end() && found->is_announced()) availability = Availability::kAvailable;
-    if (found != announcements.end() && found->state == "no_reply" && monitor_.is_starting(now))
+    if (found != announcements.end() && (found->state == "no_reply" || found->state == "no_forwarding") &&
+        monitor_.is_starting(now))
       availability = Availability::kUnknown;
     session_driver_.set_availability(is_ipv4, availability);
   }
@@ -211,7 +233,8 @@ Instant GatewayDriver::get_next_deadline() const {
       kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   if (firewall_error_.empty() && needs_counters()) return {};
-  return std::min({monitor_.get_next_deadline(), session_driver_.get_next_deadline(), repair_time_});
+  return std::min({monitor_.get_next_deadline(), session_driver_.get_next_deadline(), repair_time_,
+                   probes_[0].get_next_deadline(), probes_[1].get_next_deadline()});
 }
 
 }  // namespace vento

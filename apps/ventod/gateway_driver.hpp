@@ -5,6 +5,7 @@
 #pragma once
 
 #include "gateway/edge_firewall.hpp"
+#include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
 #include "gateway/ipv4_settings.hpp"
 #include "session_driver.hpp"
@@ -41,6 +42,8 @@ class GatewayDriver {
   void apply_routes(Instant now);
   void update_routes();
   void update_ipv4_address();
+  /// Returns true if the probe applies and has not passed recently.
+  bool poll_probe(Instant now, bool is_ipv4);
   void update_availability(Instant now);
   void update_announcements();
   [[nodiscard]] bool needs_counters() const;
@@ -57,6 +60,7 @@ class GatewayDriver {
   GatewayRouteTable route_table_;
   GatewayMonitor monitor_;
   SessionDriver session_driver_;
+  std::array<ForwardingProbe, 2> probes_{ForwardingProbe(false), ForwardingProbe(true)};
   Ipv4Forwarding ipv4_forwarding_;
   std::set<std::string> ipv4_interfaces_;
   /// The installed lease, or 0. No value until it is known.

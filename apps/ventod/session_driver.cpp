@@ -58,7 +58,8 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
 
 void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes) {
   for (const IpRoute& route : routes) {
-    if (kIpv4LeaseSpace.contains(route.prefix)) inherited_routes_.push_back(route);
+    if (kIpv4LeaseSpace.contains(route.prefix) && route.metric == kLeaseMetric)
+      inherited_routes_.push_back(route);
     for (Client& client : clients_) {
       if (route.prefix == get_default_prefix(client.is_ipv4) && route.metric == kTunnelDefaultMetric) {
         client.session.locator = route.locator;

@@ -191,6 +191,22 @@ def test_new_connections_work_after_a_gateway_fails(network, fault):
     assert set(list_sources(far_upstream)) == {"2001:db8:2::3", IPV4_UPLINK_ADDRESS}
 
 
+def test_gateway_behind_a_dropping_firewall_is_not_announced(network, chain):
+    router, near, far = chain
+    near_upstream = add_home_uplink(network, near)
+    near.add_firewall_rule("forward", 'oifname "wan*" drop')
+    near.reload_daemon('announce = "default"')
+    add_gateway(network, far, 1)
+    add_home(network, router)
+    assert "another firewall drops" in near.run_ventoctl("doctor").stdout
+
+    near.add_firewall_rule("prerouting", 'iifname "vento-stable" fib saddr . iif oif missing drop')
+    near.run_command("nft flush chain inet test on_forward")
+    near_upstream.add_firewall_rule("prerouting", "udp dport { 53, 443 } counter")
+    wait_until(lambda: "every prefix is announced" in near.run_ventoctl("doctor").stdout)
+    assert "packets 0 " in near_upstream.run_command("nft list ruleset").stdout
+
+
 def test_accepted_gateway_is_reached_through_another_one(network, chain):
     router, near, far = chain
     near_upstream = add_gateway(network, near)

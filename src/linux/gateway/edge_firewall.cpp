@@ -19,6 +19,7 @@ constexpr const char* kIpv4Chain = "from_ipv4_client";
 /// For IPv6 and IPv4.
 constexpr std::array kSentCounters{"sent_ipv6", "sent_ipv4"};
 constexpr std::array kReceivedCounters{"received_ipv6", "received_ipv4"};
+constexpr std::array kProbeCounters{"probes_ipv6", "probes_ipv4"};
 constexpr const char* kTranslationChain = "translate";
 /// How nft(8) displays the keys of the set: as interface names.
 constexpr std::uint32_t kInterfaceNameType = 41;
@@ -45,6 +46,13 @@ RuleWriter match_mesh_interface(RuleWriter rule, std::uint32_t key) {
 }
 
 }  // namespace
+
+Ipv6Prefix get_probe_source(bool is_ipv4, const Ipv6Prefix& stable_prefix) {
+  if (is_ipv4) return {kIpv4LeaseSpace.address, 128};
+  Ipv6Prefix source{stable_prefix.address, 128};
+  std::fill(source.address.begin() + stable_prefix.length / 8, source.address.end(), 0xff);
+  return source;
+}
 
 EdgeFirewall::EdgeFirewall()
     : table_("vento_edge",
@@ -78,6 +86,7 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   for (const std::string& name : names) table_.queue_element(NFT_MSG_NEWSETELEM, kMeshSet, pad_name(name));
   if (policy.has_counters) queue_counter_chains(policy);
   if (!policy.has_edge) return;
+  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
   queue_tracking_chains(policy);
   queue_mesh_chain(policy);
   queue_forward_chain(policy);
@@ -91,6 +100,21 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
 TrafficCounts EdgeFirewall::read_traffic_counts(bool is_ipv4) {
   return {table_.read_packet_count(kSentCounters.at(is_ipv4 ? 1 : 0)),
           table_.read_packet_count(kReceivedCounters.at(is_ipv4 ? 1 : 0))};
+}
+
+std::uint64_t EdgeFirewall::read_probe_count(bool is_ipv4) {
+  return table_.read_packet_count(kProbeCounters.at(is_ipv4 ? 1 : 0));
+}
+
+void EdgeFirewall::queue_probe_chain(const EdgePolicy& policy) {
+  table_.queue_base_chain("probes", NF_INET_POST_ROUTING, kRawPriority);
+  for (const bool is_ipv4 : {false, true}) {
+    const char* counter = kProbeCounters.at(is_ipv4 ? 1 : 0);
+    table_.queue_counter(counter);
+    RuleWriter rule = table_.queue_rule("probes");
+    rule.match_prefix(kSource, get_probe_source(is_ipv4, policy.stable_prefix)).count_packet(counter);
+    rule.drop_packet();
+  }
 }
 
 void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {

@@ -14,6 +14,9 @@ struct TrafficCounts {
   std::uint64_t received = 0;
 };
 
+/// Returns the source address of the forwarding probe, which no client or LAN host has.
+Ipv6Prefix get_probe_source(bool is_ipv4, const Ipv6Prefix& stable_prefix);
+
 /// Every member throws std::system_error. The table stays in the kernel, which keeps forwarding.
 class EdgeFirewall {
  public:
@@ -26,10 +29,13 @@ class EdgeFirewall {
   /// Returns the packets of this node and its LAN through the mesh to the Internet and back. A change of the
   /// policy resets them.
   TrafficCounts read_traffic_counts(bool is_ipv4);
+  /// Returns the forwarding probes that have reached an uplink.
+  std::uint64_t read_probe_count(bool is_ipv4);
 
  private:
   void queue_table(const EdgePolicy& policy);
   void queue_counter_chains(const EdgePolicy& policy);
+  void queue_probe_chain(const EdgePolicy& policy);
   void queue_ipv4_chain(const EdgePolicy& policy);
   void queue_tracking_chains(const EdgePolicy& policy);
   void queue_forward_chain(const EdgePolicy& policy);

@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "gateway/internet_checksum.hpp"
 #include "os/clock.hpp"
 #include "os/sockets.hpp"
 
@@ -54,7 +55,7 @@ void GatewayMonitor::set_targets(Instant now, const Config& config) {
   probe_at_ = addresses.empty() ? kNever : now;
 }
 
-bool GatewayMonitor::poll(Instant now, bool has_firewall, bool has_tunnel) {
+bool GatewayMonitor::poll(Instant now, const HostState& host) {
   if (now >= probe_at_) {
     // The time for which this process did not run says nothing about the uplink.
     for (auto& [address, deadline] : reply_deadlines_) {
@@ -66,8 +67,11 @@ bool GatewayMonitor::poll(Instant now, bool has_firewall, bool has_tunnel) {
   std::vector<Announcement> announcements;
   announcements.reserve(prefixes_.size());
   for (const Ipv6Prefix& prefix : prefixes_) {
-    announcements.push_back({prefix, has_firewall ? evaluate_prefix(now, prefix) : "no_firewall"});
-    if (prefix == kIpv4Space && !has_tunnel) announcements.back().state = "no_tunnel";
+    announcements.push_back({prefix, host.has_firewall ? evaluate_prefix(now, prefix) : "no_firewall"});
+    if (prefix == kIpv4Space && !host.has_tunnel) announcements.back().state = "no_tunnel";
+    const bool is_blocked =
+        (prefix == kDefaultPrefix && host.blocks_ipv6) || (prefix == kIpv4Space && host.blocks_ipv4);
+    if (is_blocked && announcements.back().is_announced()) announcements.back().state = "no_forwarding";
   }
   return std::exchange(announcements_, announcements) != announcements;
 }
@@ -108,11 +112,7 @@ void GatewayMonitor::receive_replies() {
 void GatewayMonitor::send_ipv4_probe(const Ipv6Address& address) {
   EchoMessage request = request_;
   request.type = ICMP_ECHO;
-  std::uint32_t sum = 0;
-  for (const std::uint16_t word : std::bit_cast<std::array<std::uint16_t, sizeof(request) / 2>>(request))
-    sum += word;
-  while (sum >> 16 != 0) sum = (sum & 0xffff) + (sum >> 16);
-  request.checksum = static_cast<std::uint16_t>(~sum);
+  request.checksum = compute_internet_checksum(request);
   sockaddr_in peer{.sin_family = AF_INET};
   std::memcpy(&peer.sin_addr, &address.at(kIpv4Space.length / 8), sizeof(peer.sin_addr));
   sendto(ipv4_echo_socket_.get(), &request, sizeof(request), 0, reinterpret_cast<const sockaddr*>(&peer),

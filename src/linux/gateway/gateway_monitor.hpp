@@ -13,7 +13,7 @@ namespace vento {
 
 struct Announcement {
   Ipv6Prefix prefix;
-  /// "announced", "no_route", "no_address", "no_reply", "no_firewall" or "no_tunnel".
+  /// "announced", "no_route", "no_address", "no_reply", "no_firewall", "no_forwarding" or "no_tunnel".
   std::string_view state;
 
   [[nodiscard]] bool is_announced() const { return state == "announced"; }
@@ -22,6 +22,14 @@ struct Announcement {
 
 class GatewayMonitor {
  public:
+  struct HostState {
+    bool has_firewall = false;
+    bool has_tunnel = false;
+    /// The packets of clients do not reach the uplink.
+    bool blocks_ipv6 = false;
+    bool blocks_ipv4 = false;
+  };
+
   /// `get_source` returns a mesh address of this node, or all zero if it has none.
   GatewayMonitor(EventLoop& event_loop, const UplinkTable& uplink_table,
                  std::function<Ipv6Address()> get_source)
@@ -30,7 +38,7 @@ class GatewayMonitor {
   /// Throws std::system_error, and changes nothing, if it cannot open its ICMP sockets.
   void set_targets(Instant now, const Config& config);
   /// Returns true if get_announcements has changed.
-  bool poll(Instant now, bool has_firewall, bool has_tunnel);
+  bool poll(Instant now, const HostState& host);
   /// Returns whether the first probes may still be answered.
   [[nodiscard]] bool is_starting(Instant now) const { return now < start_end_; }
   [[nodiscard]] Instant get_next_deadline() const { return probe_at_; }

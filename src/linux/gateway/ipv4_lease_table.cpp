@@ -23,7 +23,8 @@ Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
     std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
     boost::endian::store_big_u64(hash.data(), client_id);
     lease = &leases_[client_id];
-    while (lease->address == 0 || !addresses_.insert(lease->address).second) {
+    // The first address is the source of the forwarding probe.
+    while (lease->address <= kFirstLeaseAddress || !addresses_.insert(lease->address).second) {
       const auto input = hash;
       crypto_generichash(hash.data(), hash.size(), input.data(), input.size(), key_.data(), key_.size());
       lease->address = kFirstLeaseAddress + boost::endian::load_big_u32(hash.data()) % kLeaseAddressCount;

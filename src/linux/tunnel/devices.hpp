@@ -12,6 +12,8 @@ inline constexpr std::uint16_t kDirectoryPort = kLinkPort + 1;
 inline constexpr std::uint16_t kTunnelPort = kLinkPort + 2;
 /// Between the stable addresses of a gateway and its clients.
 inline constexpr std::uint16_t kSessionPort = kLinkPort + 3;
+/// Lets the daemon send into its own tunnel device. An unprivileged process cannot set a mark.
+inline constexpr std::uint32_t kForwardingProbeMark = 0x77;
 inline constexpr std::uint8_t kVxlanNetworkId = 1;
 /// The outer IPv6, UDP and VXLAN headers.
 inline constexpr std::uint32_t kTunnelOverhead = 56;
