@@ -2,12 +2,12 @@
 
 namespace vento {
 
-Query CloneDetector::make_probe() {
+Query CloneDetector::make_probe(std::uint8_t attempt) {
   const Instant now = endpoint_.context.now;
   std::erase_if(probe_times_, [now](const auto& probe) { return probe.second + kConfirmInterval < now; });
   const std::uint64_t nonce = endpoint_.context.random.draw_id();
   probe_times_[nonce] = now;
-  return endpoint_.make_query(endpoint_.signer.get_id(), nonce, 0);
+  return endpoint_.make_query(endpoint_.signer.get_id(), nonce, attempt);
 }
 
 void CloneDetector::handle_hint(const CloneHint& hint) {

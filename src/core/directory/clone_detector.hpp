@@ -12,13 +12,13 @@ class CloneDetector {
  public:
   explicit CloneDetector(DirectoryEndpoint& endpoint) : endpoint_(endpoint) {}
 
-  void start_search() { endpoint_.searches.push_back(make_probe()); }
+  void start_search(std::uint8_t attempt = 0) { endpoint_.searches.push_back(make_probe(attempt)); }
   void handle_hint(const CloneHint& hint);
   /// `answer` has this node's public key. Returns true if this node must replace its key.
   bool handle_answer(const LocatorRecord& answer);
 
  private:
-  Query make_probe();
+  Query make_probe(std::uint8_t attempt = 0);
 
   DirectoryEndpoint& endpoint_;
   RateLimiter probe_limiter_ = kCloneProbeRate;

@@ -44,13 +44,14 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   if (message->update) resolver_.handle_update(*message->update);
   if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
+  recovery_.handle_correspondents(message->correspondents);
 }
 
 void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
   if (answer.get_owner() != get_id()) {
     resolver_.handle_answer(answer, echoed_timestamp);
   } else if (clone_detector_.handle_answer(answer)) {
-    replace_key(answer.locator);
+    replace_key(answer);
   }
 }
 
@@ -64,6 +65,7 @@ void Directory::handle_search(const Search& search) {
   if (query.target == get_id() && endpoint_.signer.has_locator()) resolver_.handle_query(query);
   for (const Ipv6Address& locator : store_.find_locators(query.target))
     endpoint_.send_datagram(locator, {.query = query});
+  if (query.target == query.requester) store_.send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
   search_router_.forward_search(search);
 }
 
@@ -74,6 +76,7 @@ void Directory::observe_groups() {
     endpoint_.signer.set_locator(locator);
     const NetworkId network_id = groups_.get_own_addresses().front().prefix.network_id;
     clone_search_timer_.set_network_id(network_id);
+    if (std::exchange(network_id_, network_id) != network_id && is_key_stored_) recovery_.start_searches();
     move_notifier_.start_updates(groups_.get_own_addresses().back().prefix.network_id != network_id);
     schedule_placement();
   }
@@ -102,6 +105,7 @@ void Directory::update_placement() {
   if (context_.now >= next_republication_) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepublishInterval);
     publisher_.forget_placements();
+    publisher_.retain_correspondents(resolver_.list_correspondents());
     publisher_.publish_record();
   } else if (publisher_.publish_record()) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepeatDelay);
@@ -109,7 +113,10 @@ void Directory::update_placement() {
   if (!store_.hand_over_records()) schedule_placement();
 }
 
-void Directory::replace_key(const Ipv6Address& clone_locator) {
+void Directory::replace_key(const LocatorRecord& clone_record) {
+  // They may have taken this node for the owner after a reboot. The record makes them query the other node.
+  for (const StableId id : resolver_.list_correspondents())
+    endpoint_.send_datagram(*resolver_.find_locator(id), {.update = clone_record});
   const Ipv6Address previous_address = get_stable_address(get_id());
   NodeKey key{};
   std::ranges::generate(key, [this] { return static_cast<std::uint8_t>(context_.random.draw_id()); });
@@ -119,7 +126,7 @@ void Directory::replace_key(const Ipv6Address& clone_locator) {
       "clone_detected",
       fmt::format("the node at {} has the same node key and started earlier; the stable address "
                   "changes from {} to {}",
-                  format_address(clone_locator), format_address(previous_address),
+                  format_address(clone_record.locator), format_address(previous_address),
                   format_address(get_stable_address(get_id()))));
   publisher_.forget_placements();
   schedule_placement();
@@ -144,6 +151,10 @@ void Directory::poll_clone_searches() {
 DirectoryOutput Directory::poll() {
   if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
   poll_clone_searches();
+  for (const Correspondent& correspondent : std::exchange(endpoint_.proven_correspondents, {}))
+    publisher_.add_correspondent(correspondent);
+  publisher_.poll();
+  recovery_.poll();
   move_notifier_.poll();
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
@@ -154,7 +165,7 @@ DirectoryOutput Directory::poll() {
 Instant Directory::get_next_deadline() const {
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
-                   move_notifier_.get_next_deadline()});
+                   move_notifier_.get_next_deadline(), publisher_.get_next_deadline(), recovery_.get_next_deadline()});
 }
 
 DirectoryStatus Directory::get_status() const {

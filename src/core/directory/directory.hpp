@@ -4,6 +4,7 @@
 
 #include "directory/clone_detector.hpp"
 #include "directory/clone_search_timer.hpp"
+#include "directory/correspondent_recovery.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
 #include "directory/replica_store.hpp"
@@ -46,7 +47,7 @@ class Directory {
   void update_placement();
   void poll_clone_searches();
   [[nodiscard]] std::int64_t get_network_node_count() const;
-  void replace_key(const Ipv6Address& clone_locator);
+  void replace_key(const LocatorRecord& clone_record);
 
   Context& context_;
   const GroupSet& groups_;
@@ -58,7 +59,9 @@ class Directory {
   MoveNotifier move_notifier_{endpoint_, resolver_};
   CloneDetector clone_detector_{endpoint_};
   CloneSearchTimer clone_search_timer_{context_};
+  CorrespondentRecovery recovery_{context_, resolver_, clone_detector_};
   bool is_key_stored_;
+  NetworkId network_id_ = 0;
   /// The handle and forwarding version of this node's groups up to the home level.
   std::array<std::pair<std::uint32_t, std::uint64_t>, kHomeLevel> group_versions_{};
   Instant first_change_ = kNever;

@@ -14,6 +14,8 @@ struct DirectoryEndpoint {
   DirectoryCounters counters;
   /// Queries to send to the replicas.
   std::vector<Query> searches;
+  /// Locators that have been proven since the last poll, for the publisher.
+  std::vector<Correspondent> proven_correspondents;
 
   void send_datagram(const Ipv6Address& locator, const DirectMessage& message) {
     output.datagrams.push_back({locator, encode_message(message)});

@@ -64,6 +64,19 @@ inline constexpr Duration kMaxFirstMergeUpdateTimeout = 2s;
 /// Longest time for which unacknowledged updates postpone the drain of an old locator.
 inline constexpr Duration kMaxDrainHold = 1500ms;
 
+// Recovery of the correspondents after a reboot.
+inline constexpr std::size_t kMaxPublishedCorrespondents = 1024;
+/// For all records of a replica.
+inline constexpr std::size_t kMaxStoredCorrespondents = 16384;
+inline constexpr std::size_t kMaxCorrespondentsPerDatagram = 32;
+/// New correspondents share a publication for this long. A new locator of a known one is only a better hint.
+inline constexpr Duration kNewCorrespondentDelay = 1s;
+inline constexpr Duration kMovedCorrespondentDelay = 30s;
+/// A node recovers correspondents for this long after its first locator.
+inline constexpr Duration kRecoveryPeriod = 60s;
+/// Between the first queries to two recovered correspondents, so that a thousand do not overflow a queue.
+inline constexpr Duration kRecoverySpacing = 200us;
+
 // Clones.
 /// A node with a stored key looks itself up within this time multiplied by the node count of its network.
 inline constexpr Duration kCloneSearchSpacing = 250ms;
@@ -75,6 +88,7 @@ inline constexpr int kCloneBackoffMultiplier = 4;
 inline constexpr int kMaxCloneBackoffFactor = 64;
 
 inline constexpr RateLimiter kSearchRate{20ms, 256};
+inline constexpr RateLimiter kCorrespondentDatagramRate{10ms, 128};
 inline constexpr RateLimiter kErrorRate{10ms, 128};
 inline constexpr RateLimiter kCloneProbeRate{1s, 8};
 

@@ -1,6 +1,7 @@
 // Messages to a group are relayed by the daemons. Messages to a known locator are UDP datagrams.
 #pragma once
 
+#include "directory/limits.hpp"
 #include "directory/record.hpp"
 #include "group/relay.hpp"
 
@@ -41,6 +42,16 @@ struct Search {
   VENTO_FIELDS(query, group, level)
 };
 
+/// A node that the owner of a record has resolved. It is an unsigned hint of whom to query.
+struct Correspondent {
+  StableId id = 0;
+  Ipv6Address locator{};
+
+  bool operator==(const Correspondent&) const = default;
+  [[nodiscard]] bool is_valid() const { return id >> 56 == 0 && is_locator_address(locator); }
+  VENTO_FIELDS(id, locator)
+};
+
 struct Publication {
   static constexpr MessageType kType = MessageType::kDirectoryPublication;
 
@@ -54,9 +65,13 @@ struct Publication {
   bool is_for_replica = false;
   /// Time since the owner sent the record, so that a hand-over does not extend its lifetime.
   Duration age{};
+  /// For the owner's next incarnation.
+  std::vector<Correspondent> correspondents;
+  /// `correspondents` has only the changes since the previous publication.
+  bool is_incremental = false;
 
-  [[nodiscard]] bool is_valid() const { return record.is_valid(); }
-  VENTO_FIELDS(record, group, scope, is_for_replica, age)
+  [[nodiscard]] bool is_valid() const { return record.is_valid() && correspondents.size() <= kMaxPublishedCorrespondents; }
+  VENTO_FIELDS(record, group, scope, is_for_replica, age, correspondents, is_incremental)
 };
 
 struct UpdateAcknowledgment {
@@ -81,10 +96,12 @@ struct DirectMessage {
   std::optional<LocatorRecord> update;
   std::optional<UpdateAcknowledgment> acknowledgment;
   std::optional<CloneHint> clone_hint;
-  /// Query::timestamp of the query that `answer` is for. 0 if the owner or a replica runs 0.1.0.
+  /// Query::timestamp of the query that `answer` is for, or 0 if that query had none.
   Duration echoed_timestamp{};
+  /// From a replica: those of the receiver's other incarnations.
+  std::vector<Correspondent> correspondents;
 
-  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp)
+  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents)
 };
 
 }  // namespace vento

@@ -4,21 +4,61 @@
 
 namespace vento {
 
-bool Publisher::publish_record() {
-  const LocatorRecord& record = endpoint_.signer.get_record();
-  const std::vector<Placement> previous = std::exchange(placements_, {});
+std::vector<std::pair<Publisher::Placement, Path>> Publisher::list_placements() const {
+  const Ipv6Address& locator = endpoint_.signer.get_record().locator;
+  std::vector<std::pair<Placement, Path>> placements;
   const auto add_placement = [&](GroupId group, const Membership& scope, const Path& path) {
-    placements_.push_back({group, scope.id, {record.locator.end() - scope.level, record.locator.end()}});
-    if (!contains(previous, placements_.back()))
-      relay_.send_message(path, Publication{record, group, scope.id});
+    placements.emplace_back(Placement{group, scope.id, {locator.end() - scope.level, locator.end()}}, path);
   };
   if (const Membership* group = find_own_group(groups_, 1)) add_placement(group->id, *group, {});
   if (const Membership* home = find_own_group(groups_, kHomeLevel)) {
     for (const Route* route : select_replicas(*home, endpoint_.signer.get_id()))
       add_placement(route->value, *home, route->path);
   }
-  return !std::ranges::all_of(placements_,
-                              [&](const Placement& placement) { return contains(previous, placement); });
+  return placements;
+}
+
+Publication Publisher::make_publication(const Placement& placement, bool is_incremental) const {
+  Publication publication{endpoint_.signer.get_record(), placement.group, placement.scope};
+  publication.is_incremental = is_incremental;
+  for (const auto& [id, locator] : correspondents_) {
+    if (!is_incremental || changed_ids_.contains(id)) publication.correspondents.push_back({id, locator});
+  }
+  return publication;
+}
+
+bool Publisher::publish_record() {
+  const std::vector<Placement> previous = std::exchange(placements_, {});
+  bool has_sent = false;
+  for (const auto& [placement, path] : list_placements()) {
+    placements_.push_back(placement);
+    if (contains(previous, placement)) continue;
+    relay_.send_message(path, make_publication(placement, false));
+    has_sent = true;
+  }
+  return has_sent;
+}
+
+void Publisher::add_correspondent(const Correspondent& correspondent) {
+  const auto known = correspondents_.find(correspondent.id);
+  const bool is_new = known == correspondents_.end();
+  if (is_new ? correspondents_.size() >= kMaxPublishedCorrespondents : known->second == correspondent.locator) return;
+  correspondents_[correspondent.id] = correspondent.locator;
+  changed_ids_.insert(correspondent.id);
+  next_increment_ = std::min(next_increment_, endpoint_.context.now + (is_new ? kNewCorrespondentDelay : kMovedCorrespondentDelay));
+}
+
+void Publisher::retain_correspondents(const std::vector<StableId>& ids) {
+  std::erase_if(correspondents_, [&](const auto& entry) { return !std::ranges::binary_search(ids, entry.first); });
+}
+
+void Publisher::poll() {
+  if (endpoint_.context.now < next_increment_) return;
+  next_increment_ = kNever;
+  for (const auto& [placement, path] : list_placements()) {
+    if (contains(placements_, placement)) relay_.send_message(path, make_publication(placement, true));
+  }
+  changed_ids_.clear();
 }
 
 }  // namespace vento

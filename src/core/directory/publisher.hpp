@@ -1,6 +1,9 @@
 // Keeps this node's record in its own level 1 group, for nearby requesters, and in two level 1 groups of its
 // home group. The owner sees those groups come and go, so it repairs their loss itself.
+// The record carries the correspondents, which a reboot would otherwise lose.
 #pragma once
+
+#include <set>
 
 #include "directory/endpoint.hpp"
 
@@ -15,6 +18,13 @@ class Publisher {
   bool publish_record();
   /// Makes the next publish_record send to every group.
   void forget_placements() { placements_.clear(); }
+  void add_correspondent(const Correspondent& correspondent);
+  /// Omits every correspondent that is not in the sorted `ids` from later publications.
+  void retain_correspondents(const std::vector<StableId>& ids);
+  /// Sends the changed correspondents to the groups that have the record, once that is due.
+  void poll();
+
+  [[nodiscard]] Instant get_next_deadline() const { return next_increment_; }
 
  private:
   struct Placement {
@@ -26,10 +36,16 @@ class Publisher {
     bool operator==(const Placement&) const = default;
   };
 
+  [[nodiscard]] std::vector<std::pair<Placement, Path>> list_placements() const;
+  [[nodiscard]] Publication make_publication(const Placement& placement, bool is_incremental) const;
+
   DirectoryEndpoint& endpoint_;
   const GroupSet& groups_;
   Relay& relay_;
   std::vector<Placement> placements_;
+  std::map<StableId, Ipv6Address> correspondents_;
+  std::set<StableId> changed_ids_;
+  Instant next_increment_ = kNever;
 };
 
 }  // namespace vento

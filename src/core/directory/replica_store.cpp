@@ -1,8 +1,20 @@
 #include "directory/replica_store.hpp"
 
+#include <set>
+
 #include "directory/rendezvous.hpp"
 
 namespace vento {
+namespace {
+
+/// Appends those of `earlier` whose ID is not in `correspondents`.
+void merge_correspondents(std::vector<Correspondent>& correspondents, const std::vector<Correspondent>& earlier) {
+  std::set<StableId> ids;
+  for (const Correspondent& correspondent : correspondents) ids.insert(correspondent.id);
+  std::ranges::copy_if(earlier, std::back_inserter(correspondents), [&](const Correspondent& other) { return !ids.contains(other.id); });
+}
+
+}  // namespace
 
 void ReplicaStore::handle_publication(Publication publication) {
   const Membership* group = groups_.find_group(publication.group);
@@ -12,27 +24,30 @@ void ReplicaStore::handle_publication(Publication publication) {
   // If the group is new and still empty, or this node has just left it, the record waits here for a
   // hand-over.
   if (std::exchange(publication.is_for_replica, true) || replicas.empty()) {
-    store_record(publication, replicas);
+    store_record(std::move(publication), replicas);
     return;
   }
   for (const Route* route : replicas) relay_.send_message(route->path, publication);
 }
 
-void ReplicaStore::store_record(const Publication& publication, const std::vector<const Route*>& replicas) {
+void ReplicaStore::store_record(Publication publication, const std::vector<const Route*>& replicas) {
   const LocatorRecord& record = publication.record;
   const StableId owner = record.get_owner();
   const auto [first, last] = entries_.equal_range(owner);
   const auto has_record = [&](const auto& entry) { return entry.second.publication.record == record; };
   if (std::none_of(first, last, has_record) && !endpoint_.verify_record(record)) return;
   const Ipv6Address locator = get_current_locator(publication);
+  send_correspondents(owner, record.incarnation, locator);
   for (auto entry = first; entry != last; ++entry) {
-    const Publication& stored = entry->second.publication;
+    Publication& stored = entry->second.publication;
     if (stored.record.incarnation != record.incarnation) {
+      stored.correspondents = std::vector<Correspondent>();
       const Ipv6Address other_locator = get_current_locator(stored);
       if (other_locator != locator)
         endpoint_.send_datagram(locator, {.clone_hint = CloneHint{other_locator}});
     } else if (stored.scope == publication.scope && stored.group == publication.group) {
       if (stored.record.sequence > record.sequence) return;
+      if (publication.is_incremental) merge_correspondents(publication.correspondents, stored.correspondents);
       entries_.erase(entry);
       break;
     }
@@ -40,11 +55,33 @@ void ReplicaStore::store_record(const Publication& publication, const std::vecto
   if (entries_.count(owner) >= kMaxRecordsPerOwner) entries_.erase(entries_.lower_bound(owner));
   if (entries_.size() >= kMaxStoredRecords) return;
 
+  publication.is_incremental = false;
+  limit_correspondents(publication.correspondents);
   Entry entry{publication, endpoint_.context.now + kRecordLifetime - publication.age};
   for (const Route* route : replicas) entry.holders.push_back(route->value);
   // The sender had other routes, so the replicas that this node sees may not have the record.
   if (!contains(entry.holders, endpoint_.context.self)) entry.holders.clear();
   entries_.emplace(owner, std::move(entry));
+}
+
+void ReplicaStore::limit_correspondents(std::vector<Correspondent>& correspondents) const {
+  if (correspondents.empty()) return;
+  std::size_t free_count = kMaxStoredCorrespondents;
+  for (const auto& [owner, entry] : entries_) free_count -= entry.publication.correspondents.size();
+  correspondents.resize(std::min({correspondents.size(), kMaxPublishedCorrespondents, free_count}));
+}
+
+void ReplicaStore::send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator) {
+  std::vector<Correspondent> correspondents;
+  for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {
+    const Publication& stored = entry->second.publication;
+    if (stored.record.incarnation != incarnation) merge_correspondents(correspondents, stored.correspondents);
+  }
+  for (std::span remaining(correspondents); !remaining.empty() && datagram_limiter_.take_token(endpoint_.context.now);) {
+    const auto batch = remaining.first(std::min(remaining.size(), kMaxCorrespondentsPerDatagram));
+    endpoint_.send_datagram(locator, {.correspondents = {batch.begin(), batch.end()}});
+    remaining = remaining.subspan(batch.size());
+  }
 }
 
 bool ReplicaStore::hand_over_records() {

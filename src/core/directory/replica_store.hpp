@@ -18,6 +18,9 @@ class ReplicaStore {
   /// Returns false if a record waits for its group to get members.
   bool hand_over_records();
 
+  /// Sends the correspondents of every incarnation of `owner` but `incarnation` to `locator`.
+  void send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator);
+
   /// Returns the distinct locators at which `owner` may be.
   [[nodiscard]] std::vector<Ipv6Address> find_locators(StableId owner) const;
   [[nodiscard]] std::size_t get_record_count() const { return entries_.size(); }
@@ -30,7 +33,8 @@ class ReplicaStore {
     std::vector<Incarnation> holders;
   };
 
-  void store_record(const Publication& publication, const std::vector<const Route*>& replicas);
+  void store_record(Publication publication, const std::vector<const Route*>& replicas);
+  void limit_correspondents(std::vector<Correspondent>& correspondents) const;
   /// Returns whether this node remains a replica.
   bool hand_over_record(StableId owner, Entry& entry);
   void return_to_group(Publication publication);
@@ -41,6 +45,7 @@ class ReplicaStore {
   Relay& relay_;
   /// The entries of one owner are in order of arrival.
   std::multimap<StableId, Entry> entries_;
+  RateLimiter datagram_limiter_ = kCorrespondentDatagramRate;
 };
 
 }  // namespace vento

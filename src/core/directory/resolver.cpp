@@ -117,6 +117,7 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
   entry.locator = record.locator;
   entry.incarnation = record.incarnation;
   entry.sequence = record.sequence;
+  endpoint_.proven_correspondents.push_back({id, record.locator});
   if (entry.lookup) entry.lookup->hint = record.locator;
   if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
   for (Bytes& packet : take_packets(entry)) endpoint_.output.packets.push_back(std::move(packet));
@@ -143,6 +144,14 @@ void Resolver::confirm_locator(StableId id) {
   if (found == entries_.end()) return;
   Entry& entry = found->second;
   start_lookup(entry, entry.lookup ? entry.lookup->hint : entry.locator);
+}
+
+bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant start_time) {
+  Entry* entry = find_or_add_entry(correspondent.id);
+  if (entry == nullptr || entry->locator || entry->lookup) return false;
+  start_lookup(*entry, correspondent.locator);
+  entry->lookup->next_attempt = start_time;
+  return true;
 }
 
 Resolver::Entry* Resolver::find_or_add_entry(StableId id) {

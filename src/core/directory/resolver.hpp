@@ -33,6 +33,8 @@ class Resolver {
   Resolution resolve_id(StableId id);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
   void confirm_locator(StableId id);
+  /// Starts a lookup at `start_time` and returns true, unless `correspondent` is known or being looked up.
+  bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
   void poll();
 
   [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }

@@ -1,0 +1,28 @@
+#include "directory/correspondent_recovery.hpp"
+
+namespace vento {
+
+void CorrespondentRecovery::start_searches() {
+  end_time_ = std::min(end_time_, context_.now + kRecoveryPeriod);
+  if (context_.now >= end_time_) return;
+  next_search_ = context_.now;
+  attempt_count_ = 0;
+}
+
+void CorrespondentRecovery::handle_correspondents(const std::vector<Correspondent>& correspondents) {
+  if (end_time_ == kNever || context_.now >= end_time_) return;
+  next_contact_ = std::max(next_contact_, context_.now);
+  for (const Correspondent& correspondent : correspondents) {
+    if (resolver_.contact_correspondent(correspondent, next_contact_)) next_contact_ += kRecoverySpacing;
+  }
+}
+
+// A replica answers a node's search for its own address with the correspondents of its other incarnations.
+void CorrespondentRecovery::poll() {
+  if (context_.now < next_search_) return;
+  clone_detector_.start_search(attempt_count_);
+  // Successive attempts reach different replicas.
+  next_search_ = ++attempt_count_ < kReplicaCount ? context_.now + kLookupRetryInterval : kNever;
+}
+
+}  // namespace vento

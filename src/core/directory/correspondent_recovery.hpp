@@ -1,0 +1,33 @@
+// Gets the correspondents of this node's previous incarnation back from the replicas, and contacts them.
+// After a reboot their routes lead to a locator that no longer exists, and their kernels do not notice that.
+#pragma once
+
+#include "directory/clone_detector.hpp"
+#include "directory/resolver.hpp"
+
+namespace vento {
+
+class CorrespondentRecovery {
+ public:
+  CorrespondentRecovery(Context& context, Resolver& resolver, CloneDetector& clone_detector)
+      : context_(context), resolver_(resolver), clone_detector_(clone_detector) {}
+
+  /// Call when a node with a stored key gets a locator in another network, or its first one.
+  void start_searches();
+  void handle_correspondents(const std::vector<Correspondent>& correspondents);
+  void poll();
+
+  [[nodiscard]] Instant get_next_deadline() const { return next_search_; }
+
+ private:
+  Context& context_;
+  Resolver& resolver_;
+  CloneDetector& clone_detector_;
+  /// kNever until the first locator.
+  Instant end_time_ = kNever;
+  Instant next_search_ = kNever;
+  std::uint8_t attempt_count_ = 0;
+  Instant next_contact_{};
+};
+
+}  // namespace vento
