@@ -73,6 +73,7 @@ void Directory::observe_groups() {
   if (groups_.get_own_addresses().empty()) return;
   const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
+    if (!endpoint_.signer.has_locator()) resolver_.restart_lookups();
     endpoint_.signer.set_locator(locator);
     const NetworkId network_id = groups_.get_own_addresses().front().prefix.network_id;
     clone_search_timer_.set_network_id(network_id);
@@ -86,6 +87,16 @@ void Directory::observe_groups() {
     const std::pair version(group->handle, group->routes.get_forwarding_version());
     if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
   }
+  observe_networks();
+}
+
+void Directory::observe_networks() {
+  const RouteScope& routes = groups_.get_global_routes();
+  if (std::exchange(global_version_, routes.get_forwarding_version()) == routes.get_forwarding_version()) return;
+  const std::vector<NetworkId> previous = std::exchange(routed_networks_, {});
+  for (const Route* route : routes.list_routes(DestinationKind::kNetwork)) routed_networks_.push_back(route->destination.id);
+  std::ranges::sort(routed_networks_);
+  if (!std::ranges::includes(previous, routed_networks_)) resolver_.restart_lookups();
 }
 
 void Directory::schedule_placement() {

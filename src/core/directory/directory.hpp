@@ -43,6 +43,7 @@ class Directory {
  private:
   void handle_search(const Search& search);
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp);
+  void observe_networks();
   void schedule_placement();
   void update_placement();
   void poll_clone_searches();
@@ -62,6 +63,9 @@ class Directory {
   CorrespondentRecovery recovery_{context_, resolver_, clone_detector_};
   bool is_key_stored_;
   NetworkId network_id_ = 0;
+  /// The networks that had a route at this forwarding version of the global scope.
+  std::uint64_t global_version_ = 0;
+  std::vector<NetworkId> routed_networks_;
   /// The handle and forwarding version of this node's groups up to the home level.
   std::array<std::pair<std::uint32_t, std::uint64_t>, kHomeLevel> group_versions_{};
   Instant first_change_ = kNever;

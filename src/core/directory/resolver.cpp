@@ -154,6 +154,15 @@ bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant
   return true;
 }
 
+void Resolver::restart_lookups() {
+  for (auto& [id, entry] : entries_) {
+    if (!entry.lookup && !entry.locator) entry.next_confirmation = context_.now;
+    if (!entry.lookup || entry.lookup->urgency != Urgency::kUrgent) continue;
+    entry.lookup->attempt_count = 0;
+    entry.lookup->next_attempt = next_deadline_ = context_.now;
+  }
+}
+
 Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
   if (id == endpoint_.signer.get_id()) return nullptr;
   if (const auto found = entries_.find(id); found != entries_.end()) return &found->second;

@@ -35,6 +35,8 @@ class Resolver {
   void confirm_locator(StableId id);
   /// Starts a lookup at `start_time` and returns true, unless `correspondent` is known or being looked up.
   bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
+  /// Repeats every urgent lookup at once and forgets cached failures. Call when more nodes are reachable.
+  void restart_lookups();
   void poll();
 
   [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }
