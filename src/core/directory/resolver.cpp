@@ -222,7 +222,7 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
         search_limiter_.take_token(context_.now))
       endpoint_.searches.push_back(*query);
   }
-  lookup.next_attempt = context_.now + lookup.retry_interval * std::max<int>(lookup.attempt_count, 1);
+  lookup.next_attempt = context_.now + lookup.retry_interval * std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
   has_reached(lookup.next_attempt);
   return query;
 }
