@@ -145,6 +145,38 @@ def test_layer_is_switched_off_and_on_by_reload(pair):
     wait_until_reachable(*pair)
 
 
+def start_correspondence(client, server):
+    """Returns the server's stable address, once its replicas know the client."""
+    wait_until_reachable(client, server)
+    time.sleep(3)  # No report shows the publication, which takes at most 1 s once the routes are stable.
+    return get_stable_address(server)
+
+
+def test_correspondent_learns_the_new_locator_of_a_rebooted_node(chain):
+    client, _, server = chain
+    address = start_correspondence(client, server)
+    old_locator = server.get_locator()
+    server.stop_daemon(signal.SIGKILL)
+    server.run_command("ip link delete vento-stable")
+    server.run_command(f"ip address delete {old_locator}/128 dev lo")
+    server.start_daemon()
+    assert server.get_locator() != old_locator
+    # The client's own confirmation is due only after about 30 s.
+    wait_until(lambda: client.send_ping(address), timeout_s=10)
+
+
+def test_clone_does_not_keep_the_correspondents_of_the_original(network):
+    original, client, clone = network.add_chain(3)
+    start_mesh([original, client])
+    address = start_correspondence(client, original)
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    clone.start_daemon()
+    wait_until(lambda: clone.get_events("clone_detected"))
+    wait_until(
+        lambda: client.get_report("resolve", address)["locator"] == original.get_locator(), timeout_s=10
+    )
+
+
 def test_clone_gets_its_own_stable_address_and_keeps_it(network):
     original, middle, clone = hosts = network.add_chain(3)
     start_mesh([original, middle])

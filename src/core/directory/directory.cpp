@@ -44,7 +44,7 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   if (message->update) resolver_.handle_update(*message->update);
   if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
-  recovery_.handle_correspondents(message->correspondents);
+  if (message->correspondents_owner == get_id()) recovery_.handle_correspondents(message->correspondents);
 }
 
 void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
@@ -65,7 +65,8 @@ void Directory::handle_search(const Search& search) {
   if (query.target == get_id() && endpoint_.signer.has_locator()) resolver_.handle_query(query);
   for (const Ipv6Address& locator : store_.find_locators(query.target))
     endpoint_.send_datagram(locator, {.query = query});
-  if (query.target == query.requester) store_.send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
+  if (query.target == query.requester && query.timestamp < kMaxRecoveryUptime)
+    store_.send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
   search_router_.forward_search(search);
 }
 
@@ -73,11 +74,14 @@ void Directory::observe_groups() {
   if (groups_.get_own_addresses().empty()) return;
   const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
-    if (!endpoint_.signer.has_locator()) resolver_.restart_lookups();
     endpoint_.signer.set_locator(locator);
     const NetworkId network_id = groups_.get_own_addresses().front().prefix.network_id;
     clone_search_timer_.set_network_id(network_id);
-    if (std::exchange(network_id_, network_id) != network_id && is_key_stored_) recovery_.start_searches();
+    if (std::exchange(network_id_, network_id) != network_id) {
+      if (is_key_stored_) recovery_.start_searches();
+      // After a partition, the correspondents that this node searches for are searching for it too.
+      is_publication_urgent_ |= resolver_.restart_lookups();
+    }
     move_notifier_.start_updates(groups_.get_own_addresses().back().prefix.network_id != network_id);
     schedule_placement();
   }
@@ -92,9 +96,11 @@ void Directory::observe_groups() {
 
 void Directory::observe_networks() {
   const RouteScope& routes = groups_.get_global_routes();
-  if (std::exchange(global_version_, routes.get_forwarding_version()) == routes.get_forwarding_version()) return;
+  if (std::exchange(global_version_, routes.get_forwarding_version()) == routes.get_forwarding_version())
+    return;
   const std::vector<NetworkId> previous = std::exchange(routed_networks_, {});
-  for (const Route* route : routes.list_routes(DestinationKind::kNetwork)) routed_networks_.push_back(route->destination.id);
+  for (const Route* route : routes.list_routes(DestinationKind::kNetwork))
+    routed_networks_.push_back(route->destination.id);
   std::ranges::sort(routed_networks_);
   if (!std::ranges::includes(previous, routed_networks_)) resolver_.restart_lookups();
 }
@@ -161,6 +167,9 @@ void Directory::poll_clone_searches() {
 
 DirectoryOutput Directory::poll() {
   if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
+  if (std::exchange(is_publication_urgent_, false) && publisher_.publish_record() &&
+      next_republication_ != kNever)
+    next_republication_ = context_.now + context_.random.add_jitter(kRepeatDelay);
   poll_clone_searches();
   for (const Correspondent& correspondent : std::exchange(endpoint_.proven_correspondents, {}))
     publisher_.add_correspondent(correspondent);
@@ -176,7 +185,8 @@ DirectoryOutput Directory::poll() {
 Instant Directory::get_next_deadline() const {
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
-                   move_notifier_.get_next_deadline(), publisher_.get_next_deadline(), recovery_.get_next_deadline()});
+                   move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),
+                   recovery_.get_next_deadline()});
 }
 
 DirectoryStatus Directory::get_status() const {

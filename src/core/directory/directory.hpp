@@ -62,6 +62,8 @@ class Directory {
   CloneSearchTimer clone_search_timer_{context_};
   CorrespondentRecovery recovery_{context_, resolver_, clone_detector_};
   bool is_key_stored_;
+  /// The next poll publishes without waiting for the routes to settle.
+  bool is_publication_urgent_ = false;
   NetworkId network_id_ = 0;
   /// The networks that had a route at this forwarding version of the global scope.
   std::uint64_t global_version_ = 0;

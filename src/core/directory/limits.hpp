@@ -74,6 +74,8 @@ inline constexpr Duration kNewCorrespondentDelay = 1s;
 inline constexpr Duration kMovedCorrespondentDelay = 30s;
 /// A node recovers correspondents for this long after its first locator.
 inline constexpr Duration kRecoveryPeriod = 60s;
+/// A later search of a node for its own address is only one for clones.
+inline constexpr Duration kMaxRecoveryUptime = 5min;
 /// Between the first queries to two recovered correspondents, so that a thousand do not overflow a queue.
 inline constexpr Duration kRecoverySpacing = 200us;
 

@@ -70,7 +70,9 @@ struct Publication {
   /// `correspondents` has only the changes since the previous publication.
   bool is_incremental = false;
 
-  [[nodiscard]] bool is_valid() const { return record.is_valid() && correspondents.size() <= kMaxPublishedCorrespondents; }
+  [[nodiscard]] bool is_valid() const {
+    return record.is_valid() && correspondents.size() <= kMaxPublishedCorrespondents;
+  }
   VENTO_FIELDS(record, group, scope, is_for_replica, age, correspondents, is_incremental)
 };
 
@@ -98,10 +100,12 @@ struct DirectMessage {
   std::optional<CloneHint> clone_hint;
   /// Query::timestamp of the query that `answer` is for, or 0 if that query had none.
   Duration echoed_timestamp{};
-  /// From a replica: those of the receiver's other incarnations.
+  /// From a replica: those of the other incarnations of `correspondents_owner`.
   std::vector<Correspondent> correspondents;
+  StableId correspondents_owner = 0;
 
-  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents)
+  VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
+               correspondents_owner)
 };
 
 }  // namespace vento

@@ -42,14 +42,17 @@ bool Publisher::publish_record() {
 void Publisher::add_correspondent(const Correspondent& correspondent) {
   const auto known = correspondents_.find(correspondent.id);
   const bool is_new = known == correspondents_.end();
-  if (is_new ? correspondents_.size() >= kMaxPublishedCorrespondents : known->second == correspondent.locator) return;
+  if (is_new ? correspondents_.size() >= kMaxPublishedCorrespondents : known->second == correspondent.locator)
+    return;
   correspondents_[correspondent.id] = correspondent.locator;
   changed_ids_.insert(correspondent.id);
-  next_increment_ = std::min(next_increment_, endpoint_.context.now + (is_new ? kNewCorrespondentDelay : kMovedCorrespondentDelay));
+  next_increment_ = std::min(
+      next_increment_, endpoint_.context.now + (is_new ? kNewCorrespondentDelay : kMovedCorrespondentDelay));
 }
 
 void Publisher::retain_correspondents(const std::vector<StableId>& ids) {
-  std::erase_if(correspondents_, [&](const auto& entry) { return !std::ranges::binary_search(ids, entry.first); });
+  std::erase_if(correspondents_,
+                [&](const auto& entry) { return !std::ranges::binary_search(ids, entry.first); });
 }
 
 void Publisher::poll() {

@@ -8,10 +8,12 @@ namespace vento {
 namespace {
 
 /// Appends those of `earlier` whose ID is not in `correspondents`.
-void merge_correspondents(std::vector<Correspondent>& correspondents, const std::vector<Correspondent>& earlier) {
+void merge_correspondents(std::vector<Correspondent>& correspondents,
+                          const std::vector<Correspondent>& earlier) {
   std::set<StableId> ids;
   for (const Correspondent& correspondent : correspondents) ids.insert(correspondent.id);
-  std::ranges::copy_if(earlier, std::back_inserter(correspondents), [&](const Correspondent& other) { return !ids.contains(other.id); });
+  std::ranges::copy_if(earlier, std::back_inserter(correspondents),
+                       [&](const Correspondent& other) { return !ids.contains(other.id); });
 }
 
 }  // namespace
@@ -35,13 +37,14 @@ void ReplicaStore::store_record(Publication publication, const std::vector<const
   const StableId owner = record.get_owner();
   const auto [first, last] = entries_.equal_range(owner);
   const auto has_record = [&](const auto& entry) { return entry.second.publication.record == record; };
-  if (std::none_of(first, last, has_record) && !endpoint_.verify_record(record)) return;
+  const bool is_new_record = std::none_of(first, last, has_record);
+  if (is_new_record && !endpoint_.verify_record(record)) return;
   const Ipv6Address locator = get_current_locator(publication);
-  send_correspondents(owner, record.incarnation, locator);
+  // A record that is handed over may be that of an earlier incarnation.
+  if (is_new_record && publication.age == Duration{}) send_correspondents(owner, record.incarnation, locator);
   for (auto entry = first; entry != last; ++entry) {
-    Publication& stored = entry->second.publication;
+    const Publication& stored = entry->second.publication;
     if (stored.record.incarnation != record.incarnation) {
-      stored.correspondents = std::vector<Correspondent>();
       const Ipv6Address other_locator = get_current_locator(stored);
       if (other_locator != locator)
         endpoint_.send_datagram(locator, {.clone_hint = CloneHint{other_locator}});
@@ -77,9 +80,11 @@ void ReplicaStore::send_correspondents(StableId owner, Incarnation incarnation, 
     const Publication& stored = entry->second.publication;
     if (stored.record.incarnation != incarnation) merge_correspondents(correspondents, stored.correspondents);
   }
-  for (std::span remaining(correspondents); !remaining.empty() && datagram_limiter_.take_token(endpoint_.context.now);) {
+  for (std::span remaining(correspondents);
+       !remaining.empty() && datagram_limiter_.take_token(endpoint_.context.now);) {
     const auto batch = remaining.first(std::min(remaining.size(), kMaxCorrespondentsPerDatagram));
-    endpoint_.send_datagram(locator, {.correspondents = {batch.begin(), batch.end()}});
+    endpoint_.send_datagram(locator,
+                            {.correspondents = {batch.begin(), batch.end()}, .correspondents_owner = owner});
     remaining = remaining.subspan(batch.size());
   }
 }

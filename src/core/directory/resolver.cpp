@@ -63,6 +63,8 @@ void Resolver::handle_query(const Query& query) {
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
+      // The round trip was that of another incarnation, at another locator.
+      if (entry->incarnation != query.requester_incarnation) entry->round_trip = {};
       start_lookup(*entry, query.requester_locator, entry->locator ? Urgency::kUrgent : Urgency::kBackground);
       if (context_.now >= entry->lookup->next_attempt) reverse_query = start_attempt(query.requester, *entry);
     }
@@ -154,13 +156,24 @@ bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant
   return true;
 }
 
-void Resolver::restart_lookups() {
+bool Resolver::is_unreachable(const Entry& entry) {
+  if (!entry.locator) return entry.lookup && entry.lookup->urgency == Urgency::kUrgent;
+  return entry.failure_backoff.get_interval() > kLookupTimeout || (entry.lookup && entry.query_count > 1);
+}
+
+bool Resolver::restart_lookups() {
+  bool has_restarted = false;
   for (auto& [id, entry] : entries_) {
     if (!entry.lookup && !entry.locator) entry.next_confirmation = context_.now;
-    if (!entry.lookup || entry.lookup->urgency != Urgency::kUrgent) continue;
+    if (!is_unreachable(entry)) continue;
+    start_lookup(entry, entry.lookup ? entry.lookup->hint : entry.locator);
+    // Attempt 0 would go only to the hint.
+    entry.query_count = std::max<std::uint8_t>(entry.query_count, 1);
     entry.lookup->attempt_count = 0;
     entry.lookup->next_attempt = next_deadline_ = context_.now;
+    has_restarted = true;
   }
+  return has_restarted;
 }
 
 Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
@@ -201,12 +214,14 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
   const Duration retry_interval =
       std::max(urgency == Urgency::kUrgent ? kLookupRetryInterval : background_interval,
                to_retry_timeout(entry.round_trip));
-  if (retry_interval < lookup.retry_interval) {
-    lookup.retry_interval = retry_interval;
-    lookup.deadline = context_.now + retry_interval * (kLookupTimeout / kLookupRetryInterval);
-    lookup.next_attempt = std::min(lookup.next_attempt, context_.now + retry_interval);
+  const bool has_new_hint = std::exchange(lookup.hint, hint) != hint;
+  if (has_new_hint) lookup.attempt_count = 0;
+  if (has_new_hint || retry_interval < lookup.retry_interval) {
+    lookup.retry_interval = std::min(lookup.retry_interval, retry_interval);
+    lookup.deadline = context_.now + lookup.retry_interval * (kLookupTimeout / kLookupRetryInterval);
+    lookup.next_attempt =
+        has_new_hint ? context_.now : std::min(lookup.next_attempt, context_.now + retry_interval);
   }
-  if (std::exchange(lookup.hint, hint) != hint) lookup.next_attempt = context_.now;
   next_deadline_ = std::min(next_deadline_, lookup.next_attempt);
 }
 
@@ -222,7 +237,9 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
         search_limiter_.take_token(context_.now))
       endpoint_.searches.push_back(*query);
   }
-  lookup.next_attempt = context_.now + lookup.retry_interval * std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
+  lookup.next_attempt =
+      context_.now + lookup.retry_interval *
+                         std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
   has_reached(lookup.next_attempt);
   return query;
 }

@@ -35,8 +35,9 @@ class Resolver {
   void confirm_locator(StableId id);
   /// Starts a lookup at `start_time` and returns true, unless `correspondent` is known or being looked up.
   bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
-  /// Repeats every urgent lookup at once and forgets cached failures. Call when more nodes are reachable.
-  void restart_lookups();
+  /// Searches at once for every owner that has not answered, and returns whether there is one. Call when more
+  /// nodes may be reachable.
+  bool restart_lookups();
   void poll();
 
   [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }
@@ -56,7 +57,7 @@ class Resolver {
     Instant start_time;
     Instant deadline;
     Instant next_attempt;
-    /// Attempt n + 1 follows attempt n after n times this interval.
+    /// Attempt n + 1 follows attempt n after n times this interval, or n - 1 times if the lookup is urgent.
     Duration retry_interval = Duration::max();
     std::uint8_t attempt_count = 0;
   };
@@ -91,6 +92,7 @@ class Resolver {
   Entry* find_or_add_entry(StableId id);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
   Entry* request_entry(StableId id);
+  [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
   void start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency = Urgency::kUrgent);
   /// Starts the search of the next attempt, if it has one, and returns the query for the hint.

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "directory/clone_detector.hpp"
+#include "directory/correspondent_recovery.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/user_packet.hpp"
 
@@ -205,7 +206,7 @@ TEST_F(ResolverTest, ReverseLookupRetriesSlowlyUntilAPacketWaits) {
   EXPECT_EQ(server.count_datagrams(1s), 0U);
   EXPECT_TRUE(server.endpoint.searches.empty());
   server.resolver.handle_user_packet(make_packet(client.id));
-  EXPECT_EQ(server.count_datagrams(1s), 2U);
+  EXPECT_EQ(server.count_datagrams(1s), 3U);
   EXPECT_EQ(server.poll(kLookupTimeout - 1s).packets.size(), 1U);
 }
 
@@ -245,6 +246,40 @@ TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
   EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kPending);
   client.resolver.handle_answer(late_answer);
   EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kResolved);
+}
+
+TEST_F(ResolverTest, RebootedNodeIsQueriedAgainSoonIfItsAnswerIsLost) {
+  client.poll(1s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(1s);
+  client.resolver.handle_answer(answer, 1s);
+  client.resolver.confirm_locator(server.id);
+  client.count_datagrams(10s);
+  const TestNode rebooted(2, 9);
+  client.resolver.handle_query(rebooted.endpoint.make_query(client.id, 1, 0));
+  client.poll();
+  EXPECT_EQ(client.poll(kLookupRetryInterval).datagrams.at(0).locator, make_locator(9));
+}
+
+TEST_F(ResolverTest, RecoveryQueriesEachCorrespondentOnceAndOnlyAfterAStart) {
+  CorrespondentRecovery recovery(server.context, server.resolver, server.clone_detector);
+  const std::vector<Correspondent> correspondents{{client.id, make_locator(1)}};
+  recovery.handle_correspondents(correspondents);
+  EXPECT_EQ(server.count_datagrams(0s), 0U);
+  recovery.start_searches();
+  recovery.handle_correspondents(correspondents);
+  recovery.handle_correspondents(correspondents);
+  EXPECT_EQ(server.count_datagrams(100ms), 1U);
+  server.poll(kRecoveryPeriod);
+  recovery.handle_correspondents({{7, make_locator(7)}});
+  EXPECT_EQ(server.count_datagrams(0s), 0U);
+}
+
+TEST_F(ResolverTest, WaitingLookupIsRepeatedOnceMoreNodesAreReachable) {
+  client.request_answer(server);
+  client.resolver.restart_lookups();
+  client.poll();
+  EXPECT_EQ(client.endpoint.searches.size(), 2U);
 }
 
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {

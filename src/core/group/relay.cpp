@@ -91,7 +91,8 @@ bool Relay::admit_deferrable_message(NeighborId neighbor) {
 bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   Duration timeout = links_.get_slow_round_trip(neighbor);
   // The previous attempt of a search may not have left yet.
-  if (envelope.type == MessageType::kDirectorySearch) timeout += links_.get_queue_delay(neighbor, Priority::kDirectory);
+  if (envelope.type == MessageType::kDirectorySearch)
+    timeout += links_.get_queue_delay(neighbor, Priority::kDirectory);
   if (timeout == 0s) return true;
   RequestAttempt attempt;
   if (links_.is_filled(neighbor)) {
