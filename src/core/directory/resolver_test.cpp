@@ -282,6 +282,17 @@ TEST_F(ResolverTest, WaitingLookupIsRepeatedOnceMoreNodesAreReachable) {
   EXPECT_EQ(client.endpoint.searches.size(), 2U);
 }
 
+TEST_F(ResolverTest, OnlyAnOwnerThatDidNotAnswerIsSearchedAgain) {
+  client.resolver.handle_answer(client.request_answer(server));
+  EXPECT_FALSE(client.resolver.restart_lookups());
+  client.resolver.confirm_locator(server.id);
+  client.count_datagrams(kLookupTimeout);
+  client.endpoint.searches.clear();
+  EXPECT_TRUE(client.resolver.restart_lookups());
+  client.poll();
+  EXPECT_EQ(client.endpoint.searches.size(), 1U);
+}
+
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
   TestNode clone(2, 9);
   server.context.now += 10s;
