@@ -111,3 +111,15 @@ def test_wall_clock_steps_by_a_year(network):
         assert second.send_ping(locator)
     assert second.get_counter("neighbor_downs") == 0
     first.stop_daemon()
+
+
+def test_daemon_starts_while_address_changes_interrupt_every_dump(network):
+    first, _ = hosts = network.add_chain(2)
+    first.run_command("ip link add other0 type bridge")
+    additions = [f"address add 2001:db8::{index:x}/128 dev other0 nodad" for index in range(1, 2000)]
+    first.run_command("ip -batch -", stdin_text="\n".join(additions))
+    changes = "address add 2001:db8:1::1/128 dev other0 nodad\naddress del 2001:db8:1::1/128 dev other0"
+    first.start_process(["sh", "-c", 'timeout 2 yes "$0" | timeout 2 ip -batch -', changes])
+    wait_until(lambda: "2001:db8:1::1" in first.run_command("ip address show dev other0").stdout)
+    start_mesh(hosts)
+    assert wait_until(lambda: hosts[1].send_ping(first.get_locator()))

@@ -11,6 +11,7 @@
 namespace vento {
 namespace {
 
+constexpr Duration kFirstDumpTimeout = 60s;
 /// The delay doubles while reconciliations follow each other, so a lasting failure or another program is
 /// cheap.
 /// The limit after a foreign change, which has to be corrected within 3 s.
@@ -32,8 +33,13 @@ Kernel::Kernel()
 InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs,
                                    const std::string& lan_interface) {
   set_interfaces(started_at_, std::move(interface_globs), lan_interface);
-  const std::optional<Snapshot> snapshot = dump_tables();
-  if (!snapshot) throw std::system_error(*rtnetlink_.take_failure());
+  std::optional<Snapshot> snapshot;
+  // An interrupted dump may lack an inherited locator. While the interfaces of a hub come up, all dumps are.
+  while (!(snapshot = dump_tables())) {
+    const std::system_error failure = rtnetlink_.take_failure().value();
+    if (failure.code().value() != EINTR || read_clock() > started_at_ + kFirstDumpTimeout)
+      throw std::system_error(failure);
+  }
   InheritedState state{locator_table_.adopt_locators(started_at_, snapshot->addresses),
                        route_table_.adopt_routes(snapshot->routes)};
   reconcile_tables(started_at_, *snapshot);
