@@ -6,7 +6,7 @@ from random import Random
 
 from acceptance.runners import LEVEL_COUNT, Run
 from acceptance.split_cases import list_parts
-from acceptance.topology import Document, build_graph, find_shortest_path, list_components
+from acceptance.topology import Document, build_graph, find_shortest_path, list_bridges, list_components
 from vento_lab import LabError, Operation
 from vento_lab.scenario import NodePair
 
@@ -86,7 +86,7 @@ def split_groups(run: Run, scenario: Document) -> None:
 
 def kill_moving_coordinator(run: Run, scenario: Document) -> None:
     """Merges the islands, and kills the top coordinator of the smallest one as it starts to move."""
-    bridges = [(link["source"], link["target"]) for link in scenario["links"] if not link["up"]]
+    bridges = list_bridges(scenario)
     graph = build_graph(scenario, bridges)
     member = min(list_components(graph, graph)[-1])
     run.advance_time(scenario["events"][0]["at_s"])

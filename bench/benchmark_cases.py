@@ -9,7 +9,7 @@ from pathlib import Path
 import benchmark_aimed_faults as aimed_faults
 import benchmark_link_choice as link_choice
 from acceptance.runners import Run
-from acceptance.topology import Document
+from acceptance.topology import Document, apply_radio_profile, bypass_cut_vertices
 from benchmark_daemons import Column
 
 # A flow packet's size on the wire.
@@ -35,6 +35,7 @@ class Case:
     scenario_fields: Mapping[str, object] = field(default_factory=dict)
     fills_bridge: bool = False
     has_marginal_links: bool = False
+    has_cut_vertices: bool = True
     # False if --nodes and --topology would defeat the purpose of the case.
     is_resizable: bool = True
     # Whether the case runs unless --cases names others.
@@ -152,8 +153,13 @@ _DEFAULT_CASES = [
     ),
 ]
 _FAILOVER_CASES = [
-    # In the default shape, most coordinators are cut vertices, so that their death splits groups.
-    replace(_MERGE_KILL, name="dense-merge-kill", generator_arguments="merge --shape dense"),
+    # Otherwise most coordinators are cut vertices, so that their death splits groups.
+    replace(
+        _MERGE_KILL,
+        name="dense-merge-kill",
+        generator_arguments="merge --shape dense",
+        has_cut_vertices=False,
+    ),
     replace(_FAILOVER, name="one-way-cut", generator_arguments=f"{_LINK_FAULTS} --fault one-way"),
     replace(_FAILOVER, name="carrier-loss", generator_arguments=f"{_LINK_FAULTS} --fault carrier"),
     *(
@@ -287,6 +293,9 @@ def generate_scenario(generator: Path, case: Case, seed: int, size: MeshSize, *o
     if case.has_marginal_links:
         link_count = len(scenario["nodes"]) // _NODES_PER_MARGINAL_LINK
         scenario = json.loads(subprocess.check_output([*command, f"--marginal-links={link_count}"]))
+    if not case.has_cut_vertices:
+        bypass_cut_vertices(scenario)
+        apply_radio_profile(scenario, seed)
     if case.fills_bridge:
         _add_bridge_flows(scenario)
     scenario["duration_s"] = max((event["at_s"] for event in scenario["events"]), default=0) + case.tail_s

@@ -16,7 +16,8 @@ _MAXIMIZED_FIELDS = ("delivered_percent", "tcp_mbit_per_s", "best_path_mbit_per_
 _HOST_FIELDS = ("host_cpu_peak_percent", "host_cpu_scenario_percent", "rtnl_wait_max_s")
 _NOTES = """
 `none`: the run never reached the state, could not measure the field, or wrote no report.
-Yggdrasil is judged by sampled probes, and its bridge figures include the probes and flows.
+Yggdrasil is judged by sampled probes, and its control figures include the probes and flows.
+Its flows are encrypted, so they are not exempt from the links' configured loss.
 """
 
 

@@ -58,6 +58,11 @@ def list_links(scenario: Document) -> list[NodePair]:
     return [(link["source"], link["target"]) for link in scenario["links"]]
 
 
+def list_bridges(scenario: Document) -> list[NodePair]:
+    """Returns the links that start down."""
+    return [(link["source"], link["target"]) for link in scenario["links"] if not link.get("up", True)]
+
+
 def build_graph(scenario: Document, excluded_links: Iterable[NodePair] = ()) -> Graph:
     graph: dict[int, set[int]] = {node["id"]: set() for node in scenario["nodes"]}
     excluded = {frozenset(link) for link in excluded_links}
@@ -88,6 +93,19 @@ def find_shortest_path(graph: Graph, source: int, target: int) -> list[int]:
     while path[-1] != target:
         path.append(next_hops[path[-1]])
     return path
+
+
+def bypass_cut_vertices(scenario: Document) -> None:
+    """Adds links until no single node connects two parts of an island."""
+    graph = {node: set(peers) for node, peers in build_graph(scenario, list_bridges(scenario)).items()}
+    for node, peers in graph.items():
+        if len(peers) < 2:
+            continue
+        ends = [min(part & peers) for part in list_components(graph, graph.keys() - {node}) if part & peers]
+        for source, target in zip(ends, ends[1:]):
+            add_link(scenario, source, target)
+            graph[source].add(target)
+            graph[target].add(source)
 
 
 def list_components(graph: Graph, nodes: Iterable[int]) -> list[set[int]]:
