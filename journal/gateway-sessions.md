@@ -36,5 +36,9 @@ cores. The time is until both IP versions have completed one. Some runs had down
 The two slow runs overlapped in time and left no logs. A pause of the host would explain both. So would one lost probe after the
 withdrawal, which was then repeated only after 5 s; it is now repeated at once.
 
+At a host load of 90, three of 30 further power losses took 1.9 to 2.2 s. The timeout then depended on one round trip, usually the
+first, which includes a lookup and can include the installation of a firewall table. That is the likely cause, and a unit test shows the
+effect. The lower of two samples now counts.
+
 An idle home router sends about 58 B/s on its link to the gateway, against 33 without a session. It takes 0.2% of a core instead of
 0.03%, because it reads the counters five times a second. The link of a gateway carries that difference once for each home.

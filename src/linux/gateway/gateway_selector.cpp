@@ -41,6 +41,7 @@ void GatewaySelector::adopt_gateway(Instant now, GatewayId id) {
 void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
   gateway_ = id;
   state_ = state;
+  last_sample_.reset();
   next_renewal_ = now;
   clear_suspicion();
 }
@@ -148,7 +149,11 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
     next_probe_ = {};
     return has_refused_;
   }
-  round_trip_ = std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kMaxRoundTrip);
+  // One sample may include a lookup or a busy daemon, so the first is repeated and the lower of two counts.
+  const Duration sample =
+      std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kMaxRoundTrip);
+  const std::optional<Duration> previous_sample = std::exchange(last_sample_, sample);
+  round_trip_ = std::min(sample, previous_sample.value_or(sample));
   if (!is_accepted) {
     state_ = State::kProvisional;
     failure_time_ = std::min(failure_time_, now);
@@ -157,7 +162,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   state_ = State::kConfirmed;
   ipv4_address_ = reply.ipv4_address;
   last_reply_time_ = now;
-  next_renewal_ = now + kSessionRenewalInterval;
+  next_renewal_ = previous_sample ? now + kSessionRenewalInterval : now;
   clear_suspicion();
   return false;
 }

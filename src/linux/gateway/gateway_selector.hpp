@@ -76,6 +76,7 @@ class GatewaySelector {
   GatewayId gateway_ = 0;
   std::uint32_t ipv4_address_ = 0;
   Duration round_trip_{};
+  std::optional<Duration> last_sample_;
   std::vector<GatewayId> candidates_;
   Instant last_traffic_time_{};
   Instant last_reply_time_{};

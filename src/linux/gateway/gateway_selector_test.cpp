@@ -49,6 +49,21 @@ TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutHelpFromRouting) {
   EXPECT_EQ(selector.get_gateway(), 2U);
 }
 
+TEST_F(GatewaySelectorTest, SlowFirstReplyDoesNotDelayTheFailover) {
+  selector.forget_gateway();
+  input = {.candidates = {1, 2}, .is_required = true};
+  selector.poll(now, input);
+  SessionMessage reply = selector.make_request(now);
+  reply.kind = SessionMessageKind::kAcceptance;
+  now += 800ms;
+  selector.handle_reply(now, 1, reply);
+  run_for(1s);
+  accepting = {2};
+  input.has_sent = true;
+  run_for(1200ms);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+}
+
 TEST_F(GatewaySelectorTest, FindsTheOnlyWorkingGatewayOfMany) {
   input.candidates = {1, 2, 3, 4, 5, 6, 7};
   accepting = {7};
