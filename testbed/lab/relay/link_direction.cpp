@@ -14,6 +14,7 @@ Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std
     if ((end_s - now_s) * bytes_per_s > max_byte_count) return {};
     busy_until_s_ = end_s;
     delivery.delay_s += busy_until_s_ - now_s;
+    if (control_byte_count_ == 0) first_control_frame_s_ = now_s;
     if (frame.kind == FrameKind::kControl) control_byte_count_ += frame.size;
   }
   if (is_blocked_) return {};
@@ -29,6 +30,14 @@ Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std
   return delivery;
 }
 
-std::size_t LinkDirection::take_control_byte_count() { return std::exchange(control_byte_count_, 0); }
+std::size_t LinkDirection::take_control_byte_count(double now_s) {
+  constexpr double kMinBatchedRateKbit = 1000;
+  constexpr std::size_t kMaxBatchByteCount = 1024;
+  constexpr double kMaxBatchAgeS = 2;
+  if (attributes_.rate_kbit >= kMinBatchedRateKbit && control_byte_count_ < kMaxBatchByteCount &&
+      now_s < first_control_frame_s_ + kMaxBatchAgeS)
+    return 0;
+  return std::exchange(control_byte_count_, 0);
+}
 
 }  // namespace vento::lab

@@ -38,13 +38,15 @@ class LinkDirection {
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
   Delivery transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator);
   /// Returns the control bytes that used the limited rate since the previous call, lost frames included.
-  std::size_t take_control_byte_count();
+  /// To keep the record small, a link of 1 Mbit/s or more returns 0 until it has 1 KiB or a frame of 2 s ago.
+  std::size_t take_control_byte_count(double now_s);
 
  private:
   LinkAttributes attributes_;
   bool is_blocked_ = false;
   double busy_until_s_ = std::numeric_limits<double>::lowest();
   std::size_t control_byte_count_ = 0;
+  double first_control_frame_s_ = 0;
 };
 
 }  // namespace vento::lab

@@ -65,8 +65,19 @@ TEST_F(LinkDirectionTest, CountsOnlyControlBytesIncludingLostOnes) {
   for (const auto kind : {FrameKind::kControl, FrameKind::kFlow, FrameKind::kProbe, FrameKind::kOther}) {
     transmit_frame(direction, {kind, false, 90}, 0);
   }
-  EXPECT_EQ(direction.take_control_byte_count(), 90U);
-  EXPECT_EQ(direction.take_control_byte_count(), 0U);
+  EXPECT_EQ(direction.take_control_byte_count(2), 90U);
+  EXPECT_EQ(direction.take_control_byte_count(5), 0U);
+}
+
+TEST_F(LinkDirectionTest, OnlyAFastLinkBatchesItsControlBytes) {
+  LinkDirection slow({.rate_kbit = 256});
+  LinkDirection fast({.rate_kbit = 1000});
+  for (LinkDirection* direction : {&slow, &fast})
+    transmit_frame(*direction, {FrameKind::kControl, false, 600}, 7);
+  EXPECT_EQ(slow.take_control_byte_count(7), 600U);
+  EXPECT_EQ(fast.take_control_byte_count(7), 0U);
+  transmit_frame(fast, {FrameKind::kControl, false, 600}, 7);
+  EXPECT_EQ(fast.take_control_byte_count(7), 1200U);
 }
 
 }  // namespace

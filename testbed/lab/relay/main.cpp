@@ -206,14 +206,15 @@ class Relay {
   }
 
   void record_measurements() {
-    for (const Json& line : tunnels_.take_lines(worker_.get_time())) record_.write_line(line.dump());
+    const double now_s = worker_.get_time();
+    for (const Json& line : tunnels_.take_lines(now_s)) record_.write_line(line.dump());
     for (auto& [index, port] : ports_) {
       for (PortLink& link : port.links) {
-        const auto byte_count = link.direction.take_control_byte_count();
+        const auto byte_count = link.direction.take_control_byte_count(now_s);
         // A shard is set up before the start time, and the record has no negative times.
-        if (byte_count == 0 || worker_.get_time() < 0) continue;
+        if (byte_count == 0 || now_s < 0) continue;
         const Json line{{"type", "control"},
-                        {"t", worker_.get_time()},
+                        {"t", now_s},
                         {"node", port.sender},
                         {"link", link.index},
                         {"byte_count", byte_count}};
