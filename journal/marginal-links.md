@@ -40,3 +40,6 @@ so the pacer stayed at 3.2 kB/s, of which a fifth arrived.
 
 Not waiting for the nodes behind such a link was rejected on paper: a move would then drop a prefix that they still use. Instead the link
 stays on standby until both networks have stopped growing, so a cold start does not wait for it, and a later wave waits about 0.1 s.
+
+The radio campaign found identities that never retired: each had only a marginal link into its group, could not drain because that link
+cost more than the drain penalty, and kept the link active for its own anchor route. An identity without another peer now needs no link.

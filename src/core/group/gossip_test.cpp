@@ -106,10 +106,11 @@ TEST_F(SharedSegmentGossip, SendsARenewalOnceTheNeighborDependsOnThisNode) {
 TEST_F(SharedSegmentGossip, BeaconsKeepTheEstimateOfTheNeighborsClockRecent) {
   network.run_for(1h);
   publish_view(2, kLease);
+  const Instant true_deadline = std::exchange(context.now, network.now) + kLease;
   // All hosts of the test network have the same clock.
   const Instant deadline = produce_message().views.at(0).holder.bindings.at(0).deadline;
-  EXPECT_LE(deadline, context.now + kLease);
-  EXPECT_GT(deadline, context.now + kLease - 1s);
+  EXPECT_LE(deadline, true_deadline);
+  EXPECT_GT(deadline, true_deadline - 1s);
 }
 
 TEST(Gossip, DelayAndDriftOnlyShortenALease) {

@@ -10,6 +10,11 @@ constexpr Duration kMaxWakeDelay = 15s;
 
 bool is_standby_epoch(std::uint64_t epoch) { return epoch % 2 == 1; }
 
+/// An identity without further peers connects nothing. It retires once the link is on standby.
+bool serves_nodes(const Membership& group, std::size_t excluded_peer_count) {
+  return group.is_holder() || group.routes.get_peers().size() > excluded_peer_count;
+}
+
 }  // namespace
 
 void LinkStandby::update_neighbor(NeighborId neighbor) {
@@ -58,7 +63,7 @@ void LinkStandby::update_network() {
   unaddressed_timer_.update(context_, !has_address_);
   quorum_loss_timer_.update(context_, std::ranges::any_of(groups_.get_memberships(), [](const auto& entry) {
                               const Membership& group = entry.second;
-                              return group.is_ready && !group.routes.has_quorum() &&
+                              return group.is_ready && !group.routes.has_quorum() && serves_nodes(group, 0) &&
                                      !group.routes.list_routes(DestinationKind::kChild).empty();
                             }));
   const bool is_new = ancestry.network.id != network_.id;
@@ -72,7 +77,7 @@ void LinkStandby::update_network() {
 bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
   const bool is_in_anchor_tree = std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
     const Route* anchor = entry.second.routes.find_route(kAnchorDestination);
-    return anchor != nullptr && anchor->next_hop == neighbor;
+    return anchor != nullptr && anchor->next_hop == neighbor && serves_nodes(entry.second, 1);
   });
   if (is_in_anchor_tree || quorum_loss_timer_.has_lasted(context_, kFailureDelay / 2) ||
       unaddressed_timer_.has_lasted(context_, kMaxWakeDelay))

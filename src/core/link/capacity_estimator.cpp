@@ -19,6 +19,7 @@ constexpr Duration kMinSlowTrainBackoff = 100ms;
 constexpr int kBackoffRoundTripCount = 120;
 /// Longer than the pacer's 5 s window, which has capacity for one full trial.
 constexpr Duration kMinFullTrialBackoff = 6s;
+constexpr Duration kExactResultLifetime = 10s;
 constexpr Duration kMaxTrialBackoff = 60s;
 constexpr Duration kStandingQueueDelay = 100ms;
 constexpr Duration kStandingQueuePeriod = 500ms;
@@ -89,6 +90,7 @@ TrainReport TrainMeter::take_report() {
 }
 
 void CapacityEstimator::record_train(Instant now, const TrainReport& train, Duration min_round_trip) {
+  uses_shared_result_ = !is_measured_ && min_round_trip < kMaxRadioRoundTrip;
   const std::int64_t size = train.size;
   if (size < kMinTrainSize) {
     return;
@@ -108,16 +110,26 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
     if (rate > capacity_ * 5 / 4) {
       capacity_ = std::min(rate, kMaxCapacity);
     }
-    schedule_ = {.next_trial_at =
-                     std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate)};
+    const bool is_complete = size >= kShaperBurstSize + kFullPacketSize;
+    is_measured_ |= is_complete;
+    // A preempted sender leaves one gap that is much longer than the others.
+    if (is_complete && train.longest_gap * size < 2 * train.duration * kFullPacketSize)
+      exact_until_ = now + kExactResultLifetime;
+    schedule_ = {
+        .next_trial_at = std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate),
+        .capacity = get_capacity()};
   } else if (size >= kShaperBurstSize + kFullPacketSize ||
              (schedule_.broken_trial_count > 0 && !is_fast(train))) {
     schedule_.broken_trial_count = 0;
+    is_measured_ = true;
     schedule_.postpone_trials(now, kMinFullTrialBackoff);
   } else if (!was_last_train_fast_) {
     schedule_.postpone_trials(
         now, std::clamp(kBackoffRoundTripCount * min_round_trip, kMinSlowTrainBackoff, kMinFullTrialBackoff));
   }
+  if (is_measured_ || !was_last_train_fast_)
+    schedule_.capacity = std::max(schedule_.capacity, kDefaultCapacity);
+  uses_shared_result_ &= !is_measured_;
   has_result_ |= capacity_ > kDefaultCapacity || schedule_.backoff > 0s;
 }
 
@@ -138,7 +150,11 @@ int CapacityEstimator::start_trial(Instant now, Duration retry_timeout) {
     schedule_.next_trial_at = now + std::max(schedule_.backoff, retry_interval);
     return kFullTrialPacketCount + std::min(2 * broken_count, kMaxSparePacketCount);
   }
-  if (now < schedule_.next_short_trial_at) {
+  return start_short_trial(now, retry_timeout);
+}
+
+int CapacityEstimator::start_short_trial(Instant now, Duration retry_timeout) {
+  if (now < std::max(schedule_.next_trial_at, schedule_.next_short_trial_at)) {
     return 0;
   }
   schedule_.next_short_trial_at =
@@ -158,7 +174,9 @@ void CapacityEstimator::record_excess_delay(Instant now, Duration excess_delay) 
     queue_seen_at_ = now;
   } else if (queued_sample_count_ >= kStandingQueueSampleCount &&
              now - queue_seen_at_ >= kStandingQueuePeriod) {
-    capacity_ = std::max(capacity_ / kCapacityReductionFactor, kDefaultCapacity);
+    capacity_ = std::max(get_capacity() / kCapacityReductionFactor, kDefaultCapacity);
+    exact_until_ = Instant::min();
+    schedule_.capacity = std::min(schedule_.capacity, capacity_);
     queued_sample_count_ = 0;
   }
 }

@@ -13,6 +13,8 @@ namespace vento::link_detail {
 /// 256 kbit/s in bytes per second.
 inline constexpr std::int64_t kDefaultCapacity = 32'000;
 inline constexpr std::int64_t kMaxCapacity = 125'000'000;
+/// A link with a longer minimum round trip may be a slow bridge.
+inline constexpr Duration kMaxRadioRoundTrip = 20ms;
 
 /// Returns whether `train` was more than twice as fast as kDefaultCapacity.
 bool is_fast(const TrainReport& train);
@@ -43,6 +45,9 @@ struct TrialSchedule {
   Duration backoff{};
   /// The full trials since the last result.
   int broken_trial_count = 0;
+  /// The latest capacity of any neighbor, which stands for the unmeasured ones with a short round trip. 0
+  /// before the first result.
+  std::int64_t capacity = 0;
 
   void postpone_trials(Instant now, Duration min_backoff);
 };
@@ -59,10 +64,14 @@ class CapacityEstimator {
   /// A trial that has no result after `retry_timeout` may be repeated.
   int start_trial(Instant now, Duration retry_timeout);
 
-  /// Returns whether one padded packet may be sent without start_trial.
-  [[nodiscard]] bool allows_short_trial(Instant now) const { return now >= schedule_.next_trial_at; }
+  /// Like start_trial, but never returns more than 1.
+  int start_short_trial(Instant now, Duration retry_timeout);
   /// In bytes per second.
-  [[nodiscard]] std::int64_t get_capacity() const { return capacity_; }
+  [[nodiscard]] std::int64_t get_capacity() const {
+    return uses_shared_result_ ? std::max(capacity_, schedule_.capacity) : capacity_;
+  }
+  /// Returns whether a recent train was undisturbed, so that another would only use up the budget.
+  [[nodiscard]] bool is_exact(Instant now) const { return now < exact_until_; }
   /// Returns whether `min_round_trip` is short, and no train has shown the link to be either slow or fast.
   [[nodiscard]] bool may_be_fast(Duration min_round_trip) const;
 
@@ -71,8 +80,12 @@ class CapacityEstimator {
 
   std::int64_t capacity_ = kDefaultCapacity;
   Instant queue_seen_at_;
+  Instant exact_until_ = Instant::min();
   std::uint32_t queued_sample_count_ = 0;
   bool has_result_ = false;
+  /// A train to this neighbor has set `capacity_`.
+  bool is_measured_ = false;
+  bool uses_shared_result_ = false;
   bool was_last_train_fast_ = false;
 };
 

@@ -250,11 +250,12 @@ void Channel::update_pacer(Instant now) {
     if (now - exhaustion_end_ > kBacklogTime) exhaustion_start_ = now;
     exhaustion_end_ = now;
   }
-  const bool is_overloaded = now - exhaustion_end_ <= kBacklogTime &&
-                             exhaustion_end_ - exhaustion_start_ >= kBacklogTime &&
-                             policy_.share_count == 1 && now >= policy_.probing.busy_until;
-  const std::int64_t capacity =
-      get_capacity() * (is_overloaded && policy_.configured_capacity == 0 ? kBacklogFactor : 1);
+  const bool is_overloaded =
+      now - exhaustion_end_ <= kBacklogTime && exhaustion_end_ - exhaustion_start_ >= kBacklogTime;
+  // A link that is known to be fast need not wait for the backlog.
+  const bool has_spare_capacity = (is_overloaded || is_fast()) && policy_.configured_capacity == 0 &&
+                                  policy_.share_count == 1 && now >= policy_.probing.busy_until;
+  const std::int64_t capacity = get_capacity() * (has_spare_capacity ? kBacklogFactor : 1);
   pacer_.set_capacity(now, std::max<std::int64_t>(capacity / policy_.share_count, 1));
 }
 
@@ -399,8 +400,8 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
     pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
   }
   if (uses_shared_budget()) {
-    policy_.shared_budget.charge_packet(now, size,
-                                        std::min(kMinRate * policy_.share_count, get_capacity() / 2));
+    const std::int64_t minimum_sum = std::min(kMinRate * policy_.share_count, get_capacity() / 2);
+    policy_.shared_budget.charge_packet(now, size, std::max(minimum_sum, is_fast() ? get_capacity() / 6 : 0));
   }
   if (fields.segments.empty() && !fields.is_probe && !fields.is_padded) {
     return;
@@ -431,7 +432,9 @@ bool Channel::try_start_trial(Instant now) {
   const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
   // Without user traffic, a long round trip more likely comes from an overloaded host.
   const bool is_full = quality_.get_congestion_delay() > 0s && now < policy_.probing.busy_until;
-  if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small || is_full) return false;
+  if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small || is_full ||
+      capacity_estimator_.is_exact(now))
+    return false;
   const Duration retry_timeout = 3 * quality_.get_retransmission_timeout() * policy_.share_count;
   trial_packet_count_ = capacity_estimator_.start_trial(now, retry_timeout);
   if (trial_packet_count_ > 0) flush_at_ = now;
@@ -441,20 +444,25 @@ bool Channel::try_start_trial(Instant now) {
 Instant Channel::get_measurement_time() const {
   if (policy_.configured_capacity != 0 || !has_received_packet() || cost_.is_marginal() || !flight_.empty())
     return kNever;
-  return rate_meter_.get_deadline(quality_.get_min_round_trip(), policy_.probing, policy_.share_count);
+  const Instant time =
+      rate_meter_.get_deadline(quality_.get_min_round_trip(), policy_.probing, policy_.share_count);
+  const bool is_first = policy_.trials.capacity == 0 && quality_.get_min_round_trip() < kMaxRadioRoundTrip;
+  // On an idle segment, a trial for each pair of nodes would cost more than it gains.
+  return policy_.share_count == 1 || is_first || time < policy_.probing.busy_until ? time : kNever;
 }
 
 bool Channel::try_start_measurement(Instant now) {
   if (now < get_measurement_time() || trial_packet_count_ > 0) return false;
   rate_meter_.record_attempt(now);
+  const Duration retry_timeout = quality_.get_retransmission_timeout() * policy_.share_count;
   trial_packet_count_ = rate_meter_.needs_full_trial()
-                            ? capacity_estimator_.start_trial(now, quality_.get_retransmission_timeout())
-                            : static_cast<int>(capacity_estimator_.allows_short_trial(now));
+                            ? capacity_estimator_.start_trial(now, retry_timeout)
+                            : capacity_estimator_.start_short_trial(now, retry_timeout);
   return trial_packet_count_ > 0;
 }
 
 bool Channel::needs_hellos(Instant now) const {
-  return now < policy_.probing.busy_until && !is_compact_ && get_capacity() > 2 * kDefaultCapacity;
+  return now < policy_.probing.busy_until && !is_compact_ && is_fast();
 }
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.

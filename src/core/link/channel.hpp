@@ -114,8 +114,9 @@ class Channel {
   [[nodiscard]] std::size_t get_small_data_size() const {
     return is_compact_ ? SizeLimiter::kMaxDataSize : kFragmentSize;
   }
+  [[nodiscard]] bool is_fast() const { return get_capacity() > 2 * kDefaultCapacity; }
   [[nodiscard]] bool uses_shared_budget() const {
-    return policy_.share_count > 1 && pacer_.get_rate() == kMinRate;
+    return policy_.share_count > 1 && (pacer_.get_rate() == kMinRate || is_fast());
   }
   /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);

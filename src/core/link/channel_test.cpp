@@ -11,6 +11,11 @@ namespace {
 class ChannelTest : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, ChannelTest, testing::Range(0, 20));
 
+std::ptrdiff_t count_full_packets(const Host& host) {
+  return std::ranges::count_if(
+      host.sent_packets, [](const auto& sent) { return sent.second.payload.size() > kMaxPacketSize - 8; });
+}
+
 TEST_P(ChannelTest, DeliversEveryMessageOnceAndInOrder) {
   Network network(GetParam(), {.delay = 2ms, .jitter = 20ms, .loss_percent = 25, .duplicate_percent = 20});
   ASSERT_TRUE(network.wait_for_adjacency());
@@ -179,6 +184,32 @@ TEST(ChannelScenarioTest, NeighborsOfOneInterfaceShareItsBudget) {
   }
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kRouting, 1, 2min));
   EXPECT_LE(network.left.get_peak_byte_count(), 2 * 32'000U);
+}
+
+TEST(ChannelScenarioTest, NeighborsOfAFastInterfaceShareOneMeasurementAndItsBudget) {
+  Network network(1, {.delay = 2ms, .rate_kbit = 12'000}, 10);
+  network.run_for(30s);
+  EXPECT_LE(count_full_packets(network.left), 20);
+  for (const NeighborStatus& status : network.left.link->get_neighbors())
+    EXPECT_GT(status.pacing_rate_kbit, 100U);
+  network.left.sent_packets.clear();
+  network.left.send_messages(Priority::kControl, 900, 1000);
+  network.run_for(3s);
+  EXPECT_GT(network.left.get_peak_byte_count(), 600'000U);
+  network.run_for(10s);
+  EXPECT_LT(network.left.get_peak_byte_count(), 1'500'000U);
+}
+
+TEST(ChannelScenarioTest, BacklogRepeatsNoTrialAfterAnUndisturbedOne) {
+  Network network(1, {.delay = 3ms, .rate_kbit = 1000});
+  network.run_for(3s);
+  network.left.sent_packets.clear();
+  for (int index = 0; index < 500; ++index) {
+    network.left.send_messages(Priority::kControl, 1, 400);
+    network.run_for(10ms);
+  }
+  EXPECT_EQ(count_full_packets(network.left), 0);
+  EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 500, 100ms));
 }
 
 TEST(ChannelScenarioTest, BorrowsTheBudgetOfIdleNeighbors) {

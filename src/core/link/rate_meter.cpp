@@ -3,8 +3,7 @@
 namespace vento::link_detail {
 namespace {
 
-/// A link with a longer round trip may be a slow bridge, whose first seconds belong to the merge.
-constexpr Duration kMaxRadioRoundTrip = 20ms;
+/// A link with a long round trip may be a slow bridge, whose first seconds belong to the merge.
 constexpr Duration kLongLinkDelay = 5s;
 constexpr Duration kConfirmationInterval = 1s;
 constexpr Duration kBusyTrialInterval = 10s;
@@ -58,9 +57,7 @@ Instant RateMeter::get_deadline(Duration min_round_trip, const ProbePolicy& poli
     deadline = is_busy ? busy_deadline : result_time_ + kIdleProbeCount * policy.idle_interval;
   }
   // Padding would displace the user traffic of a slow bridge.
-  deadline = std::max({deadline, retry_at_, is_short || get_rate() >= kMinBusyRate ? deadline : busy_until});
-  // On an idle segment, a trial for each pair of nodes would cost more than it gains.
-  return share_count == 1 || deadline < busy_until ? deadline : kNever;
+  return std::max({deadline, retry_at_, is_short || get_rate() >= kMinBusyRate ? deadline : busy_until});
 }
 
 }  // namespace vento::link_detail
