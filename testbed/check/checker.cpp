@@ -295,7 +295,7 @@ class Checker::Components {
     clock_.identity_uncertainty = std::max(clock_.identity_uncertainty, entry.identity_uncertainty);
     unapplied_link_attributes_.insert(entry.unapplied_link_attributes.begin(),
                                       entry.unapplied_link_attributes.end());
-    if (entry.daemon == "yggdrasil") convergence_.use_probes_only();
+    if (entry.daemon == "yggdrasil") mesh_.use_probes_only();
     if (entry.daemon == "babeld") convergence_.allow_nonatomic_replacement();
   }
 

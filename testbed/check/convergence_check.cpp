@@ -82,9 +82,9 @@ void ConvergenceCheck::update_first_reachable_time(Duration time) {
 }
 
 std::optional<Duration> ConvergenceCheck::get_reported_start(const ConditionTracker& tracker) const {
-  if (uses_probes_only_ && answered_cycle_count_ < kMinAnsweredCycleCount) return std::nullopt;
+  if (uses_probes_only() && answered_cycle_count_ < kMinAnsweredCycleCount) return std::nullopt;
   // The tracker ignores a failure that is shorter than the tolerance, as that of a single probe can be.
-  if (const auto start = tracker.get_start(); start && uses_probes_only_)
+  if (const auto start = tracker.get_start(); start && uses_probes_only())
     return std::max(*start, first_reachable_time_);
   return allows_nonatomic_replacement_ ? tracker.get_provisional_start(context_.clock) : tracker.get_start();
 }
@@ -104,13 +104,13 @@ void ConvergenceCheck::update_answer_sequence(const ProbeEntry& probe) {
 void ConvergenceCheck::add_probe(const ProbeEntry& probe) {
   const auto& [mesh, clock, verdicts] = context_;
   if (!mesh.are_connected(probe.source, probe.target)) return;
-  if (uses_probes_only_) update_answer_sequence(probe);
+  if (uses_probes_only()) update_answer_sequence(probe);
   if (probe.answered) {
     verdicts.route_convergence.add_checks();
   } else if (clock.get_stable_duration() > kConvergenceLimit) {
     const std::string message = fmt::format(
         "node {} did not answer a probe from node {}{}", mesh.get_id(probe.target), mesh.get_id(probe.source),
-        uses_probes_only_ ? "" : "; " + mesh.describe_walks(probe.source, probe.target));
+        uses_probes_only() ? "" : "; " + mesh.describe_walks(probe.source, probe.target));
     unanswered_probes_.push_back(
         {clock.now, {{probe.source, probe.target}, message}, walk_round_trip(probe)});
   }
@@ -145,7 +145,7 @@ void ConvergenceCheck::report_probes_before(Duration time) {
 }
 
 bool ConvergenceCheck::is_reachable() {
-  if (uses_probes_only_) return consecutive_answer_count_ > 0;
+  if (uses_probes_only()) return consecutive_answer_count_ > 0;
   const bool may_be_exhausted =
       context_.mesh.get_scenario().may_exhaust && unaddressed_count_ < running_count_;
   return (unaddressed_count_ == 0 || may_be_exhausted) && !reachability_.find_failure();
@@ -154,14 +154,14 @@ bool ConvergenceCheck::is_reachable() {
 void ConvergenceCheck::finish_step() {
   const bool reachable = is_reachable();
   if (reachable) context_.verdicts.route_convergence.add_checks();
-  if (reachable && !uses_probes_only_) update_first_reachable_time(context_.clock.now);
+  if (reachable && !uses_probes_only()) update_first_reachable_time(context_.clock.now);
   reachable_.update_condition(reachable, context_.clock);
   settled_.update_condition(reachable && has_one_network_per_component(), context_.clock);
 }
 
 void ConvergenceCheck::check_deadlines() {
   report_probes_before(context_.clock.now - kMaxFlightTime);
-  if (uses_probes_only_ || reachable_.get_start()) return;
+  if (uses_probes_only() || reachable_.get_start()) return;
   const RunClock& clock = context_.clock;
   const Duration violation_time = std::max(clock.last_change + kConvergenceLimit, reachable_.get_end());
   if (clock.now <= violation_time + clock.tolerance || violation_time == last_violation_time_) return;
@@ -212,11 +212,11 @@ Progress ConvergenceCheck::get_progress() {
   for (const auto& [key, size] : network_sizes_) networks.insert(key.second);
   Progress progress{.reachable = is_reachable(),
                     .running_count = running_count_,
-                    .unaddressed_count = uses_probes_only_ ? 0 : unaddressed_count_,
+                    .unaddressed_count = uses_probes_only() ? 0 : unaddressed_count_,
                     .moving_count = moving_count_,
                     .network_count = networks.size(),
                     .component_count = context_.mesh.get_component_count()};
-  if (uses_probes_only_) {
+  if (uses_probes_only()) {
     progress.reachable = consecutive_answer_count_ >= std::min(kSettledAnswerCount, running_count_);
   }
   if (allows_nonatomic_replacement_ && get_reported_start(reachable_)) progress.reachable = true;
@@ -229,7 +229,7 @@ Progress ConvergenceCheck::get_progress() {
 std::string ConvergenceCheck::describe_unsettled_state() {
   const Progress progress = get_progress();
   if (progress.settled) return "";
-  if (uses_probes_only_)
+  if (uses_probes_only())
     return fmt::format("only the last {} probes were answered", consecutive_answer_count_);
   if (progress.reachable && !has_one_network_per_component()) return describe_second_network().message;
   return describe_unreachable_state().message;
@@ -237,7 +237,7 @@ std::string ConvergenceCheck::describe_unsettled_state() {
 
 void ConvergenceCheck::check_remaining_locators() {
   const auto& [mesh, clock, verdicts] = context_;
-  if (uses_probes_only_ || clock.get_stable_duration() < kConvergenceLimit || !is_reachable()) return;
+  if (uses_probes_only() || clock.get_stable_duration() < kConvergenceLimit || !is_reachable()) return;
   for (const NodeState& state : nodes_) {
     if (!state.target || state.locator_count == 1 ||
         clock.now - state.locator_change_time < kConvergenceLimit)
@@ -254,7 +254,7 @@ void ConvergenceCheck::check_remaining_locators() {
 
 void ConvergenceCheck::check_end_conditions() {
   const auto& [mesh, clock, verdicts] = context_;
-  if (uses_probes_only_ || clock.get_stable_duration() < kEndConditionLimit) return;
+  if (uses_probes_only() || clock.get_stable_duration() < kEndConditionLimit) return;
   verdicts.end_conditions.add_checks(running_count_ + component_sizes_.size());
   if (!has_one_network_per_component()) {
     const Finding finding = describe_second_network();

@@ -33,9 +33,6 @@ class ConvergenceCheck {
  public:
   ConvergenceCheck(const CheckContext& context, Reachability& reachability);
 
-  /// For a daemon without kernel routes.
-  void use_probes_only() { uses_probes_only_ = true; }
-  [[nodiscard]] bool uses_probes_only() const { return uses_probes_only_; }
   /// For a daemon that deletes a route before it adds the replacement. A query or the end of the run can fall
   /// between the two.
   void allow_nonatomic_replacement() { allows_nonatomic_replacement_ = true; }
@@ -77,6 +74,7 @@ class ConvergenceCheck {
   };
 
   [[nodiscard]] std::optional<Duration> get_reported_start(const ConditionTracker& tracker) const;
+  [[nodiscard]] bool uses_probes_only() const { return context_.mesh.uses_probes_only(); }
   void update_answer_sequence(const ProbeEntry& probe);
   /// Records that all pairs were reachable at `time`.
   void update_first_reachable_time(Duration time);
@@ -108,7 +106,6 @@ class ConvergenceCheck {
   std::deque<UnansweredProbe> unanswered_probes_;
   std::size_t probe_failure_count_ = 0;
   Duration last_inspected_change_{};
-  bool uses_probes_only_ = false;
   bool allows_nonatomic_replacement_ = false;
   std::size_t consecutive_answer_count_ = 0;
   /// The first of those answered probes.

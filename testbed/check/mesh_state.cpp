@@ -147,6 +147,7 @@ std::string MeshState::describe_flow(const ScenarioFlow& flow, bool is_stable) c
 }
 
 std::string MeshState::describe_walks(NodeIndex source, NodeIndex target) const {
+  if (uses_probes_only_) return "the daemon has no kernel routes to walk";
   std::vector<std::string> walks;
   for (const auto& locator : get_kernel(target).get_locators())
     walks.push_back(describe_walk(source, locator.address));

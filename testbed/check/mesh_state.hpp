@@ -23,6 +23,9 @@ class MeshState {
   void update_membership(NodeIndex node);
   /// The daemon of `node` has reclaimed a locator or been granted one.
   void finish_restart(NodeIndex node) { nodes_[node].is_restarting = false; }
+  /// For a daemon that has no locators and no kernel routes.
+  void use_probes_only() { uses_probes_only_ = true; }
+  [[nodiscard]] bool uses_probes_only() const { return uses_probes_only_; }
   /// Records a fault at `node`. It reaches the rest of the component in propagate_fault_times.
   void record_fault(NodeIndex node, Duration now) { nodes_[node].last_fault_time = now; }
   /// Gives each node the latest fault time in its component. Must follow an operation.
@@ -85,6 +88,7 @@ class MeshState {
   std::vector<NodeState> nodes_;
   ConnectedParts components_;
   std::vector<NodeIndex> relabeled_nodes_;
+  bool uses_probes_only_ = false;
 };
 
 /// Brent's cycle detection for a sequence of nodes in which each node determines the next.

@@ -92,6 +92,7 @@ void RestartCheck::check_unaddressed_nodes() {
 }
 
 void RestartCheck::check_deadlines() {
+  if (context_.mesh.uses_probes_only()) return;
   check_stable_deadline();
   check_unaddressed_nodes();
 }

@@ -31,6 +31,14 @@ TEST_F(RestartTest, StayingWithoutALocatorFails) {
   expect_violation(get_promise("restart_safety"), "has no locator");
 }
 
+TEST_F(RestartTest, DaemonWithoutLocatorsIsNotJudged) {
+  add_entry(3s, RunEntry{.daemon = "yggdrasil"});
+  apply_to_node(5s, OperationKind::kPowerOff, 5);
+  apply_to_node(6s, OperationKind::kStart, 5);
+  finish_run(40s);
+  EXPECT_EQ(get_promise("restart_safety")["status"], "untested");
+}
+
 TEST_F(RestartTest, FirstStartIsAJoin) {
   apply_to_node(5s, OperationKind::kStart, 6);
   add_locator(5250ms, 6, make_locator(0, 0, 2), 0xc);

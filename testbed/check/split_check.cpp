@@ -301,13 +301,23 @@ void SplitCheck::update_smaller_parts(LargerPart& part) const {
   const bool has_later_operation = group->last_operation > part.split_time;
   const std::size_t larger_part_size =
       has_later_operation ? max_fragment_size + renumbered_count : part.holders.size();
+  std::erase_if(part.rejoined_holders, [&](NodeIndex node) { return !group->holders.contains(node); });
+  std::set<PartLabel> continuing_parts;
+  for (const NodeIndex node : part.holders) {
+    if (group->holders.contains(node)) continuing_parts.insert(parts.get_label(node));
+  }
+  for (const NodeIndex node : part.rejoined_holders) continuing_parts.insert(parts.get_label(node));
+  std::ranges::copy_if(
+      part.smaller_part_holders, std::back_inserter(part.rejoined_holders), [&](NodeIndex node) {
+        return group->holders.contains(node) && continuing_parts.contains(parts.get_label(node));
+      });
   std::erase_if(part.smaller_part_holders, [&](NodeIndex node) {
     const PartLabel label = parts.get_label(node);
     const bool has_prefix =
         std::ranges::any_of(list_prefixes(context_.mesh.get_kernel(node), part.group_id),
                             [&](const PrefixKey& prefix) { return part.prefixes.contains(prefix); });
     return !has_prefix || !group->holders.contains(node) || fragment_sizes.contains(label) ||
-           holder_counts.at(label) >= larger_part_size;
+           continuing_parts.contains(label) || holder_counts.at(label) >= larger_part_size;
   });
 }
 

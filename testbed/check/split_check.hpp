@@ -55,6 +55,8 @@ class SplitCheck {
     std::vector<NodeIndex> holders;
     /// The holders of the other parts that must still renumber.
     std::vector<NodeIndex> smaller_part_holders;
+    /// The holders of other parts that were reconnected to `holders`. The group continues in them.
+    std::vector<NodeIndex> rejoined_holders;
     /// The prefixes under which this part was the largest. A group keeps its ID when it moves to another.
     std::set<PrefixKey> prefixes;
     /// The nodes that have been on a detour since the split. They reconnect no parts.

@@ -149,6 +149,51 @@ TEST_F(RenumberedLargerPartTest, PassesIfTheSmallerPartTakesTheGroupToAnotherPre
   expect_pass();
 }
 
+/// Group A has nodes 0 to 4. Node 0 is cut off first, and then node 1, from the larger part of nodes 2 to 4.
+class ThreePartTest : public RingFixture {
+ protected:
+  ThreePartTest() {
+    for (const Position node : {3, 4}) move_node(4s, node, make_locator(0, node), kGroupA);
+    apply_to_link(5s, OperationKind::kLinkCut, 0);
+    apply_to_link(6s, OperationKind::kLinkCut, 1);
+  }
+
+  void move_larger_part(Duration time) {
+    for (const Position node : {4, 3, 2}) {
+      add_locator(time, node, make_locator(2, node), 0xc);
+      remove_locator(time, node, make_locator(0, node));
+    }
+  }
+
+  bool has_smaller_part_violation() {
+    finish_run(67s);
+    return get_promise("group_connectivity").dump().find("split at 6 s, and the part of size 3 left") !=
+           std::string::npos;
+  }
+};
+
+TEST_F(ThreePartTest, PassesIfAPartReturnsToNodesThatHadRejoinedTheLargerPart) {
+  apply_to_link(7s, OperationKind::kLinkUp, 1);
+  move_larger_part(9s);
+  apply_to_link(20s, OperationKind::kLinkUp, 0);
+  EXPECT_FALSE(has_smaller_part_violation());
+}
+
+TEST_F(ThreePartTest, FailsIfTheSmallerPartsRejoinOnlyEachOther) {
+  move_larger_part(9s);
+  apply_to_link(10s, OperationKind::kLinkUp, 1);
+  apply_to_link(20s, OperationKind::kLinkUp, 0);
+  EXPECT_TRUE(has_smaller_part_violation());
+}
+
+TEST_F(ThreePartTest, FailsIfTheRejoinedNodesHaveLeftToo) {
+  apply_to_link(7s, OperationKind::kLinkUp, 1);
+  move_larger_part(9s);
+  move_node(10s, 1, make_locator(2, 1), 0xc);
+  apply_to_link(20s, OperationKind::kLinkUp, 0);
+  EXPECT_TRUE(has_smaller_part_violation());
+}
+
 TEST_F(GroupTest, NodesThatSwitchedBeforeTheSplitAreNoLargerPart) {
   for (const Position node : {1, 2}) {
     add_routes(4s, node, make_locator(2, node));

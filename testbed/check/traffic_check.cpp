@@ -48,7 +48,7 @@ void TrafficCheck::inspect_path(std::size_t flow) {
       flows_[flow].last_broken_time = context_.clock.now;
   }
   // Without kernel routes the path is unknown, so any fault in the component may have broken it.
-  if (convergence_.uses_probes_only() &&
+  if (mesh.uses_probes_only() &&
       mesh.get_last_fault_time(ends.source, ends.target) > flows_[flow].recovery_time)
     flows_[flow].last_broken_time = context_.clock.now;
   const auto address = mesh.get_kernel(ends.target).get_preferred_locator();
