@@ -40,5 +40,9 @@ At a host load of 90, three of 30 further power losses took 1.9 to 2.2 s. The ti
 first, which includes a lookup and can include the installation of a firewall table. That is the likely cause, and a unit test shows the
 effect. The lower of two samples now counts.
 
+In one of 90 runs after that, the refusal came on time and the other gateway took 1.1 s to answer, for 2.6 s in all. Its first answer needs
+a directory lookup, and failed lookups would also explain the two runs of 7 s. A client with traffic now keeps that locator known.
+All 96 further runs, at a load of 35 to 60, took at most 1.8 s.
+
 An idle home router sends about 58 B/s on its link to the gateway, against 33 without a session. It takes 0.2% of a core instead of
 0.03%, because it reads the counters five times a second. The link of a gateway carries that difference once for each home.

@@ -13,6 +13,9 @@ constexpr Duration kIdleTimeout = 10s;
 constexpr Duration kSearchLeadTime = 600ms;
 /// Traffic from a gateway does not show that it is healthy.
 constexpr Duration kBusyRenewalInterval = 5s;
+/// While packets leave, the nearest other gateway is probed at this interval, so that a failover needs no
+/// directory lookup.
+constexpr Duration kStandbyProbeInterval = 60s;
 /// The tunnel route to a silent gateway stays this long if there is no other.
 constexpr Duration kRouteRetentionTime = 15s;
 /// After the timeout, the interval between probes is this fraction of the time since.
@@ -71,7 +74,13 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (is_idle()) return {};
   observe_traffic(now, input);
   if (now >= failure_time_) handle_failure(now, input);
-  return list_probe_targets(now);
+  std::vector<GatewayId> targets = list_probe_targets(now);
+  const auto standby = std::ranges::find_if(candidates_, [this](GatewayId id) { return id != gateway_; });
+  if (input.has_sent && now >= next_standby_probe_ && standby != candidates_.end()) {
+    next_standby_probe_ = now + kStandbyProbeInterval;
+    if (!has_gateway(targets, *standby)) targets.push_back(*standby);
+  }
+  return targets;
 }
 
 void GatewaySelector::update_provisional_gateway(Instant now, const Input& input) {

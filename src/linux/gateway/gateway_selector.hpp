@@ -84,6 +84,7 @@ class GatewaySelector {
   /// After a change of the gateway's offer, an unanswered renewal is repeated at every poll until this time.
   Instant repetition_end_{};
   Instant next_probe_{};
+  Instant next_standby_probe_{};
   /// When the gateway counts as failed unless it answers. kNever while it is not suspected.
   Instant failure_time_ = kNever;
   bool has_refused_ = false;

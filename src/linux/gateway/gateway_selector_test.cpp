@@ -64,6 +64,12 @@ TEST_F(GatewaySelectorTest, SlowFirstReplyDoesNotDelayTheFailover) {
   EXPECT_EQ(selector.get_gateway(), 2U);
 }
 
+TEST_F(GatewaySelectorTest, BusyClientProbesItsStandbyGateway) {
+  input.has_received = true;
+  now += 1min;
+  EXPECT_EQ(selector.poll(now, input), (std::vector<GatewayId>{1, 2}));
+}
+
 TEST_F(GatewaySelectorTest, FindsTheOnlyWorkingGatewayOfMany) {
   input.candidates = {1, 2, 3, 4, 5, 6, 7};
   accepting = {7};
