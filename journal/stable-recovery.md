@@ -33,6 +33,10 @@ The figure is how much longer a flow's worst outage is on the stable address tha
 
 The 1.58 s was one lost answer: the correspondent repeated its query after the backoff and the round trip of the previous incarnation.
 
+Rebooting a third of a mesh at once (`endpoint-reboots`; 60 nodes three times, and 300) also loses replicas, and a dead owner repairs nothing.
+Senders that keep searching therefore count as correspondents at the nodes that their searches pass. Together with the three small fixes
+under Failures, that cut `stable_restart_recovery_max_s` from 7.9, 11.0, 3.5 and 10.0 s to 0.34, 0.42, 0.44 and 0.41 s (simulated).
+
 When a partition heals, both ends may have renumbered. Repeating unanswered lookups at each change of network, and then publishing at once,
 cut the worst excess in three returns of a hub from 0.19, 0.54 and 3.52 s to 0.19, 0.51 and 0.98 s. In that last case the sender's
 network had no return route for 1 s, which a one-way flow to a locator does not need.
@@ -54,3 +58,6 @@ Batching the searches at the bridge and postponing the reverse lookups would hel
 
 - A replica first took every record of another incarnation for a reboot, sent it the list and cleared that. A handed-over record of the
   dead incarnation thus erased the live one's list. Only a record that comes from its owner counts now, and nothing is cleared.
+- An owner that lost power within 1 s of a lookup had not published the requester. The first confirmation now comes after 5 s.
+- A record was lost for 30 min when all its replicas restarted together. The owner now publishes again if both in its own group are gone.
+- A clone that replaced its key got no more updates, because its correspondents knew it by the old one. It now queries each again.

@@ -67,6 +67,7 @@ void Directory::handle_search(const Search& search) {
     endpoint_.send_datagram(locator, {.query = query});
   if (query.target == query.requester && query.timestamp < kMaxRecoveryUptime)
     store_.send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
+  store_.record_query(query);
   search_router_.forward_search(search);
 }
 
@@ -132,8 +133,11 @@ void Directory::update_placement() {
 
 void Directory::replace_key(const LocatorRecord& clone_record) {
   // They may have taken this node for the owner after a reboot. The record makes them query the other node.
-  for (const StableId id : resolver_.list_correspondents())
+  for (const StableId id : resolver_.list_correspondents()) {
     endpoint_.send_datagram(*resolver_.find_locator(id), {.update = clone_record});
+    // Only a query under the new key makes the correspondent report its moves to this node.
+    resolver_.confirm_locator(id);
+  }
   const Ipv6Address previous_address = get_stable_address(get_id());
   NodeKey key{};
   std::ranges::generate(key, [this] { return static_cast<std::uint8_t>(context_.random.draw_id()); });

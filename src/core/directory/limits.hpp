@@ -44,6 +44,8 @@ inline constexpr Duration kNegativeCacheLifetime = 250ms;
 inline constexpr Duration kNonceLifetime = 30s;
 /// A record that is in use is confirmed with its owner at this interval.
 inline constexpr Duration kConfirmInterval = 30s;
+/// The first confirmation finds an owner that lost power before it had published the requester.
+inline constexpr Duration kFirstConfirmInterval = 5s;
 /// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
 inline constexpr int kConfirmTimeoutCount = 30;
 inline constexpr Duration kMaxConfirmInterval = 60s;
@@ -72,6 +74,9 @@ inline constexpr std::size_t kMaxCorrespondentsPerDatagram = 32;
 /// New correspondents share a publication for this long. A new locator of a known one is only a better hint.
 inline constexpr Duration kNewCorrespondentDelay = 1s;
 inline constexpr Duration kMovedCorrespondentDelay = 30s;
+inline constexpr std::size_t kMaxCachedRequesters = 1024;
+/// Exceeds the longest interval between two searches for an owner that does not answer.
+inline constexpr Duration kRequesterLifetime = 60s;
 /// A node recovers correspondents for this long after its first locator.
 inline constexpr Duration kRecoveryPeriod = 60s;
 /// A later search of a node for its own address is only one for clones.

@@ -27,7 +27,18 @@ Publication Publisher::make_publication(const Placement& placement, bool is_incr
   return publication;
 }
 
+bool Publisher::update_local_replicas() {
+  const std::vector<Incarnation> previous = std::exchange(local_replicas_, {});
+  if (const Membership* group = find_own_group(groups_, 1)) {
+    for (const Route* route : select_replicas(*group, endpoint_.signer.get_id()))
+      local_replicas_.push_back(route->value);
+  }
+  return std::ranges::find_first_of(local_replicas_, previous) == local_replicas_.end();
+}
+
 bool Publisher::publish_record() {
+  // Replicas that fail together hand nothing over. The fault may have hit those in the other groups too.
+  if (update_local_replicas()) forget_placements();
   const std::vector<Placement> previous = std::exchange(placements_, {});
   bool has_sent = false;
   for (const auto& [placement, path] : list_placements()) {

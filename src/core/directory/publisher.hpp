@@ -36,6 +36,8 @@ class Publisher {
     bool operator==(const Placement&) const = default;
   };
 
+  /// Updates `local_replicas_`, and returns whether none of the previous ones remains.
+  bool update_local_replicas();
   [[nodiscard]] std::vector<std::pair<Placement, Path>> list_placements() const;
   [[nodiscard]] Publication make_publication(const Placement& placement, bool is_incremental) const;
 
@@ -43,6 +45,8 @@ class Publisher {
   const GroupSet& groups_;
   Relay& relay_;
   std::vector<Placement> placements_;
+  /// The replicas in this node's level 1 group at the last publish_record.
+  std::vector<Incarnation> local_replicas_;
   std::map<StableId, Ipv6Address> correspondents_;
   std::set<StableId> changed_ids_;
   Instant next_increment_ = kNever;

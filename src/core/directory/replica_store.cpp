@@ -75,7 +75,7 @@ void ReplicaStore::limit_correspondents(std::vector<Correspondent>& corresponden
 }
 
 void ReplicaStore::send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator) {
-  std::vector<Correspondent> correspondents;
+  std::vector<Correspondent> correspondents = requesters_.list_requesters(endpoint_.context.now, owner);
   for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {
     const Publication& stored = entry->second.publication;
     if (stored.record.incarnation != incarnation) merge_correspondents(correspondents, stored.correspondents);

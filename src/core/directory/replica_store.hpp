@@ -5,6 +5,7 @@
 #pragma once
 
 #include "directory/endpoint.hpp"
+#include "directory/requester_cache.hpp"
 
 namespace vento {
 
@@ -18,7 +19,9 @@ class ReplicaStore {
   /// Returns false if a record waits for its group to get members.
   bool hand_over_records();
 
-  /// Sends the correspondents of every incarnation of `owner` but `incarnation` to `locator`.
+  void record_query(const Query& query) { requesters_.record_query(endpoint_.context.now, query); }
+  /// Sends the nodes that search for `owner`, and the correspondents of its incarnations other than
+  /// `incarnation`, to `locator`.
   void send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator);
 
   /// Returns the distinct locators at which `owner` may be.
@@ -45,6 +48,7 @@ class ReplicaStore {
   Relay& relay_;
   /// The entries of one owner are in order of arrival.
   std::multimap<StableId, Entry> entries_;
+  RequesterCache requesters_;
   RateLimiter datagram_limiter_ = kCorrespondentDatagramRate;
 };
 

@@ -67,6 +67,23 @@ TEST_F(ReplicaStoreTest, NextIncarnationGetsEveryPublishedCorrespondent) {
                 {11, make_locator(1, 21)}, {12, make_locator(1, 12)}, {10, make_locator(1, 10)}}));
 }
 
+TEST_F(ReplicaStoreTest, OwnerGetsTheLatestRequestersThatSearchedForItRepeatedly) {
+  const auto record_query = [&](StableId requester, std::uint8_t attempt) {
+    store.record_query({owner.get_id(), 1, attempt, requester, 1, make_locator(1, 2)});
+  };
+  for (StableId requester = 1; requester <= kMaxCachedRequesters + 1; ++requester) record_query(requester, 1);
+  record_query(5, 2);
+  record_query(5000, 0);
+  store.handle_publication(make_publication(1));
+  const std::vector<Correspondent> requesters = take_sent_correspondents();
+  ASSERT_EQ(requesters.size(), kMaxCachedRequesters);
+  EXPECT_EQ(requesters.front().id, 2U);
+  EXPECT_EQ(requesters.back().id, 5U);
+  context.now += kRequesterLifetime;
+  store.handle_publication(make_publication(2));
+  EXPECT_TRUE(take_sent_correspondents().empty());
+}
+
 TEST_F(ReplicaStoreTest, HandedOverRecordGetsNoCorrespondents) {
   Publication earlier = make_publication(1);
   earlier.age = 1s;

@@ -91,9 +91,11 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   entry.lookup.reset();
   entry.failure_backoff.reset();
+  const Duration min_interval =
+      answer.incarnation == entry.incarnation ? kConfirmInterval : kFirstConfirmInterval;
   entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
                                                kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
-                                               kConfirmInterval, kMaxConfirmInterval));
+                                               min_interval, kMaxConfirmInterval));
   entry.expiry = context_.now + kCorrespondentLifetime;
   accept_record(id, entry, answer);
 }

@@ -293,6 +293,17 @@ TEST_F(ResolverTest, OnlyAnOwnerThatDidNotAnswerIsSearchedAgain) {
   EXPECT_EQ(client.endpoint.searches.size(), 1U);
 }
 
+TEST_F(ResolverTest, NewCorrespondentIsConfirmedEarlyOnce) {
+  client.resolver.handle_answer(client.request_answer(server));
+  const auto query =
+      decode_message<DirectMessage>(client.poll(2 * kFirstConfirmInterval).datagrams.at(0).payload)
+          .value_or(DirectMessage{})
+          .query;
+  client.resolver.handle_answer(
+      server.endpoint.signer.sign_answer(server.context.now, query.value_or(Query{}).nonce));
+  EXPECT_EQ(client.count_datagrams(kConfirmInterval / 2), 0U);
+}
+
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
   TestNode clone(2, 9);
   server.context.now += 10s;
