@@ -53,3 +53,35 @@ network, sampled every 1.3 s with real daemons. The old locators are gone 1 to 3
 | Also acknowledgments after 160 ms | | 16.6, 17.1 | 17.6, 18.0 |
 
 The last two were within the noise, and were dropped. A merge sends 7 to 15 MB, which is 6 to 12 s of every port's time.
+
+## Idle traffic
+
+Forty idle daemons sent 530 frames and 384 kbit a second, where babeld sends 11 and 44. These are real daemons on one bridge, counted at its ports
+for 130 s from one minute after they had settled, one run each on a busy host.
+
+| Variant | Frames/s | kbit/s |
+|---|--:|--:|
+| Before, with the MTU probes that had been added meanwhile | 848 | 1,332 |
+| Beacons, and renewals along the paths to the coordinator | 842 | 1,382 |
+| Also: echo requests and replies are not user traffic | 9.8 | 9.6 |
+| babeld, defaults, beside the first run | 11.4 | 44.0 |
+
+Beacons alone gained nothing, because no interface was ever idle. The daemon infers user traffic from the kernel's transmit counter, which
+included its MTU probes and the kernel's replies to those of the neighbors. Those made the interface busy, and a busy interface sends more such
+probes. The echo requests of [suspicion](suspicion.md) closed the same loop on a lossy link. The daemon now counts the link-local echo requests
+that it receives, on a raw socket that it reads with the counters. `Icmp6OutMsgs` would need one file per interface, and includes the user's pings.
+
+Five of the 9.8 frames are beacons, and the rest are lease renewals. In the first row, each renewal of the root's lease shows as about 2,000 more
+frames, once a minute, because its view was flooded between all pairs. That alone is three times the target.
+
+| Option | Verdict |
+|---|---|
+| A beacon lists the neighbors that it hears, as Babel's IHU does | Not needed. The end that misses beacons probes, and the other end already probes when its acknowledgments go unheard |
+| Tolerate one missing beacon | Not built. It doubles the detection time. A loss now costs one probe, so 10% multicast loss costs about a tenth of the pairs |
+| Send every view along a tree | Not built. Waves rely on views that precede them on each link. A renewal still precedes any other message; it only causes none |
+| The 32-bit timestamp of a hello as the neighbor's clock | Unsafe. A replay after 36 minutes would read as a later time, and lengthen a lease |
+
+The clock matters because a deadline is converted with the latest reading of the receiver's clock, less 1% of its age. Without floods, two nodes may exchange
+no message for a day, and the next view between them would arrive expired.
+
+The price is that an idle failure takes up to 11 s instead of 3.3 s to notice, and that a link that passes only multicast is noticed only when it is used.

@@ -108,7 +108,10 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     links_.request_transmission(neighbor);
   }
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
-  if (message->summary) groups_.set_summary(neighbor, std::move(*message->summary));
+  if (message->summary) {
+    groups_.set_summary(neighbor, std::move(*message->summary));
+    update_leaf_link(neighbor);
+  }
   for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
   for (ScopeUpdate& update : message->updates) {
@@ -125,6 +128,11 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     links_.abort_adjacency(neighbor);
   waves_.handle_batch(neighbor, std::move(message->waves));
   return true;
+}
+
+void Gossip::update_leaf_link(NeighborId neighbor) {
+  const auto other = groups_.get_summaries().find(neighbor);
+  links_.set_leaf_link(neighbor, summary_.is_leaf || (other != groups_.get_summaries().end() && other->second.is_leaf));
 }
 
 bool Gossip::lacks_view(NeighborId neighbor) const {
@@ -222,8 +230,9 @@ void Gossip::update_summary(const BootState& boot) {
                                    group.is_detour, is_behind_filled_link});
   }
   if (summary == summary_) return;
-  summary_ = std::move(summary);
+  const bool was_leaf = std::exchange(summary_, std::move(summary)).is_leaf;
   for (auto& [neighbor, state] : neighbors_) {
+    if (was_leaf != summary_.is_leaf) update_leaf_link(neighbor);
     if (!std::exchange(state.needs_summary, true)) links_.request_transmission(neighbor);
   }
 }

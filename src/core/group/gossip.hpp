@@ -66,6 +66,7 @@ class Gossip {
   void end_exchange(NeighborId neighbor);
   void begin_epoch(NeighborId neighbor);
   void record_loss(NeighborId neighbor);
+  void update_leaf_link(NeighborId neighbor);
   [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;

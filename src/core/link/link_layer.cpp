@@ -225,6 +225,13 @@ void LinkLayer::report_stall(Instant now, const PeerAddress& address, bool is_st
   peer->second.refresh_state(now);
 }
 
+void LinkLayer::set_leaf_link(NeighborId neighbor, bool is_leaf_link) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().get_liveness().set_leaf_link(is_leaf_link);
+    peer->update_deadline(state_->now);
+  }
+}
+
 void LinkLayer::verify_neighbor(NeighborId neighbor) {
   Peer* peer = state_->find_neighbor(neighbor);
   if (peer == nullptr || !peer->get_channel().get_liveness().start_verification(state_->now)) return;

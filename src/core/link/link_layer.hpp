@@ -63,6 +63,9 @@ class LinkLayer {
   /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the link does not
   /// become suspect and the adjacency stays up, for a few more probes.
   void report_stall(Instant now, const PeerAddress& address, bool is_stalled);
+  /// Sets whether an end of the link has no other. Rapid probes would then find no other path, and only load
+  /// the hub.
+  void set_leaf_link(NeighborId neighbor, bool is_leaf_link);
   /// Probes `neighbor` at once, and suspects it as quickly as on a busy link.
   void verify_neighbor(NeighborId neighbor);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each

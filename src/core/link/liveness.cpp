@@ -140,11 +140,12 @@ Instant Liveness::get_deadline() const {
 
 Duration Liveness::get_busy_interval() const {
   return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                    std::max(policy_.busy_interval, capacity_interval_), kMaxCongestedProbeInterval);
+                    std::max(policy_.busy_interval, is_leaf_link_ ? kBusyProbeInterval : capacity_interval_), kMaxCongestedProbeInterval);
 }
 
 Duration Liveness::get_advertised_interval(Instant now) const {
-  return now < policy_.busy_until && get_busy_interval() <= kBusyProbeInterval ? get_busy_interval() : 0s;
+  const Duration interval = get_busy_interval();
+  return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link_ ? interval : 0s;
 }
 
 bool Liveness::has_failed(Instant now) const {

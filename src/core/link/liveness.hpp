@@ -47,6 +47,8 @@ class Liveness {
   void record_round_trip(Instant now, Duration sample) { suspicion_.record_round_trip(now, sample); }
   /// `capacity` is in bytes per second.
   void set_capacity(std::int64_t capacity);
+  /// See LinkLayer::set_leaf_link.
+  void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
   bool start_verification(Instant now);
@@ -112,6 +114,7 @@ class Liveness {
   bool is_kernel_probe_due_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
+  bool is_leaf_link_ = false;
   bool is_primary_;
 };
 

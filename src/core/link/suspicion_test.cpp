@@ -117,5 +117,12 @@ TEST_P(SuspicionTest, RapidProbesTakeUnderOnePercentOfTheRate) {
             kRateKbit * 1000 / 8 / 100);
 }
 
+TEST_P(SuspicionTest, ALeafLinkGetsNoRapidProbes) {
+  for (const Host& host : network.hosts) host.link->set_leaf_link(host.neighbor, true);
+  const std::uint64_t initial_count = network.right.link->get_counters().sent_packet_count;
+  run_one_way_flow(100s);
+  EXPECT_LT(network.right.link->get_counters().sent_packet_count - initial_count, 600U);
+}
+
 }  // namespace
 }  // namespace vento::link_test
