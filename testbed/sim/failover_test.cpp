@@ -58,7 +58,7 @@ TEST_P(Failover, FalseSuspicionRenumbersNobodyRetiresNoIdentityAndEndsNoAdjacenc
   RunInput input = build_wheel(GetParam());
   // Each group of a sparse mesh is split by a suspicion.
   for (NodeIndex node = 0; node < kRimSize; ++node) input.scenario.links[2 * node + 1].up = node % 5 == 0;
-  input.scenario.duration = 80s;
+  input.scenario.duration = 180s;
   input.settings.group_sizes = {4, 4, 4, 4, 4, 4};
   input.settings.false_suspicion_interval = 2s;
   Simulation simulation(input);

@@ -132,7 +132,8 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
 
 void Gossip::update_leaf_link(NeighborId neighbor) {
   const auto other = groups_.get_summaries().find(neighbor);
-  links_.set_leaf_link(neighbor, summary_.is_leaf || (other != groups_.get_summaries().end() && other->second.is_leaf));
+  links_.set_leaf_link(neighbor,
+                       summary_.is_leaf || (other != groups_.get_summaries().end() && other->second.is_leaf));
 }
 
 bool Gossip::lacks_view(NeighborId neighbor) const {

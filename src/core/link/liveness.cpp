@@ -140,7 +140,8 @@ Instant Liveness::get_deadline() const {
 
 Duration Liveness::get_busy_interval() const {
   return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                    std::max(policy_.busy_interval, is_leaf_link_ ? kBusyProbeInterval : capacity_interval_), kMaxCongestedProbeInterval);
+                    std::max(policy_.busy_interval, is_leaf_link_ ? kBusyProbeInterval : capacity_interval_),
+                    kMaxCongestedProbeInterval);
 }
 
 Duration Liveness::get_advertised_interval(Instant now) const {

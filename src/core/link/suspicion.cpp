@@ -9,6 +9,7 @@ constexpr float kExchangesPerHour = 36'000;
 constexpr float kUnmeasuredRoundTripLoss = 0.2F;
 /// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
 constexpr Duration kMinIdleSilence = 1s;
+constexpr Duration kMaxLearnedSilence = 600ms;
 constexpr Duration kPeakHalfLife = 15s;
 
 }  // namespace
@@ -29,6 +30,9 @@ void Suspicion::record_round_trip(Instant now, Duration sample) {
 }
 
 void Suspicion::record_answer(Instant now) {
+  // The route changes of false suspicions must not add to the overload that causes them.
+  if (is_suspect() && timeout_count_ > 0)
+    record_round_trip(now, std::min(now - silent_since_, kMaxLearnedSilence));
   timeout_count_ = 0;
   if (is_suspect() && now >= suspected_at_ + kMinSuspicionTime) suspected_at_ = kNever;
 }

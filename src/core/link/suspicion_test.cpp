@@ -110,6 +110,24 @@ TEST_P(SuspicionTest, AQueueThatFillsRepeatedlyIsSuspectOnlyAtFirst) {
   EXPECT_LE(get_suspicion_count(network.left), 3U);
 }
 
+TEST(SuspicionHistory, AFalseSuspicionDelaysTheNextForAWhile) {
+  Instant now{1h};
+  const link_detail::LinkQuality quality(now, 1ms);
+  link_detail::Suspicion suspicion(quality);
+  const auto is_silence_suspect = [&] {
+    for (const Instant end = now + 300ms; now < end; now += 20ms)
+      suspicion.record_timeout(now + 20ms, now, true);
+    suspicion.record_answer(now);
+    const bool is_suspect = suspicion.is_suspect();
+    suspicion.record_answer(now += 2s);
+    return is_suspect;
+  };
+  EXPECT_TRUE(is_silence_suspect());
+  EXPECT_FALSE(is_silence_suspect());
+  now += 30s;
+  EXPECT_TRUE(is_silence_suspect());
+}
+
 TEST_P(SuspicionTest, RapidProbesTakeUnderOnePercentOfTheRate) {
   const std::uint64_t initial_count = network.left.link->get_counters().sent_byte_count;
   run_one_way_flow(100s);
