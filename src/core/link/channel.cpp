@@ -21,9 +21,8 @@ constexpr Duration kMinSlowRoundTrip = 10ms;
 /// 2 Mbit/s, and the time of one full packet at 256 kbit/s.
 constexpr std::int64_t kMarginalCapacity = 8 * kDefaultCapacity;
 constexpr Duration kMaxMarginalResponseTime = 40ms;
-/// Above this congestion delay, an early acknowledgment gains little, and the queue may be full.
-constexpr Duration kLongQueueDelay = 1s;
-constexpr int kLongQueuePacketsPerAcknowledgment = 8;
+/// Above this congestion delay the queue may be full, so each segment must fit in a small packet.
+constexpr Duration kLongQueueDelay = 2s;
 /// A route change has about 15 bytes, and its packet and acknowledgment have 160 bytes of headers.
 constexpr Duration kMaxFilledBatchInterval = 1s;
 constexpr Duration kMinFilledQueueingDelay = 200ms;
@@ -145,7 +144,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   if (!is_compact_) cost_.read_multicast_fields(fields);
   cost_.update_cost(now, backlog_end_);
   if (fields.is_probe || !fields.segments.empty()) repeat_timer_.record_acknowledgment_request();
-  is_compact_ |= allows_compact_packets_ && is_slow();
+  is_compact_ |= is_slow();
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
     if (has_stream_error_) return;
@@ -166,10 +165,8 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
 
 void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap) {
   if (fields.is_probe || !fields.segments.empty()) {
-    const bool has_long_queue = quality_.get_congestion_delay() > kLongQueueDelay;
-    const int max_count = has_long_queue ? kLongQueuePacketsPerAcknowledgment : kPacketsPerAcknowledgment;
     const bool is_urgent =
-        ++unacknowledged_packet_count_ >= max_count || fields.is_probe || (follows_gap && !has_long_queue);
+        ++unacknowledged_packet_count_ >= kPacketsPerAcknowledgment || fields.is_probe || follows_gap;
     flush_at_ = std::min(flush_at_, is_urgent ? now : now + quality_.get_ack_delay());
   }
 }
@@ -215,9 +212,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
                                           : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
-    if (allows_fragments_) {
-      size_limiter_.record_outcome(now, packet->is_large, acknowledged_.contains(packet->number));
-    }
+    size_limiter_.record_outcome(now, packet->is_large, acknowledged_.contains(packet->number));
   }
   flight_.erase(flight_.begin(), packet);
   if (flight_.empty() && flight_.capacity() > kPacketsPerAcknowledgment) {
@@ -272,16 +267,11 @@ void Channel::run_probe_timer(Instant now) {
   detect_stall(now);
   liveness_.record_probe(now);
   is_probe_due_ = true;
-  // A full queue may admit only a bare probe.
-  const bool is_congested = quality_.get_congestion_delay() > 0s;
-  if (liveness_.get_retry_count() <= (is_congested ? 1 : kMaxTailRepeatCount) && !flight_.empty()) {
+  if (liveness_.get_retry_count() <= kMaxTailRepeatCount && !flight_.empty()) {
     // On a slow link, the packets after the oldest are probably still in transit.
     const PacketNumber last_number =
         (quality_.get_queue_margin() > 0s ? flight_.front() : flight_.back()).number;
-    for (const Priority priority : kPriorities) {
-      if (!is_congested || priority != Priority::kDirectory)
-        get_sender(priority).retransmit_tail(kMaxRepeatedTailSize, last_number);
-    }
+    for (StreamSender& sender : senders_) sender.retransmit_tail(kMaxRepeatedTailSize, last_number);
   }
 }
 
@@ -316,7 +306,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   // Without user traffic, a long round trip more likely comes from a host that has no processor time to
   // spare.
   batch.compresses_messages = is_compact_ && is_slow() && has_had_user_traffic();
-  if (is_limited || (is_compact_ && quality_.get_congestion_delay() > 2 * kLongQueueDelay)) {
+  if (is_limited || (is_compact_ && quality_.get_congestion_delay() > kLongQueueDelay)) {
     batch.max_segment_size = get_small_data_size();
   }
   select_segments(now, fields.is_padded, batch);
@@ -430,9 +420,7 @@ bool Channel::try_start_trial(Instant now) {
   const bool is_budget_low = pacer_.get_release_time(Priority::kDirectory) > now;
   // A large flight is a train already, and its acknowledgments will tell as much as a trial.
   const bool is_flight_small = flight_size_ < 4 * kMaxPacketSize;
-  // Without user traffic, a long round trip more likely comes from an overloaded host.
-  const bool is_full = quality_.get_congestion_delay() > 0s && now < policy_.probing.busy_until;
-  if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small || is_full ||
+  if (policy_.configured_capacity != 0 || !is_budget_low || !is_flight_small ||
       capacity_estimator_.is_exact(now))
     return false;
   const Duration retry_timeout = 3 * quality_.get_retransmission_timeout() * policy_.share_count;

@@ -51,12 +51,6 @@ class Channel {
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
   void request_hello_report(Instant now);
-  /// Records that the neighbor can reassemble fragments.
-  void allow_fragments() { allows_fragments_ = true; }
-  /// Records that the neighbor can decode compact packets.
-  void allow_compact_packets() { allows_compact_packets_ = true; }
-  /// See LinkQuality::assume_congestion.
-  void assume_congestion() { quality_.assume_congestion(); }
   /// Whether packets with segments must be of type kCompact. It never becomes false again.
   [[nodiscard]] bool is_compact() const { return is_compact_; }
 
@@ -174,8 +168,6 @@ class Channel {
   bool is_probe_due_ = true;
   bool is_hello_report_due_ = false;
   bool has_stream_error_ = false;
-  bool allows_fragments_ = false;
-  bool allows_compact_packets_ = false;
   bool is_compact_ = false;
 };
 

@@ -26,8 +26,6 @@ constexpr Duration kShortQueueingDelay = 500ms;
 constexpr Duration kMaxCongestedAckDelay = 900ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
-/// A link that is merely long must not count as filled for good.
-constexpr int kAssumedCongestionUpdates = 12;
 constexpr float kLossDecayPerUpdate = 31.0F / 32;
 
 Duration to_congestion_delay(Duration round_trip) {
@@ -87,12 +85,6 @@ void LinkQuality::record_congestion_sample(Duration sample) {
   latest_round_trip_ = sample;
 }
 
-void LinkQuality::assume_congestion() {
-  latest_round_trip_ = get_min_round_trip();
-  congestion_delay_ = to_congestion_delay(latest_round_trip_);
-  assumed_update_count_ = kAssumedCongestionUpdates;
-}
-
 void LinkQuality::record_round_trip(Instant now, Duration sample) {
   current_minimum_ = std::min(current_minimum_, sample);
   ++period_sample_count_;
@@ -112,7 +104,6 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
 void LinkQuality::age_estimates(Instant now) {
   if (now - aged_at_ < kEstimateUpdateInterval) return;
   aged_at_ = now;
-  assumed_update_count_ = std::max(assumed_update_count_ - 1, 0);
   inbound_loss_.age_history();
   outbound_loss_.age_history();
 }

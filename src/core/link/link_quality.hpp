@@ -44,8 +44,6 @@ class LinkQuality {
   void record_round_trip(Instant now, Duration sample);
   /// The same, for a round trip during which this process was not stalled.
   void record_congestion_sample(Duration sample);
-  /// Attributes the round trip of the handshake to a queue, instead of a stall or the length of the link.
-  void assume_congestion();
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
   void age_estimates(Instant now);
@@ -57,9 +55,7 @@ class LinkQuality {
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
   /// Returns the part of the congestion delay that this adjacency has not always had.
   [[nodiscard]] Duration get_queueing_delay() const {
-    return std::max(
-        congestion_delay_ - (assumed_update_count_ > 0 ? Duration::zero() : min_congestion_delay_),
-        Duration::zero());
+    return std::max(congestion_delay_ - min_congestion_delay_, Duration::zero());
   }
   /// Returns by how much a queue may have grown since the latest sample; 0 on a link with a short round trip.
   [[nodiscard]] Duration get_queue_margin() const;
@@ -88,8 +84,6 @@ class LinkQuality {
   Duration congestion_delay_{};
   Duration min_congestion_delay_;
   Instant minimum_period_start_;
-  /// The calls of age_estimates until assume_congestion expires.
-  int assumed_update_count_ = 0;
   Instant aged_at_;
   std::uint32_t period_sample_count_ = 0;
   bool has_round_trip_estimate_ = false;

@@ -46,8 +46,8 @@ constexpr std::uint64_t kProbeFlag = 1;
 constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
-constexpr std::uint64_t kFragmentSupportFlag = 16;
-constexpr std::uint64_t kCompactSupportFlag = 32;
+/// Version 0.1.0 sends fragments and compact packets only to a neighbor that sets these.
+constexpr std::uint64_t kSlowLinkSupportFlags = 16 | 32;
 constexpr std::uint64_t kStandbySupportFlag = 64;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
@@ -284,8 +284,6 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   channel.is_probe |= (flags & kProbeFlag) != 0;
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
-  handshake.accepts_fragments = (flags & kFragmentSupportFlag) != 0;
-  handshake.accepts_compact_packets = (flags & kCompactSupportFlag) != 0;
   handshake.accepts_standby = (flags & kStandbySupportFlag) != 0;
   return is_valid;
 }
@@ -318,14 +316,15 @@ Bytes encode_packet(const PacketFields& fields) {
   } else {
     write_fixed64(writer, kSessionId, fields.session_id);
   }
-  write_varint(writer, kFlags,
-               (fields.channel.continues_train ? kTrainFlag : 0) |
-                   (fields.handshake.accepts_fragments ? kFragmentSupportFlag : 0) |
-                   (fields.handshake.accepts_compact_packets ? kCompactSupportFlag : 0) |
-                   (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
-                   (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
-                   (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
-                   (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
+  write_varint(
+      writer, kFlags,
+      (fields.channel.continues_train ? kTrainFlag : 0) |
+          (fields.type == PacketType::kChallenge || fields.type == PacketType::kAccept ? kSlowLinkSupportFlags
+                                                                                       : 0) |
+          (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
+          (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
+          (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
+          (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
   if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);
   }

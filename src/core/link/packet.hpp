@@ -56,10 +56,6 @@ struct HandshakeFields {
   std::uint8_t hello_index = 0;
   /// The sender of this hello has no evidence yet that its multicast is delivered.
   bool requests_hello_report = false;
-  /// In a challenge or accept: the sender can reassemble fragments.
-  bool accepts_fragments = false;
-  /// In a challenge or accept: the sender can decode kCompact packets and compressed messages.
-  bool accepts_compact_packets = false;
   /// In a challenge or accept: see NeighborInfo::accepts_standby.
   bool accepts_standby = false;
   /// Both are only in a beacon: the time until the next one, and the sender's whole clock.

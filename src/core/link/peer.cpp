@@ -217,15 +217,6 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.cost = get_cost();
-  if (interface_->is_slow(now)) {
-    session_->channel.assume_congestion();
-  }
-  if (handshake.accepts_fragments) {
-    session_->channel.allow_fragments();
-  }
-  if (handshake.accepts_compact_packets) {
-    session_->channel.allow_compact_packets();
-  }
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
@@ -340,8 +331,6 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
 HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   HandshakeFields handshake = context_.local.make_handshake(now, *interface_);
   handshake.node_id = context_.local.node_id;
-  handshake.accepts_fragments = true;
-  handshake.accepts_compact_packets = true;
   handshake.accepts_standby = true;
   handshake.token = tokens.local;
   handshake.echoed_token = tokens.remote;
