@@ -9,7 +9,8 @@ constexpr float kExchangesPerHour = 36'000;
 constexpr float kUnmeasuredRoundTripLoss = 0.2F;
 /// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
 constexpr Duration kMinIdleSilence = 1s;
-constexpr Duration kMaxLearnedSilence = 600ms;
+/// One long stall must not slow the detection for minutes. A longer queue raises the retry timeout instead.
+constexpr Duration kMaxPeakRoundTrip = 600ms;
 constexpr Duration kPeakHalfLife = 15s;
 
 }  // namespace
@@ -25,14 +26,13 @@ std::uint32_t get_suspicion_probe_count(float round_trip_loss) {
 
 void Suspicion::record_round_trip(Instant now, Duration sample) {
   if (sample < get_peak_round_trip(now)) return;
-  peak_round_trip_ = sample;
+  peak_round_trip_ = std::min(sample, kMaxPeakRoundTrip);
   peak_measured_at_ = now;
 }
 
 void Suspicion::record_answer(Instant now) {
   // The route changes of false suspicions must not add to the overload that causes them.
-  if (is_suspect() && timeout_count_ > 0)
-    record_round_trip(now, std::min(now - silent_since_, kMaxLearnedSilence));
+  if (is_suspect() && timeout_count_ > 0) record_round_trip(now, now - silent_since_);
   timeout_count_ = 0;
   if (is_suspect() && now >= suspected_at_ + kMinSuspicionTime) suspected_at_ = kNever;
 }
