@@ -8,9 +8,10 @@ namespace {
 
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
-/// A withdrawn export stays for the first time, less the second for each hop to its origin.
-constexpr Duration kMaxExportRemovalDelay = 800ms;
-constexpr Duration kExportRemovalStep = 25ms;
+/// A withdrawn export stays for the first time, less the second for each hop to its origin. The
+/// first also bounds a loop among exports that were withdrawn while they changed.
+constexpr Duration kMaxExportRemovalDelay = 96ms;
+constexpr Duration kExportRemovalStep = 8ms;
 
 constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
 
@@ -166,11 +167,8 @@ bool KernelTable::is_released(const Prefix& locator) const {
 // A withdrawal spreads from the origin. A node that removed the route at once could forward by the group's
 // prefix to one that still forwards to it, so the farthest nodes go first.
 bool KernelTable::retain_export(ForwardingEntry& entry) {
-  if (entry.expiry == kNever) {
-    // An export that ends before any overlap could was an error, and hides the route to another part.
-    if (context_.now < entry.export_time + kExportOverlap / 2) return false;
+  if (entry.expiry == kNever)
     entry.expiry = context_.now + kMaxExportRemovalDelay - entry.hop_count * kExportRemovalStep;
-  }
   if (entry.expiry <= context_.now) return false;
   next_expiry_ = std::min(next_expiry_, entry.expiry);
   return true;
@@ -224,12 +222,8 @@ void KernelTable::update_all_routes() {
     if (restart_filter_.is_postponed(entry.route, entry.origin)) continue;
     for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_entry(*previous);
-    Instant export_time = context_.now;
-    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) {
-      if (previous->expiry == kNever) export_time = std::min(export_time, previous->export_time);
-      ++previous;
-    }
-    entries_.emplace_back(entry).export_time = entry.is_export ? export_time : kNever;
+    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
+    entries_.push_back(entry);
   }
   std::for_each(previous, previous_entries.end(), withdraw_entry);
 }

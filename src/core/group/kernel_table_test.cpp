@@ -66,18 +66,6 @@ TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   EXPECT_TRUE(node.kernel_routes.contains(external_prefix));
 }
 
-TEST(KernelTable, RemovesAShortLivedExportAtOnce) {
-  Forwarder node;
-  const Prefix locator{100, {0, 0, 0, 0, 3, 4}, 0};
-  Route route = make_export_route(locator, 2);
-  for (const bool is_withdrawn : {false, true}) {
-    route.is_withdrawn = is_withdrawn;
-    node.groups.find_group(1)->routes.apply_update(node.neighbor, {.exports = {route}});
-    node.apply_changes();
-    EXPECT_EQ(node.kernel_routes.contains(locator.to_ipv6()), !is_withdrawn);
-  }
-}
-
 TEST(KernelTable, RemovesTheFartherOfTwoExportsFirst) {
   Forwarder node;
   const Prefix near{100, {0, 0, 0, 0, 3, 4}, 0};
@@ -85,13 +73,12 @@ TEST(KernelTable, RemovesTheFartherOfTwoExportsFirst) {
   ScopeUpdate update{.exports = {make_export_route(near, 2), make_export_route(far, 2)}};
   update.exports[1].path = {77};
   for (const bool is_withdrawn : {false, true}) {
-    node.context.now += kExportOverlap;
     for (Route& route : update.exports) route.is_withdrawn = is_withdrawn;
     node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
     node.apply_changes();
   }
   std::vector<std::size_t> route_counts;
-  for (int step = 0; step < 100; ++step, node.context.now += 10ms) {
+  for (int step = 0; step < 100; ++step, node.context.now += 1ms) {
     node.apply_changes();
     route_counts.push_back(node.kernel_routes.size());
     EXPECT_GE(node.kernel_routes.count(near.to_ipv6()), node.kernel_routes.count(far.to_ipv6()));

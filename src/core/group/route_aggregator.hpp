@@ -24,8 +24,6 @@ struct ForwardingEntry {
   bool is_last_resort = false;
   bool is_export = false;
   std::uint8_t hop_count = 0;
-  /// Since when the prefix has been exported.
-  Instant export_time = kNever;
 };
 
 class RouteAggregator {

@@ -71,9 +71,12 @@ void RouteOrigins::add_exports(const GroupAddress& parent, Position position) {
                       find_exported_level(locator.get_ancestor(level), parent.group_ids)});
   }
   if (groups.empty() || groups.back().level != 1) return;
-  for (const auto [prefix_level, scope_level] : select_exports(groups)) {
+  for (const Export& item : select_exports(groups)) {
+    const Prefix prefix = locator.get_ancestor(item.prefix_level);
+    // An export keeps its scope. The exports that raised it usually end just before it does.
+    const int scope_level = std::max(item.scope_level, find_exported_level(prefix, parent.group_ids));
     exports_.emplace_back(scope_level == kGlobalLevel ? 0 : parent.group_ids[scope_level - 1],
-                          make_export_route(locator.get_ancestor(prefix_level), scope_level));
+                          make_export_route(prefix, scope_level));
   }
 }
 

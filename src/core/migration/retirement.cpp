@@ -162,7 +162,8 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   // Adjacent identities often retire together, and must not each take the other for the remaining origin.
   return identity.state == State::kDraining && group.is_draining && confirm_outside_routes(groups_, group) &&
          (is_leaf ||
-          (is_bypassed(routes, DestinationKind::kChild) && is_bypassed(routes, DestinationKind::kVoter)));
+          (is_bypassed(routes, DestinationKind::kChild) && is_bypassed(routes, DestinationKind::kVoter) &&
+           is_bypassed(routes, DestinationKind::kExport)));
 }
 
 void Retirement::enter_state(const Membership& group, Identity& identity, State state) {
