@@ -27,3 +27,5 @@ What failed:
 - A transfer to a stable address still timed out in some runs. The router's error reaches only the tunnel, and the kernel tells the sender at its
   next packet, so TCP needed two retransmissions, at 6 and 13 s. The daemon now relays the error at once.
 - Probing every adjacency at its start would put 4.7 MB on a segment of 40 nodes (calculated). Shared segments are probed only under user traffic.
+- The probes and their replies first counted as user traffic, which is the condition for the next probe. An idle segment of 40 nodes then carried
+  1,139 kbit/s, where 0.1.0 had 384. They are now reported to the link layer as control packets.

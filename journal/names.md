@@ -28,3 +28,12 @@ The cost is a search that reaches every level 1 group, where that for a locator 
 
 A resolver that answers only the mesh zones would refuse every Internet name, and one that holds port 53 would keep dnsmasq from starting.
 The daemon therefore forwards other names, and tests every 2 s whether another server wants the port.
+
+## Results
+
+| Measure | Result |
+|---|---|
+| 50 real daemons on links without delay, 50 first lookups with `dig` | All correct; at most 0.08 s, including the start of `dig` |
+| The same with one, and with five daemons of 0.1.0 | 8 of 8 correct in up to 4.5 s; 8 of 8 `SERVFAIL` |
+| First lookup among 6,000 simulated nodes on radio links, 3 seeds | 0.25 to 0.30 s |
+| Simulated cold start of 1,500 nodes, 3 seeds | 3.8 to 5.7 s with names, 4.4 to 5.3 s without |

@@ -2,6 +2,7 @@
 
 import subprocess
 import sys
+import time
 
 import pytest
 from daemon_network import start_mesh, wait_until
@@ -107,3 +108,15 @@ def test_first_large_packet_to_a_stable_address_gets_an_error(network):
     address = get_stable_address(last)
     wait_until(lambda: first.send_ping(address))
     assert "mtu=1344" in first.run_command(f"ping -c 1 -W 5 -s 1396 {address}", check=False).stdout
+
+
+def test_idle_segment_is_not_probed_again(network):
+    hosts = [network.add_host() for _ in range(8)]
+    network.add_segment(hosts)
+    start_mesh(hosts)
+    # The pings of start_mesh are user traffic. Probes must not prolong the busy state that follows.
+    time.sleep(3)
+    wait_until(lambda: not any(row["is_busy"] for host in hosts for row in host.get_report("neighbors")))
+    hosts[0].add_firewall_rule("input", "icmpv6 type echo-request ip6 length 1460 counter")
+    time.sleep(6)
+    assert "packets 0 " in hosts[0].run_command("nft list table inet test").stdout
