@@ -30,9 +30,12 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
   endpoint_.send_datagram(locator, {.update = endpoint_.signer.get_record()});
   const Duration max_timeout = std::exchange(update.was_sent, true) ? kMaxRetryTimeout : max_first_timeout_;
-  update.retry_time = context_.now + std::min(resolver_.get_retry_timeout(id), max_timeout);
-  // After a split, the correspondent may have lost its locator too.
-  if (retry_backoff_.get_interval() > kMaxDrainHold) resolver_.confirm_locator(id);
+  const Duration timeout = resolver_.get_retry_timeout(id);
+  update.retry_time = context_.now + std::min(timeout, max_timeout);
+  // After a split, the correspondent may have lost its locator too. On a fast path, the search for it ends
+  // before the drain does.
+  if (retry_backoff_.get_interval() > (timeout < kLookupRetryInterval ? kLookupRetryInterval : kMaxDrainHold))
+    resolver_.confirm_locator(id);
 }
 
 void MoveNotifier::poll() {

@@ -177,7 +177,15 @@ TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
     mover.poll(round_trip);
     mover.resolver.handle_answer(answer, 1s);
     mover.move_to(4);
-    EXPECT_EQ(mover.count_datagrams(3s), expected_count);
+    mover.endpoint.searches.clear();
+    const auto is_update = [](const DirectDatagram& datagram) {
+      return decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{}).update.has_value();
+    };
+    std::size_t update_count = std::ranges::count_if(mover.poll().datagrams, is_update);
+    for (Duration elapsed{}; elapsed < 3s; elapsed += 10ms)
+      update_count += std::ranges::count_if(mover.poll(10ms).datagrams, is_update);
+    EXPECT_EQ(update_count, expected_count);
+    EXPECT_EQ(mover.endpoint.searches.empty(), round_trip > kLookupRetryInterval);
   }
 }
 
