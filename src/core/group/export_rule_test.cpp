@@ -11,7 +11,7 @@ namespace {
 
 // An exhaustive model of converged routes, on 6 nodes in three levels of groups. It covers every set of
 // links, and for each group the quorum in each of its parts or in none. Another network connects all the
-// nodes in the global scope.
+// nodes in the global scope. Node 0 is a connectivity identity in all its groups, and has no locator.
 constexpr int kNodeCount = 6;
 constexpr int kRootLevel = 3;
 /// The model's index of the global scope.
@@ -61,8 +61,9 @@ LevelTable<NodeSet> find_parts(const LevelTable<NodeSet>& groups, unsigned links
 
 class Model {
  public:
-  Model(const LevelTable<NodeSet>& groups, const LevelTable<NodeSet>& parts, const Rule& rule)
-      : groups_(groups), parts_(parts), rule_(rule) {}
+  Model(const LevelTable<NodeSet>& groups, const LevelTable<NodeSet>& parts, const Rule& rule,
+        bool identity_yields)
+      : groups_(groups), parts_(parts), rule_(rule), identity_yields_(identity_yields) {}
 
   /// Returns whether all packets arrive, wherever the groups from `level` and `node` on have their quorums.
   bool check_quorums(int level = 1, int node = 0) {
@@ -109,6 +110,9 @@ class Model {
   [[nodiscard]] NodeSet match_prefix(int node, int target) const {
     for (int level = 0; level <= kRootLevel; ++level) {
       NodeSet origins = owners_[level] & groups_[level][target] & parts_[level + 1][node];
+      for (int ancestor = level + 1; identity_yields_ && ancestor <= kRootLevel; ++ancestor) {
+        if (!has_node(owners_[ancestor], 0)) origins &= ~1U;
+      }
       for (int scope = level + 1; scope <= kOuterLevel; ++scope)
         origins |= get_exporters(node, scope, target, level);
       if (origins != 0) return origins;
@@ -122,10 +126,10 @@ class Model {
   bool check_delivery() {
     exporters_ = {};
     for (bool has_changed = true; std::exchange(has_changed, false);) {
-      for (int node = 0; node < kNodeCount; ++node) has_changed |= update_exports(node);
+      for (int node = 1; node < kNodeCount; ++node) has_changed |= update_exports(node);
     }
     for (int node = 0; node < kNodeCount; ++node) {
-      for (int target = 0; target < kNodeCount; ++target) {
+      for (int target = 1; target < kNodeCount; ++target) {
         const NodeSet origins = match_prefix(node, target);
         if (node != target && (origins == 0 || has_node(origins, node))) return false;
       }
@@ -136,20 +140,22 @@ class Model {
   const LevelTable<NodeSet>& groups_;
   const LevelTable<NodeSet>& parts_;
   const Rule& rule_;
+  /// The identity originates its groups at the fallback cost beneath a group that it does not own.
+  bool identity_yields_;
   /// By level.
   std::array<NodeSet, kRootLevel + 1> owners_{kAllNodes};
   /// By scope and prefix level.
   std::array<std::array<NodeSet, kRootLevel + 1>, kOuterLevel + 1> exporters_{};
 };
 
-bool delivers_all_packets(const Rule& rule) {
+bool delivers_all_packets(const Rule& rule, bool identity_yields = true) {
   // The level-1 and level-2 groups are {012 3|45}, {01 23|4 5} and {0123 4|5}.
   for (const auto boundaries : {std::array{0b01100U, 0b01000U}, {0b11010U, 0b01000U}, {0b11000U, 0b10000U}}) {
     const LevelTable<NodeSet> groups = make_groups(boundaries);
     std::set<LevelTable<NodeSet>> checked_parts;
     for (unsigned links = 0; links < 1U << kNodeCount * (kNodeCount - 1) / 2; ++links) {
       const auto [parts, is_new] = checked_parts.insert(find_parts(groups, links));
-      if (is_new && !Model(groups, *parts, rule).check_quorums()) return false;
+      if (is_new && !Model(groups, *parts, rule, identity_yields).check_quorums()) return false;
     }
   }
   return true;
@@ -164,6 +170,10 @@ TEST(ExportRule, FailsIfItIgnoresTheExportsOfOtherParts) {
     for (EnclosingGroup& group : groups) group.exported_level = 0;
     return select_exports(groups);
   }));
+}
+
+TEST(ExportRule, FailsIfAnIdentityOriginatesItsGroupNormallyBeneathASplit) {
+  EXPECT_FALSE(delivers_all_packets([](const auto& groups) { return select_exports(groups); }, false));
 }
 
 TEST(ExportRule, FailsIfAnExportEndsAtTheParentOfItsGroup) {

@@ -69,6 +69,12 @@ TEST_F(GroupHealthTest, AMemberWithoutQuorumYieldsAtOnceNextToAFailedPeer) {
   EXPECT_EQ(get_cost_after({}), kDrainPenalty);
 }
 
+TEST_F(GroupHealthTest, AnIdentityYieldsWhileItDoesNotOwnTheParent) {
+  EXPECT_EQ(get_cost_after({}), 0);
+  root.routes.set_origin({{DestinationKind::kVoter, context.self}}, false);
+  EXPECT_EQ(get_cost_after({}), kFallbackCost);
+}
+
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);

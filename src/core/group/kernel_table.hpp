@@ -13,8 +13,11 @@ class KernelTable {
     std::uint32_t cost = 0;
     bool is_suspect = false;
 
-    /// Of several entries for one prefix, that with the lowest rank is installed.
-    [[nodiscard]] auto get_rank() const { return std::tuple(is_suspect, is_last_resort, is_export, cost); }
+    /// Of several entries for one prefix, that with the lowest rank is installed. The aggregator may omit a
+    /// suspect child but no export, so a neighbor's suspect export must not meet a suspect child here.
+    [[nodiscard]] auto get_rank() const {
+      return std::tuple(is_suspect, is_last_resort, is_export != is_suspect, cost);
+    }
   };
 
   KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,

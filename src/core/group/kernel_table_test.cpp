@@ -66,6 +66,17 @@ TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   EXPECT_TRUE(node.kernel_routes.contains(external_prefix));
 }
 
+TEST(KernelTable, PrefersAnExportToAChildOnlyIfTheChildIsSuspect) {
+  for (const bool is_suspect : {false, true}) {
+    Forwarder node;
+    ScopeUpdate update{.routes = {{{DestinationKind::kChild, 3}}},
+                       .exports = {make_export_route({100, {0, 0, 0, 0, 3, 0}, 1}, 2)}};
+    update.routes[0].is_suspect = update.exports[0].is_suspect = is_suspect;
+    node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
+    EXPECT_EQ(node.table.compute_routes().at(0).is_export, is_suspect);
+  }
+}
+
 TEST(KernelTable, RemovesTheFartherOfTwoExportsFirst) {
   Forwarder node;
   const Prefix near{100, {0, 0, 0, 0, 3, 4}, 0};

@@ -94,10 +94,25 @@ void RouteOrigins::add_group_binding(const Membership& group, const Binding& bin
     // Of several failed parts, one whose nodes have no other address needs the traffic most.
     networks_.push_back({binding.network_id, cost + (has_moved ? kFailedGroupCost / 2 : 0),
                          group.view.node_count, !group.routes.get_peers().empty(), binding.is_sealed});
-  } else {
-    children_.emplace_back(binding.parent,
-                           Route{{DestinationKind::kChild, binding.position}, cost, group.id});
+    return;
   }
+  // Only holders export a prefix. Without them, the other parts of `group` would not learn that this one
+  // attracts their packets.
+  const std::uint32_t added_cost =
+      cost < kFallbackCost && !group.is_holder() && !owns_all_ancestors(binding) ? kFallbackCost : 0;
+  children_.emplace_back(binding.parent,
+                         Route{{DestinationKind::kChild, binding.position}, cost + added_cost, group.id});
+}
+
+bool RouteOrigins::owns_all_ancestors(const Binding& binding) const {
+  const Membership* parent = find_group(binding.parent);
+  if (!has_exporting_group_ || parent == nullptr) return true;
+  return std::ranges::all_of(parent->addresses, [&](const GroupAddress& address) {
+    return std::ranges::all_of(address.group_ids, [&](GroupId id) {
+      const Membership* ancestor = find_group(id);
+      return ancestor == nullptr || ancestor->ownership.is_owner();
+    });
+  });
 }
 
 void RouteOrigins::add_former_root(const Membership& group, NetworkId network_id, const Membership& root) {

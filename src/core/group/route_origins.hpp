@@ -28,6 +28,8 @@ class RouteOrigins {
   void add_exports(const GroupAddress& parent, Position position);
   /// Returns the level of the highest scope above `prefix` that has an export of it, or 0.
   [[nodiscard]] int find_exported_level(const Prefix& prefix, const GroupIds& group_ids) const;
+  /// Returns whether this node owns the prefix of the parent of `binding`, and of each group above it.
+  [[nodiscard]] bool owns_all_ancestors(const Binding& binding) const;
   [[nodiscard]] const Membership* find_group(GroupId id) const;
 
   Incarnation self_;
