@@ -66,8 +66,15 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
     election_backoff_ =
         context_.random.add_jitter(std::min(2 * election_backoff_ + initial_backoff_, 2 * kRequestTimeout));
   }
-  const bool has_leader =
-      replica_.get_role() == Replica::Role::kLeader || coordinator_term == replica_.get_term();
+  // The adjacencies of a dead coordinator end only seconds after they have become suspect.
+  suspicion_timer_.update(
+      context_, is_remote && coordinator->is_suspect && replica_.has_majority([&](Incarnation voter) {
+        const Route* route = routes.find_route({DestinationKind::kVoter, voter});
+        return route != nullptr && !route->is_suspect;
+      }));
+  const bool has_leader = replica_.get_role() == Replica::Role::kLeader ||
+                          (coordinator_term == replica_.get_term() &&
+                           !suspicion_timer_.has_lasted(context_, kCoordinatorSuspicionTimeout));
   if (has_leader && election_backoff_ > Duration{})
     initial_backoff_ = std::max(kVoterTimeout, 2 * std::exchange(election_backoff_, {}) / 3);
   if (has_leader) hand_over_delay_ = {};

@@ -56,6 +56,7 @@ class CommitteeSeat {
   Replica replica_;
   std::map<Incarnation, Path> paths_;
   ConditionTimer election_timer_;
+  ConditionTimer suspicion_timer_;
   ConditionTimer inactivity_timer_;
   std::uint64_t observed_term_ = 0;
   std::uint64_t committed_term_ = 0;

@@ -40,6 +40,30 @@ TEST(CommitteeSeat, DoesNotInterruptASlowElectionThatMakesProgress) {
   EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kCandidate);
 }
 
+TEST(CommitteeSeat, ReplacesASuspectCoordinatorOnlyWithAMajorityThatIsNotSuspect) {
+  for (const bool is_other_voter_suspect : {false, true}) {
+    TestLayers node;
+    Membership& group = *node.groups.found_group(7, 1);
+    group.routes.set_peer(node.neighbor, 1);
+    group.routes.apply_update(
+        node.neighbor,
+        {.routes = {{.destination = {DestinationKind::kVoter, 2},
+                     .value = VoterState{1, false, true}.to_value(),
+                     .is_suspect = true},
+                    {.destination = {DestinationKind::kVoter, 3}, .is_suspect = is_other_voter_suspect}}});
+    CommitteeSeat seat(node.context, node.groups, node.relay, group.id);
+    seat.handle_message({ReplicaMessage::Kind::kAppend, 1, {1, 1}, {node.context.self, 2, 3}, {1}}, {2});
+    seat.poll(false);
+    for (const Duration duration : {Duration(kCoordinatorSuspicionTimeout), Duration(kRequestTimeout)}) {
+      seat.poll(false);
+      EXPECT_EQ(seat.get_replica().get_role(), Replica::Role::kFollower);
+      node.context.now += duration;
+    }
+    seat.poll(false);
+    EXPECT_EQ(seat.get_replica().get_role() == Replica::Role::kCandidate, !is_other_voter_suspect);
+  }
+}
+
 TEST(CommitteeSeat, FormerCoordinatorWaitsForADistantSuccessor) {
   for (const Duration round_trip : {10ms, 2000ms}) {
     TestLayers node;

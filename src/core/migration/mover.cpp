@@ -191,7 +191,10 @@ void Mover::poll_announcement() {
                           groups_.get_own_addresses().size() == 1 &&
                           groups_.is_address_expiring(holder_.id, kLastRepairMargin / 2) &&
                           context_.has_reached(state_time_ + kFailureDelay);
-  if (binding == nullptr || is_overdue || (state_ != State::kNotify && context_.has_reached(deadline_)) ||
+  // A network of its own is the last resort of a repair.
+  const bool has_timed_out =
+      context_.has_reached(deadline_) || (order_.reason != MoveReason::kSplit && is_repair_overdue());
+  if (binding == nullptr || is_overdue || (state_ != State::kNotify && has_timed_out) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
                                                      holder_.id, get_step_name()));
@@ -278,8 +281,12 @@ void Mover::poll_drain() {
     drain_start_ = context_.now - kKernelUpdateTime;
   }
   if (drain_state_ == DrainState::kNone || !context_.has_reached(drain_start_ + drain_time_)) return;
-  // If the new binding has failed meanwhile, an old locator may be the only one that works.
-  if (!groups_.get_ancestry(holder_.id).is_complete() && holder_.state.bindings.size() < kMaxBindings) return;
+  // Exports keep a locator in a failed group reachable. Otherwise an old one may be the only one that works.
+  const Ancestry ancestry = groups_.get_ancestry(holder_.id);
+  const bool is_routed =
+      ancestry.is_complete() || (ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
+                                 !groups_.is_address_expiring(holder_.id));
+  if (!is_routed && holder_.state.bindings.size() < kMaxBindings) return;
   drain_state_ = DrainState::kNone;
   drop_bindings(BindingState::kDraining);
 }

@@ -82,7 +82,7 @@ class Mover {
   void accept_grant(const SlotReply& reply, bool had_refusal);
   void poll_announcement();
   [[nodiscard]] bool has_destination_failed(const Membership& destination) const;
-  /// Returns whether waiting for kNotify would keep the prefix of a failed group for too long.
+  /// Returns whether waiting for the current step would keep the prefix of a failed group for too long.
   [[nodiscard]] bool is_repair_overdue() const;
   /// `destination` is null for a new network.
   [[nodiscard]] bool can_prefer(const Membership* destination) const;

@@ -37,19 +37,28 @@ void Bootstrap::poll() {
   groups_.set_inherited_locators(std::move(prefixes));
   restore_memberships();
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
+    // The merge of this network would stall as the join did, so the whole mesh needs its route.
+    if (const NetworkId network = groups_.get_ancestry(founded_group_).network.id;
+        std::exchange(is_join_stalled_, false)) {
+      groups_.get_network_routes().require_network(network);
+      groups_.get_network_routes().publish_network(network);
+    }
     mover_.handle_order({has_binding ? MoveReason::kSplit : MoveReason::kJoin, context_.self, 0,
                          std::exchange(founded_group_, 0)},
                         {});
     return;
   }
 
-  // Nodes that lost their leases together rejoin one after another, which takes long on a slow chain.
-  expiry_timer_.update(context_,
-                       has_had_binding_ && groups_.get_own_state().bindings.empty() && !mover_.was_refused());
-  if (expiry_timer_.has_lasted(context_, kMoveTimeout)) {
-    expiry_timer_.reset();
+  // Nodes that lost their leases together rejoin one after another, which takes long on a slow chain. Any
+  // join may wait behind a hold or a stalled division.
+  const bool is_waiting = has_had_binding_ || !groups_.get_summaries().empty();
+  join_timer_.update(context_,
+                     is_waiting && groups_.get_own_state().bindings.empty() && !mover_.was_refused());
+  if (join_timer_.has_lasted(context_, has_had_binding_ ? kMoveTimeout : kMaxFirstJoinTime)) {
+    join_timer_.reset();
     mover_.cancel_request();
     found_network();
+    is_join_stalled_ = !has_had_binding_;
   }
   if (has_binding) {
     election_.leave_election();

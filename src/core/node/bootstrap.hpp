@@ -61,10 +61,12 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
-  /// For how long the node has been without a binding since its lease expired.
-  ConditionTimer expiry_timer_;
+  /// For how long the node has been waiting for a binding.
+  ConditionTimer join_timer_;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
+  /// `founded_group_` replaces a first join that timed out.
+  bool is_join_stalled_ = false;
 };
 
 }  // namespace vento

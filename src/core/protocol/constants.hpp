@@ -111,6 +111,8 @@ inline constexpr Duration kEmptyGroupTimeout = 300ms;
 // Committees.
 inline constexpr std::size_t kMaxVoters = 7;
 inline constexpr Duration kElectionDelay = 250ms;
+/// A coordinator that a majority reaches only over suspect links for this long is replaced.
+inline constexpr Duration kCoordinatorSuspicionTimeout = 400ms;
 inline constexpr Duration kElectionRankDelay = 100ms;
 inline constexpr Duration kVoterTimeout = 1s;
 /// Above the round trip of a congested link, where retransmissions would delay the acknowledgments further.
@@ -180,12 +182,14 @@ inline constexpr Duration kSlowRoundTrip = 20ms;
 /// A booting network merges over a slow link once it has not grown for this long.
 inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = 3s;
+/// A starting node then founds a network, so that it has a locator within 30 s.
+inline constexpr Duration kMaxFirstJoinTime = 27s;
 
 /// The longest time from a silent link failure until the end of the adjacency.
 inline constexpr Duration kMaxDetectionDelay = 12s;
 /// How long a failed part waits for the fault to end.
 inline constexpr Duration kRepairHoldTime = 10s;
-/// From the fault, which may last 60 s: the end of any hold, and of a repair's wait for its last wave.
+/// From the fault, which may last 60 s: the end of any hold, and of a repair's wait for its waves.
 inline constexpr Duration kMaxRepairHoldTime = 45s;
 inline constexpr Duration kMaxRepairTime = 52s;
 /// The least hold after a change, since a link that has just returned may end the failure.
