@@ -158,6 +158,9 @@ void GroupSet::update_holder_time(Membership& group) {
     group.holder_time = kNever;
     return;
   }
+  // The previous daemon's links have failed, and other nodes may have restarted together with it.
+  if (is_inherited && group.standing != Standing::kHolder)
+    group.recent_loss.record_loss(context_.start_time - kFailureDelay, context_.now);
   group.holder_time = is_inherited ? Instant::min() : std::min(group.holder_time, context_.now);
   group.standing = Standing::kHolder;
 }
