@@ -152,11 +152,7 @@ void Waves::poll() {
     } else if (!wave.is_forwarded && can_forward(wave.request)) {
       forward_wave(wave);
     }
-    for (const auto& [neighbor, time] : suspicion_times_) {
-      if (wave.is_forwarded && wave.neighbors.contains(neighbor) &&
-          context_.has_reached(time + kWaveSuspicionTimeout))
-        wave.neighbors.erase(neighbor);
-    }
+    if (wave.is_forwarded) skip_silent_neighbors(wave);
     const bool is_complete =
         wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(context_, wave.request) &&
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
@@ -167,6 +163,18 @@ void Waves::poll() {
       entry = waves_.erase(entry);
     } else {
       ++entry;
+    }
+  }
+}
+
+void Waves::skip_silent_neighbors(Wave& wave) {
+  for (const auto& [neighbor, time] : suspicion_times_) {
+    if (!wave.neighbors.contains(neighbor) || !context_.has_reached(time + kWaveSuspicionTimeout)) continue;
+    // A false suspicion outlasts the answer that refutes it. No event reports a silence.
+    if (links_.is_silent(neighbor)) {
+      wave.neighbors.erase(neighbor);
+    } else {
+      context_.schedule_pass(kWaveSuspicionTimeout / 4);
     }
   }
 }

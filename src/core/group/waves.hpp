@@ -4,8 +4,8 @@
 // packets only after updating the kernel. A completed wave therefore proves that every connected member has
 // applied what the initiator knew when it started the wave.
 //
-// A wave does not wait for a neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that node
-// over any other link. In a large group, some link is always between its failure and the end of its
+// A wave does not wait for a silent neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that
+// node over any other link. In a large group, some link is always between its failure and the end of its
 // adjacency.
 //
 // A wave that exceeds a memory limit fails, at once or by its timeout. No limit makes it succeed.
@@ -149,6 +149,7 @@ class Waves {
   void poll_network_wave(Wave& wave);
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void forward_wave(Wave& wave);
+  void skip_silent_neighbors(Wave& wave);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
   void merge_contact(std::vector<Contact>& contacts, Contact contact);

@@ -174,16 +174,19 @@ TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
   EXPECT_TRUE(result.contacts.empty());
 }
 
-TEST_F(WavesTest, WaitsForASuspectNeighborOnlyBriefly) {
+TEST_F(WavesTest, WaitsOnlyBrieflyForASuspectNeighborThatIsSilent) {
   const auto poll_result = [&](bool is_suspect, Duration duration) {
     waves.set_suspect(neighbor, is_suspect);
     context.now += duration;
     waves.poll();
     return waves.take_result(wave);
   };
-  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout - 1ms));
+  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout)) << "the neighbor still answers";
+  network.set_loss(100);
+  network.run_until(10s, [&] { return links.is_silent(neighbor); });
   EXPECT_FALSE(poll_result(false, kWaveSuspicionTimeout));
-  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout).value().has_failed);
+  EXPECT_FALSE(poll_result(true, kWaveSuspicionTimeout - 1ms));
+  EXPECT_FALSE(poll_result(true, 1ms).value().has_failed);
 }
 
 TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {

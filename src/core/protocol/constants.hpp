@@ -96,7 +96,7 @@ inline constexpr Duration kFailureDelay = 700ms;
 /// Delay before a coordinator publishes a change of counts that no decision is waiting for.
 inline constexpr Duration kLazyPublishDelay = 1s;
 inline constexpr Duration kWaveTimeout = 30s;
-/// Longer than a false suspicion, and shorter than the time from a suspicion to the end of the adjacency.
+/// Shorter than the time from a suspicion to the end of the adjacency.
 inline constexpr Duration kWaveSuspicionTimeout = 1s;
 /// A node refuses the waves of its neighbors once it has seen this many within 2 * kWaveTimeout.
 inline constexpr std::size_t kMaxRecentWaves = 32768;
