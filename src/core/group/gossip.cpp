@@ -54,6 +54,7 @@ void Gossip::poll() {
 void Gossip::begin_epoch(NeighborId neighbor) {
   end_exchange(neighbor);
   const bool is_active = standby_.is_active(neighbor);
+  links_.set_standby(neighbor, !is_active);
   if (is_active) begin_exchange(neighbor);
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   context_.log_event(is_active ? "link_active" : "link_standby",

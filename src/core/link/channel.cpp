@@ -450,7 +450,7 @@ bool Channel::try_start_measurement(Instant now) {
 }
 
 bool Channel::needs_hellos(Instant now) const {
-  return now < policy_.probing.busy_until && !is_compact_ && is_fast();
+  return now < policy_.probing.busy_until && !is_compact_ && is_fast() && !cost_.is_marginal();
 }
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.

@@ -91,6 +91,20 @@ TEST_P(LinkCostTest, RisesAndReturnsWhenABusyLinkDegrades) {
   }
 }
 
+TEST_P(LinkCostTest, StandbyMakesAMarginalLinkCheapOnABusyInterface) {
+  Network network(GetParam(), {.delay = 3ms, .loss_percent = 70});
+  network.run_for(1min);
+  for (Host& host : network.hosts) {
+    ASSERT_TRUE(host.link->get_neighbors().at(0).info.is_marginal);
+    host.link->set_standby(host.neighbor, true);
+    host.sent_packets.clear();
+  }
+  network.run_busy_for(10min);
+  const auto is_unicast = [](const auto& sent) { return sent.second.destination != kLinkMulticastGroup; };
+  EXPECT_LT(std::ranges::count_if(network.left.sent_packets, is_unicast), 600);
+  EXPECT_LT(network.left.sent_packets.size(), 900U);
+}
+
 TEST_P(LinkCostTest, IgnoresAnOverloadedQueue) {
   Network network(GetParam(),
                   {.delay = 3ms, .rate_kbit = 12'000, .max_queue_delay = GetParam() % 2 == 0 ? 11ms : 300ms});

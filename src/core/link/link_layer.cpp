@@ -309,6 +309,13 @@ void LinkLayer::abort_adjacency(NeighborId neighbor) {
   }
 }
 
+void LinkLayer::set_standby(NeighborId neighbor, bool is_on_standby) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().get_liveness().set_standby(is_on_standby);
+    peer->update_deadline(state_->now);
+  }
+}
+
 void LinkLayer::request_transmission(NeighborId neighbor) {
   Peer* peer = state_->find_neighbor(neighbor);
   if (peer != nullptr && peer->get_channel().request_transmission(Instant::min())) {

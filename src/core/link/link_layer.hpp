@@ -99,6 +99,8 @@ class LinkLayer {
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   /// Delivers no further message of `neighbor`, and ends the adjacency as a failure in the next poll.
   void abort_adjacency(NeighborId neighbor);
+  /// No route uses a link on standby, so it is probed rarely, whatever the traffic of its interface.
+  void set_standby(NeighborId neighbor, bool is_on_standby);
   void request_transmission(NeighborId neighbor);
   /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
   /// busy one it waits for the end of a batch interval, so that many changes share one packet.

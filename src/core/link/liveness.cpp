@@ -21,6 +21,8 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
+/// An exchange on a marginal link takes about 20 packets.
+constexpr int kStandbyIntervalFactor = 8;
 constexpr std::uint32_t kSpacedRetryCount = 3;
 constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
@@ -94,7 +96,7 @@ void Liveness::record_probe(Instant now) {
   const bool is_urgent = now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
   suspicion_.record_timeout(now, std::exchange(probed_at_, now), is_urgent);
   const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
-  is_kernel_probe_due_ = is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0;
+  is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0);
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = is_stalled(now)
@@ -127,7 +129,9 @@ Instant Liveness::get_deadline() const {
     return retry_at_;
   }
   Duration interval = policy_.idle_interval;
-  if (progress_at_ + policy_.busy_interval < policy_.busy_until || is_suspect()) {
+  if (is_on_standby_) {
+    interval *= kStandbyIntervalFactor;
+  } else if (progress_at_ + policy_.busy_interval < policy_.busy_until || is_suspect()) {
     interval = get_busy_interval();
   } else if (progress_at_ + remote_interval_ < remote_busy_until_) {
     interval = std::max(get_busy_interval(), remote_interval_);

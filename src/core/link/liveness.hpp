@@ -52,6 +52,7 @@ class Liveness {
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
   bool start_verification(Instant now);
+  void set_standby(bool is_on_standby) { is_on_standby_ = is_on_standby; }
   /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
   void record_progress(Instant now, Instant oldest_sent_at);
   /// Records that get_deadline has passed and that the caller sends a probe.
@@ -112,6 +113,7 @@ class Liveness {
   std::uint32_t stall_retry_limit_ = 0;
   Instant stall_deadline_ = Instant::min();
   bool is_kernel_probe_due_ = false;
+  bool is_on_standby_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
   bool is_leaf_link_ = false;
