@@ -11,6 +11,8 @@ constexpr float kUnmeasuredRoundTripLoss = 0.2F;
 constexpr Duration kMinIdleSilence = 1s;
 /// One long stall must not slow the detection for minutes. A longer queue raises the retry timeout instead.
 constexpr Duration kMaxPeakRoundTrip = 600ms;
+/// One burst of messages multiplies the round trip of a slow link.
+constexpr int kSlowRoundTripCount = 4;
 constexpr Duration kPeakHalfLife = 15s;
 
 }  // namespace
@@ -42,7 +44,7 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, bool is_urgent) {
   const float loss =
       std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
   // A queue that user traffic has filled before may fill again faster than the retry timeout adapts.
-  const Duration min_silence = std::max(get_peak_round_trip(now) * 3 / 2, is_urgent ? 0s : kMinIdleSilence);
+  const Duration min_silence = std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(), is_urgent ? 0s : kMinIdleSilence});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count =
       get_suspicion_probe_count(loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);
