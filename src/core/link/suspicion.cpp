@@ -44,7 +44,9 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, bool is_urgent) {
   const float loss =
       std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
   // A queue that user traffic has filled before may fill again faster than the retry timeout adapts.
-  const Duration min_silence = std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(), is_urgent ? 0s : kMinIdleSilence});
+  const Duration min_silence =
+      std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
+                is_urgent ? 0s : kMinIdleSilence});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count =
       get_suspicion_probe_count(loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);

@@ -13,6 +13,8 @@ from .workers import Worker
 
 # For the packets that are in a kernel queue when the run ends.
 _DRAIN_DURATION_S = 0.5
+# ventod probes a link rapidly for up to 8.5 s after its last user packet, such as a probe of the lab.
+_IDLE_DELAY_S = 8
 
 
 class Observer:
@@ -85,6 +87,7 @@ class Observer:
         """Counts all bytes on the working links between running nodes. Call it after end_run."""
         links = {link.index for link in self._scenario.links if topology.running_nodes.issuperset(link.ends)}
         links -= topology.broken_links
+        time.sleep(_IDLE_DELAY_S)
         start_s = self._record.get_time()
         initial_counts = self._network.read_sent_counts()
         time.sleep(max(0, start_s + duration_s - self._record.get_time()))
