@@ -43,3 +43,9 @@ stays on standby until both networks have stopped growing, so a cold start does 
 
 The radio campaign found identities that never retired: each had only a marginal link into its group, could not drain because that link
 cost more than the drain penalty, and kept the link active for its own anchor route. An identity without another peer now needs no link.
+
+Once a clean start took 2 s, the election was the remaining difference. A node that had counted a marginal neighbor ranked as an inner node, became a leaf
+on standby, and no longer recognized its own winning rank: 5.9 s instead of 2.6 s. About one start in ten still waits 1 to 2 s beside a link on which no hello has arrived.
+
+A link on standby took 480 B/s per direction, since an exchange needs about 20 packets. Probing it every 26 s lowered the mean idle traffic
+of 210 nodes with 30 such links from 91 to 55 B/s, against 49 B/s without them.

@@ -274,6 +274,11 @@ bool LinkLayer::is_fast_point_to_point(NeighborId neighbor) const {
   return peer != nullptr && !peer->get_channel().is_shared() && get_slow_round_trip(neighbor) == 0s;
 }
 
+float LinkLayer::get_round_trip_loss(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr ? peer->get_channel().get_quality().get_round_trip_loss() : 1;
+}
+
 bool LinkLayer::is_filled(NeighborId neighbor) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr && peer->get_channel().is_filled(state_->now);

@@ -93,6 +93,8 @@ class LinkLayer {
   [[nodiscard]] bool has_beacons(NeighborId neighbor) const;
   /// Returns whether the link has a short round trip, and `neighbor` is alone on its interface.
   [[nodiscard]] bool is_fast_point_to_point(NeighborId neighbor) const;
+  /// Returns the estimated probability that a packet or its reply is lost.
+  [[nodiscard]] float get_round_trip_loss(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.
   [[nodiscard]] bool is_filled(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.

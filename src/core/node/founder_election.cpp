@@ -7,6 +7,7 @@ namespace {
 
 /// A kernel that is slow to activate this node's first interface takes far longer for all those of a hub.
 constexpr int kHubDelayFactor = 100;
+constexpr float kMaxCountedLoss = 0.4F;
 /// A network at fewer hops is about to arrive.
 constexpr std::size_t kMinFoundingDistance = 5;
 /// With fewer locators, the growth may have ended in exhaustion, and a further network could never merge.
@@ -34,8 +35,12 @@ void FounderElection::leave_election() {
 bool FounderElection::poll_election() {
   if (!interface_delay_) interface_delay_ = context_.now - context_.start_time;
   const auto& summaries = groups_.get_summaries();
+  // A marginal link comes up late, and is about to go on standby.
+  const std::size_t neighbor_count = std::ranges::count_if(summaries, [&](const auto& entry) {
+    return links_.get_round_trip_loss(entry.first) < kMaxCountedLoss;
+  });
   // A leaf ranks last, because all requests to the first coordinator would share its one link.
-  const Incarnation own_rank = context_.self >> 1 | Incarnation{summaries.size() <= 1} << 63;
+  const Incarnation own_rank = context_.self >> 1 | Incarnation{neighbor_count <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
   int silence_proximity = links_.has_silent_interface() ? kSilenceRadius : 0;
@@ -44,7 +49,7 @@ bool FounderElection::poll_election() {
     silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);
   }
   boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
-  const bool has_new_neighbor = std::exchange(neighbor_count_, summaries.size()) < summaries.size();
+  const bool has_new_neighbor = std::exchange(neighbor_count_, neighbor_count) < neighbor_count;
   if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) {
     quiet_timer_.reset();
     // If this node was slow to start, so are the others.
@@ -58,7 +63,8 @@ bool FounderElection::poll_election() {
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());
   // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
   // A failed network may yet recover, or repair itself.
-  if (founder == own_rank && networks.empty())
+  // The winner may have become a leaf since.
+  if (founder << 1 == own_rank << 1 && networks.empty())
     delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));

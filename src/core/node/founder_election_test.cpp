@@ -51,6 +51,11 @@ TEST_F(FounderElectionTest, DelayOfTheLowestRankCountsFromTheLatestNeighbor) {
   EXPECT_EQ(measure_founding_delay(), kFounderDelay);
 }
 
+TEST_F(FounderElectionTest, WinnerThatHasBecomeALeafStillFounds) {
+  groups.set_summary(neighbor, {.boot = {context.self >> 1}});
+  EXPECT_EQ(measure_founding_delay(), kFounderDelay);
+}
+
 TEST_F(FounderElectionTest, FloodsALowerRankAndFoundsOnlyAfterATimeout) {
   groups.set_summary(neighbor, {.boot = {1}});
   EXPECT_GE(measure_founding_delay().value(), kFounderTimeout / 2);
