@@ -84,4 +84,7 @@ frames, once a minute, because its view was flooded between all pairs. That alon
 The clock matters because a deadline is converted with the latest reading of the receiver's clock, less 1% of its age. Without floods, two nodes may exchange
 no message for a day, and the next view between them would arrive expired.
 
+The benchmark's `idle-segment` first showed 72 frames/s, because its window began while the lab's probes still kept every interface busy. The lab now waits 8 s,
+for every daemon, and measured 8.9 frames/s and 9.0 kbit/s beside babeld's 11.0 and 42.7. While all 40 nodes send user traffic, they still probe each other with about 800 frames/s.
+
 The price is that an idle failure takes up to 11 s instead of 3.3 s to notice, and that a link that passes only multicast is noticed only when it is used.

@@ -207,3 +207,58 @@ closed too early: 3 to 6 s after their orders were sent, or 5 s after a grant, w
 
 The failure of seed 393 recurred in neither set of 1,000, so its cause is not proven. One mechanism fits: a relay stayed in a group for
 at most 7 s after it had forwarded a grant, however long that grant was queued. The time now grows with the queue delay.
+
+## Each mechanism alone
+
+Socket priority helps only where the bottleneck's queue obeys it, and the queues of the lab and the simulator do not. Each mechanism was therefore
+switched off alone on such a queue. All runs are simulated: 32 merges with five faults and 16 without across a 64 kbit/s bridge at 99% load, 16 merges at 149%,
+and 16 seeds of `small-networks-behind-slow-link.json`. Times are the median and the worst `settled_s`. A difference of two failures is noise.
+
+| Switched off | Failed with faults | Merge at 99% | Merge at 149% | Crowd | Verdict |
+|---|--:|---|---|---|---|
+| Nothing | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 13.2 |  |
+| Triple rate for a backlog | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 13.0 / 22.1 | Kept |
+| Compact packets, and so compression | 8 | 2.4 / 51.4, 1 failed | 9.7 / 44.5 | 11.2 / 27.4, 1 failed | Kept |
+| Compression | 8 | 2.1 / 6.1 | 4.4 / 49.1 | 10.3 / 17.5 | Kept |
+| Small packets | 0 | 1.9 / 5.1 | 4.3 / never | 8.5 / 13.2 | Kept |
+| Their copies | 1 | 1.9 / 5.1 | 4.3 / never | 8.5 / 13.2 | Kept |
+| Directory throttle | 13 | 2.3 / 45.4, 1 failed | 5.4 / 43.1 | 8.5 / 13.0 | Kept |
+| Route batches of 2 Q | 3 | 1.9 / 5.1 | 4.3 / 42.3 | 8.5 / 13.2 | Kept, see below |
+| A keyed message waits | 1 | 1.9 / 5.1 | 4.3 / 38.9 | 10.1 / 14.9 | Kept, see below |
+| Rarer acknowledgments above 1 s | 2 | 1.9 / 5.1 | 4.3 / 37.4 | 8.5 / 13.2 | Deleted |
+| Bare retries | 1 | 1.9 / 5.1 | 4.3 / 54.3 | 8.5 / 13.2 | Deleted |
+| A retry repeats only the oldest packet | 3 | 2.0 / 5.1 | 5.2 / 43.9 | 8.1 / 13.2 | Kept, see below |
+| No padding behind a queue | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 13.2 | Deleted |
+| Coalescing | 2 | 2.0 / 8.1 | 4.6 / 28.8 | 8.9 / 17.9 | Kept, see below |
+| Longer acknowledgment delay | 3 | 2.0 / 16.8 | 4.9 / 32.8 | 10.5 / 16.6 | Kept |
+| A new adjacency assumes a queue | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 13.2 | Deleted |
+| Queue margin of the timeout | 3 | 1.6 / 8.1 | 15.1 / 41.6 | 9.4 / 18.6 | Kept |
+| Rarer probes | 4 | 1.9 / 5.2 | 4.3 / 41.7 | 8.5 / 13.2 | Kept: a link test overflows the queue |
+| Spaced first retries | 5 | 2.3 / 32.9, 1 failed | 5.4 / 28.1 | 9.0 / 13.2 | Kept |
+| Spread later retries | 3 | 1.9 / 5.1 | 5.4 / 94.8 | 11.4 / 14.8 | Kept: a link test overflows the queue |
+| No challenges to an old address | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 13.2 | Kept: its ICMPv6 errors are not simulated |
+| Slower handshakes | 2 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 14.0 | Kept: a link test overflows the queue |
+| Borrowing on a segment | 1 | 1.9 / 5.1 | 4.3 / 43.1 | 8.5 / 13.2 | Kept: no segment here |
+
+Eight mechanisms seemed dispensable alone, but they overlap. With three times as many runs:
+
+| Switched off together | Failed with faults, of 96 | Other failures, of 96 | Merge at 99% | Merge at 149% |
+|---|--:|--:|---|---|
+| Nothing | 2 | 0 | 1.6 / 5.9 | 7.8 / 37.2 |
+| The four that were deleted | 3 | 0 | 1.6 / 6.3 | 9.5 / 49.6 |
+| Also keyed waiting | 3 | 2 | 1.7 / 34.2 | 10.0 / 49.6 |
+| Also route batches, the oldest packet and coalescing | 18 | 0 | 1.9 / 29.8 | 5.0 / 41.1 |
+
+On 60 further scenarios with faults and two seeds each, 14 runs failed after the deletion and 13 with it reverted. The released version failed 1 of the first 60,
+but its simulator sent no directory datagrams and no copies of the flows to stable addresses, so the load differs.
+
+## Earlier figures with real daemons
+
+Before suspicion, exports and the hold, on a shared 32-core host. The bridge had 64 kbit/s, 10% loss and 99% load.
+
+| Nodes | Runs | `settled_s` | Lost packets | Peak control share |
+|---|--:|--:|--:|--:|
+| 680 + 320 | 3 | 3.4 to 8.7 | 0 | 13 to 15% |
+| 2,500 + 1,200, whose cold start took 76 s | 1 | 8.7 | 0 | 15% |
+
+Three scenarios with five faults and 86 to 137 nodes passed, and lost one packet in total. Of 300 simulated ones, 296 passed; control packets took up to 32% of the rate in 5 s.

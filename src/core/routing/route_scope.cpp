@@ -250,6 +250,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   bool has_contradiction = false;
   const bool is_worsening =
       has_worsened(entry) || (selected != nullptr && previous_hop == 0 && selected_metric > previous_metric);
+  if (is_worsening && is_explained_by_failure(entry))
+    entry.failure_expiry = context_.now + FailedLinks::kLifetime;
   for (const Route& candidate : entry.candidates) {
     if (selected_metric == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
     if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
@@ -318,14 +320,22 @@ bool RouteScope::has_worsened(const Entry& entry) const {
          get_metric(*current, peers_.at(current->next_hop)) > get_metric(*entry.best);
 }
 
+bool RouteScope::is_explained_by_failure(const Entry& entry) const {
+  // An origin raises its cost when a failure has split its group.
+  if (entry.best->next_hop == 0) return true;
+  Path path = entry.best->path;
+  path.insert(path.begin(), context_.self);
+  return failed_links_.is_affected(context_.now, path);
+}
+
 bool RouteScope::needs_hold(const Entry& entry, const Route& candidate) const {
   if (failed_links_.is_affected(context_.now, candidate.path) &&
       (context_.now < entry.hold_end || has_worsened(entry)))
     return true;
   // On a slow or shared link, an early query costs more than it gains.
   return get_metric(candidate) >= entry.feasible_metric &&
-         (candidate.is_suspect || !failed_links_.is_cause_known(context_.now) ||
-          !links_.is_fast_point_to_point(candidate.next_hop));
+         (candidate.is_suspect || context_.now >= entry.failure_expiry ||
+          !failed_links_.is_cause_known(context_.now) || !links_.is_fast_point_to_point(candidate.next_hop));
 }
 
 Duration RouteScope::record_loss(Destination destination) {

@@ -214,6 +214,8 @@ class RouteScope {
     /// The lowest own metric so far. A path with a lower one cannot lead back through this node.
     Metric lowest_metric = kInfiniteMetric;
     Instant hold_end{};
+    /// Until then, a known failure is the reason why the route got worse.
+    Instant failure_expiry{};
     /// The number of the queries that follow the latest worsening.
     std::uint32_t query = 0;
     bool is_admitted = false;
@@ -237,6 +239,8 @@ class RouteScope {
   void select_route(Destination destination, Entry& entry);
   /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
   [[nodiscard]] bool has_worsened(const Entry& entry) const;
+  /// Returns whether a known failure affects `entry.best`, which must exist.
+  [[nodiscard]] bool is_explained_by_failure(const Entry& entry) const;
   /// Returns whether `candidate`, which is not the selected route, must wait for the end of the hold time.
   [[nodiscard]] bool needs_hold(const Entry& entry, const Route& candidate) const;
   /// Returns whether the path of `candidate` leads through another responsive peer that advertises a

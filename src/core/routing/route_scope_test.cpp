@@ -15,7 +15,7 @@ constexpr Incarnation kOrigin = 99;
 /// A scope with two synchronized peers.
 class RouteScopeTest : public testing::Test {
  protected:
-  RouteScopeTest() {
+  explicit RouteScopeTest(std::size_t peer_count = 2) : network(1, {}, peer_count + 1) {
     network.run_for(1s);
     scope.enable_export();
     peers = network.left.link->get_neighbors();
@@ -55,7 +55,7 @@ class RouteScopeTest : public testing::Test {
     return route != nullptr ? route->next_hop : 0;
   }
 
-  link_test::Network network{1, {}, 3};
+  link_test::Network network;
   Context context{Instant(1h), kDefaultGroupSizes, 300s, {1}};
   RouteScope scope{context, *network.left.link};
   std::vector<NeighborStatus> peers;
@@ -175,6 +175,30 @@ TEST_F(RouteScopeTest, APathOverASharedLinkWaitsForTheHoldTimeAlthoughItAvoidsTh
   answer_queries();
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
+class PointToPointScopeTest : public RouteScopeTest {
+ protected:
+  PointToPointScopeTest() : RouteScopeTest(1) {}
+
+  /// Loses a path over the link from 7 to kOrigin, and returns whether a longer one needs only an answer.
+  bool is_hold_skipped(const FailedLink& reported_link) {
+    advertise_path(0, {6, 7, kOrigin});
+    EXPECT_TRUE(scope.record_failure(reported_link));
+    withdraw_path(0);
+    advertise_path(0, {1, 2, 3, 4, 5, kOrigin});
+    EXPECT_EQ(scope.find_route(kDestination), nullptr);
+    answer_queries();
+    return scope.find_route(kDestination) != nullptr;
+  }
+};
+
+TEST_F(PointToPointScopeTest, SwitchesOnTheAnswerAfterAFailureOnThePath) {
+  EXPECT_TRUE(is_hold_skipped({7, kOrigin}));
+}
+
+TEST_F(PointToPointScopeTest, AFailureElsewhereDoesNotShortenTheHoldTime) {
+  EXPECT_FALSE(is_hold_skipped({50, 6}));
 }
 
 TEST_F(RouteScopeTest, APeerThatIsAddedAfterTheLossOfAChildIsUsedAtOnce) {
