@@ -75,7 +75,7 @@ void update_readiness(Context& context, const GroupSet& groups, Membership& grou
     }
   }
   group.is_ready = true;
-  group.routes.enable_export();
+  group.routes.enable_advertising();
 }
 
 void update_failure(Context& context, const GroupSet& groups, Membership& group) {

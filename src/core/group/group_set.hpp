@@ -21,7 +21,7 @@ class GroupSet : public GroupHierarchy {
  public:
   GroupSet(Context& context, LinkLayer& links)
       : GroupHierarchy(context), links_(links), global_routes_(context, links) {
-    global_routes_.enable_export();
+    global_routes_.enable_advertising();
   }
 
   /// Makes this node a member for at least `pin_time`. Returns null at the limit or if the level contradicts.

@@ -7,12 +7,12 @@ std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
 
-bool is_exportable(const Route& route, const RouteScope::Peer& peer) {
+bool can_advertise(const Route& route, const RouteScope::Peer& peer) {
   return route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
 }
 
-bool is_exportable(const std::optional<Route>& route, const RouteScope::Peer& peer) {
-  return route && is_exportable(*route, peer);
+bool can_advertise(const std::optional<Route>& route, const RouteScope::Peer& peer) {
+  return route && can_advertise(*route, peer);
 }
 
 bool is_locator_prefix(Destination destination) {
@@ -45,7 +45,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
                                    .link_cost = info.cost,
                                    .is_suspect = info.is_suspect,
                                    .preceding_query = last_query_};
-  if (is_exporting_) start_export(neighbor, peer);
+  if (is_advertising_) start_advertising(neighbor, peer);
   return true;
 }
 
@@ -78,14 +78,14 @@ bool RouteScope::record_failure(const FailedLink& link) {
   return has_path;
 }
 
-void RouteScope::enable_export() {
-  is_exporting_ = true;
-  for (auto& [neighbor, peer] : peers_) start_export(neighbor, peer);
+void RouteScope::enable_advertising() {
+  is_advertising_ = true;
+  for (auto& [neighbor, peer] : peers_) start_advertising(neighbor, peer);
 }
 
-void RouteScope::start_export(NeighborId neighbor, Peer& peer) {
+void RouteScope::start_advertising(NeighborId neighbor, Peer& peer) {
   for (const auto& [destination, entry] : entries_) {
-    if (is_exportable(entry->best, peer)) peer.dirty.try_emplace(destination, false);
+    if (can_advertise(entry->best, peer)) peer.dirty.try_emplace(destination, false);
   }
   links_.request_transmission(neighbor);
 }
@@ -112,7 +112,7 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   for (const auto& [destination, entry] : entries_) {
     if (!(destination == kAnchorDestination ? anchor_changed : transit_changed)) continue;
     for (auto& [neighbor, peer] : peers_) {
-      if (is_exportable(entry->best, peer)) mark_dirty(neighbor, peer, destination, true);
+      if (can_advertise(entry->best, peer)) mark_dirty(neighbor, peer, destination, true);
     }
   }
 }
@@ -148,7 +148,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   }
   if (update.requests_refresh) {
     for (const auto& [destination, entry] : entries_) {
-      if (is_exportable(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
+      if (can_advertise(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
     }
   }
   std::ranges::move(update.exports, back_inserter(update.routes));
@@ -399,8 +399,8 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
       (best->next_hop == 0 || best->origination == entry.best->origination))
     return;
   for (auto& [neighbor, peer] : peers_) {
-    const bool was_advertised = is_exportable(entry.best, peer);
-    if (was_advertised || (best != nullptr && is_exportable(*best, peer)))
+    const bool was_advertised = can_advertise(entry.best, peer);
+    if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
       mark_dirty(neighbor, peer, destination, was_advertised);
   }
   const bool has_same_forwarding =
@@ -438,7 +438,7 @@ void RouteScope::select_coordinator() {
 }
 
 void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised) {
-  if (!is_exporting_) return;
+  if (!is_advertising_) return;
   if (peer.dirty.empty()) links_.request_batched_transmission(neighbor);
   peer.dirty.try_emplace(destination, was_advertised);
 }
@@ -467,7 +467,7 @@ void RouteScope::remove_entry(Destination destination) {
 bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size) {
   constexpr std::size_t kRouteOverhead = 22;
   const auto found = peers_.find(neighbor);
-  if (!is_exporting_ || found == peers_.end()) return true;
+  if (!is_advertising_ || found == peers_.end()) return true;
   Peer& peer = found->second;
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
       !peer.is_refresh_due)
@@ -481,7 +481,7 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     const Destination destination = take_dirty_destination(peer);
     const Route* best = find_route(destination);
     auto& routes = destination.kind == DestinationKind::kExport ? update.exports : update.routes;
-    if (best != nullptr && is_exportable(*best, peer)) {
+    if (best != nullptr && can_advertise(*best, peer)) {
       Route& route = routes.emplace_back(*best);
       route.cost =
           add_costs(route.cost, route.destination == kAnchorDestination ? anchor_penalty_ : transit_penalty_);

@@ -142,7 +142,7 @@ class RouteScope {
   /// Call before the route changes that follow from `link`. Returns whether a path has its suspect.
   bool record_failure(const FailedLink& link);
   /// Nothing is advertised before this call.
-  void enable_export();
+  void enable_advertising();
   /// Replaces the routes of `kind` that this node originates.
   void set_origins(DestinationKind kind, std::span<const Route> origins);
   void set_origin(const Route& origin, bool is_present) {
@@ -263,7 +263,7 @@ class RouteScope {
   static std::size_t get_route_size(const Route& route);
   /// Asks the peers whose routes were refused to send them again, once those fit.
   void request_refreshes();
-  void start_export(NeighborId neighbor, Peer& peer);
+  void start_advertising(NeighborId neighbor, Peer& peer);
 
   Context& context_;
   LinkLayer& links_;
@@ -290,7 +290,7 @@ class RouteScope {
   PositionSet changed_children_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
   bool has_refused_routes_ = false;
-  bool is_exporting_ = false;
+  bool is_advertising_ = false;
   bool is_synchronized_ = false;
 };
 

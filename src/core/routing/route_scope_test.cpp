@@ -17,7 +17,7 @@ class RouteScopeTest : public testing::Test {
  protected:
   explicit RouteScopeTest(std::size_t peer_count = 2) : network(1, {}, peer_count + 1) {
     network.run_for(1s);
-    scope.enable_export();
+    scope.enable_advertising();
     peers = network.left.link->get_neighbors();
     for (const NeighborStatus& peer : peers) {
       scope.set_peer(peer.id, 1);
@@ -268,7 +268,7 @@ TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {
 }
 
 TEST_F(RouteScopeTest, DrainingOriginWaitsForTheAnswerOfEveryPeer) {
-  scope.enable_export();
+  scope.enable_advertising();
   scope.set_origin({kDestination, 0, kOrigin}, true);
   advertise_path(0, {});
   scope.set_origin({kDestination, kDrainPenalty, kOrigin}, true);
