@@ -54,10 +54,21 @@ network had no return route for 1 s, which a one-way flow to a locator does not 
 about 30 kB with headers, which is 0.94 s of the whole link. The pacer admits about 20 searches per direction at once and about a dozen a second after that.
 Batching the searches at the bridge and postponing the reverse lookups would help; neither was built.
 
+## Real daemons
+
+On a shared host that was saturated in most runs, with the radio profile:
+
+| Case | Result |
+|---|---|
+| `endpoint-reboots`, 60 nodes, `stable_restart_recovery_max_s` | 0.1.0: 16.5, 13.4, 14.5 s. Published correspondents only: 10.6, 1.6, 3.9 s. With requesters: 0.63, 0.62, 0.54 s |
+| The same with 300 nodes | 0.53, 0.76 s |
+| Merge of 300 nodes, `stable_reachable_s` | 4 pairs: 0.63, 0.42, 0.54 s. 100 pairs: 3.4, 3.8, 2.2 s |
+
 ## Failures
 
 - A replica first took every record of another incarnation for a reboot, sent it the list and cleared that. A handed-over record of the
   dead incarnation thus erased the live one's list. Only a record that comes from its owner counts now, and nothing is cleared.
 - An owner that lost power within 1 s of a lookup had not published the requester. The first confirmation now comes after 5 s.
 - A record was lost for 30 min when all its replicas restarted together. The owner now publishes again if both in its own group are gone.
+- A requester that moved just before the answer arrived did not update the owner, whose updates then went to the old locator.
 - A clone that replaced its key got no more updates, because its correspondents knew it by the old one. It now queries each again.

@@ -50,6 +50,7 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
 void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
   if (answer.get_owner() != get_id()) {
     resolver_.handle_answer(answer, echoed_timestamp);
+    move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
   } else if (clone_detector_.handle_answer(answer)) {
     replace_key(answer);
   }

@@ -11,12 +11,22 @@ constexpr Duration kBatchInterval = 5ms;
 
 void MoveNotifier::start_updates(bool has_changed_network) {
   max_first_timeout_ = has_changed_network ? kMaxFirstMergeUpdateTimeout : kMaxFirstUpdateTimeout;
+  move_uptime_ = endpoint_.signer.get_uptime(context_.now);
   pending_.clear();
   for (const StableId id : resolver_.list_correspondents()) pending_.try_emplace(id);
   next_id_ = 0;
   next_batch_ = context_.now;
   retry_backoff_.reset();
   if (!pending_.empty()) context_.drain_hold_end = context_.now + kMaxDrainHold;
+}
+
+void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
+  if (timestamp == Duration{} || timestamp >= move_uptime_ || !resolver_.find_locator(id)) return;
+  if (pending_.empty()) {
+    next_batch_ = context_.now;
+    retry_backoff_.reset();
+  }
+  pending_.try_emplace(id);
 }
 
 void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgment) {

@@ -15,6 +15,8 @@ class MoveNotifier {
 
   /// Call when the preferred locator has changed.
   void start_updates(bool has_changed_network = false);
+  /// Updates `id` too if the query that it has answered, sent at the uptime `timestamp`, preceded the move.
+  void handle_answer(StableId id, Duration timestamp);
   void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
   void poll();
 
@@ -38,6 +40,7 @@ class MoveNotifier {
   Instant next_batch_{};
   Backoff retry_backoff_{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
   Duration max_first_timeout_{};
+  Duration move_uptime_{};
 };
 
 }  // namespace vento

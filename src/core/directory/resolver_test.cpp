@@ -312,6 +312,18 @@ TEST_F(ResolverTest, NewCorrespondentIsConfirmedEarlyOnce) {
   EXPECT_EQ(client.count_datagrams(kConfirmInterval / 2), 0U);
 }
 
+TEST_F(ResolverTest, OwnerThatAnswersAQueryFromBeforeAMoveIsUpdated) {
+  client.poll(1s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(10ms);
+  client.move_to(4);
+  client.resolver.handle_answer(answer);
+  client.notifier.handle_answer(server.id, 1010ms);
+  EXPECT_EQ(client.count_datagrams(0s), 0U);
+  client.notifier.handle_answer(server.id, 1s);
+  EXPECT_EQ(client.count_datagrams(0s), 1U);
+}
+
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
   TestNode clone(2, 9);
   server.context.now += 10s;
