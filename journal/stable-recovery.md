@@ -63,6 +63,10 @@ On a shared host that was saturated in most runs, with the radio profile:
 | `endpoint-reboots`, 60 nodes, `stable_restart_recovery_max_s` | 0.1.0: 16.5, 13.4, 14.5 s. Published correspondents only: 10.6, 1.6, 3.9 s. With requesters: 0.63, 0.62, 0.54 s |
 | The same with 300 nodes | 0.53, 0.76 s |
 | Merge of 300 nodes, `stable_reachable_s` | 4 pairs: 0.63, 0.42, 0.54 s. 100 pairs: 3.4, 3.8, 2.2 s |
+| Worst outage on stable addresses and on locators, 300 nodes, one run each | Silent cuts: 0.33 and 0.29 s. Hub reboots: 1.49 and 0.84 s |
+
+The simulator shows no such excess in that hub scenario and four others. The lab counts a packet that is 250 ms late against a stable flow only,
+so the saturated host may explain it. That was not verified.
 
 ## Failures
 
