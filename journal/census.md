@@ -1,5 +1,7 @@
 # Deciding a split by a census
 
+The census was later removed: see [hold-and-baseline.md](hold-and-baseline.md).
+
 All figures are simulated. Any change to the core draws the groups again, so single seeds are not comparable between rows.
 
 ## Problem

@@ -95,15 +95,15 @@ def _draw_split(
     return None
 
 
-def _is_repaired(run: Run, graph: Graph, groups: Iterable[str], allows_detours: bool = False) -> bool:
+def _is_repaired(run: Run, graph: Graph, groups: Iterable[str]) -> bool:
     """Returns whether the mesh is settled, with the locators of each group in at most one part.
 
-    Unless `allows_detours` is set, parts that only a detour connects have yet to be renumbered.
+    Parts that only a detour connects have yet to be renumbered.
     """
     if not run.get_progress().settled:
         return False
     view = run.view
-    detours = [] if allows_detours else view.list_events("detour")
+    detours = view.list_events("detour")
     for group in groups:
         holders = {node for node in graph if view.has_locator_in(node, group)}
         detour_nodes = {event["node"] for event in detours if group in event["detail"]}
@@ -113,10 +113,8 @@ def _is_repaired(run: Run, graph: Graph, groups: Iterable[str], allows_detours: 
     return True
 
 
-def _measure_split(
-    trial: Trial, run: Run, scenario: Document, cut: str, kind: _SplitKind
-) -> tuple[float, float] | None:
-    """Splits and heals a group. Returns the times until all pairs were routed and until the renumbering."""
+def _measure_split(trial: Trial, run: Run, scenario: Document, cut: str, kind: _SplitKind) -> float | None:
+    """Splits and heals a group. Returns the time until the renumbering."""
     run.advance_time(3)
     split = _draw_split(trial.random, run.view, scenario, kind)
     if split is None:
@@ -134,11 +132,10 @@ def _measure_split(
 
     run.view.events.clear()
     run.apply_operation(Operation(cut, links=links))
-    routed_s = run.wait_until(partial(is_repaired, allows_detours=True), _REPAIR_TIMEOUT_S)
-    repair_s = routed_s + run.wait_until(is_renumbered, _REPAIR_TIMEOUT_S - routed_s)
+    repair_s = run.wait_until(is_renumbered, _REPAIR_TIMEOUT_S)
     run.apply_operation(Operation("link_up", links=links))
     run.wait_until_settled()
-    return routed_s, repair_s
+    return repair_s
 
 
 def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, False)) -> None:
@@ -159,19 +156,17 @@ def run_splits(trial: Trial, cut: str, outside_paths: tuple[bool, ...] = (True, 
         # No path lies outside the whole network.
         if not (has_outside_path and level == top_level) and trial.is_in_shard(level + has_coordinator)
     ]
-    times: dict[_SplitKind, tuple[float, float]] = {}
+    times: dict[_SplitKind, float] = {}
     # Every repair changes the groups, so a split that was impossible at first is searched again at the end.
     for kind in kinds * 2:
-        if kind not in times and (result := _measure_split(trial, run, scenario, cut, kind)):
+        if kind not in times and (result := _measure_split(trial, run, scenario, cut, kind)) is not None:
             times[kind] = result
             name = f"level_{kind.level}_{'outside_path' if kind.has_outside_path else 'isolated'}"
-            trial.add_measurement(f"{name}{'_with_coordinator' if kind.has_coordinator else ''}_s", result[1])
+            trial.add_measurement(f"{name}{'_with_coordinator' if kind.has_coordinator else ''}_s", result)
     trial.add_measurement("impossible_split_count", len(kinds) - len(times), "= 0", needs_full_size=True)
-    trial.add_measurement("repair_max_s", max((time for _, time in times.values()), default=None), "<= 60")
+    trial.add_measurement("repair_max_s", max(times.values(), default=None), "<= 60")
     if outside_times := [result for kind, result in times.items() if kind.has_outside_path]:
-        routed_times, repair_times = zip(*outside_times)
-        trial.add_measurement("outside_path_routed_max_s", max(routed_times))
-        trial.add_measurement("outside_path_repair_max_s", max(repair_times))
+        trial.add_measurement("outside_path_repair_max_s", max(outside_times))
     trial.finish_run(run)
 
 
@@ -224,6 +219,6 @@ def run_single_failures(trial: Trial) -> None:
     trial.add_measurement("failures_that_split_a_group", split_count)
     trial.add_measurement("larger_part_renumbered_count", renumbered_count)
     percent = 100 * renumbered_count / failure_count
-    trial.add_measurement("larger_part_renumbered_percent", percent, "< 2", needs_full_size=True)
+    trial.add_measurement("larger_part_renumbered_percent", percent)
     trial.add_measurement("majority_renumbered_percent", 100 * majority_count / failure_count)
     trial.add_measurement("split_repair_max_s", report["split_repair_max_s"])

@@ -75,6 +75,20 @@ TEST_F(GroupHealthTest, AnIdentityYieldsWhileItDoesNotOwnTheParent) {
   EXPECT_EQ(get_cost_after({}), kFallbackCost);
 }
 
+TEST_F(GroupHealthTest, AnEarlierFailureOfTheParentEndsTheHoldOfAnIsolatedNode) {
+  root.routes.set_origins(DestinationKind::kVoter, {});
+  groups.poll();
+  context.now += kFailureDelay;
+  groups.poll();
+  context.now += kRepairHoldTime;
+  groups.remove_neighbor(neighbor);
+  set_quorum(false);
+  context.now += kMaxRepairHoldTime - kMaxDetectionDelay - kRepairHoldTime - 1ms;
+  EXPECT_TRUE(groups.is_repair_held(group.id, &group));
+  context.now += 1ms;
+  EXPECT_FALSE(groups.is_repair_held(group.id, &group));
+}
+
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);

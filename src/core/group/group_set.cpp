@@ -194,7 +194,14 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
 bool GroupSet::is_repair_held(HolderId holder, const Membership* group) const {
   return group != nullptr && group->is_ready && group->is_failed() && !group->view.is_closed &&
          !context_.has_reached(group->hold.get_end_time()) &&
-         !is_address_expiring(holder, kRepairLeaseMargin) && !has_export_overflow();
+         !is_address_expiring(holder, kRepairLeaseMargin) && !has_export_overflow() &&
+         !has_fault_age(*group, kMaxRepairHoldTime);
+}
+
+bool GroupSet::has_fault_age(const Membership& group, Duration age) const {
+  return std::ranges::any_of(list_ancestors(group), [&](const Membership* ancestor) {
+    return ancestor->hold.has_fault_age(context_, age);
+  });
 }
 
 bool GroupSet::has_route_to_working_network() const {

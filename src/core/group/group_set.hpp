@@ -78,6 +78,8 @@ class GroupSet : public GroupHierarchy {
   /// Returns whether `holder` has to wait for the end of a RepairHold before it leaves `group`, which may be
   /// null.
   [[nodiscard]] bool is_repair_held(HolderId holder, const Membership* group) const;
+  /// Returns whether `group` or a group above it has failed through a fault that may be `age` old.
+  [[nodiscard]] bool has_fault_age(const Membership& group, Duration age) const;
   /// Returns whether this node has a route to a network whose root has not failed.
   [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.

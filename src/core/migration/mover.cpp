@@ -225,7 +225,7 @@ void Mover::poll_announcement() {
 
 bool Mover::is_repair_overdue() const {
   const Membership* group = groups_.get_ancestry(holder_.id).failed_group;
-  return group != nullptr && group->hold.has_fault_age(context_, kMaxRepairTime) &&
+  return group != nullptr && groups_.has_fault_age(*group, kMaxRepairTime) &&
          context_.has_reached(state_time_ + kMinRepairHoldTime);
 }
 

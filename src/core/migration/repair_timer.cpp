@@ -58,7 +58,7 @@ bool RepairTimer::is_request_overdue(const Membership* parent) const {
   return mover_.get_state() == Mover::State::kCommit && mover_.get_reason() != MoveReason::kSplit &&
          parent != nullptr && failure_timer_.has_lasted(context_, kFoundingDelay) &&
          (failure_timer_.has_lasted(context_, kMaxFoundingDelay) ||
-          parent->hold.has_fault_age(context_, kMaxRepairHoldTime));
+          groups_.has_fault_age(*parent, kMaxRepairHoldTime));
 }
 
 bool RepairTimer::start_founding() {

@@ -189,9 +189,10 @@ inline constexpr Duration kMaxFirstJoinTime = 27s;
 inline constexpr Duration kMaxDetectionDelay = 12s;
 /// How long a failed part waits for the fault to end.
 inline constexpr Duration kRepairHoldTime = 10s;
-/// From the fault, which may last 60 s: the end of any hold, and of a repair's wait for its waves.
-inline constexpr Duration kMaxRepairHoldTime = 45s;
-inline constexpr Duration kMaxRepairTime = 52s;
+/// From the fault, which an undetected one may precede by kMaxDetectionDelay: the end of any hold, and of a
+/// repair's wait for its waves.
+inline constexpr Duration kMaxRepairHoldTime = 43s;
+inline constexpr Duration kMaxRepairTime = 50s;
 /// The least hold after a change, since a link that has just returned may end the failure.
 inline constexpr Duration kMinRepairHoldTime = 3s;
 /// A hold ends this long before the lease does.
