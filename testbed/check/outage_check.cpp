@@ -32,7 +32,7 @@ OutageCheck::OutageCheck(const CheckContext& context, const SplitCheck& splits)
       flows_(context.mesh.get_scenario().flows.size()),
       node_faults_(context.mesh.get_node_count()),
       link_faults_(context.mesh.get_scenario().links.size()),
-      last_filled_times_(link_faults_.size(), kDistantPast) {}
+      last_saturated_times_(link_faults_.size(), kDistantPast) {}
 
 std::optional<Walk> OutageCheck::walk_flow(const ScenarioFlow& flow) const {
   const auto address = context_.mesh.get_kernel(flow.target).get_preferred_locator();
@@ -49,7 +49,7 @@ void OutageCheck::record_link_loads() {
       const double rate_kbit = scenario.links[link].rate_kbit;
       double& load_kbit = loads_kbit[{link, sender}];
       load_kbit += flow.rate_pps * kFlowPacketKbit;
-      if (rate_kbit > 0 && load_kbit >= rate_kbit) last_filled_times_[link] = context_.clock.now;
+      if (rate_kbit > 0 && load_kbit >= rate_kbit) last_saturated_times_[link] = context_.clock.now;
     }
   }
 }
@@ -125,7 +125,7 @@ bool OutageCheck::needs_degraded_link(const ScenarioFlow& flow) const {
     stack.pop_back();
     for (const auto& [peer, link] : mesh.get_graph().get_edges(node)) {
       const bool is_degraded = mesh.get_scenario().links[link].loss_percent >= kDegradedLossPercent ||
-                               clock.now - last_filled_times_[link] <= kConvergenceLimit;
+                               clock.now - last_saturated_times_[link] <= kConvergenceLimit;
       if (is_visited[peer] || is_degraded || !mesh.is_running(peer) || !mesh.get_graph().is_two_way(link))
         continue;
       is_visited[peer] = true;

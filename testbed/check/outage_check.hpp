@@ -47,7 +47,7 @@ class OutageCheck {
 
   [[nodiscard]] std::optional<Walk> walk_flow(const ScenarioFlow& flow) const;
   void add_path_faults(std::size_t flow);
-  /// True if only links that are filled or lose many packets connect the ends of `flow`.
+  /// True if only links that are saturated or lose many packets connect the ends of `flow`.
   [[nodiscard]] bool needs_degraded_link(const ScenarioFlow& flow) const;
   void check_outage(const FlowEntry& entry, Outage& outage);
   /// For a stable address, whose routes no walk shows.
@@ -59,7 +59,7 @@ class OutageCheck {
   std::vector<FaultTimes> node_faults_;
   std::vector<FaultTimes> link_faults_;
   /// By link: when the flows that were routed over it last exceeded its rate.
-  std::vector<Duration> last_filled_times_;
+  std::vector<Duration> last_saturated_times_;
   /// By level-1 group: the faults of its holders, and of the links between them.
   std::map<GroupId, FaultTimes> operation_group_faults_;
   std::optional<FaultTimes> step_faults_;

@@ -86,9 +86,10 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
     return routes.find_route({DestinationKind::kVoter, voter}) != nullptr;
   });
   // A first candidate has no election to wait for.
-  const Duration filled_link_delay = election_backoff_ > Duration{} ? 2 * relay_.get_filled_round_trip() : 0s;
+  const Duration saturated_link_delay =
+      election_backoff_ > Duration{} ? 2 * relay_.get_saturated_round_trip() : 0s;
   const Duration transit_time =
-      std::min(std::max(hand_over_delay_, filled_link_delay), kMaxElectionTransitTime);
+      std::min(std::max(hand_over_delay_, saturated_link_delay), kMaxElectionTransitTime);
   if (election_timer_.has_lasted(
           context_, kElectionDelay + rank * kElectionRankDelay + election_backoff_ + transit_time)) {
     replica_.start_election();

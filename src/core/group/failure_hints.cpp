@@ -29,7 +29,7 @@ void FailureHints::handle_hint(NeighborId source, FailureHint hint) {
     if (neighbor == source) continue;
     if (links_.get_neighbor(neighbor).incarnation == hint.link.suspect) {
       links_.verify_neighbor(neighbor);
-    } else if (is_forwarded && !summary.is_leaf && !links_.is_filled(neighbor)) {
+    } else if (is_forwarded && !summary.is_leaf && !links_.is_saturated(neighbor)) {
       pending.neighbors.insert(neighbor);
       links_.request_batched_transmission(neighbor);
     }

@@ -224,12 +224,12 @@ void Gossip::update_summary(const BootState& boot) {
                                                groups_.has_dependent_leaf(group) &&
                                                groups_.get_ancestry(id).network.id == ancestry.network.id));
     const Route* coordinator = group.level == 1 ? group.routes.find_coordinator() : nullptr;
-    const bool is_behind_filled_link =
-        coordinator != nullptr && is_filled_slow_link(links_, coordinator->next_hop);
+    const bool is_behind_saturated_link =
+        coordinator != nullptr && is_saturated_slow_link(links_, coordinator->next_hop);
     summary.memberships.push_back({id, static_cast<std::uint8_t>(group.level), group.handle, group.is_ready,
                                    group.is_failed(), is_preferred, is_joinable,
                                    is_joinable ? group.view.free_slot_count : std::uint16_t{0},
-                                   group.is_detour, is_behind_filled_link});
+                                   group.is_detour, is_behind_saturated_link});
   }
   if (summary == summary_) return;
   const bool was_leaf = std::exchange(summary_, std::move(summary)).is_leaf;

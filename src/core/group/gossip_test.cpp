@@ -40,18 +40,18 @@ struct Member : TestLayers {
   std::int64_t drift_ppm;
 };
 
-TEST(Gossip, SummaryMarksAGroupWhoseCoordinatorIsBehindAFilledLink) {
-  for (const bool is_filled : {false, true}) {
+TEST(Gossip, SummaryMarksAGroupWhoseCoordinatorIsBehindASaturatedLink) {
+  for (const bool is_saturated : {false, true}) {
     TestLayers node;
     RouteScope& routes = node.groups.found_group(kGroup, 1)->routes;
     routes.set_peer(node.neighbor, 1);
     routes.apply_update(node.neighbor,
                         {.routes = {{{DestinationKind::kVoter, 5}, 0, VoterState{1}.to_value()}}});
-    if (is_filled) node.fill_slow_link();
+    if (is_saturated) node.fill_slow_link();
     node.gossip.update_summary({});
     const auto message = decode_message<GossipMessage>(node.gossip.produce_message(node.neighbor));
     const NodeSummary summary = message.value_or(GossipMessage{}).summary.value_or(NodeSummary{});
-    EXPECT_EQ(summary.memberships.at(0).is_behind_filled_link, is_filled);
+    EXPECT_EQ(summary.memberships.at(0).is_behind_saturated_link, is_saturated);
   }
 }
 

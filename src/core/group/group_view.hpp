@@ -117,13 +117,13 @@ struct MembershipSummary {
   bool is_joinable = false;
   std::uint16_t free_slot_count = 0;
   bool is_detour = false;
-  /// At level 1: the sender's link towards the coordinator is filled by user traffic.
-  bool is_behind_filled_link = false;
+  /// At level 1: the sender's link towards the coordinator is saturated by user traffic.
+  bool is_behind_saturated_link = false;
 
   bool operator==(const MembershipSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return id != 0 && is_group_level(level); }
   VENTO_FIELDS(id, level, handle, is_ready, is_failed, is_preferred, is_joinable, free_slot_count, is_detour,
-               is_behind_filled_link)
+               is_behind_saturated_link)
 };
 
 /// Of two networks that meet, the lesser moves into the greater.

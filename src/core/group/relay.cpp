@@ -15,7 +15,7 @@ constexpr int kMaxRedirects = 6;
 constexpr std::uint32_t kMaxQueuedSearches = 64;
 /// The estimate of a queue delay ignores the other priorities and retransmissions.
 constexpr int kQueueDelayMargin = 4;
-constexpr Duration kMaxFilledRoundTrip = 7s;
+constexpr Duration kMaxSaturatedRoundTrip = 7s;
 
 /// Returns the queue delay above which a relay drops `envelope`.
 Duration get_max_queue_delay(const Envelope& envelope) {
@@ -40,7 +40,7 @@ Duration get_max_queue_delay(const Envelope& envelope) {
 Relay::Relay(Context& context, LinkLayer& links, GroupSet& groups)
     : context_(context), links_(links), groups_(groups) {
   set_handler<DelayNotice>([this](const DelayNotice& notice, const Path&) {
-    filled_round_trip_ = std::min(notice.round_trip_time, kMaxFilledRoundTrip);
+    saturated_round_trip_ = std::min(notice.round_trip_time, kMaxSaturatedRoundTrip);
     // Each retry renews the notice, for as long as the link is up.
     notice_expiry_ = context_.now + kMaxJoinRetryDelay + kMaxRetryInterval;
   });
@@ -81,7 +81,7 @@ bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
 
 bool Relay::admit_deferrable_message(NeighborId neighbor) {
   if (links_.get_queue_delay(neighbor, Priority::kControl) > kMaxDeferrableDelay) return false;
-  if (links_.is_filled(neighbor) &&
+  if (links_.is_saturated(neighbor) &&
       context_.now < deferral_ends_.try_emplace(neighbor, context_.now + kMaxDeferralTime).first->second)
     return false;
   deferral_ends_.erase(neighbor);
@@ -95,7 +95,7 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
     timeout += links_.get_queue_delay(neighbor, Priority::kDirectory);
   if (timeout == 0s) return true;
   RequestAttempt attempt;
-  if (links_.is_filled(neighbor)) {
+  if (links_.is_saturated(neighbor)) {
     timeout = 2 * timeout + links_.get_queue_delay(neighbor, Priority::kControl);
     // Every repetition of the same bytes for the same receiver is a further attempt.
     attempt = {std::hash<std::string>()({envelope.payload.begin(), envelope.payload.end()}) +
@@ -127,7 +127,7 @@ void Relay::forward_envelope(Envelope envelope) {
   const Duration queue_delay = links_.get_queue_delay(cheapest->second, Priority::kControl);
   const bool has_timeout =
       envelope.type == MessageType::kSlotRequest || envelope.type == MessageType::kConsensus;
-  if (has_timeout && is_filled_slow_link(links_, cheapest->second))
+  if (has_timeout && is_saturated_slow_link(links_, cheapest->second))
     send_message(envelope.return_path,
                  DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;
@@ -147,8 +147,9 @@ void Relay::forward_envelope(Envelope envelope) {
   // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
   const bool is_retirement =
       envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
-  // A filled link sends the other messages of that priority at a few bytes per second.
-  const bool is_urgent = envelope.options.is_urgent || (is_retirement && links_.is_filled(cheapest->second));
+  // A saturated link sends the other messages of that priority at a few bytes per second.
+  const bool is_urgent =
+      envelope.options.is_urgent || (is_retirement && links_.is_saturated(cheapest->second));
   links_.send_message(cheapest->second,
                       is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
                       encode_message(envelope), replacement_key, is_urgent);

@@ -119,9 +119,9 @@ class Relay {
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
 
-  /// Returns the round trip of the filled link that a recent request of this node had to cross, or 0.
-  [[nodiscard]] Duration get_filled_round_trip() const {
-    return context_.has_reached(notice_expiry_) ? Duration{} : filled_round_trip_;
+  /// Returns the round trip of the saturated link that a recent request of this node had to cross, or 0.
+  [[nodiscard]] Duration get_saturated_round_trip() const {
+    return context_.has_reached(notice_expiry_) ? Duration{} : saturated_round_trip_;
   }
 
   [[nodiscard]] bool can_send(const Path& path) const {
@@ -154,7 +154,7 @@ class Relay {
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
   RetryFilter retry_filter_;
   /// From the latest DelayNotice.
-  Duration filled_round_trip_{};
+  Duration saturated_round_trip_{};
   Instant notice_expiry_{};
   /// The node stays in a group until the neighbor that it told to attach has done so, or the time given.
   std::map<std::pair<GroupId, NeighborId>, Instant> attachments_;

@@ -137,7 +137,7 @@ TEST_F(RelayTest, RedirectsToARemoteCoordinator) {
   EXPECT_TRUE(return_paths.empty());
 }
 
-TEST_F(RelayTest, FilledLinkAdmitsOneDeferrableMessagePerMinute) {
+TEST_F(RelayTest, SaturatedLinkAdmitsOneDeferrableMessagePerMinute) {
   fill_link();
   std::uint64_t subject = 0;
   for (const Duration elapsed : {0s, 59s, 1s, 1s}) {
@@ -161,7 +161,7 @@ TEST_F(RelayTest, DropsAnEarlyRetryOnlyAtASlowLink) {
   EXPECT_EQ(transmit_envelopes().size(), 3U);
 }
 
-TEST_F(RelayTest, FilledLinkDropsARepeatedMessageForTwoRoundTrips) {
+TEST_F(RelayTest, SaturatedLinkDropsARepeatedMessageForTwoRoundTrips) {
   fill_link();
   for (const auto& [elapsed, expected_count] : {std::pair(0s, 1U), std::pair(2s, 1U), std::pair(2s, 2U)}) {
     context.now += elapsed;
@@ -171,17 +171,17 @@ TEST_F(RelayTest, FilledLinkDropsARepeatedMessageForTwoRoundTrips) {
   }
 }
 
-TEST_F(RelayTest, FilledLinkReportsItsRoundTripToTheSenderOfASlotRequest) {
+TEST_F(RelayTest, SaturatedLinkReportsItsRoundTripToTheSenderOfASlotRequest) {
   const auto measure_round_trip = [&] {
     relay.send_message({peer}, TestMessage{1});
     relay.poll();
-    return relay.get_filled_round_trip();
+    return relay.get_saturated_round_trip();
   };
   EXPECT_EQ(measure_round_trip(), 0s);
   fill_slow_link();
   EXPECT_GT(measure_round_trip(), 500ms);
   context.now += kMoveTimeout;
-  EXPECT_EQ(relay.get_filled_round_trip(), 0s);
+  EXPECT_EQ(relay.get_saturated_round_trip(), 0s);
 }
 
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }

@@ -38,8 +38,8 @@ bool RouteAggregator::update_default_hops() {
     if (!group.is_ready) continue;
     DefaultHop& hop = default_hops_[id];
     const Route* voter = group.routes.find_highest_voter();
-    // Packets to unassigned addresses would displace others on a filled link.
-    const bool has_hop = voter != nullptr && !is_filled_slow_link(links_, voter->next_hop);
+    // Packets to unassigned addresses would displace others on a saturated link.
+    const bool has_hop = voter != nullptr && !is_saturated_slow_link(links_, voter->next_hop);
     const KernelRoute route = make_kernel_route(links_, {}, has_hop ? voter->next_hop : 0);
     hop.outdated_timer.update(context_, route != hop.route);
     // Without any voter, the stale routes that the hop covers expire first.

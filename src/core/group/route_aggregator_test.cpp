@@ -52,7 +52,7 @@ TEST_F(RouteAggregatorTest, ALeafHasOneRoute) {
   EXPECT_EQ(kernel_routes.begin()->second, make_neighbor_entry(Prefix{100}).route);
 }
 
-TEST_F(RouteAggregatorTest, OnlyAssignedAddressesCrossAFilledLink) {
+TEST_F(RouteAggregatorTest, OnlyAssignedAddressesCrossASaturatedLink) {
   fill_slow_link();
   apply_entries({own_network, make_neighbor_entry(root.get_child(1))});
   EXPECT_NE(find_interface(root.get_child(1).to_ipv6()), 0U);

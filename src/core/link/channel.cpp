@@ -24,8 +24,8 @@ constexpr Duration kMaxMarginalResponseTime = 40ms;
 /// Above this congestion delay the queue may be full, so each segment must fit in a small packet.
 constexpr Duration kLongQueueDelay = 2s;
 /// A route change has about 15 bytes, and its packet and acknowledgment have 160 bytes of headers.
-constexpr Duration kMaxFilledBatchInterval = 1s;
-constexpr Duration kMinFilledQueueingDelay = 200ms;
+constexpr Duration kMaxSaturatedBatchInterval = 1s;
+constexpr Duration kMinSaturatedQueueingDelay = 200ms;
 /// The first probes repeat a tail of at most this size, which saves a round trip. A larger tail may just be
 /// slow to serialize, so it is repeated only after an acknowledgment shows the loss.
 constexpr std::size_t kMaxRepeatedTailSize = 400;
@@ -90,8 +90,9 @@ bool Channel::request_transmission(Instant time) {
 }
 
 bool Channel::request_batched_transmission(Instant now) {
-  if (is_slow() && is_filled(now)) {
-    return request_transmission(now + std::min(2 * quality_.get_queueing_delay(), kMaxFilledBatchInterval));
+  if (is_slow() && is_saturated(now)) {
+    return request_transmission(now +
+                                std::min(2 * quality_.get_queueing_delay(), kMaxSaturatedBatchInterval));
   }
   // Intervals end at the same instants on all channels, so that one poll serves them all.
   const Instant interval_end = now + kBatchInterval - now.time_since_epoch() % kBatchInterval;
@@ -139,7 +140,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
     ++trial_packet_count_;
   quality_.age_estimates(now);
   rate_meter_.record_train(now, fields.train, std::countr_one(acknowledged_.arrived_mask) < kMaxTrainLength);
-  if (is_filled(now)) rate_meter_.record_saturation();
+  if (is_saturated(now)) rate_meter_.record_saturation();
   cost_.set_rate(policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate());
   if (!is_compact_) cost_.read_multicast_fields(fields);
   cost_.update_cost(now, backlog_end_);
@@ -292,7 +293,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   if (is_probe_due_ || now >= flush_at_) {
     partial_packet_time_ = Instant::min();
   }
-  if (produce_at_ != kNever && is_filled(now) &&
+  if (produce_at_ != kNever && is_saturated(now) &&
       (is_probe_due_ || now >= std::min(flush_at_, get_send_time(Priority::kControl)))) {
     // The batch shares a packet that is sent anyway.
     produce_at_ = Instant::min();
@@ -501,8 +502,8 @@ Instant Channel::get_deadline() const {
   return deadline;
 }
 
-bool Channel::is_filled(Instant now) const {
-  return quality_.get_queueing_delay() > kMinFilledQueueingDelay &&
+bool Channel::is_saturated(Instant now) const {
+  return quality_.get_queueing_delay() > kMinSaturatedQueueingDelay &&
          directory_throttle_.is_active(now, policy_.probing.busy_until);
 }
 

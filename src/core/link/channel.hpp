@@ -69,7 +69,7 @@ class Channel {
   /// Whether the round trip is long, and the capacity is not known to exceed kDefaultCapacity.
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] bool is_shared() const { return policy_.share_count > 1; }
-  [[nodiscard]] bool is_filled(Instant now) const;
+  [[nodiscard]] bool is_saturated(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
   /// Whether the link is in use and fast enough for frequent hellos, which measure its multicast loss.
   [[nodiscard]] bool needs_hellos(Instant now) const;

@@ -88,7 +88,7 @@ TEST_P(CongestionTest, SimilarMessagesCostLittleMoreThanTheirHeaders) {
   EXPECT_LT(count_sent_bytes(network.left), 50U * 180);
 }
 
-TEST_P(CongestionTest, RouteChangesSharePacketsOnAFilledLink) {
+TEST_P(CongestionTest, RouteChangesSharePacketsOnASaturatedLink) {
   Network network(GetParam(), kSlowBridge);
   ASSERT_TRUE(network.wait_for_adjacency());
   run_user_traffic(network, 50, 40);

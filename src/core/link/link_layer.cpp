@@ -279,9 +279,9 @@ float LinkLayer::get_round_trip_loss(NeighborId neighbor) const {
   return peer != nullptr ? peer->get_channel().get_quality().get_round_trip_loss() : 1;
 }
 
-bool LinkLayer::is_filled(NeighborId neighbor) const {
+bool LinkLayer::is_saturated(NeighborId neighbor) const {
   Peer* peer = state_->find_neighbor(neighbor);
-  return peer != nullptr && peer->get_channel().is_filled(state_->now);
+  return peer != nullptr && peer->get_channel().is_saturated(state_->now);
 }
 
 Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {

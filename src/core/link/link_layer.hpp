@@ -96,7 +96,7 @@ class LinkLayer {
   /// Returns the estimated probability that a packet or its reply is lost.
   [[nodiscard]] float get_round_trip_loss(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.
-  [[nodiscard]] bool is_filled(NeighborId neighbor) const;
+  [[nodiscard]] bool is_saturated(NeighborId neighbor) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   /// Delivers no further message of `neighbor`, and ends the adjacency as a failure in the next poll.

@@ -104,14 +104,14 @@ TEST_P(LivenessTest, ProcessStallsChangeNeitherAdjacencyNorCost) {
   EXPECT_EQ(network.left.cost_change_count + network.right.cost_change_count, 0);
 }
 
-TEST(LivenessScenarioTest, RestartOnALongLinkNeedsNoMulticastAndLeavesItUnfilled) {
+TEST(LivenessScenarioTest, RestartOnALongLinkNeedsNoMulticastAndLeavesItUnsaturated) {
   Network network(1, {.delay = 300ms});
   network.run_busy_for(30s);
   for (auto& host : network.hosts) host.conditions.multicast_loss_percent = 100;
   network.restart_host(network.right);
   EXPECT_TRUE(network.wait_for_adjacency(8s));
   network.run_busy_for(2min);
-  EXPECT_FALSE(network.left.link->is_filled(network.left.neighbor));
+  EXPECT_FALSE(network.left.link->is_saturated(network.left.neighbor));
 }
 
 TEST(LivenessScenarioTest, OwnStallDoesNotDelayTheNextFailureDetection) {

@@ -60,7 +60,7 @@ void BorderWatch::poll() {
 
   // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
   auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
-  bool is_slow = target && (target->is_filled || is_bottleneck(groups_, links_, *target));
+  bool is_slow = target && (target->is_saturated || is_bottleneck(groups_, links_, *target));
   if (is_slow) {
     const auto nearby = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination(),
                                            target->round_trip_time / 4);
@@ -133,8 +133,9 @@ const Membership* BorderWatch::select_block(const Ancestry& ancestry, const Join
             target.round_trip_time >= kSlowRoundTrip &&
             (group->level == 1 ? ancestry.is_complete() && group->view.node_count >= kMinSlowLinkBlockSize
                                : group->level == 2 && group->view.node_count > 2 * kSmallNetworkSize);
-        return (!group->view.is_sparse || avoids_slow_link || target.is_filled) && !group->view.was_refused &&
-               group->level < max_root_level && context_.has_parent_level(group->level);
+        return (!group->view.is_sparse || avoids_slow_link || target.is_saturated) &&
+               !group->view.was_refused && group->level < max_root_level &&
+               context_.has_parent_level(group->level);
       });
   return block == ancestry.groups.rend() ? nullptr : *block;
 }
@@ -149,7 +150,7 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
   if (std::exchange(last_order_, order) != order) retry_timer_ = {};
   const bool was_refused = !ancestry.groups.empty() && ancestry.groups.front()->view.was_refused;
   const bool may_move_alone =
-      mover_.is_idle() && (!target.is_filled || was_refused || !context_.has_parent_level(1));
+      mover_.is_idle() && (!target.is_saturated || was_refused || !context_.has_parent_level(1));
   if (destination == nullptr || (block == nullptr && !may_move_alone) || !retry_timer_.take_attempt(context_))
     return;
   // The grant would attach this node a round trip later. Now the routes cross a slow link together with it.

@@ -78,7 +78,7 @@ TEST_F(BorderWatchTest, NodeOfASparseGroupMovesAlone) {
   EXPECT_EQ(orders.at(0).destination, kAdjacentGroup);
 }
 
-TEST_F(BorderWatchTest, ASparseGroupCrossesAFilledLinkAsABlockUnlessItWasRefused) {
+TEST_F(BorderWatchTest, ASparseGroupCrossesASaturatedLinkAsABlockUnlessItWasRefused) {
   network.left.conditions.delay = 30ms;
   network.run_busy_for(90s);
   network.left.conditions.delay = 500ms;

@@ -3,14 +3,14 @@
 namespace vento {
 namespace {
 
-bool is_filled_link(const GroupSet& groups, const LinkLayer& links, NeighborId neighbor,
-                    const MembershipSummary& group) {
+bool is_saturated_link(const GroupSet& groups, const LinkLayer& links, NeighborId neighbor,
+                       const MembershipSummary& group) {
   const NeighborInfo& info = links.get_neighbor(neighbor);
   // On a shared segment, a group per node would cost more than it saves.
   const auto shares_interface = [&](const auto& other) {
     return other.first != neighbor && links.get_neighbor(other.first).interface_index == info.interface_index;
   };
-  return (is_filled_slow_link(links, neighbor) || group.is_behind_filled_link) &&
+  return (is_saturated_slow_link(links, neighbor) || group.is_behind_saturated_link) &&
          std::ranges::none_of(groups.get_summaries(), shares_interface);
 }
 
@@ -42,7 +42,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
               &group,
               info.round_trip_time,
               info.interface_index,
-              is_filled_link(groups, links, neighbor, group)};
+              is_saturated_link(groups, links, neighbor, group)};
       best_rank = rank;
     }
   }

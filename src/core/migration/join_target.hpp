@@ -14,7 +14,7 @@ struct JoinTarget {
   InterfaceIndex interface_index = 0;
   /// User traffic fills the link, so only a whole group crosses it. Inside a level-1 group, the link would
   /// carry the join, the route and the renewals of each node.
-  bool is_filled = false;
+  bool is_saturated = false;
 };
 
 /// Returns whether the link to `target` is slow, and much slower than one to a neighbor outside its network.

@@ -9,8 +9,8 @@ using Result = SlotReply::Result;
 
 namespace {
 
-/// A request, its quorum round and a retransmission of each may all cross the filled link.
-constexpr int kFilledLinkRoundTrips = 4;
+/// A request, its quorum round and a retransmission of each may all cross the saturated link.
+constexpr int kSaturatedLinkRoundTrips = 4;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ void SlotAcquirer::poll(std::uint32_t node_count, const std::function<NetworkRan
   // A withdrawal voids a grant that is only delayed.
   const Duration transit_time =
       std::min(kRequestRoundTrips * relay_.estimate_round_trip(path_, request_.group), 2 * kRequestTimeout) +
-      kFilledLinkRoundTrips * relay_.get_filled_round_trip();
+      kSaturatedLinkRoundTrips * relay_.get_saturated_round_trip();
   if (!relay_.can_send(path_)) {
     withdraw_request();
     next_request_ = context_.now + kRetryInterval / 4;

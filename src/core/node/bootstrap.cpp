@@ -78,7 +78,7 @@ void Bootstrap::poll() {
   }
   election_.restart_timer();
   // The nodes behind a slow link form a network of their own, which crosses the link as one request.
-  if (target->is_filled || is_bottleneck(groups_, links_, *target)) {
+  if (target->is_saturated || is_bottleneck(groups_, links_, *target)) {
     found_network();
     return;
   }
