@@ -35,8 +35,8 @@ The relay stalled for up to 3 s in some cold starts. Each cell is one seed's med
 | Fault | 101 | 102 | 103 | 104 | 105 |
 |---|---|---|---|---|---|
 | Silent cut | 0.19 / 0.29 | 0.28 / 0.50 | 0.20 / 0.37 | 0.32 / 0.38 | 0.18 / 0.27 |
-| One-way cut | 0.34 / 0.46 | 0.37 / 0.60 | 0.60 / 0.81 | 0.24 / 0.35 | not run |
-| Hub loses power | 0.44 / 0.58 | 0.41 / 1.43 | 0.18 / 0.33 | 0.31 / 0.79 | not run |
+| One-way cut | 0.34 / 0.46 | 0.37 / 0.60 | 0.60 / 0.81 | 0.24 / 0.35 | 0.13 / 0.18 |
+| Hub loses power | 0.44 / 0.58 | 0.41 / 1.43 | 0.18 / 0.33 | 0.31 / 0.79 | 0.17 / 0.37 |
 
 Five of these scenarios gave 0.09 to 0.16 s, and 0.24 s at worst, in the simulator. The difference is the stalls, which raise the required silence; that
 is now limited to 0.9 s. In the hub's run of seed 102, a stall caused false suspicions, and one of them a loop that violated `group_connectivity`.
