@@ -65,10 +65,13 @@ void KernelModel::remove_locator(PrefixKey address) {
 
 void KernelModel::set_group_ids(PrefixKey address, const GroupIds& group_ids) {
   const auto held = std::ranges::find(locators_, address, &HeldLocator::address);
-  if (held != locators_.end()) held->group_ids = group_ids;
+  if (held != locators_.end()) {
+    held->group_ids = group_ids;
+    if (group_ids != GroupIds{}) held->owner_ids = group_ids;
+  }
   std::erase_if(logged_locators_, [&](const HeldLocator& locator) { return locator.address == address; });
   if (logged_locators_.size() == kMaxLoggedLocatorCount) logged_locators_.erase(logged_locators_.begin());
-  logged_locators_.push_back({.address = address, .group_ids = group_ids});
+  logged_locators_.push_back({.address = address, .group_ids = group_ids, .owner_ids = group_ids});
 }
 
 std::optional<PrefixKey> KernelModel::get_preferred_locator() const {

@@ -14,8 +14,10 @@ class KernelModel {
   struct HeldLocator {
     PrefixKey address;
     bool preferred = false;
-    /// Zero until the daemon has logged them.
+    /// Zero until the daemon has logged them, and after the node has left those groups.
     GroupIds group_ids{};
+    /// The latest nonzero `group_ids`. These groups own the locator's prefixes while the kernel has it.
+    GroupIds owner_ids{};
   };
 
   void replace_route(PrefixKey prefix, LinkIndex link);

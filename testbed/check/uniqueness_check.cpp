@@ -45,7 +45,7 @@ void UniquenessCheck::update_address(const AddressEntry& entry, PrefixKey addres
     const auto locator = std::ranges::find(earlier_locators, address, &KernelModel::HeldLocator::address);
     for (const LoggedGroups& groups : pending) {
       if (&groups != pending.data()) time = {groups.time, context_.clock.now};
-      locator->group_ids = groups.group_ids;
+      locator->owner_ids = groups.group_ids;
       update_claims(entry.node, earlier_locators, time);
     }
     pending.erase(pending.begin());
@@ -59,7 +59,7 @@ void UniquenessCheck::update_claims(NodeIndex node, const Locators& locators, co
   for (const auto& locator : locators) {
     claims.emplace_back(locator.address, node);
     for (int level = 1; level <= kTopLevel; ++level) {
-      const GroupId group_id = locator.group_ids[level - 1];
+      const GroupId group_id = locator.owner_ids[level - 1];
       if (group_id != 0) claims.emplace_back(locator.address.get_ancestor(level), group_id);
     }
   }

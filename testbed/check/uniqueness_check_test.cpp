@@ -20,6 +20,16 @@ TEST_F(UniquenessTest, OnePrefixInTwoGroupsFails) {
   expect_violation(get_promise("unique_addresses"), "/120 while group 000000000000000a");
 }
 
+TEST_F(UniquenessTest, LocatorWhoseRemovalFailedKeepsThePrefixOfItsGroup) {
+  const Prefix locator = make_locator(7, 0);
+  add_locator(4s, 1, locator, 0xc, false);
+  add_entry(4100ms, GroupsEntry{1, locator.to_ipv6().address, {}});
+  add_locator(4200ms, 1, make_locator(0, 9), kGroupA, false);
+  add_locator(5s, 3, make_locator(7, 1), 0xd, false);
+  finish_run(6s);
+  expect_violation(get_promise("unique_addresses"), "/120 while group 000000000000000c");
+}
+
 TEST_F(UniquenessTest, OverlapWithinTheUncertaintyIsInconclusive) {
   add_entry(3s, RunEntry{.uncertainty = 5ms, .clock_uncertainty = 5ms});
   add_locator(5s, 1, get_initial_locator(0), kGroupA, false);
