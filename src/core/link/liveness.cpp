@@ -94,7 +94,9 @@ void Liveness::record_probe(Instant now) {
   }
   ++retry_count_;
   const bool is_urgent = now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
-  suspicion_.record_timeout(now, std::exchange(probed_at_, now), is_urgent);
+  ProbeReason reason = is_urgent ? ProbeReason::kTraffic : ProbeReason::kIdle;
+  if (now < verification_end_) reason = ProbeReason::kHint;
+  suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason);
   const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
   is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0);
   const Duration timeout = get_retry_timeout();

@@ -9,11 +9,18 @@ constexpr float kExchangesPerHour = 36'000;
 constexpr float kUnmeasuredRoundTripLoss = 0.2F;
 /// Without traffic, a burst of messages or a busy host explains a shorter silence better than a failure.
 constexpr Duration kMinIdleSilence = 1s;
+/// A link can stall for 200 ms without failing, and a false suspicion can export a group to the whole mesh.
+constexpr Duration kMinBusySilence = 250ms;
 /// One long stall must not slow the detection for minutes. A longer queue raises the retry timeout instead.
 constexpr Duration kMaxPeakRoundTrip = 600ms;
 /// One burst of messages multiplies the round trip of a slow link.
 constexpr int kSlowRoundTripCount = 4;
 constexpr Duration kPeakHalfLife = 15s;
+
+Duration get_min_silence(ProbeReason reason) {
+  if (reason == ProbeReason::kHint) return {};
+  return reason == ProbeReason::kTraffic ? kMinBusySilence : kMinIdleSilence;
+}
 
 }  // namespace
 
@@ -39,14 +46,14 @@ void Suspicion::record_answer(Instant now) {
   if (is_suspect() && now >= suspected_at_ + kMinSuspicionTime) suspected_at_ = kNever;
 }
 
-void Suspicion::record_timeout(Instant now, Instant sent_at, bool is_urgent) {
+void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason) {
   if (++timeout_count_ == 1) silent_since_ = sent_at;
   const float loss =
       std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
   // A queue that user traffic has filled before may fill again faster than the retry timeout adapts.
   const Duration min_silence =
       std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
-                is_urgent ? 0s : kMinIdleSilence});
+                get_min_silence(reason)});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count =
       get_suspicion_probe_count(loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);

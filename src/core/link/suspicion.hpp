@@ -16,14 +16,21 @@ inline constexpr Duration kMinSuspicionTime = 1s;
 /// Returns how many consecutive exchanges fail about once in an hour of rapid probes.
 std::uint32_t get_suspicion_probe_count(float round_trip_loss);
 
+/// Why a link is probed, which determines the shortest silence that is suspect.
+enum class ProbeReason : std::uint8_t {
+  kIdle,
+  kTraffic,  ///< User traffic is at risk.
+  kHint,     ///< Another node already suspects the neighbor.
+};
+
 class Suspicion {
  public:
   explicit Suspicion(const LinkQuality& quality) : quality_(quality) {}
 
   void record_round_trip(Instant now, Duration sample);
   void record_answer(Instant now);
-  /// Records that the packet sent at `sent_at` has timed out. `is_urgent` means that traffic is at risk.
-  void record_timeout(Instant now, Instant sent_at, bool is_urgent);
+  /// Records that the packet sent at `sent_at` has timed out.
+  void record_timeout(Instant now, Instant sent_at, ProbeReason reason);
 
   [[nodiscard]] bool is_suspect() const { return suspected_at_ != kNever; }
 

@@ -56,7 +56,7 @@ TEST_P(SuspicionTest, BothEndsOfAOneWayFlowSuspectACutOfEitherDirection) {
   run_one_way_flow(5s + network.draw_duration(1s));
   network.left.conditions.loss_percent = GetParam() % 3 != 0 ? 100 : 0;
   network.right.conditions.loss_percent = GetParam() % 3 != 1 ? 100 : 0;
-  EXPECT_TRUE(wait_for_suspicion(250ms));
+  EXPECT_TRUE(wait_for_suspicion(450ms));
   EXPECT_EQ(network.get_down_count(), 0);
 }
 
@@ -70,6 +70,15 @@ TEST_P(SuspicionTest, AShortCutEndsNoAdjacencyAndItsSuspicionEnds) {
   network.run_for(link_detail::kMinSuspicionTime);
   EXPECT_FALSE(is_suspicious(network.left) || is_suspicious(network.right));
   EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(SuspicionTest, AnInterruptionOf150MillisecondsIsNotSuspect) {
+  run_one_way_flow(5s + network.draw_duration(1s));
+  network.set_loss(100);
+  network.run_for(150ms);
+  network.set_loss(0);
+  run_one_way_flow(1s);
+  EXPECT_EQ(get_suspicion_count(network.left) + get_suspicion_count(network.right), 0U);
 }
 
 TEST_P(SuspicionTest, AStalledNeighborIsSuspectOnlyOnceItsKernelStopsAnswering) {
@@ -116,7 +125,7 @@ TEST(SuspicionHistory, AFalseSuspicionDelaysTheNextForAWhile) {
   link_detail::Suspicion suspicion(quality);
   const auto is_silence_suspect = [&] {
     for (const Instant end = now + 300ms; now < end; now += 20ms)
-      suspicion.record_timeout(now + 20ms, now, true);
+      suspicion.record_timeout(now + 20ms, now, link_detail::ProbeReason::kTraffic);
     suspicion.record_answer(now);
     const bool is_suspect = suspicion.is_suspect();
     suspicion.record_answer(now += 2s);

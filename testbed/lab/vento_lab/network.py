@@ -34,8 +34,8 @@ from .workers import Worker
 INTERFACE_PREFIX = "mesh"
 
 _SMALL_MESH_NODE_COUNT = 128
-_LINKS_PER_RELAY = 250
-_CORES_PER_RELAY = 4
+_LINKS_PER_RELAY = 100
+_CORES_PER_RELAY = 2
 _LINK_LOCAL_TIMEOUT_S = 60
 _IFA_F_TENTATIVE = 0x40
 # For a full frame behind the relay's own header.
