@@ -29,11 +29,13 @@ FlowGenerator::FlowGenerator(Worker& worker, const LocatorTable& locators)
 void FlowGenerator::count_arrival(const Payload& payload, double now_s) {
   BatchCounts& counts = counts_[{payload.flow, payload.is_stable, payload.batch}];
   ++counts.received_count;
-  if (!payload.is_stable) return;
   const double delay_s = now_s - payload.batch * kBatchDurationS;
-  double& min_delay_s = min_delays_s_.try_emplace(payload.flow, delay_s).first->second;
-  min_delay_s = std::min(min_delay_s, delay_s);
-  if (delay_s > min_delay_s + kMaxStableDelayS) ++counts.late_count;
+  if (!payload.is_stable) {
+    locator_delays_s_[payload.flow] = delay_s;
+  } else if (const auto locator_delay = locator_delays_s_.find(payload.flow);
+             locator_delay != locator_delays_s_.end() && delay_s > locator_delay->second + kMaxStableDelayS) {
+    ++counts.late_count;
+  }
 }
 
 void FlowGenerator::start_flows(double now_s) {

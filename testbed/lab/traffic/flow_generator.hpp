@@ -46,8 +46,9 @@ class FlowGenerator {
   std::vector<Flow> flows_;
   /// By flow, address kind and batch, since the previous call of write_counts.
   std::map<std::tuple<std::uint32_t, bool, std::uint32_t>, BatchCounts> counts_;
-  /// By flow to a stable address. It includes the offset between the clocks of the two hosts.
-  std::map<std::uint32_t, double> min_delays_s_;
+  /// By flow: the delay of its last packet to the locator. A packet to the stable address is late relative to
+  /// it, which cancels the path, a stall of the host and the offset between the hosts' clocks.
+  std::map<std::uint32_t, double> locator_delays_s_;
 };
 
 }  // namespace vento::lab
