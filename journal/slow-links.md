@@ -252,6 +252,8 @@ Eight mechanisms seemed dispensable alone, but they overlap. With three times as
 On 60 further scenarios with faults and two seeds each, 14 runs failed after the deletion and 13 with it reverted. The released version failed 1 of the first 60,
 but its simulator sent no directory datagrams and no copies of the flows to stable addresses, so the load differs.
 
+The figures with five faults in docs/links.md are those of seeds 4001 to 4060.
+
 ## Earlier figures with real daemons
 
 Before suspicion, exports and the hold, on a shared 32-core host. The bridge had 64 kbit/s, 10% loss and 99% load.
