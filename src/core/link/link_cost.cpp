@@ -20,6 +20,8 @@ constexpr float kMinReportedMulticastLoss = 0.05F;
 constexpr float kMarginalLoss = 0.68F;
 constexpr float kRecoveredLoss = 0.58F;
 constexpr float kMinMarginalLostCount = 4;
+/// A link with 60% loss delivers this many packets in a row once in 250 adjacencies.
+constexpr float kMinProvenCount = 6;
 /// A shorter queue than this cannot be full.
 constexpr std::int64_t kMinQueueSize = 6 * kFullPacketSize;
 constexpr Duration kMinQueueDelay = 1ms;
@@ -75,6 +77,8 @@ void LinkCost::update_marginal_flag() {
   const float lost_count = inbound_loss_.get_lost_count() + outbound_loss_.get_lost_count();
   is_marginal_ =
       is_marginal_ ? loss > kRecoveredLoss : loss > kMarginalLoss && lost_count >= kMinMarginalLostCount;
+  const float sample_count = inbound_loss_.get_sample_count() + outbound_loss_.get_sample_count();
+  is_unproven_ &= sample_count < kMinProvenCount * (1 + lost_count / 2) && !quality_.has_loss_estimate();
   if (!is_marginal_) return;
   // A link that has only just recovered still loses half of its round trips.
   loss_factor_ = kMaxLossFactor;

@@ -4,6 +4,7 @@
 // minimum round trip, and ignores loss while the link has a queue.
 #pragma once
 
+#include "link/capacity_estimator.hpp"
 #include "link/multicast_meter.hpp"
 
 namespace vento::link_detail {
@@ -32,6 +33,8 @@ class LinkCost {
   [[nodiscard]] std::uint32_t get_cost() const { return is_marginal_ ? kMarginalCost : cost_; }
   /// Returns whether most round trips fail, other than in a queue.
   [[nodiscard]] bool is_marginal() const { return is_marginal_; }
+  /// See NeighborInfo::is_unproven. It never becomes true again.
+  [[nodiscard]] bool is_unproven() const { return is_unproven_; }
 
  private:
   void update_marginal_flag();
@@ -52,6 +55,7 @@ class LinkCost {
   std::uint32_t cost_ = kBaseCost;
   std::optional<std::uint8_t> sent_hello_index_;
   bool is_marginal_ = false;
+  bool is_unproven_ = quality_.get_min_round_trip() < kMaxRadioRoundTrip;
   /// The latest round trip included a queue.
   bool has_queue_ = false;
 };

@@ -47,6 +47,20 @@ TEST(LinkCost, ALinkIsMarginalAfterFourLossesAndRecovers) {
   EXPECT_FALSE(receive_packet(0));
 }
 
+TEST(LinkCost, ANewLinkIsProvenBySixPacketsOrMoreAfterALoss) {
+  for (const auto& [lost_count, expected_count] : {std::pair{0U, 6}, {1U, 8}}) {
+    const LinkQuality quality(Instant(1h), 5ms);
+    LinkCost cost(Instant(1h), quality);
+    cost.record_inbound({lost_count, 0});
+    int arrived_count = 0;
+    for (; cost.is_unproven() && arrived_count < 20; ++arrived_count) {
+      cost.record_inbound({1, 1});
+      cost.update_cost(Instant(1h), {});
+    }
+    EXPECT_EQ(arrived_count, expected_count);
+  }
+}
+
 std::uint32_t get_cost(const Network& network) { return network.left.link->get_neighbors().at(0).info.cost; }
 
 class LinkCostTest : public testing::TestWithParam<int> {};

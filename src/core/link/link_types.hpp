@@ -88,6 +88,8 @@ struct NeighborInfo {
   Instant beacon_time{};
   /// Most round trips fail. A change is reported by handle_cost_change.
   bool is_marginal = false;
+  /// Too few packets have arrived to rule that out. Reported in the same way.
+  bool is_unproven = false;
   /// The neighbor can put the link on standby, which version 0.1.0 cannot.
   bool accepts_standby = false;
 };

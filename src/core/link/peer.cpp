@@ -216,6 +216,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .accepts_standby = handshake.accepts_standby};
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
   session_->interface_generation = handshake.interface_generation;
+  session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
   session_->info.cost = get_cost();
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
@@ -353,7 +354,9 @@ void Peer::refresh_state(Instant now) {
       ++context_.local.counters.suspicion_count;
       context_.listener.handle_suspicion(session_->id);
     }
-    if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal ||
+    const bool is_unproven = session_->channel.get_link_cost().is_unproven();
+    const bool is_newly_proven = std::exchange(session_->info.is_unproven, is_unproven) != is_unproven;
+    if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal || is_newly_proven ||
         session_->info.cost != get_cost() || has_suspicion_changed) {
       session_->info.cost = get_cost();
       context_.listener.handle_cost_change(session_->id);

@@ -20,7 +20,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                              NetworkId excluded_network, GroupId preferred_group,
                                              GroupId avoided_group, Duration max_round_trip) {
   std::optional<JoinTarget> best;
-  std::tuple<NetworkRank, bool, bool, bool, std::int64_t, bool, int> best_rank;
+  std::tuple<NetworkRank, bool, bool, bool, bool, std::int64_t, bool, int> best_rank;
   for (const auto& [neighbor, summary] : groups.get_summaries()) {
     if (summary.network.id == 0 || summary.network.id == excluded_network) continue;
     const NeighborInfo& info = links.get_neighbor(neighbor);
@@ -31,6 +31,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
           summary.network.id == std::get<0>(best_rank).id ? std::get<0>(best_rank) : summary.network;
       const decltype(best_rank) rank{network,
                                      group.id == preferred_group,
+                                     !info.is_unproven && !info.is_marginal,
                                      group.free_slot_count > 0,
                                      group.id != avoided_group,
                                      -std::int64_t{info.cost},
@@ -42,7 +43,8 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
               &group,
               info.round_trip_time,
               info.interface_index,
-              is_saturated_link(groups, links, neighbor, group)};
+              is_saturated_link(groups, links, neighbor, group),
+              info.is_unproven};
       best_rank = rank;
     }
   }

@@ -15,6 +15,7 @@ struct JoinTarget {
   /// User traffic fills the link, so only a whole group crosses it. Inside a level-1 group, the link would
   /// carry the join, the route and the renewals of each node.
   bool is_saturated = false;
+  bool is_unproven = false;
 };
 
 /// Returns whether the link to `target` is slow, and much slower than one to a neighbor outside its network.

@@ -5,6 +5,9 @@
 namespace vento {
 namespace {
 
+/// How long a starting node waits for a link that is known not to be marginal.
+constexpr Duration kLinkProofTimeout = 200ms;
+
 Prefix to_prefix(const Locator& locator) {
   return Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{});
 }
@@ -77,6 +80,7 @@ void Bootstrap::poll() {
     return;
   }
   election_.restart_timer();
+  if (target->is_unproven && !context_.has_reached(contact_time_ + kLinkProofTimeout)) return;
   // The nodes behind a slow link form a network of their own, which crosses the link as one request.
   if (target->is_saturated || is_bottleneck(groups_, links_, *target)) {
     found_network();

@@ -3,6 +3,12 @@
 namespace vento {
 namespace {
 
+// A marginal link must not attract traffic in the moment before it goes on standby.
+std::uint32_t get_routing_cost(const NeighborInfo& info) {
+  constexpr std::uint32_t kUnprovenPenalty = 256;
+  return info.cost + (info.is_unproven ? kUnprovenPenalty : 0);
+}
+
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
@@ -42,7 +48,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   Peer& peer = peers_[neighbor] = {.handle = handle,
                                    .incarnation = info.incarnation,
-                                   .link_cost = info.cost,
+                                   .link_cost = get_routing_cost(info),
                                    .is_suspect = info.is_suspect,
                                    .preceding_query = last_query_};
   if (is_advertising_) start_advertising(neighbor, peer);
@@ -63,7 +69,7 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
   const NeighborInfo& info = links_.get_neighbor(neighbor);
-  peer->second.link_cost = info.cost;
+  peer->second.link_cost = get_routing_cost(info);
   peer->second.is_suspect = info.is_suspect;
   for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }
