@@ -49,3 +49,7 @@ on standby, and no longer recognized its own winning rank: 5.9 s instead of 2.6 
 
 A link on standby took 480 B/s per direction, since an exchange needs about 20 packets. Probing it every 26 s lowered the mean idle traffic
 of 210 nodes with 30 such links from 91 to 55 B/s, against 49 B/s without them.
+
+In a crowd, a new marginal link attracted routes for 0.1 s, and their withdrawal looped (1 of 24 seeds); joins through one took 1.7 s. A high cost after two
+losses, and repeated acknowledgments on a doubtful link, helped with neither. Ranking a new link last until six packets have arrived removed both.
+The join p99 is 0.25 s without a division and 0.8 s with one; 14 of 24 runs with marginal links were above 0.7 s, and 8 of 24 without.

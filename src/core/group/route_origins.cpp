@@ -15,6 +15,10 @@ std::uint32_t get_origin_cost(const Membership& group) {
   if (group.is_failed() || is_cut_off_from_holders(group.routes))
     return kFailedGroupCost + (group.is_draining ? kFailedGroupCost : 0);
   if (!group.ownership.is_owner()) return kFallbackCost + (group.is_draining ? kDrainPenalty : 0);
+  // An identity whose only peer is behind a marginal link has to yield to that peer too.
+  const auto& peers = group.routes.get_peers();
+  if (group.is_draining && peers.size() == 1 && peers.begin()->second.link_cost > kDrainPenalty)
+    return kDrainPenalty + peers.begin()->second.link_cost;
   return group.is_draining || group.health == GroupHealth::kRecovering ? kDrainPenalty : 0;
 }
 
