@@ -5,11 +5,13 @@ namespace vento {
 void RepairHold::set_state(State state, Instant now, Instant loss_time) {
   if (state == state_) return;
   failed_time_ = get_failed_time(now);
-  if (state_ == State::kConnected && failed_time_ == Duration{}) {
-    // Only an isolated node has seen every failed link. A pause of a neighbor can double the delay.
-    detection_delay_ = std::clamp<Duration>(
-        now - loss_time, state == State::kIsolated ? 0s : kMaxDetectionDelay, 2 * kMaxDetectionDelay);
-  }
+  // A pause of a neighbor can double the delay.
+  const Duration loss_age = std::min<Duration>(now - loss_time, 2 * kMaxDetectionDelay);
+  if (state_ == State::kConnected && failed_time_ == Duration{})
+    detection_delay_ = std::max(loss_age, kMaxDetectionDelay);
+  // The lost neighbors can no longer report a split that preceded their loss.
+  if (state == State::kIsolated)
+    detection_delay_ = std::max(detection_delay_, loss_age + kMaxUnreportedSplitAge - failed_time_);
   state_ = state;
   state_time_ = now;
 }

@@ -8,6 +8,10 @@
 
 namespace vento {
 
+/// How old a split can be before a member of a part with the quorum learns of it: the part closes the group
+/// only after its hold.
+inline constexpr Duration kMaxUnreportedSplitAge = kMaxDetectionDelay + kRepairHoldTime;
+
 class RepairHold {
  public:
   enum class State : std::uint8_t {

@@ -7,6 +7,8 @@ namespace {
 
 using enum RepairHold::State;
 
+constexpr Duration kIsolatedHoldTime = kMaxRepairHoldTime - kMaxUnreportedSplitAge;
+
 class RepairHoldTest : public testing::Test {
  public:
   void stay_in_state(RepairHold::State state, Duration duration) {
@@ -33,18 +35,24 @@ TEST_F(RepairHoldTest, FailuresAddUpUntilTheConnectionHasLasted) {
 }
 
 TEST_F(RepairHoldTest, AnIsolatedNodeWaitsLongerAndGivesAReturningNeighborTime) {
-  EXPECT_EQ(get_hold_time(kIsolated), kMaxRepairHoldTime);
-  stay_in_state(kIsolated, 30s);
+  EXPECT_EQ(get_hold_time(kIsolated), kIsolatedHoldTime);
+  stay_in_state(kIsolated, 15s);
   EXPECT_EQ(get_hold_time(kFailed), kMinRepairHoldTime);
 }
 
 TEST_F(RepairHoldTest, TheHoldOfAnIsolatedNodeCountsFromItsLinkFailure) {
   silence = 16s;
-  EXPECT_EQ(get_hold_time(kIsolated), kMaxRepairHoldTime - silence);
+  EXPECT_EQ(get_hold_time(kIsolated), kIsolatedHoldTime - silence);
+}
+
+TEST_F(RepairHoldTest, AFailureBeforeTheIsolationDoesNotExtendTheHold) {
+  stay_in_state(kFailed, 4s);
+  silence = 6s;
+  EXPECT_EQ(get_hold_time(kIsolated), kIsolatedHoldTime - silence);
 }
 
 TEST_F(RepairHoldTest, AFlappingLinkCannotExtendTheHoldBeyondItsMaximum) {
-  for (Duration time{}; time + 2s <= kMaxRepairHoldTime; time += 2s) {
+  for (Duration time{}; time + 2s <= kIsolatedHoldTime; time += 2s) {
     stay_in_state(kIsolated, 1s);
     stay_in_state(kFailed, 1s);
   }

@@ -27,9 +27,11 @@ bool RepairTimer::poll() {
 
   if (founding_time_ == kNever && failure_timer_.has_lasted(context_, kFoundingDelay))
     founding_time_ = context_.now + get_rank_delay(ancestry.failed_group);
+  const bool can_wait =
+      ancestry.failed_group == nullptr || !groups_.has_fault_age(*ancestry.failed_group, kMaxRepairTime);
   // A holder with a network next to it would have to merge again. A node that was refused there would be
   // refused again.
-  if (mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
+  if (can_wait && mover_.was_ordered_within(kRequestTimeout + kMaxRetryInterval) &&
       !failure_timer_.has_lasted(context_, std::min(kMaxFoundingDelay, context_.lease_duration / 4)))
     return false;
   if (!context_.has_reached(founding_time_) || !mover_.is_idle() || !mover_.can_start() ||
@@ -37,7 +39,7 @@ bool RepairTimer::poll() {
     return false;
   }
   // A working network absorbs the failed groups hop by hop. Each further one would have to merge with it.
-  if (groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
+  if (can_wait && groups_.has_route_to_working_network() && !groups_.is_address_expiring(holder_.id) &&
       !context_.has_reached(founding_time_ + kAbsorptionTimeout))
     return false;
   return start_founding();
