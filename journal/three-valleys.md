@@ -39,3 +39,35 @@ on 24 machines had no violation. One backlog between hubs was traced: a preempte
 and the link stayed at 25 kbit/s for 6 s. That was inferred from the timing of the routes, and not observed on the link.
 
 On 200 one-core machines, the cold start took over 30 s. The mesh has not run on more machines than those.
+
+## 1,000 machines
+
+6,000 daemons of `da5af95` ran on 1,000 one-core machines with the radio profile and 100 flows: a merge, a crowd of 300, and a power loss of
+30 machines. It ran once, and before the [floor on a suspect silence](false-suspicion.md) and the later corrections of exports.
+
+| Measure | Result |
+|---|--:|
+| Cold start | 29.8 s |
+| Nodes without a locator, duplicates | 0, 0 |
+| Join latency, p99 | 4.0 s |
+| Outage, median / worst | 0.15 / 0.40 s |
+| Undelivered packets | 11 |
+| Longest split repair | 21.4 s |
+| Violations of `group_connectivity`, `route_convergence` | **631, 4** |
+| Longest loop | 7.6 s |
+| Load of a machine, median / 99th percentile / peak | 12 / 77 / 100% |
+| Longest delay between machines | 1.5 s |
+
+The violations that the report lists are loops of exports during bursts of suspicions, of which there were 250 before the power loss.
+The tunnels' delays are their likely cause. The budget allowed no second run.
+
+### Who used the CPU on 200 machines
+
+We repeated that density, 30 daemons on each of 20 one-core machines. These are the CPU seconds of a typical machine:
+
+| Period | Daemons | Lab | Tunnels and the machine's own agent |
+|---|--:|--:|--:|
+| First 10 s of the cold start | 3.8 | 2.2 | 1.8 |
+| The next 50 s | 4.1 | 6.2 | 5.6 |
+
+The daemons therefore use half of a saturated core in a cold start, and a quarter of the load afterwards. That start took 12 s.
