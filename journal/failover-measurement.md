@@ -25,7 +25,8 @@ A packet that the daemon buffers is neither delivered nor lost. Counting it as d
 lost fails every first lookup, and every stall of the lab's own receiver. So one that is over 250 ms late prolongs an outage and is no
 loss. The first version also counted each flow's first lookup as an outage, which made the median 0.06 s in a run whose outages all
 took 1.3 s. The lab first measured lateness against a flow's least delay. Then a stall of the host was an outage of the stable
-address only. It now measures against the last packet of the same flow to the locator.
+address only. It now measures against the last packet of the same flow to the locator, and ignores packets that
+were in flight during a stall of the traffic worker.
 
 **Loops are found at route changes.** A loop forms when one of its nodes changes a route, so one walk for each change finds it at
 the instant. A changed aggregate is walked to one of its locators only. The checker's functions for this do not show in a profile.

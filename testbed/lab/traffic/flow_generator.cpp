@@ -26,10 +26,17 @@ FlowGenerator::FlowGenerator(Worker& worker, const LocatorTable& locators)
   }
 }
 
+void FlowGenerator::detect_stall(double now_s) {
+  if (now_s - last_activity_s_ > kMaxStableDelayS / 2) stall_end_s_ = now_s;
+  last_activity_s_ = now_s;
+}
+
 void FlowGenerator::count_arrival(const Payload& payload, double now_s) {
   BatchCounts& counts = counts_[{payload.flow, payload.is_stable, payload.batch}];
   ++counts.received_count;
   const double delay_s = now_s - payload.batch * kBatchDurationS;
+  detect_stall(now_s);
+  if (now_s - delay_s < stall_end_s_) return;
   if (!payload.is_stable) {
     locator_delays_s_[payload.flow] = delay_s;
   } else if (const auto locator_delay = locator_delays_s_.find(payload.flow);
@@ -47,6 +54,7 @@ void FlowGenerator::start_flows(double now_s) {
 }
 
 void FlowGenerator::send_due_packets(double now_s) {
+  detect_stall(now_s);
   for (Flow& flow : flows_) {
     for (int count = 0; count < kMaxBurstSize && flow.next_send_s <= now_s; ++count) {
       flow.next_send_s += flow.interval_s;

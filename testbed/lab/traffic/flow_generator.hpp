@@ -38,6 +38,7 @@ class FlowGenerator {
     int late_count = 0;
   };
 
+  void detect_stall(double now_s);
   void count_arrival(const Payload& payload, double now_s);
 
   const LocatorTable& locators_;
@@ -47,8 +48,11 @@ class FlowGenerator {
   /// By flow, address kind and batch, since the previous call of write_counts.
   std::map<std::tuple<std::uint32_t, bool, std::uint32_t>, BatchCounts> counts_;
   /// By flow: the delay of its last packet to the locator. A packet to the stable address is late relative to
-  /// it, which cancels the path, a stall of the host and the offset between the hosts' clocks.
+  /// it, which cancels the path, a stall of the relay and the offset between the hosts' clocks.
   std::map<std::uint32_t, double> locator_delays_s_;
+  double last_activity_s_ = 0;
+  /// A packet that was sent earlier may have waited for this process, so it is not late.
+  double stall_end_s_ = 0;
 };
 
 }  // namespace vento::lab

@@ -24,7 +24,7 @@ void run_traffic(Worker& worker) {
   Phase phase = Phase::kColdStart;
   worker.wait_for_origin();
 
-  if (!worker.get_config().at("flows").empty()) {
+  if (worker.get_config().at("has_flows")) {
     worker.schedule_periodic(kFlowInterval, [&] {
       if (phase != Phase::kScenario) return;
       const auto start = std::chrono::steady_clock::now();

@@ -67,6 +67,7 @@ def plan_traffic(
         ]
     return {
         "flows": flows,
+        "has_flows": bool(scenario.flows),
         "probe_pairs": [pair for pair in probe_pairs if pair[0] not in remote_hosts],
         "probe_interval_ms": 1000 // daemon.probe_rate_pps * (len(shard.host_addresses) if shard else 1),
         "mover_probe_rate": daemon.mover_probe_rate,
