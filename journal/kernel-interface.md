@@ -39,3 +39,12 @@ changed before the last run.
 | None | 38.6 | 3,646 |
 | Two fewer netlink calls; the core starts with the first usable interface | 34.1 | 2,253 |
 | The TUN queue length is set before the device is up (4.9 ms to 0.2 ms per daemon) | 25.7 | 2,403 |
+
+## A neighbor entry has to outlast its routes
+
+With exports, the `split` case of `bench/run-stable` lost only 14 to 26 datagrams, and TCP between LAN hosts stalled for 0.2 s. TCP between the
+two routers still stalled for 2.9 to 3.1 s, in all four runs. No flow of the lab shows that, since they are UDP.
+
+The daemon removed the permanent entry with the adjacency, a few milliseconds before it replaced the routes. Packets in between waited in the
+queue of a neighbor discovery, which fails after 3 s, and TCP does not retransmit a segment that is still queued in its own host.
+We inferred that from the duration, and confirmed it by keeping the entry. It now stays for 6 s, and the longest stall of the same four seeds is 0.25 s.

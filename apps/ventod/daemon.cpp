@@ -215,7 +215,8 @@ void Daemon::apply_output(Output output) {
   if (!new_memberships.empty()) logger_.log_identities(new_memberships, true);
   if (output.identities_changed)
     logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
-  kernel_.get_neighbor_cache().apply_changes(node_.get_link_layer().take_neighbor_entry_changes());
+  kernel_.get_neighbor_cache().apply_changes(read_clock(),
+                                             node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
   if (output.locators) {
     logger_.log_new_locators(*output.locators);

@@ -51,6 +51,15 @@ def test_flushed_state_is_restored(chain, command):
     assert chain[1].get_kernel_locators() == [locator]
 
 
+def test_neighbor_entry_outlasts_its_routes_after_a_carrier_loss(pair):
+    """Without the entry, packets wait 3 s for neighbor discovery, which stalls local TCP sockets."""
+    first, second = pair
+    address = first.get_report("neighbors")[0]["address"]
+    second.run_command(f"ip link set mesh-{first.name} down")
+    wait_until(lambda: not first.query_ip("neighbor show nud permanent"))
+    assert address not in first.run_command("ip -6 route show").stdout
+
+
 def test_netlink_overrun(network, pair):
     first, third = pair[0], network.add_host()
     first.daemon.send_signal(signal.SIGSTOP)

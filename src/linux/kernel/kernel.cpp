@@ -144,7 +144,7 @@ bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
 }
 
 Instant Kernel::get_next_deadline() const {
-  return std::min({reconcile_at_, locator_table_.get_substitution_time(),
+  return std::min({reconcile_at_, locator_table_.get_substitution_time(), neighbor_cache_.get_next_deadline(),
                    settings_polled_at_ + 2 * kSettingsPollInterval});
 }
 
@@ -157,6 +157,7 @@ void Kernel::schedule_reconciliation(Instant now, Duration max_delay) {
 std::optional<std::string> Kernel::poll(Instant now) {
   std::optional<std::string> failure;
   locator_table_.poll(now);
+  neighbor_cache_.poll(now);
   if (now >= settings_polled_at_ + kSettingsPollInterval) {
     settings_polled_at_ = now;
     ipv6_settings_.restore_accept_ra();
