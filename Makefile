@@ -9,12 +9,12 @@ CLANG_VERSION := 19
 
 BUILD_PACKAGES := g++ cmake ninja-build pkgconf libasio-dev libboost-dev libcli11-dev libfmt-dev libjemalloc-dev \
 	libmnl-dev libprotozero-dev libsodium-dev libtomlplusplus-dev nlohmann-json3-dev zlib1g-dev python3 iproute2 nftables
-CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgtest-dev libgmock-dev
+CLANG_PACKAGES := clang-$(CLANG_VERSION) libclang-rt-$(CLANG_VERSION)-dev libgtest-dev libgmock-dev protobuf-compiler
 FORMAT_PACKAGES := git clang-format-14 black
 LINT_PACKAGES := clang-tidy-$(CLANG_VERSION) flake8 python3-pep8-naming mypy shellcheck
 TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 	libfaketime iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium fonts-dejavu-core \
-	busybox qemu-user systemd bind9-dnsutils dnsmasq-base
+	busybox qemu-user systemd bind9-dnsutils dnsmasq-base protobuf-compiler
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
 	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
 BENCH_PACKAGES := babeld yggdrasil

@@ -17,6 +17,7 @@ function(vento_add_module name)
     # Test files reuse the names of their fixtures.
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD OFF)
     target_link_libraries(${name}_test PRIVATE vento_${name} GTest::gmock_main)
+    target_compile_definitions(${name}_test PRIVATE VENTO_SCHEMA_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")
     add_test(NAME ${name}_test COMMAND ${name}_test)
   endif()
 
