@@ -25,7 +25,7 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   is_coordinator_ = false;
   if (group == nullptr) {
     replica_.step_down();
-    send_messages(nullptr);
+    send_messages(nullptr, is_shutting_down);
     return;
   }
   RouteScope& routes = group->routes;
@@ -38,7 +38,7 @@ void CommitteeSeat::poll(bool is_shutting_down) {
     replica_.step_down();
   poll_election(routes, has_quorum);
   replica_.poll();
-  send_messages(&routes);
+  send_messages(&routes, is_shutting_down);
 
   if (replica_.is_committed()) committed_term_ = replica_.get_term();
   is_coordinator_ =
@@ -97,7 +97,7 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
   }
 }
 
-void CommitteeSeat::send_messages(const RouteScope* routes) {
+void CommitteeSeat::send_messages(const RouteScope* routes, bool is_shutting_down) {
   // A connectivity identity cannot retire before its seat has a successor.
   const auto has_departing_voter = [routes] {
     return routes != nullptr &&
@@ -113,7 +113,7 @@ void CommitteeSeat::send_messages(const RouteScope* routes) {
     const RelayOptions options{.is_deferrable = message.kind == ReplicaMessage::Kind::kAppend &&
                                                 !contains(replica_.get_voters(), receiver) &&
                                                 (route == nullptr || message.is_dismissal) &&
-                                                !context_.is_shutting_down && !has_departing_voter()};
+                                                !is_shutting_down && !has_departing_voter()};
     if (!path.empty()) relay_.send_message(path, ConsensusMessage{group_, std::move(message)}, options);
   }
   std::erase_if(paths_, [&](const auto& entry) { return !replica_.has_follower(entry.first); });

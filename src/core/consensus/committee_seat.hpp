@@ -47,7 +47,7 @@ class CommitteeSeat {
 
  private:
   void poll_election(const RouteScope& routes, bool has_quorum);
-  void send_messages(const RouteScope* routes);
+  void send_messages(const RouteScope* routes, bool is_shutting_down);
 
   Context& context_;
   GroupSet& groups_;

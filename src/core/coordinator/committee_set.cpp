@@ -65,7 +65,8 @@ void CommitteeSet::poll() {
   sibling_founder_.poll();
   for (auto& [id, entry] : entries_) {
     poll_seat(id, entry);
-    if (entry.coordinator && entry.seat.is_coordinator()) entry.coordinator->poll(context_.is_shutting_down);
+    if (entry.coordinator && entry.seat.is_coordinator())
+      entry.coordinator->poll(services_.daemon.is_shutting_down);
   }
   std::erase_if(entries_, [](const auto& entry) { return entry.second.seat.has_expired(); });
 }
@@ -80,7 +81,7 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
     entry.coordinator->get_allocator().dismiss_newcomers();
     entry.coordinator.reset();
   }
-  entry.seat.poll(context_.is_shutting_down);
+  entry.seat.poll(services_.daemon.is_shutting_down);
   if (group == nullptr) return;
   group->routes.set_origin({kAnchorDestination}, entry.seat.is_coordinator());
   if (entry.coordinator || !entry.seat.is_coordinator()) return;

@@ -1,5 +1,5 @@
 // The stable address layer of one node. It does no I/O, and it only reads the state of the layers below,
-// apart from Context::drain_hold_end. This class connects its state machines to each other and to the host.
+// apart from get_drain_hold_end. This class connects its state machines to each other and to the host.
 #pragma once
 
 #include "directory/clone_detector.hpp"
@@ -35,6 +35,7 @@ class Directory {
   /// Call after the last pass.
   DirectoryOutput poll();
   [[nodiscard]] Instant get_next_deadline() const;
+  [[nodiscard]] Instant get_drain_hold_end() const { return move_notifier_.get_drain_hold_end(); }
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
   [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }

@@ -17,7 +17,7 @@ void MoveNotifier::start_updates(bool has_changed_network) {
   next_id_ = 0;
   next_batch_ = context_.now;
   retry_backoff_.reset();
-  if (!pending_.empty()) context_.drain_hold_end = context_.now + kMaxDrainHold;
+  if (!pending_.empty()) drain_hold_end_ = context_.now + kMaxDrainHold;
 }
 
 void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
@@ -33,7 +33,7 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
   const LocatorRecord& record = endpoint_.signer.get_record();
   if (acknowledgment.incarnation != record.incarnation || acknowledgment.sequence != record.sequence) return;
   if (pending_.erase(acknowledgment.sender) == 0 || !pending_.empty()) return;
-  context_.drain_hold_end = {};
+  drain_hold_end_ = {};
   context_.request_pass();
 }
 

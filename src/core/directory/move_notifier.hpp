@@ -1,5 +1,5 @@
 // Sends this node's new record to every correspondent until each acknowledges it. One signature serves all.
-// Meanwhile Context::drain_hold_end keeps the old locator, so both ends of a connection may move at once.
+// Meanwhile the node keeps its old locator, so both ends of a connection may move at once.
 #pragma once
 
 #include <map>
@@ -21,6 +21,8 @@ class MoveNotifier {
   void poll();
 
   [[nodiscard]] Instant get_next_deadline() const { return pending_.empty() ? kNever : next_batch_; }
+  /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
+  [[nodiscard]] Instant get_drain_hold_end() const { return drain_hold_end_; }
 
  private:
   struct PendingUpdate {
@@ -38,6 +40,7 @@ class MoveNotifier {
   /// The current round continues at this ID.
   StableId next_id_ = 0;
   Instant next_batch_{};
+  Instant drain_hold_end_{};
   Backoff retry_backoff_{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
   Duration max_first_timeout_{};
   Duration move_uptime_{};

@@ -157,9 +157,9 @@ TEST_F(ResolverTest, DrainIsHeldUntilTheCurrentRecordIsAcknowledged) {
   EXPECT_EQ(server.poll().datagrams.size(), 1U);
   EXPECT_EQ(server.poll(kUpdateRetryInterval).datagrams.size(), 1U);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence - 1});
-  EXPECT_EQ(server.context.drain_hold_end, server.context.start_time + kMaxDrainHold);
+  EXPECT_EQ(server.notifier.get_drain_hold_end(), server.context.start_time + kMaxDrainHold);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence});
-  EXPECT_LE(server.context.drain_hold_end, server.context.now);
+  EXPECT_LE(server.notifier.get_drain_hold_end(), server.context.now);
 }
 
 TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {

@@ -30,8 +30,8 @@ void Gossip::record_loss(NeighborId neighbor) {
   const auto summary = groups_.get_summaries().find(neighbor);
   if (summary == groups_.get_summaries().end()) return;
   // The neighbor may have left any group while this daemon was stalled.
-  const bool is_outdated = context_.stall_recovery_end > context_.start_time &&
-                           context_.now < context_.stall_recovery_end + kOutdatedSummaryTime;
+  const bool is_outdated = daemon_.stall_recovery_end > context_.start_time &&
+                           context_.now < daemon_.stall_recovery_end + kOutdatedSummaryTime;
   history_.remove_neighbor(links_.get_neighbor(neighbor), is_outdated ? NodeSummary() : summary->second,
                            neighbors_.at(neighbor).remote_time, context_.now,
                            std::max(groups_.get_longest_lease(), kMinNeighborRetention));
@@ -210,7 +210,7 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
-  const bool has_locator = !context_.is_activation_pending || groups_.get_own_addresses().size() > 1;
+  const bool has_locator = !daemon_.is_activation_pending || groups_.get_own_addresses().size() > 1;
   // A newcomer would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(
       context_.self, std::min(kLastRepairMargin + kLastRepairLevelMargin, context_.lease_duration / 2));
@@ -218,7 +218,7 @@ void Gossip::update_summary(const BootState& boot) {
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);
     // A newcomer behind a connectivity identity would keep it from retiring, unless a leaf does so already.
-    const bool is_joinable = ancestry.is_complete() && !context_.is_shutting_down && has_locator &&
+    const bool is_joinable = ancestry.is_complete() && !daemon_.is_shutting_down && has_locator &&
                              !is_expiring &&
                              (is_preferred || (group.is_ready && !group.is_failed() && !group.is_detour &&
                                                groups_.has_dependent_leaf(group) &&

@@ -28,8 +28,12 @@ struct GossipMessage {
 
 class Gossip {
  public:
-  Gossip(Context& context, LinkLayer& links, GroupSet& groups)
-      : context_(context), links_(links), groups_(groups), waves_(context, links, groups, summary_) {}
+  Gossip(Context& context, const DaemonState& daemon, LinkLayer& links, GroupSet& groups)
+      : context_(context),
+        daemon_(daemon),
+        links_(links),
+        groups_(groups),
+        waves_(context, daemon, links, groups, summary_) {}
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
@@ -75,6 +79,7 @@ class Gossip {
   void collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views);
 
   Context& context_;
+  const DaemonState& daemon_;
   LinkLayer& links_;
   GroupSet& groups_;
   NodeSummary summary_;

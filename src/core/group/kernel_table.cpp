@@ -17,9 +17,10 @@ constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return 
 
 }  // namespace
 
-KernelTable::KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
-                         const std::vector<KernelRoute>& inherited_routes)
+KernelTable::KernelTable(Context& context, const DaemonState& daemon, const LinkLayer& links,
+                         GroupSet& groups, const std::vector<KernelRoute>& inherited_routes)
     : context_(context),
+      daemon_(daemon),
       links_(links),
       groups_(groups),
       restart_filter_(context, links, groups, inherited_routes),
@@ -183,7 +184,7 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
     if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
     // Another group may have taken the enclosing prefix while no daemon was running.
     // A node whose locator has expired rejoins none of its former groups.
-    const bool is_rejoining = context_.is_restarted && restart_filter_.is_rejoining();
+    const bool is_rejoining = daemon_.is_restarted && restart_filter_.is_rejoining();
     if (prefix && !is_rejoining && is_in_remote_group(*prefix)) return false;
   } else if (!prefix ||
              (prefix->level < kTopLevel && std::ranges::find(inputs_, prefix->get_ancestor(prefix->level + 1),

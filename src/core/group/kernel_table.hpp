@@ -4,6 +4,7 @@
 
 #include "group/restart_filter.hpp"
 #include "group/route_aggregator.hpp"
+#include "protocol/daemon_state.hpp"
 
 namespace vento {
 
@@ -20,7 +21,7 @@ class KernelTable {
     }
   };
 
-  KernelTable(Context& context, const LinkLayer& links, GroupSet& groups,
+  KernelTable(Context& context, const DaemonState& daemon, const LinkLayer& links, GroupSet& groups,
               const std::vector<KernelRoute>& inherited_routes);
 
   /// Appends the changes since the last call.
@@ -56,6 +57,7 @@ class KernelTable {
   void update_all_routes();
 
   Context& context_;
+  const DaemonState& daemon_;
   const LinkLayer& links_;
   GroupSet& groups_;
   RestartFilter restart_filter_;

@@ -35,14 +35,14 @@ struct Forwarder : TestLayers {
     for (const Ipv6Prefix& prefix : removed_routes) EXPECT_EQ(kernel_routes.erase(prefix), 1U);
   }
 
-  KernelTable table{context, links, groups, {}};
+  KernelTable table{context, daemon, links, groups, {}};
   RouteMap kernel_routes;
 };
 
 TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
   Forwarder node;
   const KernelRoute inherited{Prefix{100}.get_ancestor(1).to_ipv6(), 7};
-  KernelTable table(node.context, node.links, node.groups, {inherited});
+  KernelTable table(node.context, node.daemon, node.links, node.groups, {inherited});
   node.groups.find_group(1)->routes.set_origin({{DestinationKind::kChild, 0}}, true);
   std::vector<KernelRoute> replaced_routes;
   std::vector<Ipv6Prefix> removed_routes;
@@ -103,7 +103,7 @@ TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {
     RouteScope& scope = node.add_working_group(1, 1, {.network_id = 100}).routes;
     scope.set_peer(node.neighbor, 1);
     node.groups.poll();
-    KernelTable table(node.context, node.links, node.groups, {});
+    KernelTable table(node.context, node.daemon, node.links, node.groups, {});
     std::vector<KernelRoute> replaced_routes;
     std::vector<Ipv6Prefix> removed_routes;
     Route route{.destination = {DestinationKind::kChild, 5}, .path = {77}, .origination = 7};

@@ -9,6 +9,7 @@ namespace vento {
 
 struct Services {
   Context& context;
+  const DaemonState& daemon;
   GroupSet& groups;
   Waves& waves;
   Relay& relay;

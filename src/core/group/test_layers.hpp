@@ -52,11 +52,12 @@ struct TestLayers {
   LinkLayer& links = *network.left.link;
   NeighborId neighbor = 0;
   Context context{Instant(1h), {4, 4, 4, 4, 4, 4}, kLease, {1}};
+  DaemonState daemon;
   GroupSet groups{context, links};
-  Gossip gossip{context, links, groups};
+  Gossip gossip{context, daemon, links, groups};
   Relay relay{context, links, groups};
   HeldLocators held_locators{context, groups};
-  Services services{context, groups, gossip.get_waves(), relay, held_locators};
+  Services services{context, daemon, groups, gossip.get_waves(), relay, held_locators};
 };
 
 }  // namespace vento

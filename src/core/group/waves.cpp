@@ -5,8 +5,8 @@ namespace {
 
 /// A barrier through a mover proves that its members receive packets at their new locators. The switch does
 /// so for those that have joined since.
-bool awaits_activation(const Context& context, const WaveRequest& request) {
-  return context.is_activation_pending &&
+bool awaits_activation(const DaemonState& daemon, const WaveRequest& request) {
+  return daemon.is_activation_pending &&
          (request.kind == WaveKind::kSwitch || (request.kind == WaveKind::kBarrier && request.holder == 0));
 }
 
@@ -138,7 +138,7 @@ void Waves::remove_neighbor(NeighborId neighbor) {
   }
 }
 
-void Waves::poll() {
+void Waves::poll(Instant switch_hold_end) {
   for (; !expiries_.empty() && expiries_.front().first <= context_.now; expiries_.pop_front()) {
     seen_ids_.erase(expiries_.front().second);
     results_.erase(expiries_.front().second);
@@ -154,8 +154,8 @@ void Waves::poll() {
     }
     if (wave.is_forwarded) skip_silent_neighbors(wave);
     const bool is_complete =
-        wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(context_, wave.request) &&
-        (wave.request.kind != WaveKind::kSwitch || context_.has_reached(context_.drain_hold_end));
+        wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(daemon_, wave.request) &&
+        (wave.request.kind != WaveKind::kSwitch || context_.has_reached(switch_hold_end));
     if (is_complete || context_.has_reached(wave.deadline)) {
       wave.result.has_failed |= !is_complete;
       partial_result_size_ -= wave.result_size;
@@ -243,7 +243,9 @@ void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const Neighbor
 }
 
 void Waves::finish_wave(Wave& wave) {
-  wave.result.has_established_member |= wave.request.kind == WaveKind::kSwitch && context_.is_established();
+  // An established node has been in the mesh for long enough to have correspondents.
+  const bool is_established = daemon_.is_restarted || context_.now - context_.start_time >= kStartupPeriod;
+  wave.result.has_established_member |= wave.request.kind == WaveKind::kSwitch && is_established;
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);

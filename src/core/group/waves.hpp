@@ -17,6 +17,7 @@
 #include <set>
 
 #include "group/group_set.hpp"
+#include "protocol/daemon_state.hpp"
 
 namespace vento {
 
@@ -25,7 +26,7 @@ using WaveId = std::uint64_t;
 enum class WaveKind : std::uint8_t {
   kBarrier,  ///< Each member first becomes ready in `required_group` and the groups above it.
   kSurvey,   ///< Collects the adjacent groups of the same level and network.
-  kSwitch,   ///< A barrier that each member answers only after its Context::drain_hold_end.
+  kSwitch,   ///< A barrier that each member answers only after it has updated its correspondents.
   /// Has no group. Each node that has admitted the old network first gets a route to the new one.
   kNetworkChange,
   /// Tells the same nodes that a kNetworkChange wave has completed.
@@ -97,8 +98,9 @@ struct WaveBatch {
 class Waves {
  public:
   /// `own_summary` is what this node currently tells its neighbors.
-  Waves(Context& context, LinkLayer& links, GroupSet& groups, const NodeSummary& own_summary)
-      : context_(context), links_(links), groups_(groups), own_summary_(own_summary) {}
+  Waves(Context& context, const DaemonState& daemon, LinkLayer& links, GroupSet& groups,
+        const NodeSummary& own_summary)
+      : context_(context), daemon_(daemon), links_(links), groups_(groups), own_summary_(own_summary) {}
 
   WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
                     Position position = 0);
@@ -119,7 +121,8 @@ class Waves {
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
   void set_suspect(NeighborId neighbor, bool is_suspect);
-  void poll();
+  /// This node answers a kSwitch wave no earlier than `switch_hold_end`.
+  void poll(Instant switch_hold_end = {});
 
  private:
   using NeighborSet = boost::container::flat_set<NeighborId>;
@@ -163,6 +166,7 @@ class Waves {
   void enqueue_result(NeighborId neighbor, WaveResult result);
 
   Context& context_;
+  const DaemonState& daemon_;
   LinkLayer& links_;
   GroupSet& groups_;
   const NodeSummary& own_summary_;

@@ -73,16 +73,16 @@ TEST_F(WavesTest, RepeatsRecentChangesToSmallNetworksToANewNeighbor) {
 }
 
 TEST_F(WavesTest, WaitsForTheKernelToActivateALocator) {
-  context.is_activation_pending = true;
+  daemon.is_activation_pending = true;
   acknowledge_wave();
   EXPECT_FALSE(waves.take_result(wave));
-  context.is_activation_pending = false;
+  daemon.is_activation_pending = false;
   waves.poll();
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
 TEST_F(WavesTest, ASwitchWaitsForTheLocatorOfALateMember) {
-  context.is_activation_pending = true;
+  daemon.is_activation_pending = true;
   wave = waves.start_wave(7, WaveKind::kSwitch);
   waves.poll();
   acknowledge_wave();
@@ -159,7 +159,7 @@ TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
   std::vector<Contact> contacts(kMaxContacts, {.path = Path(kMaxPathLength / 2 - 1)});
   for (std::size_t index = 0; index < contacts.size(); ++index) contacts[index].group = index + 1;
   // A pending activation keeps the other waves unfinished.
-  context.is_activation_pending = true;
+  daemon.is_activation_pending = true;
   const std::size_t result_size = contacts.size() * std::span(contacts.front().path).size_bytes();
   for (std::size_t size = 0; size < kMaxPartialResultSize; size += result_size) {
     const WaveId other = waves.start_wave(7, WaveKind::kBarrier);
@@ -167,7 +167,7 @@ TEST_F(WavesTest, FailsIfItsResultExceedsTheMemoryLimit) {
     waves.handle_batch(neighbor, {.results = {{.id = other, .contacts = contacts}}});
   }
   waves.handle_batch(neighbor, {.results = {{.id = wave, .contacts = contacts}}});
-  context.is_activation_pending = false;
+  daemon.is_activation_pending = false;
   waves.poll();
   const WaveResult result = waves.take_result(wave).value();
   EXPECT_TRUE(result.has_failed);

@@ -56,7 +56,7 @@ void BorderWatch::poll() {
   if (groups_.is_repair_held(context_.self, ancestry.failed_group)) return;
 
   // A group that moved through this node would be split by its exit.
-  if (context_.is_shutting_down) return;
+  if (daemon_.is_shutting_down) return;
 
   // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
   auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());

@@ -16,6 +16,7 @@ class BorderWatch {
   /// `mover` is the node's own.
   BorderWatch(const Services& services, const LinkLayer& links, const Mover& mover)
       : context_(services.context),
+        daemon_(services.daemon),
         groups_(services.groups),
         relay_(services.relay),
         links_(links),
@@ -35,6 +36,7 @@ class BorderWatch {
   void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
 
   Context& context_;
+  const DaemonState& daemon_;
   GroupSet& groups_;
   Relay& relay_;
   const LinkLayer& links_;

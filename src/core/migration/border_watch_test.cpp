@@ -66,7 +66,7 @@ TEST_F(BorderWatchTest, RepeatsAnOrderAfterTheRetryInterval) {
 }
 
 TEST_F(BorderWatchTest, GivesNoOrderDuringAShutdown) {
-  context.is_shutting_down = true;
+  daemon.is_shutting_down = true;
   set_adjacent_network(kGreaterNetwork);
   EXPECT_TRUE(orders.empty());
 }

@@ -126,14 +126,14 @@ TEST_F(MoverTest, PrefersTheNewBindingOnlyAfterTheDestinationConfirms) {
 }
 
 TEST_F(MoverTest, MergeConfirmsDuringAnnounceAndWaitsForBoth) {
-  context.is_activation_pending = true;
+  daemon.is_activation_pending = true;
   mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, {}, {100, 6}}, {});
   advance_time({});
   answer_request(Result::kGranted);
   answer_wave(false);
   EXPECT_EQ(mover.get_state(), Mover::State::kAnnounce);
   EXPECT_EQ(get_parent(kActive), kSource);
-  context.is_activation_pending = false;
+  daemon.is_activation_pending = false;
   context.request_pass();
   advance_time({});
   EXPECT_EQ(get_parent(kActive), kDestination);

@@ -53,6 +53,7 @@ bool has_unready_peer(const GroupSet& groups, const Membership& group) {
 
 Retirement::Retirement(const Services& services, std::function<bool(GroupId)> has_seat)
     : context_(services.context),
+      daemon_(services.daemon),
       groups_(services.groups),
       relay_(services.relay),
       has_seat_(std::move(has_seat)) {
@@ -92,7 +93,7 @@ void Retirement::handle_reply(const ProbeReply& reply) {
 
 void Retirement::poll() {
   std::vector<GroupId> retired;
-  const std::uint32_t stall_penalty = context_.has_reached(context_.stall_recovery_end) ? 0 : kStallPenalty;
+  const std::uint32_t stall_penalty = context_.has_reached(daemon_.stall_recovery_end) ? 0 : kStallPenalty;
 
   for (auto& [id, group] : groups_.get_memberships()) {
     if (group.role != MemberRole::kIdentity) {

@@ -92,6 +92,7 @@ class Retirement {
   void set_draining(Membership& group, bool is_draining);
 
   Context& context_;
+  const DaemonState& daemon_;
   GroupSet& groups_;
   Relay& relay_;
   std::function<bool(GroupId)> has_seat_;

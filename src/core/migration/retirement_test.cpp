@@ -63,7 +63,7 @@ class StallPenaltyTest : public testing::TestWithParam<bool>, public TestLayers 
 
 TEST_P(StallPenaltyTest, LastsUntilTheEndOfTheRecovery) {
   ASSERT_EQ(poll_advertised_cost(), 0U);
-  context.stall_recovery_end = context.now + 1s;
+  daemon.stall_recovery_end = context.now + 1s;
   EXPECT_EQ(poll_advertised_cost(), kStallPenalty);
   context.now += 999ms;
   EXPECT_EQ(poll_advertised_cost(), std::nullopt);

@@ -36,9 +36,9 @@ class Node::Components final : public LinkListener {
         stored_hint(config.restart_hint.empty() ? std::nullopt
                                                 : decode_message<RestartHint>(config.restart_hint)),
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
-        kernel_table(context, links, groups, config.inherited_routes) {
+        kernel_table(context, daemon, links, groups, config.inherited_routes) {
     held_locators.set_installed(bootstrap.get_inherited_locators());
-    context.is_restarted = !held_locators.get_installed().empty();
+    daemon.is_restarted = !held_locators.get_installed().empty();
     if (config.confirms_activation) set_pending_activations({});
     if (config.node_key) {
       directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
@@ -123,12 +123,12 @@ class Node::Components final : public LinkListener {
   void run_pass() {
     groups.poll();
     gossip.poll();
-    context.is_activation_pending = groups.is_activation_pending();
+    daemon.is_activation_pending = groups.is_activation_pending();
     if (directory) directory->observe_groups();
     relay.poll();
     if (names) names->poll();
     if (topology_collector) topology_collector->poll();
-    services.waves.poll();
+    services.waves.poll(directory ? directory->get_drain_hold_end() : Instant{});
     survey_responder.poll();
     committees.poll();
     bootstrap.poll();
@@ -173,11 +173,12 @@ class Node::Components final : public LinkListener {
   NodeId node_id;
   Context context;
   LinkLayer links;
+  DaemonState daemon;
   GroupSet groups{context, links};
-  Gossip gossip{context, links, groups};
+  Gossip gossip{context, daemon, links, groups};
   Relay relay{context, links, groups};
   HeldLocators held_locators{context, groups};
-  Services services{context, groups, gossip.get_waves(), relay, held_locators};
+  Services services{context, daemon, groups, gossip.get_waves(), relay, held_locators};
   SurveyResponder survey_responder{services};
   CommitteeSet committees{services};
   Holder holder{context.self, 0, groups.get_own_state()};
@@ -218,7 +219,7 @@ Output Node::poll(Instant now) {
   Context& context = components_->context;
   context.now = now;
   if (now - kMinStallTime > components_->expected_poll_time) {
-    context.stall_recovery_end = now + kStallRecoveryTime;
+    components_->daemon.stall_recovery_end = now + kStallRecoveryTime;
     context.request_pass();
   }
   components_->held_locators.complete_removals();
@@ -264,7 +265,7 @@ void Node::set_gateway_policy(GatewayPolicy policy) {
 }
 
 void Node::begin_shutdown() {
-  components_->context.is_shutting_down = true;
+  components_->daemon.is_shutting_down = true;
   components_->context.request_pass();
 }
 

@@ -37,7 +37,7 @@ void SiblingFounder::handle_request(const SiblingRequest& request, const Path& r
   if (sibling != siblings_.end()) {
     sibling->expiry = context.now + kSiblingLifetime;
     services_.relay.send_message(return_path, sibling->reply);
-  } else if (group == nullptr || context.is_shutting_down || siblings_.size() >= kMaxMemberships) {
+  } else if (group == nullptr || services_.daemon.is_shutting_down || siblings_.size() >= kMaxMemberships) {
     services_.relay.send_message(return_path, SiblingReply{request.division, 0, SiblingProgress::kFailed});
   } else if (has_slow_sibling(group->level)) {
     // A further sibling would only delay those, so it waits for the next request.

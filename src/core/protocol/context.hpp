@@ -45,9 +45,6 @@ class Context {
   /// Returns the number of locators in a group of `level`.
   [[nodiscard]] std::uint64_t get_node_capacity(int level) const;
 
-  /// Returns whether the node has been in the mesh for long enough to have correspondents.
-  [[nodiscard]] bool is_established() const { return is_restarted || now - start_time >= kStartupPeriod; }
-
   void log_event(std::string_view kind, std::string detail, std::int64_t value = 0);
   std::vector<Event> take_events() { return std::exchange(events_, {}); }
 
@@ -56,16 +53,6 @@ class Context {
   const Duration lease_duration;
   const Instant start_time;
   Instant now;
-  /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
-  Instant drain_hold_end{};
-  /// The kernel does not deliver packets to every locator yet, so no announcement may be confirmed.
-  bool is_activation_pending = false;
-  /// Until then, the routes from before a stall of the daemon may be stale, and must not attract traffic.
-  Instant stall_recovery_end = Instant::min();
-  /// The daemon is about to exit, so nothing new may depend on it.
-  bool is_shutting_down = false;
-  /// A previous daemon left a locator in the kernel.
-  bool is_restarted = false;
 
  private:
   GroupSizes group_sizes_;
