@@ -1,7 +1,7 @@
 // Decides when a node repeats the search for a clone, which a partition may have hidden from earlier
 // searches.
 //
-//   kDelay --after factor * kCloneRepeatDelay--> kJitter --search; the factor grows--> kDelay
+//   kDelay --after the delay--> kJitter --search; the delay grows--> kDelay
 //
 // The jitter is proportional to the node count, so the search rate of a network does not depend on its size.
 // It is drawn after the delay, when the node count includes both sides of a merge.
@@ -26,11 +26,11 @@ class CloneSearchTimer {
  private:
   enum class State : std::uint8_t { kDelay, kJitter };
 
-  void start_delay(int backoff_factor);
+  void start_delay();
 
   Context& context_;
   State state_ = State::kDelay;
-  int backoff_factor_ = 1;
+  Backoff delay_{kCloneRepeatDelay, kMaxCloneRepeatDelay, 4};
   Instant deadline_ = kNever;
   std::optional<NetworkId> network_id_;
 };

@@ -90,9 +90,8 @@ inline constexpr Duration kCloneSearchSpacing = 250ms;
 /// A repeated search follows this delay plus a jitter of up to the spacing multiplied by the node count.
 inline constexpr Duration kCloneRepeatDelay = 10s;
 inline constexpr Duration kCloneRepeatSpacing = 1s;
-/// Both grow by this multiplier after each search, up to the maximum factor.
-inline constexpr int kCloneBackoffMultiplier = 4;
-inline constexpr int kMaxCloneBackoffFactor = 64;
+/// Both grow fourfold after each search, until the delay reaches this limit.
+inline constexpr Duration kMaxCloneRepeatDelay = 64 * kCloneRepeatDelay;
 
 inline constexpr RateLimiter kSearchRate{20ms, 256};
 inline constexpr RateLimiter kCorrespondentDatagramRate{10ms, 128};

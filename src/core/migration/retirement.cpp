@@ -106,7 +106,8 @@ void Retirement::poll() {
     if (identity.anchor_penalty == 0) {
       identity.anchor_penalty =
           kIdentityPenalty + static_cast<std::uint32_t>(context_.random.draw_below(kIdentityPenalty));
-      identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
+      identity.solicit_time =
+          context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
     }
     if (poll_identity(group, identity) && !has_unready_peer(groups_, group)) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
@@ -202,8 +203,9 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
 std::uint32_t Retirement::get_anchor_penalty(const Membership& group, Identity& identity) {
   if (groups_.has_dependent_leaf(group)) return 0;
   if (identity.state == State::kNeeded && context_.has_reached(identity.solicit_time + kSolicitDuration)) {
-    identity.solicit_interval = std::min(2 * identity.solicit_interval, kMaxSolicitInterval);
-    identity.solicit_time = context_.now + context_.random.add_jitter(identity.solicit_interval);
+    identity.solicit_backoff.increase();
+    identity.solicit_time =
+        context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
   }
   return identity.anchor_penalty + (context_.has_reached(identity.solicit_time) ? kSolicitPenalty : 0);
 }

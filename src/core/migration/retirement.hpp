@@ -74,7 +74,7 @@ class Retirement {
     /// From this time the penalty is raised briefly, to reveal bypasses through other identities.
     Instant solicit_time{};
     Duration retry_interval = kRetryInterval / 2;
-    Duration solicit_interval = kMinSolicitInterval;
+    Backoff solicit_backoff{kMinSolicitInterval, kMaxSolicitInterval};
     /// Doubles with each timeout, or a congested link would make every reply arrive too late.
     int timeout_factor = 1;
     ConditionTimer empty_timer;

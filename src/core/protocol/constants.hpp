@@ -9,6 +9,15 @@
 
 namespace vento {
 
+// Base quantities. The others are the configured lease, the measured round trip and the probe intervals in
+// link/liveness.hpp. docs/protocol.md has a table of the timers.
+/// How long a request and its reply may take across the mesh, with a quorum round and retries.
+inline constexpr Duration kRequestTimeout = 3s;
+/// The longest time from a silent link failure until the end of the adjacency.
+inline constexpr Duration kMaxDetectionDelay = 12s;
+/// How long a failed part waits for the fault to end.
+inline constexpr Duration kRepairHoldTime = 10s;
+
 // Leases.
 /// Time between the end of a lease and the reuse of its slot, for the kernel to expire the address.
 inline constexpr Duration kReuseMargin = 30s;
@@ -74,7 +83,7 @@ inline constexpr Duration kMaxRetryInterval = 2s;
 /// How long a relay keeps a message for a group that has no coordinator at the moment.
 inline constexpr Duration kRelayQueueTimeout = 500ms;
 /// A relay drops a request that would wait longer for a link, since its sender has given up by then.
-inline constexpr Duration kMaxQueueDelay = 3s;
+inline constexpr Duration kMaxQueueDelay = kRequestTimeout;
 inline constexpr std::size_t kMaxQueueLength = 2048;
 /// Returns the length up to which a queue accepts an entry that has `id_count` IDs, such as the nodes of a
 /// path. The IDs of a queue then take less than 4 MiB, if no entry has more than 1,280.
@@ -133,7 +142,6 @@ inline constexpr std::size_t kMaxCommitteeSeats = 2048;
 inline constexpr QueueBudget kReplicaValueBudget{4U << 10, 48U << 10, 2U << 20};
 
 // Moves and placement.
-inline constexpr Duration kRequestTimeout = 3s;
 /// A slot request waits this many round trips longer, for quorum rounds and for queues beyond the first link.
 inline constexpr int kRequestRoundTrips = 16;
 /// A queued newcomer waits at least this many round trips before it asks again.
@@ -148,7 +156,7 @@ inline constexpr Duration kStartupDrainTime = 50ms;
 /// Drain time after a change of network, where no newcomer waits for the slot.
 inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
-inline constexpr Duration kReservationTime = 3s;
+inline constexpr Duration kReservationTime = kRequestTimeout;
 inline constexpr int kMaxPlacementTimeoutFactor = 4;
 /// How long a division waits for a sibling whose founder keeps answering. Another would start from the
 /// beginning.
@@ -181,14 +189,10 @@ inline constexpr Duration kFounderTimeout = 8s;
 inline constexpr Duration kSlowRoundTrip = 20ms;
 /// A booting network merges over a slow link once it has not grown for this long.
 inline constexpr Duration kGrowthTimeout = 2500ms;
-inline constexpr Duration kReclaimTimeout = 3s;
+inline constexpr Duration kReclaimTimeout = kRequestTimeout;
 /// A starting node then founds a network, so that it has a locator within 30 s.
 inline constexpr Duration kMaxFirstJoinTime = 27s;
 
-/// The longest time from a silent link failure until the end of the adjacency.
-inline constexpr Duration kMaxDetectionDelay = 12s;
-/// How long a failed part waits for the fault to end.
-inline constexpr Duration kRepairHoldTime = 10s;
 /// From the fault, which an undetected one may precede by kMaxDetectionDelay: the end of any hold, and of a
 /// repair's wait for its waves.
 inline constexpr Duration kMaxRepairHoldTime = 43s;
@@ -221,7 +225,7 @@ inline constexpr Duration kLostNodeLifetime = 20s;
 inline constexpr Duration kGrantPinTime = 1s;
 inline constexpr Duration kLinkLossPinTime = kRepairHoldTime + kMinRepairHoldTime;
 inline constexpr Duration kProbeTimeout = 2s;
-inline constexpr Duration kRerouteTimeout = 3s;
+inline constexpr Duration kRerouteTimeout = kRequestTimeout;
 inline constexpr int kMaxProbeTimeoutFactor = 8;
 inline constexpr Duration kMinSolicitInterval = 3s;
 inline constexpr Duration kMaxSolicitInterval = 30s;
@@ -232,6 +236,6 @@ inline constexpr std::uint32_t kSolicitPenalty = 1U << 25;
 inline constexpr std::uint32_t kDetourPenalty = 1U << 26;
 /// An identity stays a detour for kDetourLifetime after the last notice of an earlier loss.
 inline constexpr Duration kLossNoticeInterval = 1s;
-inline constexpr Duration kDetourLifetime = 4s;
+inline constexpr Duration kDetourLifetime = 4 * kLossNoticeInterval;
 
 }  // namespace vento

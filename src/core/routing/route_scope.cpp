@@ -353,8 +353,8 @@ Duration RouteScope::record_loss(Destination destination) {
   }
   loss->expiry = context_.now + kRouteLossLifetime;
   // One failure often takes a route and then its first alternative.
-  if (++loss->count > 2) loss->hold_time = std::min(4 * loss->hold_time, kMaxRouteHoldTime);
-  return loss->hold_time;
+  if (++loss->count > 2) loss->hold_time.increase();
+  return loss->hold_time.get_interval();
 }
 
 void RouteScope::end_origination(std::uint32_t origination, bool has_path, NeighborId source) {

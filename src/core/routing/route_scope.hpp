@@ -227,7 +227,7 @@ class RouteScope {
   struct Loss {
     Destination destination;
     int count = 0;
-    Duration hold_time = kRouteHoldTime;
+    Backoff hold_time{kRouteHoldTime, kMaxRouteHoldTime, 4};
     Instant expiry{};
   };
 
