@@ -128,6 +128,11 @@ class ConnectionJudge:
 
     def judge_stream(self, entry):
         time, pair = entry["t"], (entry["source"], entry["target"])
+        if "corrupt_count" in entry:
+            message = f"the TCP connection {pair} delivered data that differs from the sent data"
+            self.verdicts.check_rule(
+                "stable_address.tcp_integrity", not entry["corrupt_count"], time, message
+            )
         if self.is_judged(pair):
             message = f"the TCP connection {pair} failed: {entry['error']}"
             self.verdicts.check_rule("stable_address.tcp_reset", entry["error"] is None, time, message)

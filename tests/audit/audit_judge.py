@@ -6,6 +6,7 @@ from collections import Counter, defaultdict
 
 from audit_continuity import ConnectionJudge, RestartJudge
 from audit_model import NETWORK_DIGITS, PREFIX_DIGITS, MeshModel
+from audit_outage import OutageJudge
 from audit_traffic import TrafficJudge
 from audit_verdicts import CONVERGENCE_LIMIT_S, END_CONDITION_LIMIT_S, SPLIT_LIMIT_S, Verdicts
 
@@ -49,6 +50,7 @@ class Judge:
         self.cloned_nodes, self.preferred_locators = set(), {}
         self.restart_judge = RestartJudge(self.traffic, entries, self.lease_s)
         self.connection_judge = ConnectionJudge(self.traffic, self.cloned_nodes)
+        self.outage_judge = OutageJudge(self.traffic)
 
     def check_rule(self, rule, has_held, message, key=None, since=None):
         self.verdicts.check_rule(rule, has_held, self.now, message, key, since)
@@ -64,6 +66,7 @@ class Judge:
             self.connection_judge.abandon_connections(*entry["nodes"])
         self.mesh.apply_operation(entry)
         self.restart_judge.finish_operation(entry)
+        self.outage_judge.record_operation(entry)
         self.last_operation = self.now + entry["duration_s"]
         self.operation_times.update(dict.fromkeys(entry.get("nodes", []), self.last_operation))
         self.traffic.mark_affected_pairs(self.last_operation, is_fault)
@@ -170,6 +173,7 @@ class Judge:
         self.traffic.judge_round(entry, self.now - self.last_operation, self.last_fault)
         self.restart_judge.judge_round(entry)
         self.connection_judge.judge_round(entry)
+        self.outage_judge.judge_round(entry)
 
     def handle_stream(self, entry):
         self.connection_judge.judge_stream(entry)
@@ -314,6 +318,7 @@ class Judge:
     def check_deadlines(self):
         self.check_groups()
         self.check_pending_locators()
+        self.outage_judge.check_addresses(self.now)
         self.restart_judge.check_locators(self.now, self.refresh_times, self.splits)
         if self.now - self.last_operation >= CONVERGENCE_LIMIT_S and self.has_route_changes:
             self.check_routes()

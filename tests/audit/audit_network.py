@@ -1,4 +1,4 @@
-"""Anonymous network namespaces, veth links and ventod processes, and the faults that act on them."""
+"""Anonymous network namespaces, links and ventod processes, and the faults that act on them."""
 
 import contextlib
 import ctypes
@@ -7,6 +7,8 @@ import random
 import signal
 import subprocess
 from pathlib import Path
+
+from audit_radio import open_tap, set_carrier
 
 CLONE_NEWNET = 0x40000000
 # On every node, the interface to node N has the index INTERFACE_INDEX_BASE + N.
@@ -52,9 +54,27 @@ class Network:
         self.key_file = state_directory / "mesh.key"
         self.key_file.touch(0o600)
         self.key_file.write_text(run_command([binary_directory / "ventoctl", "keygen"]))
+        self.taps = {}  # (node, peer) -> descriptor, if the links are radio links
+        if plan["has_radio_links"]:
+            self.create_taps()
+        else:
+            self.create_veth_pairs()
+
+    def create_taps(self):
+        for node, peer in self.ends:
+            with self.enter_node(node):
+                self.taps[node, peer] = open_tap(f"mesh{peer}", INTERFACE_INDEX_BASE + peer)
+
+    def update_carriers(self, node):
+        """As with veth, the neighbors of node have a carrier while its end of their link is up."""
+        for end in self.taps:
+            if end[0] == node:
+                set_carrier(self.taps[end[::-1]], node in self.powered_nodes and end not in self.down_ends)
+
+    def create_veth_pairs(self):
         script = "".join(
             f"link add {self.describe_end(*link)} type veth peer {self.describe_end(*reversed(link))}\n"
-            for link in plan["links"]
+            for link in self.plan["links"]
         )
         run_command(["ip", "-batch", "-"], script)
 
@@ -104,6 +124,7 @@ class Network:
             self.powered_nodes.add(node)
             peers = [end[1] for end in self.ends if end[0] == node and end not in self.down_ends]
             self.run_ip(node, [f"link set mesh{peer} up" for peer in peers])
+            self.update_carriers(node)
         command = ["setpriv", "--pdeathsig", "KILL", self.binary_directory / "ventod", "--log-format", "json"]
         command += ["--key-file", self.key_file, "--state-dir", self.get_state_file(node).parent]
         if self.plan["group_sizes"]:
@@ -117,6 +138,7 @@ class Network:
 
     def clear_kernel_state(self, node):
         self.powered_nodes.discard(node)
+        self.update_carriers(node)
         with self.enter_node(node):
             rows = Path("/proc/thread-self/net/dev").read_text().splitlines()[2:]
         names = [row.split(":")[0].strip() for row in rows]
@@ -158,6 +180,7 @@ class Network:
         if name == "link_down":
             self.down_ends.add(forward)
             self.run_ip(link[0], [f"link set mesh{link[1]} down"])
+            self.update_carriers(link[0])
             return
         for node, peer in [backward] if name == "link_cut_one_way" else [forward, backward]:
             element = f"element ip6 audit cut {{ {INTERFACE_INDEX_BASE + peer} }}"
@@ -171,6 +194,7 @@ class Network:
                 self.run_ip(node, [f"link set mesh{peer} up"])
             self.cut_ends.discard((node, peer))
             self.down_ends.discard((node, peer))
+            self.update_carriers(node)
 
     def kill_daemons(self):
         for process in self.processes.values():

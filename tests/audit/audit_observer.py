@@ -9,6 +9,7 @@ import struct
 import time
 
 from audit_network import INTERFACE_INDEX_BASE
+from audit_radio import PROBE_MARKER
 from audit_streams import Stream
 
 RTM_NEWADDR, RTM_DELADDR, RTM_NEWROUTE, RTM_DELROUTE, RTM_NEWNSID = 20, 21, 24, 25, 88
@@ -18,8 +19,9 @@ NETNSA_NSID, NETNSA_FD, NLM_F_REQUEST_ACK = 1, 3, 5
 IFA_ADDRESS, IFA_CACHEINFO, IFA_F_DEPRECATED = 1, 6, 0x20
 RTA_DST, RTA_OIF, RTA_PRIORITY, RT_TABLE_MAIN, RTN_UNICAST = 1, 4, 6, 254, 1
 ECHO_PORT = 7000
-PACKET = struct.Struct("!Q?91x")  # Round number and reply flag, padded to 100 bytes.
+PACKET = struct.Struct("!Q?91s")  # Round number, reply flag and marker, padded to 100 bytes.
 TICK_S = 0.02
+PEAK_LEAD_S, PEAK_TAIL_S = 3, 3  # TCP sends at its peak rate this long before and after an operation.
 
 
 def read_clock():
@@ -55,7 +57,8 @@ def open_monitor(namespaces):
 
 
 class Observer:
-    def __init__(self, network, output):
+    def __init__(self, network, output, operation_times):
+        self.operation_times = operation_times  # Of the previous and the next operation, in shared memory.
         self.network, self.flows, self.output = network, network.plan["flows"], output
         self.streams = {}  # (source, target) -> Stream
         self.generator = random.Random(network.plan["name"])
@@ -125,7 +128,7 @@ class Observer:
         write_entry(self.output, "sent", number=self.round_number, kind=kind, source=source, target=target)
         for address in addresses:
             destination = socket.inet_ntop(socket.AF_INET6, bytes.fromhex(address)), ECHO_PORT
-            self.send_packet(source, PACKET.pack(self.round_number, False), destination)
+            self.send_packet(source, PACKET.pack(self.round_number, False, PROBE_MARKER), destination)
 
     def receive_packets(self, node):
         while True:
@@ -133,11 +136,17 @@ class Observer:
                 payload, sender = self.sockets[node].recvfrom(PACKET.size)
             except BlockingIOError:
                 return
-            number, is_reply = PACKET.unpack(payload)
+            number, is_reply, _ = PACKET.unpack(payload)
             entry_type = "reply" if is_reply else "request"
             write_entry(self.output, entry_type, number=number, node=node, source_prefix=sender[0][:4])
             if not is_reply:
-                self.send_packet(node, PACKET.pack(number, True), sender)
+                self.send_packet(node, PACKET.pack(number, True, PROBE_MARKER), sender)
+
+    def is_peak(self):
+        previous_time, next_time = self.operation_times
+        return self.network.plan["has_radio_links"] and not (
+            previous_time + PEAK_TAIL_S < read_clock() < next_time - PEAK_LEAD_S
+        )
 
     def poll_stream(self, source, target):
         """Records the progress or the error of an established connection, and replaces a failed one."""
@@ -148,7 +157,11 @@ class Observer:
             self.streams[pair] = Stream(self.network, source, target, self.stable_addresses[target])
         stream, fields = self.streams[pair], {"source": source, "target": target}
         try:
-            if stream.transfer_chunk():
+            if data := stream.transfer_chunks(self.is_peak()):
+                fields |= {
+                    "byte_count": len(data),
+                    "corrupt_count": stream.verifier.count_corrupt_chunks(data),
+                }
                 write_entry(self.output, "stream", error=None, **fields)
         except OSError as error:
             if stream.server is not None:
@@ -177,7 +190,6 @@ class Observer:
         while True:
             for descriptor, _ in poller.poll(max(0, deadline - read_clock())):
                 if descriptor == stop_descriptor:
-                    self.output.flush()
                     return
                 if descriptor in nodes_by_descriptor:
                     self.receive_packets(nodes_by_descriptor[descriptor])

@@ -12,6 +12,7 @@ LINK_FAULTS = ["link_down", "link_cut", "link_cut_one_way"]
 # The operation, its duration, and the seconds until the next one.
 INTERRUPTIONS = [(name, duration_s, 10) for name in ("kill", "stop", "pause") for duration_s in (0.1, 1, 3)]
 LAST_INTERRUPTION = "kill", 25, 60
+TRANSIT_FAULT_S, TRANSIT_FAULT_INTERVAL_S = 15, 24  # A fault outlasts the longest permitted outage.
 
 
 class Profile(NamedTuple):
@@ -20,6 +21,8 @@ class Profile(NamedTuple):
     lease_s: int | None
     phases: list[tuple[int, int]]  # Seconds with faults, then seconds without.
     interruption_count: int = 0  # Restarts and pauses of one daemon at a time, after the phases.
+    has_radio_links: bool = False
+    transit_fault_count: int = 0  # Faults of one busy transit node or link at a time, after the phases.
 
 
 # 64 stable seconds cover the 30 s and 60 s limits, and 123 s the end conditions.
@@ -34,7 +37,38 @@ PROFILES = {
     "short": Profile(16, "4,4,4,4,4,4", 10, [(14, 34)]),
     "default-restarts": Profile(72, None, None, [], 16),
     "small-restarts": Profile(24, "4,4,4,4,4,4", None, [], 16),
+    "radio-default-bursts": Profile(60, None, None, THREE_BURSTS, has_radio_links=True),
+    "radio-default-churn": Profile(48, None, 30, CONTINUOUS_FAULTS, has_radio_links=True),
+    "radio-default-failover": Profile(60, None, None, [], has_radio_links=True, transit_fault_count=7),
+    "radio-small-bursts": Profile(48, "4,4,4,4,4,4", 10, THREE_BURSTS, has_radio_links=True),
+    "radio-small-churn": Profile(30, "4,4,4,4,4,4", 10, CONTINUOUS_FAULTS, has_radio_links=True),
+    "radio-small-failover": Profile(40, "4,4,4,4,4,4", 30, [], has_radio_links=True, transit_fault_count=7),
+    "radio-small-restarts": Profile(30, "4,4,4,4,4,4", None, [], 16, has_radio_links=True),
 }
+
+
+def draw_link_conditions(generator):
+    return {
+        "rate_kbit": round(min(max(generator.lognormvariate(math.log(12_000), 1), 1_000), 100_000)),
+        "delay_ms": round(generator.uniform(1, 6), 1),
+        "loss_percent": generator.choice([0, 0, 0, 1, 3]),
+    }
+
+
+def list_transit_hops(links, flows):
+    """Returns each (node, next hop) on the flows' shortest paths, once for every flow that node forwards."""
+    hops = []
+    for source, target in flows:
+        next_hops, queue = {target: None}, [target]
+        for node in queue:
+            peers = sorted({end for link in links if node in link for end in link} - next_hops.keys())
+            next_hops.update(dict.fromkeys(peers, node))
+            queue += peers
+        node = next_hops[source]
+        while node != target:
+            hops.append((node, next_hops[node]))
+            node = next_hops[node]
+    return hops
 
 
 def build_links(generator, positions, nodes, earlier_nodes=()):
@@ -127,11 +161,28 @@ def build_plan(profile_name, seed):
             add_operation(start + duration_s, "restart", nodes=[node], state="intact", clone_origin=None)
         start += interval_s
 
+    flows = [generator.sample(group, 2) for group in [*islands, initial_nodes] * 3]
+    hops = list_transit_hops([link for link in links if max(link) < initial_count], flows)
+    for name in generator.sample(NODE_FAULTS + LINK_FAULTS, profile.transit_fault_count):
+        hop, end = generator.choice(hops), start + TRANSIT_FAULT_S
+        if name in LINK_FAULTS:
+            add_operation(start, name, links=[hop])
+            add_operation(end, "link_up", links=[hop])
+        else:
+            add_operation(start, name, nodes=hop[:1])
+            return_name = "resume" if name == "pause" else "restart"
+            add_operation(end, return_name, nodes=hop[:1], state="intact", clone_origin=None)
+        start += TRANSIT_FAULT_INTERVAL_S
+    start += 55 if profile.transit_fault_count else 0
+
     return {
         **profile._asdict(),
         "name": f"{profile_name}-{seed}",
         "links": links,
-        "flows": [generator.sample(group, 2) for group in [*islands, initial_nodes] * 3],
+        "link_conditions": [
+            draw_link_conditions(generator) if profile.has_radio_links else {} for _ in links
+        ],
+        "flows": flows,
         "operations": sorted(operations, key=lambda operation: operation["at_s"]),
         "duration_s": start,
     }

@@ -17,6 +17,7 @@ from pathlib import Path
 
 from audit_network import Network
 from audit_observer import Observer, read_clock, write_entry
+from audit_radio import Relay
 
 SIOCSIFFLAGS, SIOCSIFADDR, SIOCDIFADDR, IFF_UP = 0x8914, 0x8916, 0x8936, 1
 PROBE_ADDRESS = "fd00::1"
@@ -62,13 +63,14 @@ def record_crashes(network, output):
             write_entry(output, "crash", node=node, exit_status=network.processes.pop(node).returncode)
 
 
-def apply_operations(network, output, executor):
+def apply_operations(network, output, executor, operation_times):
     origin, previous_time = read_clock(), 0
     for operation in [*network.plan["operations"], {"at_s": network.plan["duration_s"], "op": "end"}]:
         # Slow operations delay the schedule, so that they never shorten a stable period.
         if operation["at_s"] - previous_time > 30:
             origin = read_clock() - previous_time
         previous_time = operation["at_s"]
+        operation_times[:] = read_clock(), origin + operation["at_s"]
         time.sleep(max(0, origin + operation["at_s"] - read_clock()))
         record_crashes(network, output)
         if operation["op"] == "end":
@@ -90,33 +92,40 @@ def record_run(plan, binary_directory, output_directory):
     (output_directory / "plan.json").write_text(json.dumps(plan))
     with contextlib.ExitStack() as stack:
         state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-        observer_output, host_output, operation_output = (
+        observer_output, relay_output, host_output, operation_output = (
             stack.enter_context(open(output_directory / f"{name}.jsonl", "w"))
-            for name in ("observer", "host", "operations")
+            for name in ("observer", "relay", "host", "operations")
         )
         network = Network(plan, binary_directory, state_directory, output_directory)
-        observer = Observer(network, observer_output)
+        operation_times = multiprocessing.RawArray("d", 2)
+        workers = [(Observer(network, observer_output, operation_times), observer_output)]
+        if plan["has_radio_links"]:
+            workers.append((Relay(plan, network.taps, partial(write_entry, relay_output)), relay_output))
         stop_reader, stop_writer = os.pipe()
 
-        def run_observer():
+        def run_worker(worker, output):
             os.close(stop_writer)
-            observer.run_until_closed(stop_reader)
+            worker.run_until_closed(stop_reader)
+            output.flush()
 
-        observer_process = multiprocessing.get_context("fork").Process(target=run_observer)
-        observer_process.start()
+        context = multiprocessing.get_context("fork")
+        processes = [context.Process(target=run_worker, args=arguments) for arguments in workers]
+        for process in processes:
+            process.start()
         stop_event = threading.Event()
         executor = stack.enter_context(ThreadPoolExecutor(12))
         host_monitor = executor.submit(monitor_host, network, host_output, stop_event)
         try:
-            apply_operations(network, operation_output, executor)
+            apply_operations(network, operation_output, executor, operation_times)
         finally:
             stop_event.set()
             os.close(stop_writer)
-            observer_process.join()
+            for process in processes:
+                process.join()
             network.kill_daemons()
         host_monitor.result()
-        if observer_process.exitcode != 0:
-            raise RuntimeError(f"the observer exited with status {observer_process.exitcode}")
+        if any(statuses := [process.exitcode for process in processes]):
+            raise RuntimeError(f"the observer and the relay exited with the statuses {statuses}")
 
 
 def read_record(directory):

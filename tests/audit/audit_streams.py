@@ -1,10 +1,31 @@
 """One TCP connection for each flow, from its source to the stable address of its target."""
 
 import contextlib
+import hashlib
 import socket
 
-CHUNK = bytes(4000)  # Several segments of the maximum size.
+CHUNK_BYTES = 4000  # Several segments of the maximum size.
+PEAK_CHUNK_COUNT = 4
 CONNECT_POLL_COUNT = 5
+
+
+def build_chunk(stream_name, index):
+    """No two chunks of a run are equal, so lost, repeated, reordered and misdelivered data all differ."""
+    return hashlib.shake_128(f"{stream_name}-{index}".encode()).digest(CHUNK_BYTES)
+
+
+class ChunkVerifier:
+    def __init__(self, stream_name):
+        self.stream_name, self.index, self.pending = stream_name, 0, b""
+
+    def count_corrupt_chunks(self, data):
+        """Appends data to the stream, and compares each chunk that it completes with the sent one."""
+        self.pending, corrupt_count = self.pending + data, 0
+        while len(self.pending) >= CHUNK_BYTES:
+            chunk, self.pending = self.pending[:CHUNK_BYTES], self.pending[CHUNK_BYTES:]
+            corrupt_count += chunk != build_chunk(self.stream_name, self.index)
+            self.index += 1
+        return corrupt_count
 
 
 class Stream:
@@ -15,6 +36,8 @@ class Stream:
         self.client, self.listener = (self.open_socket(network, node) for node in (source, target))
         self.server, self.poll_count = None, 0
         self.listener.listen()
+        self.verifier = ChunkVerifier(f"{source}-{target}-{self.listener.getsockname()[1]}")
+        self.chunk_count, self.unsent = 0, b""
         host = socket.inet_ntop(socket.AF_INET6, bytes.fromhex(target_address))
         self.client.connect_ex((host, self.listener.getsockname()[1]))
 
@@ -23,8 +46,8 @@ class Stream:
             endpoint = socket.socket(socket.AF_INET6, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         return self.sockets.enter_context(endpoint)
 
-    def transfer_chunk(self):
-        """Returns the number of bytes received. Raises OSError if the attempt or the connection failed."""
+    def transfer_chunks(self, is_peak):
+        """Returns the bytes received. Raises OSError if the attempt or the connection failed."""
         self.poll_count += 1
         if self.server is None:
             try:
@@ -32,9 +55,13 @@ class Stream:
             except BlockingIOError:
                 if self.poll_count >= CONNECT_POLL_COUNT:
                     raise
-                return 0
+                return b""
+        while len(self.unsent) < CHUNK_BYTES * (PEAK_CHUNK_COUNT if is_peak else 1):
+            self.unsent += build_chunk(self.verifier.stream_name, self.chunk_count)
+            self.chunk_count += 1
         with contextlib.suppress(BlockingIOError):
-            self.client.send(CHUNK)
+            sent_bytes = self.client.send(self.unsent)
+            self.unsent = self.unsent[sent_bytes:]
         with contextlib.suppress(BlockingIOError):
-            return len(self.server.recv(1 << 20, socket.MSG_DONTWAIT))
-        return 0
+            return self.server.recv(1 << 20, socket.MSG_DONTWAIT)
+        return b""

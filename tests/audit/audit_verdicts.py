@@ -8,6 +8,7 @@ STARVATION_LIMIT_S = 0.5
 STALL_LOOKBACK_S = 5
 # Starvation may cost time, but never excuses these rules.
 SAFETY_RULES = ("overlap", "delivery", "lifetime", "expiry", "crash", "clone", "follows_key", "logged_first")
+SAFETY_RULES += ("tcp_integrity",)
 
 
 class Verdicts:

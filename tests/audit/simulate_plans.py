@@ -42,7 +42,8 @@ def convert_plan(plan):
     return {
         "nodes": [{"id": node, "up": node in nodes} for node in range(plan["node_count"])],
         "links": [
-            {"source": link[0], "target": link[1], "up": link not in bridges} for link in plan["links"]
+            {"source": link[0], "target": link[1], "up": link not in bridges, **conditions}
+            for link, conditions in zip(plan["links"], plan["link_conditions"])
         ],
         "events": events,
         "flows": [{"source": source, "target": target, "rate_pps": 10} for source, target in plan["flows"]],

@@ -1,11 +1,16 @@
 """The judge passes a correct record, and reports each error that is planted in it."""
 
+import random
+
 import pytest
 from audit_judge import judge_record
+from audit_radio import PROBE_MARKER, Direction
+from audit_streams import ChunkVerifier, build_chunk
 
 # A chain 0-1-2-3-4. Node 3 is in group 2, and its identity connects the other nodes, which are in group 1.
 GROUPS = [1, 1, 1, 2, 1]
 PLAN = {"links": [(0, 1), (1, 2), (2, 3), (3, 4)], "lease_s": 300}
+RING_PLAN = PLAN | {"links": [*PLAN["links"], (0, 2)]}
 
 
 def format_address(group, position, network=1):
@@ -91,6 +96,12 @@ def replace_locator(time, node=0):
 
 def transfer_data(time, error=None):
     return make_entry(time, "stream", source=0, target=1, error=error)
+
+
+def interrupt_flow(name, kind, duration_s):
+    """The link of the flow fails at 40 s, while the mesh stays connected through RING_PLAN's extra link."""
+    entries = send_round(39, kind) + make_operation(40, name, links=[(0, 1)])
+    return entries + send_round(40.1, kind, []) + send_round(40.1 + duration_s, kind, [])
 
 
 def set_source_prefix(entries, prefix):
@@ -220,6 +231,8 @@ PLANTED_ERRORS = [
     ("stable_address.tcp_reset", transfer_data(9) + restart_daemon(20) + transfer_data(31, "reset")),
     ("stable_address.tcp_progress", transfer_data(9) + replace_locator(10) + send_round(20, "stable")),
     ("stable_address.tcp_progress", TCP_OUTAGE + send_round(40, "stable")),
+    ("stable_address.tcp_integrity", [transfer_data(9)[0] | {"corrupt_count": 1}]),
+    ("restart_safety.addressed", remove_locator(20, 0) + pause_node(40, 4) + add_locator(51, 0, 1)),
     ("stable_address.source", set_source_prefix(send_round(10, "flow"), "fc01")),
     ("stable_address.source", set_source_prefix(send_round(10, "stable"), "fd76")),
     ("stable_address.source", set_source_prefix(send_round(10, "flow"), "fe80")),
@@ -263,6 +276,32 @@ def test_detour_does_not_replace_renumbering(move_time, expected, fault_name):
     plan = PLAN | {"links": [*PLAN["links"], (0, 3)]}
     statuses = judge_entries(entries + move_nodes(move_time, [0], 2), plan)
     assert {rule: statuses[rule] for rule in statuses if rule.startswith("group_connectivity")} == expected
+
+
+@pytest.mark.parametrize("kind", ["flow", "stable"])
+@pytest.mark.parametrize("name, limit_s", [("link_down", 3), ("link_cut", 12)])
+def test_outage_limit_depends_on_the_fault(kind, name, limit_s):
+    rule = f"traffic_continuity.{kind}_outage"
+    assert rule not in judge_entries(interrupt_flow(name, kind, limit_s - 0.1), RING_PLAN)
+    assert rule in judge_entries(interrupt_flow(name, kind, limit_s + 0.1), RING_PLAN)
+
+
+def test_verifier_counts_changed_and_repeated_chunks():
+    first, second, third = (build_chunk("stream", index) for index in range(3))
+    verifier = ChunkVerifier("stream")
+    assert verifier.count_corrupt_chunks(first + second[:9]) == 0
+    assert verifier.count_corrupt_chunks(second[9:]) == 0
+    assert verifier.count_corrupt_chunks(third[:-1] + bytes([third[-1] ^ 1]) + third) == 2
+
+
+def test_radio_link_delays_every_frame_and_drops_no_probe():
+    conditions = {"rate_kbit": 1000, "delay_ms": 5, "loss_percent": 100}
+    direction = Direction((0, 1), None, conditions, random.Random(1))
+    arrivals = [direction.schedule_frame(PROBE_MARKER.ljust(1250), 0) for _ in range(10)]
+    assert arrivals == pytest.approx([0.015 + 0.01 * index for index in range(10)])
+    assert direction.schedule_frame(bytes(100), 0) is None
+    assert direction.schedule_frame(bytes(100), 1) is None
+    assert direction.overflow_count == 1
 
 
 def test_starvation_labels_a_timing_failure_but_not_a_duplicate():
