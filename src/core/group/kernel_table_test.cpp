@@ -113,6 +113,7 @@ TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {
     scope.apply_update(node.neighbor, {.routes = {route}, .ended_originations = {is_released ? 7U : 8U}});
     table.collect_changes(replaced_routes, removed_routes);
     EXPECT_EQ(replaced_routes.back().prefix, Prefix{100}.get_ancestor(1).get_child(5).to_ipv6());
+    EXPECT_NE(replaced_routes.back().interface_index, 0U);
     // This node is the coordinator, so the enclosing route is `unreachable`.
     EXPECT_EQ(removed_routes.size(), is_released ? 1 : 0);
   }
