@@ -15,7 +15,8 @@ TUNSETIFF, TUNSETIFINDEX, TUNSETCARRIER, IFF_TAP_NO_PI = 0x400454CA, 0x400454DA,
 PROBE_MARKER = b"audit-probe"
 QUEUE_LIMIT_S = 0.05
 MAX_FRAME_BYTES = 2048
-MIN_STALL_S = 0.02
+MIN_STALL_S, IDLE_POLL_S = 0.02, 0.01
+RELAY_COUNT = 3  # Processes, each with its share of the links.
 
 
 def open_tap(name, interface_index):
@@ -53,10 +54,12 @@ class Direction:
 
 
 class Relay:
-    def __init__(self, plan, taps, write_entry):
+    def __init__(self, plan, taps, relay_index, write_entry):
         self.write_entry, self.directions = write_entry, {}
-        generator = random.Random(plan["name"])
-        for (first, second), conditions in zip(plan["links"], plan["link_conditions"]):
+        self.frames, self.sequence = [], itertools.count()  # A heap, ordered by arrival time.
+        generator = random.Random(f"{plan['name']}-{relay_index}")
+        links = list(zip(plan["links"], plan["link_conditions"]))
+        for (first, second), conditions in links[relay_index::RELAY_COUNT]:
             for end in (first, second), (second, first):
                 self.directions[taps[end]] = Direction(end, taps[end[::-1]], conditions, generator)
 
@@ -66,27 +69,38 @@ class Relay:
                 self.write_entry("overflow", link=direction.end, frame_count=direction.overflow_count)
                 direction.overflow_count = 0
 
+    def read_frames(self, descriptor, now):
+        direction = self.directions[descriptor]
+        try:
+            while True:
+                frame = os.read(descriptor, MAX_FRAME_BYTES)
+                if arrival := direction.schedule_frame(frame, now):
+                    item = arrival, next(self.sequence), direction.output_descriptor, frame
+                    heapq.heappush(self.frames, item)
+        except BlockingIOError:
+            return
+
+    def write_frames(self, now):
+        while self.frames and self.frames[0][0] <= now:
+            _, _, descriptor, frame = heapq.heappop(self.frames)
+            with contextlib.suppress(OSError):  # EIO: the receiving interface is down.
+                os.write(descriptor, frame)
+
     def run_until_closed(self, stop_descriptor):
-        poller, frames, sequence, report_time = select.epoll(), [], itertools.count(), 0
+        """Each iteration empties every device, so its duration bounds the delay that the relay adds."""
+        poller, now, report_time = select.epoll(), time.monotonic(), 0
         for descriptor in [*self.directions, stop_descriptor]:
             poller.register(descriptor, select.EPOLLIN)
         while True:
-            events = poller.poll(max(0, frames[0][0] - time.monotonic()) if frames else 0.01)
-            now = time.monotonic()
+            events = poller.poll(max(0, self.frames[0][0] - time.monotonic()) if self.frames else IDLE_POLL_S)
+            previous_time, now = now, time.monotonic()
+            if now - previous_time > MIN_STALL_S:
+                self.write_entry("stall", cause="relay", duration_s=now - previous_time)
             for descriptor, _ in events:
                 if descriptor == stop_descriptor:
                     return
-                direction = self.directions[descriptor]
-                with contextlib.suppress(BlockingIOError):
-                    frame = os.read(descriptor, MAX_FRAME_BYTES)
-                    if arrival := direction.schedule_frame(frame, now):
-                        heapq.heappush(frames, (arrival, next(sequence), direction.output_descriptor, frame))
-            if frames and now - frames[0][0] > MIN_STALL_S:
-                self.write_entry("stall", cause="relay", duration_s=now - frames[0][0])
-            while frames and frames[0][0] <= now:
-                _, _, descriptor, frame = heapq.heappop(frames)
-                with contextlib.suppress(OSError):  # EIO: the receiving interface is down.
-                    os.write(descriptor, frame)
+                self.read_frames(descriptor, now)
+            self.write_frames(now)
             if now >= report_time:
                 report_time = now + 1
                 self.record_overflows()

@@ -17,7 +17,7 @@ from pathlib import Path
 
 from audit_network import Network
 from audit_observer import Observer, read_clock, write_entry
-from audit_radio import Relay
+from audit_radio import RELAY_COUNT, Relay
 
 SIOCSIFFLAGS, SIOCSIFADDR, SIOCDIFADDR, IFF_UP = 0x8914, 0x8916, 0x8936, 1
 PROBE_ADDRESS = "fd00::1"
@@ -90,17 +90,18 @@ def record_run(plan, binary_directory, output_directory):
     """Call this in a process of its own: it leaves the host's network namespace permanently."""
     output_directory.mkdir(parents=True)
     (output_directory / "plan.json").write_text(json.dumps(plan))
+    relay_count = RELAY_COUNT if plan["has_radio_links"] else 0
     with contextlib.ExitStack() as stack:
         state_directory = Path(stack.enter_context(tempfile.TemporaryDirectory(dir="/dev/shm")))
-        observer_output, relay_output, host_output, operation_output = (
+        observer_output, host_output, operation_output, *relay_outputs = (
             stack.enter_context(open(output_directory / f"{name}.jsonl", "w"))
-            for name in ("observer", "relay", "host", "operations")
+            for name in ("observer", "host", "operations", *(f"relay{index}" for index in range(relay_count)))
         )
         network = Network(plan, binary_directory, state_directory, output_directory)
         operation_times = multiprocessing.RawArray("d", 2)
         workers = [(Observer(network, observer_output, operation_times), observer_output)]
-        if plan["has_radio_links"]:
-            workers.append((Relay(plan, network.taps, partial(write_entry, relay_output)), relay_output))
+        for index, output in enumerate(relay_outputs):
+            workers.append((Relay(plan, network.taps, index, partial(write_entry, output)), output))
         stop_reader, stop_writer = os.pipe()
 
         def run_worker(worker, output):
