@@ -123,6 +123,9 @@ class Judge:
 
     def handle_identities(self, entry):
         self.mesh.identities[entry["node"]] = entry["identities"]
+        if entry["node"] not in self.mesh.running:  # After SIGTERM, a daemon still enters groups for 2 s.
+            for group_id in set().union(*entry["identities"]):
+                self.failed_members[group_id].add(entry["node"])
         self.has_group_changes = True
         self.traffic.last_migration_step = self.now
 
