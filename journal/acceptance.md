@@ -87,3 +87,60 @@ The lab runs shared 32 cores with other work, at load averages of 90 to 400.
 | `reference-slow-merge`, 12 machines | 3 of 5 lost 1.0-1.6%, although 18 smaller runs had lost at most 0.2%. The loss began 15 to 21 s after link-up. A steeper limit on directory messages was within the noise in one small run, and doubled the time of a first lookup, so it was dropped |
 
 Campaign seeds 4138, 4552 and 7217 were false alarms of the checker, and 1800 and 6348 led to changes in the daemon.
+
+## Results on ideal links, before suspicion, exports and the hold
+
+Real daemons of earlier versions at size 1,000, one run each with a fresh seed, on 16 to 32 cores of a shared host or on 8 where marked. Most runs ended
+after 35 stable seconds, which is too early for the end conditions. Missed targets are bold. No crowd lost a packet or a probe round.
+
+| Crowd | Settled, s | Join p50, p99 and maximum, s | Longest path | Levels with group moves | Conflicts |
+|---|--:|--:|--:|--:|--:|
+| `crowd-at-hubs` | 2.4 from the first start | 0.1, 0.5, 0.6 | | | |
+| `crowd-scattered` | 3.1 from the first start | 0.2, 1.2, 1.7 | | | |
+| `half-full-at-hubs`, 8 cores | 2.7 | 1.2, 2.5, 2.7 | | 2 | |
+| `nearly-full-at-hubs` | 6.7 | 0.1, 7.0, 7.1 | 2 | 1 | 39 |
+| `nearly-full-scattered`, 8 cores | 5.7 | 1.6, 6.7, 7.7 | 2 | 1 | 80 |
+| `nearly-full-rooftops`, 8 cores | **18.3** | 1.2, 20.1, 20.5 | | | |
+| `nearly-full-surge` | 9.6; **25.0** on 8 cores | 1.2, 11.2, 14.7 | 3 | 2 | 59 |
+
+The hosts needed 2.0 to 6.5 s to start each crowd.
+
+| Case | Result |
+|---|---|
+| `exhaustion`, 8 cores | 20 of 20 refused, and admitted 54 s after the departures, with a 20 s lease |
+| `bypass`, `mutual-bypass`, `cut-bypass`, 8 cores | 60 of 60 correct; retirement in 0.4 s; no loss |
+| `aimed-faults` | 12 of 12 hit; no reservation or move left |
+| `splits` | With an outside path 3.9 s at worst, without 15.3 s |
+| `silent-splits` | 7.0 s and 21.0 s. Beside other trials, the same seed took **13.0 s** and 47.8 s |
+| `single-failures`, 16 cores | The largest part renumbered in **2 of 100**, both power losses after which it had no majority. The longest repair took 22 s |
+| `partition` | Settled in 4.8 s |
+| `three-islands`, `flapping-bridge`, `power-loss` | Settled in 4.5 s, 1.1 s and 6.6 s |
+| `restarts` | All 7 kinds of storage; slowest reclaim 0.4 s |
+
+At size 32 and commit `329cb79` or just before, **7 of 1,200 simulated runs** of the two split cases missed the 10 s with an outside path, by at most 0.8 s.
+
+Run lab trials of this size one at a time. While the kernel deleted the namespaces of one, daemons of others received SIGKILL, probably from their own
+stall guard, and a `partition` trial left 61 nodes unaddressed at 30 s. Beside two other trials, the lab's relay stalled for 12 s, and `aimed-faults` had two loops.
+
+After a power loss, a node with intact state gets a new locator, because its old slot is still leased.
+
+Simulated hierarchies, cold / grown, with one seed. No node was unaddressed and no identity redundant.
+
+| Graph | Nodes | Mean kernel routes | Stretch | Identities, % |
+|---|--:|--:|--:|--:|
+| Freifunk Leipzig | 210 | 12.3 / 10.4 | 1.06 / 1.04 | **7.1** / 1.0 |
+| NYC Mesh | 938 | 6.6 / 5.8 | 1.08 / 1.11 | 3.3 / 1.4 |
+| Freifunk Aachen | 1,972 | 9.9 / 10.8 | 1.09 / 1.15 | 2.2 / 1.0 |
+| A guifi.net zone | 2,788 | 3.2 / 2.8 | 1.05 / 1.06 | 2.5 / 0.9 |
+
+Of 40 further cold starts of Leipzig, the median had 1.7% identities, and **7 had more than 5%**.
+
+## The first full run on radio links
+
+The figures in docs/acceptance.md are those of commit 13e1e9e, simulated with seed 1. Two cases assume ideal links, and we left their workload unchanged:
+
+- The crowd cases give each flow 400 packets/s. Flows 901 to 525 and 744 to 525 end on a link of 1,000 kbit/s, and lose 7% also outside migrations.
+- `cut-bypass` assumes that no flow uses the bypass. With airtime costs, it is the cheaper path in 4 of 20 copies.
+
+`nearly-full-rooftops` is a real miss, and new: with real daemons it had settled after 18 s. Its joins now end at the 27 s limit by founding networks,
+which then do not merge into the nearly full one. We did not trace why the migration paths stop, nor its flow loss.
