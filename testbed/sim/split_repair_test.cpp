@@ -58,5 +58,20 @@ TEST(SplitRepair, ASilentCutRenumbersOnlyTheSmallerPartAndLeavesNoDetour) {
   EXPECT_GT(split_count, 10);
 }
 
+TEST(SplitRepair, ANodeThatRebootsNextToAHeldPartGetsALocatorBeforeTheHoldEnds) {
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    const RunInput input = build_ring();
+    Mesh mesh(input);
+    mesh.start_hosts();
+    mesh.get_scheduler().run_until(20s);
+    mesh.apply_operation({.kind = OperationKind::kLinkDown, .links = {{node, node}}});
+    mesh.apply_operation({.kind = OperationKind::kPowerOff, .nodes = {node}});
+    mesh.get_scheduler().run_until(21s);
+    mesh.apply_operation({.kind = OperationKind::kStart, .nodes = {node}});
+    mesh.get_scheduler().run_until(28s);
+    EXPECT_FALSE(mesh.get_host(node).get_node()->get_status().locators.empty()) << node;
+  }
+}
+
 }  // namespace
 }  // namespace vento::sim

@@ -57,7 +57,7 @@ void Bootstrap::poll() {
   const bool is_waiting = has_had_binding_ || !groups_.get_summaries().empty();
   join_timer_.update(context_,
                      is_waiting && groups_.get_own_state().bindings.empty() && !mover_.was_refused());
-  if (join_timer_.has_lasted(context_, has_had_binding_ ? kMoveTimeout : kMaxFirstJoinTime)) {
+  if (join_timer_.has_lasted(context_, get_join_timeout())) {
     join_timer_.reset();
     mover_.cancel_request();
     found_network();
@@ -88,6 +88,15 @@ void Bootstrap::poll() {
   }
   if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
   mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
+}
+
+// A neighbor that lists the groups of the previous daemon kept running, so this is no cold start, and the
+// node's correspondents are waiting. Its join may be behind a hold, which its own restart may have caused.
+Duration Bootstrap::get_join_timeout() const {
+  if (has_had_binding_) return kMoveTimeout;
+  // An inherited locator carries traffic meanwhile, and a new network may be slow to get its routes.
+  return groups_.get_former_memberships() && inherited_locators_.empty() ? kMaxRestartJoinTime
+                                                                         : kMaxFirstJoinTime;
 }
 
 // The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be

@@ -41,6 +41,8 @@ class Bootstrap {
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
  private:
+  /// Returns how long the node waits for a slot before it founds a network.
+  [[nodiscard]] Duration get_join_timeout() const;
   void restore_memberships();
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();

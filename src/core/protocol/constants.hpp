@@ -192,6 +192,8 @@ inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = kRequestTimeout;
 /// A starting node then founds a network, so that it has a locator within 30 s.
 inline constexpr Duration kMaxFirstJoinTime = 27s;
+/// The same after a restart in a running mesh, so that the node's traffic resumes within 12 s.
+inline constexpr Duration kMaxRestartJoinTime = kReclaimTimeout + kRequestTimeout;
 
 /// From the fault, which an undetected one may precede by kMaxDetectionDelay: the end of any hold, and of a
 /// repair's wait for its waves.
