@@ -250,7 +250,9 @@ bool Mover::has_destination_failed(const Membership& destination) const {
 void Mover::poll_switch() {
   const Binding* active = holder_.state.find_binding(BindingState::kActive);
   const Membership* parent = active != nullptr ? groups_.find_group(active->parent) : nullptr;
-  if (active == nullptr || (parent != nullptr && parent->is_failed()) ||
+  // An isolated node has notified nobody, so its drain must not last until a neighbor appears.
+  const bool is_isolated = groups_.get_global_routes().get_peers().empty();
+  if (active == nullptr || is_isolated || (parent != nullptr && parent->is_failed()) ||
       run_wave(holder_.id, active->parent) || context_.has_reached(deadline_)) {
     drain_state_ = DrainState::kApplying;
     drain_time_ = get_drain_time();
