@@ -67,7 +67,7 @@ look alike, and its disk may be empty. Without that list, either every hub reboo
 ## Left open
 
 - A restart still renumbers a group of two, because voters store nothing and one of two is no quorum.
-- A node that reboots next to a held part has no locator until the hold ends, unless it ends the failure itself.
+- [repair-deadlines.md](repair-deadlines.md) has later changes: a shorter hold for isolated nodes, and for the join after a reboot.
 - A fault that lasts longer than the hold still renumbers, even if it ends a moment later. In `redundant_hub_renumbering.json` one of two hubs is off for 45 s.
   The other is no member of the leaves' group, so they leave it, and their arrival divides the destination.
 - A child that is moving counts in two parents, which can inflate a baseline: we saw 65 for 39 nodes. That errs towards renumbering.
