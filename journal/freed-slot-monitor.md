@@ -51,3 +51,12 @@ On 0.1.0 the first test ended with a duplicate in 3 of 3 runs and the second in 
   one, which the slot table carries to a successor that has no view.
 - **Stalls that add up.** Each daemon trusted a lifetime that a stalled installation may have extended by 15 s. Subtracting that at
   adoption would cost every restart 15 s of lease, so it is subtracted only when the locator is written again.
+
+## Review
+
+A model that wrote none of the code read every change from 27637f6 to af97094 on a path that grants or frees a slot. It found no release,
+withdrawal or confirmation that bypasses `SlotRequestSender`. Closing a group only stops its grants, renewals and release, so its slots expire.
+
+The checker's exemption for a failed removal was too wide. It cleared the locator's group IDs, so the node's next address change also ended
+those groups' claims to their prefixes. Duplicate locators were still found, and the monitor covered the slots, but one prefix in two groups passed.
+The uniqueness check now keeps the last group IDs. With that, 150 seeds of `failed-removals` pass.
