@@ -42,8 +42,15 @@ void PrefixOwnership::update(Context& context, const RouteScope& routes, bool is
     return;
   }
   // Exports that end in the poll in which they began, as in a new group, have not been sent.
-  if (state_ == State::kExporter)
-    export_end_ = context.now + (context.now == export_start_ ? Duration{} : kExportOverlap);
+  if (state_ == State::kExporter && context.now == export_start_) state_ = State::kOwner;
+  if (state_ == State::kExporter) {
+    if (export_start_ > export_end_ + kMaxExportOverlap) {
+      overlap_.reset();
+    } else if (export_start_ >= export_end_) {
+      overlap_.increase();
+    }
+    export_end_ = context.now + overlap_.get_interval();
+  }
   if (state_ != State::kOwner) state_ = context.has_reached(export_end_) ? State::kOwner : State::kReturning;
 }
 

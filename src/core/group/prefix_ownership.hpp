@@ -5,6 +5,7 @@
 // faster than waiting for their verdict. A wrong decision costs route updates, but renumbers nobody.
 #pragma once
 
+#include "base/backoff.hpp"
 #include "routing/route_scope.hpp"
 
 namespace vento {
@@ -31,7 +32,9 @@ class PrefixOwnership {
 
   State state_ = State::kOwner;
   Instant export_start_{};
-  Instant export_end_{};
+  Instant export_end_ = Instant::min();
+  /// Grows while the quorum keeps getting lost, since each start and end of the exports is flooded.
+  Backoff overlap_{kExportOverlap, kMaxExportOverlap, 4};
   /// From the latest coordinator. Empty if none was reachable yet, or if it runs version 0.1.0.
   Bytes committee_;
 };

@@ -55,6 +55,19 @@ TEST_F(PrefixOwnershipTest, ExportsOverlapTheReturnOfThePrefix) {
   EXPECT_FALSE(ownership.exports_children());
 }
 
+TEST_F(PrefixOwnershipTest, ARepeatedLossLengthensTheOverlapUntilAStablePeriod) {
+  const auto has_long_overlap_after = [&](Duration stable_time) {
+    update_after(stable_time);
+    update_after(1ms, true);
+    update_after(1ms);
+    update_after(kExportOverlap);
+    return ownership.exports_children();
+  };
+  EXPECT_FALSE(has_long_overlap_after({}));
+  EXPECT_TRUE(has_long_overlap_after(1s));
+  EXPECT_FALSE(has_long_overlap_after(2 * kMaxExportOverlap));
+}
+
 TEST_F(PrefixOwnershipTest, ALossWithinOnePollHasNoOverlap) {
   update_after(1ms, true);
   update_after({});

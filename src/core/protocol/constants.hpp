@@ -54,6 +54,8 @@ inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
 inline constexpr std::uint32_t kFallbackCost = 1U << 22;
 /// How long the children of a group stay exported after its quorum has returned.
 inline constexpr Duration kExportOverlap = 1s;
+/// The overlap grows to this limit while each loss of the quorum follows the previous within as long.
+inline constexpr Duration kMaxExportOverlap = 16s;
 /// Added to the routes of a daemon that has just stalled.
 inline constexpr std::uint32_t kStallPenalty = 1U << 11;
 /// Cost at which the part of a group without a coordinator advertises the group's prefix.

@@ -9,6 +9,10 @@ std::uint32_t get_routing_cost(const NeighborInfo& info) {
   return info.cost + (info.is_unproven ? kUnprovenPenalty : 0);
 }
 
+/// Every holder of every export ends an origination, and many exports can end together.
+constexpr std::size_t kMaxRememberedOriginations = 4096;
+constexpr std::size_t kMaxUnsentOriginations = 1024;
+
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
@@ -254,6 +258,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
   Metric infeasible_metric = kInfiniteMetric;
   bool has_contradiction = false;
+  const Metric switch_metric =
+      destination.kind == DestinationKind::kExport ? get_switch_metric(entry) : kInfiniteMetric;
   const bool is_worsening =
       has_worsened(entry) || (selected != nullptr && previous_hop == 0 && selected_metric > previous_metric);
   if (is_worsening && is_explained_by_failure(entry))
@@ -265,7 +271,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     const bool is_current = candidate.next_hop == previous_hop;
     const Peer& peer = peers_.at(candidate.next_hop);
     const Metric metric = get_metric(candidate, peer);
-    if (!is_current && (metric >= selected_metric || contains(ended_originations_, candidate.origination)))
+    if (!is_current && (metric >= std::min(selected_metric, switch_metric) ||
+                        contains(ended_originations_, candidate.origination)))
       continue;
     // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
     const bool needs_answer =
@@ -319,6 +326,15 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_metric);
 }
 
+// An export is short-lived, and every change of its next hop is flooded on and written to the kernel.
+RouteScope::Metric RouteScope::get_switch_metric(const Entry& entry) const {
+  if (!entry.best) return kInfiniteMetric;
+  const auto current = std::ranges::find(entry.candidates, entry.best->next_hop, &Route::next_hop);
+  if (current == entry.candidates.end()) return kInfiniteMetric;
+  const Metric metric = get_metric(*current, peers_.at(current->next_hop));
+  return metric >= kSuspectMetric ? kSuspectMetric : metric / 2;
+}
+
 bool RouteScope::has_worsened(const Entry& entry) const {
   if (!entry.best || entry.best->next_hop == 0) return false;
   const auto current = std::ranges::find(entry.candidates, entry.best->next_hop, &Route::next_hop);
@@ -359,13 +375,13 @@ Duration RouteScope::record_loss(Destination destination) {
 
 void RouteScope::end_origination(std::uint32_t origination, bool has_path, NeighborId source) {
   if (origination == 0 || contains(ended_originations_, origination)) return;
-  const auto append_origination = [&](std::vector<std::uint32_t>& list) {
-    if (list.size() == kMaxEndedOriginations) list.erase(list.begin());
+  const auto append_origination = [&](std::vector<std::uint32_t>& list, std::size_t limit) {
+    if (list.size() == limit) list.erase(list.begin());
     list.push_back(origination);
   };
-  append_origination(ended_originations_);
+  append_origination(ended_originations_, kMaxRememberedOriginations);
   for (auto& [neighbor, peer] : peers_) {
-    if (has_path && neighbor != source) append_origination(peer.ended_originations);
+    if (has_path && neighbor != source) append_origination(peer.ended_originations, kMaxUnsentOriginations);
   }
 }
 
@@ -478,6 +494,10 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
       !peer.is_refresh_due)
     return true;
+  for (auto& ended = peer.ended_originations; ended.size() > kMaxEndedOriginations;
+       ended.resize(ended.size() - kMaxEndedOriginations))
+    updates.push_back(
+        {.handle = peer.handle, .ended_originations = {ended.end() - kMaxEndedOriginations, ended.end()}});
   ScopeUpdate update{.handle = peer.handle,
                      .ended_originations = std::exchange(peer.ended_originations, {}),
                      .requests_refresh = std::exchange(peer.is_refresh_due, false)};
@@ -502,7 +522,8 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
   }
-  if (peer.dirty.empty() || !update.routes.empty() || !update.exports.empty())
+  if (peer.dirty.empty() || !update.routes.empty() || !update.exports.empty() ||
+      !update.ended_originations.empty())
     updates.push_back(std::move(update));
   return peer.dirty.empty();
 }

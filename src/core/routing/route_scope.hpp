@@ -237,6 +237,8 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
+  /// Returns the metric below which another path replaces the current one of an export.
+  [[nodiscard]] Metric get_switch_metric(const Entry& entry) const;
   /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
   [[nodiscard]] bool has_worsened(const Entry& entry) const;
   /// Returns whether a known failure affects `entry.best`, which must exist.

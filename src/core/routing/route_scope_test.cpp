@@ -110,6 +110,28 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
+TEST_F(RouteScopeTest, AnExportChangesItsNextHopOnlyForHalfTheCost) {
+  const Destination destination{DestinationKind::kExport, 1};
+  scope.apply_update(peers[0].id, {.exports = {{destination, 100000}}});
+  scope.apply_update(peers[1].id, {.exports = {{destination, 60000}}});
+  EXPECT_EQ(scope.find_route(destination)->next_hop, peers[0].id);
+  scope.apply_update(peers[1].id, {.exports = {{destination, 30000}}});
+  EXPECT_EQ(scope.find_route(destination)->next_hop, peers[1].id);
+}
+
+TEST_F(RouteScopeTest, SendsManyEndedOriginationsInValidUpdates) {
+  for (std::size_t index = 0; index < 3 * kMaxEndedOriginations; ++index) {
+    scope.set_origin({kDestination}, true);
+    scope.set_origin({kDestination}, false);
+  }
+  std::vector<ScopeUpdate> updates;
+  std::size_t size = 0;
+  scope.collect_updates(peers[0].id, updates, size);
+  EXPECT_EQ(updates.size(), 3);
+  for (const ScopeUpdate& update : updates)
+    EXPECT_EQ(update.ended_originations.size(), kMaxEndedOriginations);
+}
+
 TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
   const auto is_longer_path_accepted = [&] {
     advertise_path(0, {kOrigin});
