@@ -52,8 +52,27 @@ forwards to it. With about 120 false suspicions per run on 120 nodes:
 The long delay was landed first, and was wrong: it froze whatever transient state the last update had left. Such states came from
 exports that moved to a lower scope just before they ended, so an export now keeps its scope.
 
+## Many exports at once
+
+With 3,700 real daemons, 170 false suspicions within a second caused 1.2 million writes of exported routes and loops of 4 s. Steady
+false suspicions did not reproduce that in the simulator, which has no CPU time. A burst came close: 350 densely linked nodes on links of
+at most 4 Mbit/s, of which 40% lose their carrier for 0.3 s, twice. One seed; each row adds to the previous.
+
+| Change | Route writes | Longest loop | Undelivered packets |
+|---|--:|--:|--:|
+| None | 529,102 | 2.2 s | 85 |
+| An export changes its next hop only for half the cost | 382,285 | 0.70 s | 46 |
+| A scope remembers 4,096 ended originations instead of 256 | 379,595 | 0.63 s | 46 |
+| Repeated losses lengthen the overlap | 371,807 | 0.93 s | 40 |
+| The same on a later commit, where the overlap grows once per export | 403,930 | 2.0 s | 53 |
+| Ended originations are sent also if no route fits into their message | 402,441 | 1.0 s | 52 |
+
+Only the first change is a clear gain. The last fixes a bug that a unit test found: a full message discarded them. None of this has
+been run with the 3,700 daemons.
+
 ## What remains
 
+- Under such a burst, loops still last about a second.
 - A withdrawal that is delayed for longer than 96 ms loops until it arrives.
 - In a group that is already split, a healthy fallback route beats a falsely suspected route to the owner. This is reasoned, not measured.
 - Exports are also sent over a suspect link. After a false suspicion they are the only routes to a third part.
