@@ -21,6 +21,9 @@ for an unreported split of up to about 34 s, and held for 12 s before.
 | `move-timeouts` 3465540: a leaf founded a network after 57 s | Its hub returned late, and the waits for an order or a reachable network counted from the end of the hold | They end 50 s after the fault |
 | 3318: a route was lost without a fault | An isolated node notifies nobody of its new network, but its switch waited for its correspondents. A neighbor appeared meanwhile, and routed only the old locator | Its switch completes at once |
 
+With the last change, `restart-attracts-transit.json` fails the strict check of stable addresses in 3 of 24 seeds (7, 10 and 22); 7 and 10 passed before.
+We did not establish whether the change causes that loss or only shifts the timing. With all changes, 1,000 fresh `mixed` seeds pass the default checks.
+
 ## A node without a locator must not wait for a hold
 
 A node that rebooted next to a held part had no locator until the hold ended. It now founds a network after 6 s if a neighbor lists
