@@ -10,7 +10,7 @@ from collections.abc import Sequence
 from acceptance.topology import Document
 from stable_connections import get_address, run_connections, run_shell, start_iperf_server
 from stable_mesh import (
-    add_newcomers,
+    add_joiners,
     generate_topology,
     get_locators,
     make_chain,
@@ -33,19 +33,19 @@ def _count_moves(mesh: Mesh, nodes: Sequence[int]) -> Counter[str]:
     for node, record in sorted(read_log(mesh), key=lambda entry: float(entry[1]["boottime_s"])):
         if node in nodes and record["type"] == "groups":
             group_ids[node] = record["group_ids"]
-        match = re.fullmatch(r"drain: level (\d) holder (\w+) .*\((.*)\)", record.get("detail", ""))
+        match = re.fullmatch(r"switch: level (\d) holder (\w+) .*\((.*)\)", record.get("detail", ""))
         if match and match[2] in holders.union(*group_ids.values()):
             moves[f"{'node' if match[1] == '0' else 'group'} {match[3]}"] += 1
     return moves
 
 
-def _run_joins(document: Document, newcomers: range, group_sizes_flag: str) -> Document:
-    """Starts `newcomers` one by one. Every earlier node is an end of connections."""
-    endpoints = range(newcomers.start)
+def _run_joins(document: Document, joiners: range, group_sizes_flag: str) -> Document:
+    """Starts `joiners` one by one. Every earlier node is an end of connections."""
+    endpoints = range(joiners.start)
     with start_mesh(document, group_sizes_flag, *_LAN_FLAGS) as mesh:
         with run_connections(mesh, list(zip(endpoints, endpoints[len(endpoints) // 2 :]))) as stalls:
             earlier_moves = _count_moves(mesh, endpoints)
-            for node in newcomers:
+            for node in joiners:
                 mesh.apply_operation(Operation("start", [node]))
                 time.sleep(0.4)
             wait_for_moves(mesh, endpoints)
@@ -53,18 +53,18 @@ def _run_joins(document: Document, newcomers: range, group_sizes_flag: str) -> D
         return {**stalls, "endpoint_moves": moves}
 
 
-def run_growth(seed: int, endpoint_count: int = 16, newcomer_count: int = 70) -> Document:
-    """Newcomers force node migrations and divisions."""
+def run_growth(seed: int, endpoint_count: int = 16, joiner_count: int = 70) -> Document:
+    """Joiners force node migrations and divisions."""
     document = make_chain(endpoint_count, is_ring=True)
-    newcomers = add_newcomers(document, newcomer_count, list(range(endpoint_count)), seed)
-    return _run_joins(document, newcomers, _SMALL_GROUPS)
+    joiners = add_joiners(document, joiner_count, list(range(endpoint_count)), seed)
+    return _run_joins(document, joiners, _SMALL_GROUPS)
 
 
-def run_group_migration(seed: int, endpoint_count: int = 20, newcomer_count: int = 24) -> Document:
+def run_group_migration(seed: int, endpoint_count: int = 20, joiner_count: int = 24) -> Document:
     """Once the top level is full, a level 2 group cannot divide, and moves a level 1 group to a sibling."""
     document = make_chain(endpoint_count, is_ring=True)
-    newcomers = add_newcomers(document, newcomer_count, [0], seed)
-    return _run_joins(document, newcomers, "--group-sizes=4,3,5")
+    joiners = add_joiners(document, joiner_count, [0], seed)
+    return _run_joins(document, joiners, "--group-sizes=4,3,5")
 
 
 def run_merge(seed: int, sizes: tuple[int, int] = (680, 320)) -> Document:

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 from contextlib import closing
 
 from acceptance.topology import Document
-from stable_mesh import add_newcomers, generate_topology, get_locators, make_chain, start_mesh
+from stable_mesh import add_joiners, generate_topology, get_locators, make_chain, start_mesh
 from vento_lab import Mesh, Operation
 from vento_lab.scenario import NodePair
 from vento_lab.stable_probe import StableProber
@@ -65,21 +65,21 @@ def run_first_packet(seed: int, node_count: int = 1000) -> Document:
 
 
 def run_server_move(seed: int, correspondent_count: int = 1000, group_size: int = 64) -> Document:
-    """Newcomers join at a server until it moves, while every correspondent exchanges packets with it."""
+    """Joiners join at a server until it moves, while every correspondent exchanges packets with it."""
     document = generate_topology("cold-start", seed, nodes=correspondent_count)
-    server = add_newcomers(document, 1, [correspondent_count - 1], seed)[0]
+    server = add_joiners(document, 1, [correspondent_count - 1], seed)[0]
     document["nodes"][server]["up"] = True
-    newcomers = list(add_newcomers(document, 5 * group_size, [server, correspondent_count - 1], seed))
+    joiners = list(add_joiners(document, 5 * group_size, [server, correspondent_count - 1], seed))
     with start_mesh(document, f"--group-sizes={group_size},32,32") as mesh:
         with closing(StableProber(mesh, set(range(server + 1)))) as prober:
             _measure_delays(mesh, prober, [(client, server) for client in range(server)])
             previous = get_locators(mesh, server)[0]
             sent_count = received_count = final_round_count = 0
             while final_round_count < 6:
-                if previous == get_locators(mesh, server)[0] and newcomers:
+                if previous == get_locators(mesh, server)[0] and joiners:
                     batch_size = max(group_size // 8, 1)
-                    mesh.apply_operation(Operation("start", newcomers[:batch_size]))
-                    del newcomers[:batch_size]
+                    mesh.apply_operation(Operation("start", joiners[:batch_size]))
+                    del joiners[:batch_size]
                 else:
                     final_round_count += 1
                 for client in range(server):

@@ -63,13 +63,13 @@ def read_log(mesh: Mesh) -> Iterator[tuple[int, Document]]:
             yield int(match[1]), json.loads(match[2])
 
 
-def add_newcomers(document: Document, count: int, parents: list[int], seed: int) -> range:
-    """Adds stopped nodes, each linked to one of `parents` or to an earlier newcomer."""
+def add_joiners(document: Document, count: int, parents: list[int], seed: int) -> range:
+    """Adds stopped nodes, each linked to one of `parents` or to an earlier joiner."""
     generator = random.Random(seed)
-    newcomers = range(len(document["nodes"]), len(document["nodes"]) + count)
-    for node in newcomers:
+    joiners = range(len(document["nodes"]), len(document["nodes"]) + count)
+    for node in joiners:
         document["nodes"].append({"id": node, "up": False})
         document["links"].append(
-            {"source": node, "target": generator.choice([*parents, *range(newcomers.start, node)])}
+            {"source": node, "target": generator.choice([*parents, *range(joiners.start, node)])}
         )
-    return newcomers
+    return joiners

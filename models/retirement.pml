@@ -22,7 +22,7 @@
 
 byte links[NUMBER_OF_NODES];  /* Working links between members. */
 byte peers[NUMBER_OF_NODES];  /* An identity's links, and those whose loss it has not detected. */
-byte marked;             /* Identities in kRetiring or kDraining. */
+byte marked;             /* Identities in kRetiring or kRerouting. */
 byte exempt;             /* Identities that were marked when a link failed. */
 byte departed;
 byte link_change_count;

@@ -15,7 +15,7 @@
 namespace vento {
 namespace {
 
-/// How long the core may take to hand its committee seats over.
+/// How long the core may take to hand its committee memberships over.
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
 

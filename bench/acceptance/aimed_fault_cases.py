@@ -8,7 +8,7 @@ from vento_lab.scenario import NodePair
 
 from .mesh_view import MoveStep
 from .runners import Settings
-from .topology import add_chain, add_link, add_newcomer, build_graph
+from .topology import add_chain, add_link, add_joiner, build_graph
 from .trial import Trial
 
 ROLES = ("coordinator", "mover", "beneficiary", "bridge_end")
@@ -22,7 +22,7 @@ _LINK_DELAY_MS = 4
 _PATH_ATTEMPT_COUNT = 10
 _MERGE_ATTEMPT_COUNT = 2
 _AIM_STEP_S = 0.002
-_STEPS = ("commit", "attach", "announce", "confirm", "drain")
+_STEPS = ("commit", "attach", "announce", "confirm", "switch")
 
 
 class _FaultInjector:
@@ -31,7 +31,7 @@ class _FaultInjector:
         scenario = trial.generate_scenario("cold-start", nodes=trial.node_count, shape="rooftops")
         routers = list(build_graph(scenario))
         neighbors = self._random.choices(routers, k=max(80, trial.node_count // 4))
-        self._newcomers = {add_newcomer(scenario, neighbor): neighbor for neighbor in neighbors}
+        self._joiners = {add_joiner(scenario, neighbor): neighbor for neighbor in neighbors}
         self._bridges: list[tuple[NodePair, list[int]]] = []
         for _ in range(_MERGE_ATTEMPT_COUNT * len(_REPAIRS)):
             island = add_chain(scenario, max(4, trial.node_count // 50))
@@ -62,24 +62,24 @@ class _FaultInjector:
         return step is not None and self._inject_fault(fault, target, [bridge])
 
     def inject_into_path(self, role: str, fault: str) -> bool:
-        """Starts newcomers next to the fullest groups until one of them makes another node move."""
+        """Starts joiners next to the fullest groups until one of them makes another node move."""
         view = self.run.view
-        for attempt in range(len(self._newcomers)):
+        for attempt in range(len(self._joiners)):
             # Only a migration path names its beneficiary, but a small mesh may offer none.
             reasons = ("migration path",) if attempt < _PATH_ATTEMPT_COUNT else ("migration path", "division")
             sizes = {node: len(nodes) for nodes in view.list_groups(1).values() for node in nodes}
             sizes.update(dict.fromkeys(self._repairs, 0))
-            newcomer = max(self._newcomers, key=lambda node: sizes.get(self._newcomers[node], 0))
-            full_group = view.get_group(self._newcomers.pop(newcomer), 1) or ""
+            joiner = max(self._joiners, key=lambda node: sizes.get(self._joiners[node], 0))
+            full_group = view.get_group(self._joiners.pop(joiner), 1) or ""
             step = self._provoke_step(
-                Operation("start", [newcomer]),
+                Operation("start", [joiner]),
                 lambda step: step.reason in reasons and view.has_locator_in(step.node, full_group),
                 timeout_s=3,
-                is_over=lambda: view.get_locator(newcomer),
+                is_over=lambda: view.get_locator(joiner),
             )
             if step is not None:
                 coordinator = view.coordinators[self._random.choice([full_group, step.destination])]
-                target = {"coordinator": coordinator, "mover": step.node, "beneficiary": newcomer}[role]
+                target = {"coordinator": coordinator, "mover": step.node, "beneficiary": joiner}[role]
                 if self._inject_fault(fault, target):
                     return True
         return False

@@ -21,7 +21,7 @@ def run_partition(trial: Trial) -> None:
     crowd_size = round(0.3 * trial.node_count)
     scenario = trial.generate_scenario("partition", nodes=trial.node_count, crowd_size=crowd_size)
     run = _play_scenario(trial, scenario, quick_time_scale=0.5)
-    # Every newcomer must have joined before the partition heals.
+    # Every joiner must have joined before the partition heals.
     limit_s = scenario["events"][-1]["at_s"] - scenario["events"][-2]["at_s"]
     measure_joins(trial, run, scenario, f"< {limit_s:.0f}")
 

@@ -6,14 +6,14 @@ from pathlib import Path
 from vento_lab import Operation
 
 from .runners import Run, Settings
-from .topology import Document, add_newcomer, build_graph
+from .topology import Document, add_joiner, build_graph
 from .trial import Trial
 
 _SMALL_GROUP_SIZE = 4
 _NEARLY_FULL_SHARE = 0.9
 _HALF_FULL_SHARE = 0.5
 _SHORT_LEASE_S = 20
-# Newcomers per node of the initial mesh.
+# Joiners per node of the initial mesh.
 _CROWD_RATIO = 0.3
 
 
@@ -70,7 +70,7 @@ def _play_crowd(
 
 def _count_group_move_levels(run: Run) -> int:
     """A new sibling group also makes a move, a join, but has no nodes yet."""
-    moves = [step for step in run.view.move_steps if step.step == "drain" and step.reason != "join"]
+    moves = [step for step in run.view.move_steps if step.step == "switch" and step.reason != "join"]
     return len({move.level for move in moves} - {0})
 
 
@@ -121,8 +121,8 @@ def run_exhaustion(trial: Trial) -> None:
     excess_count = max(2, capacity // 50)
     scenario = trial.generate_scenario("cold-start", nodes=capacity // 2) | {"may_exhaust": True}
     routers = list(build_graph(scenario))
-    leaves = [add_newcomer(scenario, trial.random.choice(routers)) for _ in range(capacity - len(routers))]
-    excess_nodes = [add_newcomer(scenario, trial.random.choice(routers)) for _ in range(excess_count)]
+    leaves = [add_joiner(scenario, trial.random.choice(routers)) for _ in range(capacity - len(routers))]
+    excess_nodes = [add_joiner(scenario, trial.random.choice(routers)) for _ in range(excess_count)]
     run = trial.start_run(scenario, Settings(sizes, _SHORT_LEASE_S))
 
     def count_refused_nodes() -> int:

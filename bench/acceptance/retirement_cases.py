@@ -1,7 +1,7 @@
 """Connectivity identities stay exactly as long as they are needed.
 
 The address space has no room for another group, so none can divide. One group is a full chain of six.
-One or two of its cut vertices C touch a group with one free slot, so a newcomer N makes a cut vertex migrate:
+One or two of its cut vertices C touch a group with one free slot, so a joiner N makes a cut vertex migrate:
 
             .... bypass .....
             :               :
@@ -18,7 +18,7 @@ from vento_lab import LabError, Operation
 from vento_lab.scenario import NodePair
 
 from .runners import Run, Settings
-from .topology import Document, add_chain, add_link, add_newcomer
+from .topology import Document, add_chain, add_link, add_joiner
 from .trial import Trial
 
 _TIMEOUT_S = 60
@@ -30,7 +30,7 @@ _OBSERVATION_S = 15
 class _Copy:
     chain: list[int]
     cut_vertices: list[int]
-    newcomers: list[int]
+    joiners: list[int]
     border_links: list[NodePair]
     bypass: NodePair
     group: str = ""
@@ -45,7 +45,7 @@ def _add_copy(scenario: Document, mover_count: int, has_end_to_end_flow: bool) -
     return _Copy(
         chain,
         cut_vertices,
-        [add_newcomer(scenario, chain[0]) for _ in cut_vertices],
+        [add_joiner(scenario, chain[0]) for _ in cut_vertices],
         [add_link(scenario, node, add_chain(scenario, 5)[0], up=False) for node in cut_vertices],
         add_link(scenario, chain[1], chain[5], up=False),
     )
@@ -68,10 +68,10 @@ def _start_copies(trial: Trial, mover_count: int, has_end_to_end_flow: bool) -> 
 
 def _migrate_cut_vertices(trial: Trial, run: Run, copies: list[_Copy]) -> None:
     """Measures that every cut vertex leaves an identity, which then never retires."""
-    newcomers = [node for copy in copies for node in copy.newcomers]
+    joiners = [node for copy in copies for node in copy.joiners]
     run.view.events.clear()
-    run.apply_operation(Operation("start", newcomers))
-    run.wait_until(lambda: all(map(run.view.get_locator, newcomers)), _TIMEOUT_S)
+    run.apply_operation(Operation("start", joiners))
+    run.wait_until(lambda: all(map(run.view.get_locator, joiners)), _TIMEOUT_S)
     run.advance_time(_OBSERVATION_S)
     retirements = run.view.list_events("identity_retired")
     staying_count = sum(
@@ -80,7 +80,7 @@ def _migrate_cut_vertices(trial: Trial, run: Run, copies: list[_Copy]) -> None:
         for copy in copies
         for node in copy.cut_vertices
     )
-    trial.add_measurement("staying_identity_count", staying_count, f"= {len(newcomers)}")
+    trial.add_measurement("staying_identity_count", staying_count, f"= {len(joiners)}")
 
 
 def run_bypass(trial: Trial, mover_count: int) -> None:

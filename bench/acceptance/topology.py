@@ -49,7 +49,7 @@ def add_chain(scenario: Document, node_count: int) -> list[int]:
     return nodes
 
 
-def add_newcomer(scenario: Document, neighbor: int) -> int:
+def add_joiner(scenario: Document, neighbor: int) -> int:
     """Adds a leaf that has no power until it is started."""
     return add_link(scenario, neighbor, add_node(scenario, is_up=False))[1]
 

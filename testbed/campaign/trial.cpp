@@ -17,7 +17,7 @@ constexpr double kFlowRatePps = 20;
 constexpr double kLargeMeshPercent = 5;
 constexpr std::uint32_t kMinLargeMeshNodeCount = 200;
 constexpr std::uint32_t kMaxLargeMeshNodeCount = 500;
-constexpr std::array<std::string_view, 5> kMoveSteps{"attach", "commit", "announce", "confirm", "drain"};
+constexpr std::array<std::string_view, 5> kMoveSteps{"attach", "commit", "announce", "confirm", "switch"};
 
 Settings draw_settings(std::uint64_t seed, Random& random) {
   constexpr std::array<GroupSizes, 6> kGroupSizeChoices{kDefaultGroupSizes, {8, 8, 8, 8, 8, 8},
@@ -131,7 +131,7 @@ void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
     // A revocation follows the drain of a group, and needs the confirmation of every other member.
     for (Duration armed_at{}; armed_at < 60s; armed_at += 5s) {
       trial.aimed_faults.push_back(
-          {"drain", armed_at, draw_duration(random, 1s, 5s), kSourceMember, kInterruptedRestart, 1});
+          {"switch", armed_at, draw_duration(random, 1s, 5s), kSourceMember, kInterruptedRestart, 1});
     }
     return;
   }

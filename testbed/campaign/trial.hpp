@@ -41,7 +41,7 @@ enum class TrialKind : std::uint8_t {
 
 /// A fault whose time and target are known only during the run.
 struct AimedFault {
-  /// "attach", "commit", "announce", "confirm" or "drain".
+  /// "attach", "commit", "announce", "confirm" or "switch".
   std::string_view step;
   /// The fault fires at the first such `move_step` event from this offset from time 0 on.
   Duration armed_at{};

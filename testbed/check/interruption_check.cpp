@@ -8,11 +8,11 @@ namespace {
 /// Kernels change their routes one by one, so a walk may fail while an update is in flight. Shorter
 /// interruptions are counted, and `traffic_continuity` limits the loss that they cause.
 constexpr Duration kMaxInterruption = 1s;
-/// A newcomer's first route may be late, and a withdrawn route to its predecessor stays for up to 4 s.
-constexpr Duration kMaxNewcomerInterruption = 5s;
+/// A joiner's first route may be late, and a withdrawn route to its predecessor stays for up to 4 s.
+constexpr Duration kMaxJoinerInterruption = 5s;
 
-Duration get_max_interruption(bool is_newcomer) {
-  return is_newcomer ? kMaxNewcomerInterruption : kMaxInterruption;
+Duration get_max_interruption(bool is_joiner) {
+  return is_joiner ? kMaxJoinerInterruption : kMaxInterruption;
 }
 
 bool share_group(const KernelModel& first, const KernelModel& second) {
@@ -49,11 +49,11 @@ void InterruptionCheck::prepare_route_change(NodeIndex node, PrefixKey prefix, L
   if (previous_link == kNoLink || previous_link == link) return;
   for (const auto* target = reachability_.find_target(context_.mesh.get_component(node), prefix);
        target != nullptr; target = reachability_.find_next_target(*target, prefix)) {
-    // A newcomer may have only the routes of its locator's previous holder, so it does not represent
+    // A joiner may have only the routes of its locator's previous holder, so it does not represent
     // `prefix`.
-    const bool is_newcomer = has_reused_locator(target->holder);
-    add_sample({context_.clock.now, node, target->holder, node, prefix, is_newcomer});
-    if (!is_newcomer) break;
+    const bool is_joiner = has_reused_locator(target->holder);
+    add_sample({context_.clock.now, node, target->holder, node, prefix, is_joiner});
+    if (!is_joiner) break;
   }
 }
 
@@ -83,7 +83,7 @@ void InterruptionCheck::finish_step() {
     context_.verdicts.group_connectivity.add_checks();
     if (context_.mesh.can_reach(sample.source, sample.target) || is_affected_by_fault(sample)) continue;
     ++interruption_count_;
-    interruptions_.emplace(sample.time + get_max_interruption(sample.is_newcomer), sample);
+    interruptions_.emplace(sample.time + get_max_interruption(sample.is_joiner), sample);
   }
   step_samples_.clear();
 }
@@ -94,7 +94,7 @@ void InterruptionCheck::check_deadlines() {
     recent_removals_.pop_front();
   for (; !interruptions_.empty(); interruptions_.erase(interruptions_.begin())) {
     const auto& [deadline, sample] = *interruptions_.begin();
-    const auto& [time, source, target, changed_node, prefix, is_newcomer] = sample;
+    const auto& [time, source, target, changed_node, prefix, is_joiner] = sample;
     if (clock.now <= deadline + clock.tolerance) return;
     if (mesh.can_reach(source, target) || is_affected_by_fault(sample)) continue;
     // The walk must work again once the separated member has had time to detect the fault.

@@ -34,7 +34,7 @@ class InterruptionCheck {
     NodeIndex changed_node = 0;
     PrefixKey prefix;
     /// `target` has just taken a released locator, so the route may have worked only by coincidence.
-    bool is_newcomer = false;
+    bool is_joiner = false;
   };
 
   struct Removal {

@@ -40,7 +40,7 @@ TEST_F(ReusedLocatorTest, ARouteThatStaysWithdrawnFails) {
 
 TEST_F(ReusedLocatorTest, ALaterWithdrawalFails) { EXPECT_TRUE(has_violation_without_route(7s, 9s)); }
 
-TEST_F(InterruptionTest, ANodeThatMovesToAReusedLocatorIsNoNewcomer) {
+TEST_F(InterruptionTest, ANodeThatMovesToAReusedLocatorIsNoJoiner) {
   move_node(5s, 0, make_locator(0, 9), kGroupA);
   move_node(5100ms, 2, get_initial_locator(0), kGroupA);
   set_route(5200ms, 1, get_initial_locator(0), 0);
@@ -48,7 +48,7 @@ TEST_F(InterruptionTest, ANodeThatMovesToAReusedLocatorIsNoNewcomer) {
   expect_violation(get_promise("group_connectivity"), "node 1 lost its route to node 2");
 }
 
-TEST_F(InterruptionTest, ANewcomerDoesNotHideTheLossOfTheRouteToItsGroup) {
+TEST_F(InterruptionTest, AJoinerDoesNotHideTheLossOfTheRouteToItsGroup) {
   const Prefix group = get_initial_locator(3).get_ancestor(1);
   remove_locator(3s, 4, get_initial_locator(4));
   set_route(4s, 2, group, kToNext);

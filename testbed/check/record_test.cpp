@@ -38,7 +38,7 @@ TEST_F(RecordTest, EveryEntryTypeRoundTrips) {
                                       GroupsEntry{1, address, {1, 2, 3, 4, 5, UINT64_MAX}},
                                       RouteEntry{1, {address, 80}, true, 7},
                                       IdentitiesEntry{1, {{1, 2}, {3, 4}}},
-                                      EventEntry{1, "move_step", "\"drain\"\n", -3},
+                                      EventEntry{1, "move_step", "\"switch\"\n", -3},
                                       FlowEntry{0, 5, 2},
                                       MoverProbeEntry{1, 0, false},
                                       ProbeEntry{0, 1, false},

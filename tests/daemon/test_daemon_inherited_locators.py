@@ -75,8 +75,8 @@ class BlockedMerge:
         wait_until(lambda: len(self.restarted.get_kernel_locators()) == 2)
 
     def has_complete_committee(self):
-        seats = self.hub.get_report("status")["committees"]
-        return any(seat["is_coordinator"] and seat["voter_count"] == 3 for seat in seats)
+        committees = self.hub.get_report("status")["committees"]
+        return any(committee["is_coordinator"] and committee["voter_count"] == 3 for committee in committees)
 
     def start_reclaim(self):
         """Starts the killed member, and waits until it has reclaimed its slot."""
@@ -104,10 +104,10 @@ class BlockedMerge:
 def test_abandoned_reclaim_does_not_free_the_slot_of_an_inherited_locator(network):
     merge = BlockedMerge(network)
     locator = merge.restarted.get_locator()
-    # SIGTERM writes the state, with which the newcomer will ask for the same position.
+    # SIGTERM writes the state, with which the joiner will ask for the same position.
     merge.restarted.stop_daemon()
-    newcomer = add_host(network)
-    (merge.restarted.state_directory / "state").rename(newcomer.state_directory / "state")
+    joiner = add_host(network)
+    (merge.restarted.state_directory / "state").rename(joiner.state_directory / "state")
     merge.start_reclaim()
     # The group abandons the merge, and so keeps the prefix of the locator.
     set_link_state(merge.hub, merge.destination[0], "down")
@@ -126,11 +126,11 @@ def test_abandoned_reclaim_does_not_free_the_slot_of_an_inherited_locator(networ
     wait_until(lambda: count_events(merge.restarted, "move_step", "confirm: level 0") > 1)
     merge.kill_restarted_member()
 
-    network.add_link(merge.hub, newcomer)
-    start_daemon(newcomer)
-    newcomer_locators = wait_until(newcomer.get_kernel_locators)
+    network.add_link(merge.hub, joiner)
+    start_daemon(joiner)
+    joiner_locators = wait_until(joiner.get_kernel_locators)
     assert locator in merge.restarted.get_kernel_locators()
-    assert locator not in newcomer_locators
+    assert locator not in joiner_locators
 
 
 def test_revocation_does_not_free_the_prefix_of_an_inherited_locator(network):
@@ -152,12 +152,12 @@ def test_revocation_does_not_free_the_prefix_of_an_inherited_locator(network):
     merge.kill_restarted_member()
     time.sleep(1)
 
-    # The newcomer divides the destination, whose sibling needs a position.
-    newcomer = add_host(network)
-    network.add_link(merge.destination[-1], newcomer)
-    start_daemon(newcomer)
-    wait_until(newcomer.get_kernel_locators)
-    other_hosts = [*merge.destination, newcomer]
+    # The joiner divides the destination, whose sibling needs a position.
+    joiner = add_host(network)
+    network.add_link(merge.destination[-1], joiner)
+    start_daemon(joiner)
+    wait_until(joiner.get_kernel_locators)
+    other_hosts = [*merge.destination, joiner]
     wait_until(lambda: len(get_group_prefixes(other_hosts)) > 1)
     assert get_group_prefixes([merge.restarted]) == inherited_prefixes
     assert not get_group_prefixes(other_hosts) & inherited_prefixes

@@ -20,7 +20,7 @@ def run_until_moved(run_experiment, has_moved):
 
 def test_connections_survive_migrations_and_divisions():
     run_until_moved(
-        lambda: stable_connection_cases.run_growth(1, endpoint_count=6, newcomer_count=24),
+        lambda: stable_connection_cases.run_growth(1, endpoint_count=6, joiner_count=24),
         itemgetter("endpoint_moves"),
     )
 

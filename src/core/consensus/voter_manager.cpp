@@ -117,7 +117,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   // Another coordinator would see another tree, so this one stays unless it is clearly off center.
   // Two nodes may each see the other at the center, so a node that gets the role back keeps it.
   const bool is_central = 3 * get_largest_component(tree, 0) <= 2 * tree.get_vertices()[0].weight ||
-                          seat_.has_handed_over(group.view.node_count);
+                          member_.has_handed_over(group.view.node_count);
   const bool keeps_role = !excluded_nodes_.contains(context_.self) && (keeps_incumbents || is_central);
   std::vector<VoterCandidate> candidates;
   for (std::size_t vertex = 0; vertex < tree.get_vertices().size(); ++vertex) {
@@ -152,7 +152,7 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
     return routes.find_route({DestinationKind::kVoter, node}) != nullptr;
   };
   Incarnation successor = get_node(selected_paths_.front());
-  // A coordinator cannot remove itself, so a full committee may never have a seat for the preferred
+  // A coordinator cannot remove itself, so a full committee may never have capacity for the preferred
   // successor.
   if (voters.size() >= kMaxVoters && !is_selected(context_.self)) {
     const auto first_voter = std::ranges::find_if(selected_paths_, [&](const Path& path) {
@@ -161,7 +161,7 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
     if (first_voter != selected_paths_.end()) successor = get_node(*first_voter);
   }
   if (successor != context_.self && may_hand_over && contains(voters, successor) && is_reachable(successor)) {
-    if (replica_.has_caught_up(successor)) seat_.hand_over(successor, group.view.node_count);
+    if (replica_.has_caught_up(successor)) member_.hand_over(successor, group.view.node_count);
     return;
   }
 
@@ -172,7 +172,7 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
     if (contains(voters, node)) continue;
     has_learner = true;
     if (!replica_.has_follower(node)) {
-      seat_.set_path(path);
+      member_.set_path(path);
       replica_.add_learner(node);
       learners_.push_back(node);
     } else if (addition == 0 && replica_.has_caught_up(node) && is_reachable(node)) {

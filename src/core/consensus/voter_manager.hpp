@@ -4,7 +4,7 @@
 
 #include <functional>
 
-#include "consensus/committee_seat.hpp"
+#include "consensus/committee_member.hpp"
 #include "consensus/invitation_timeout.hpp"
 #include "consensus/rebalance_timer.hpp"
 
@@ -20,17 +20,17 @@ class VoterManager {
   /// Returns the children of the group or of one below it, or none if this node has no copy of its table.
   using ChildFunction = std::function<std::map<Position, Child>(GroupId)>;
 
-  VoterManager(Context& context, const GroupSet& groups, CommitteeSeat& seat, ChildFunction list_children)
+  VoterManager(Context& context, const GroupSet& groups, CommitteeMember& member, ChildFunction list_children)
       : context_(context),
         groups_(groups),
-        seat_(seat),
-        replica_(seat.get_replica()),
+        member_(member),
+        replica_(member.get_replica()),
         list_children_(std::move(list_children)) {}
 
   /// Requires a committed replica, and may start a round or end this node's leadership.
   /// A hand-over waits for `hand_over_delay`, which grows with the work that it would lose.
   void poll(const Membership& group, Duration hand_over_delay);
-  /// Returns whether no other node could take this node's seat.
+  /// Returns whether no other node could replace this node on the committee.
   [[nodiscard]] bool is_irreplaceable() const { return !needs_selection_ && selected_paths_.empty(); }
 
  private:
@@ -54,7 +54,7 @@ class VoterManager {
 
   Context& context_;
   const GroupSet& groups_;
-  CommitteeSeat& seat_;
+  CommitteeMember& member_;
   Replica& replica_;
   ChildFunction list_children_;
   /// The paths to the intended voters; the first is the intended coordinator.

@@ -11,8 +11,8 @@ TEST(VoterManager, DepartingCoordinatorLeavesAFullCommitteeThatLacksItsPreferred
   TestLayers node;
   Membership& group = *node.groups.found_group(7, 1);
   group.routes.set_peer(node.neighbor, 1);
-  CommitteeSeat seat(node.context, node.groups, node.relay, group.id);
-  Replica& replica = seat.get_replica();
+  CommitteeMember member(node.context, node.groups, node.relay, group.id);
+  Replica& replica = member.get_replica();
   replica.found_committee({1});
   // The neighbor is the center of the group, and the other voters are its leaves.
   std::vector<Route> routes{{{DestinationKind::kChild, 0}}};
@@ -24,10 +24,10 @@ TEST(VoterManager, DepartingCoordinatorLeavesAFullCommitteeThatLacksItsPreferred
     replica.toggle_voter(leaf);
   }
   group.routes.apply_update(node.neighbor, {.routes = routes});
-  VoterManager manager(node.context, node.groups, seat, [&](GroupId) { return children; });
+  VoterManager manager(node.context, node.groups, member, [&](GroupId) { return children; });
   for (Incarnation leaf = 1; leaf < kMaxVoters; ++leaf)
-    seat.handle_message({ReplicaMessage::Kind::kAppendReply, 1, {1, kMaxVoters}}, {leaf});
-  seat.poll(true);
+    member.handle_message({ReplicaMessage::Kind::kAppendReply, 1, {1, kMaxVoters}}, {leaf});
+  member.poll(true);
   manager.poll(group, 0s);
   EXPECT_EQ(replica.get_role(), Replica::Role::kFollower);
 }

@@ -11,7 +11,7 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
                                !message.body.value.empty() &&
                                services_.groups.find_group(message.group) != nullptr;
     if ((is_invitation || entries_.contains(message.group)) && has_capacity_for(message))
-      add_entry(message.group).seat.handle_message(message.body, return_path);
+      add_entry(message.group).member.handle_message(message.body, return_path);
   });
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
     if (Coordinator* coordinator = find_coordinator(request.group)) {
@@ -40,11 +40,13 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
   });
 }
 
-// Consensus tolerates the loss of any message, but not a voter that forgets a seat early.
+// Consensus tolerates the loss of any message, but not a voter that forgets its votes early.
 bool CommitteeSet::has_capacity_for(const ConsensusMessage& message) const {
-  const auto get_value_size = [](const Entry& entry) { return entry.seat.get_replica().get_value().size(); };
+  const auto get_value_size = [](const Entry& entry) {
+    return entry.member.get_replica().get_value().size();
+  };
   const auto known = entries_.find(message.group);
-  if (known == entries_.end() && entries_.size() >= kMaxCommitteeSeats) return false;
+  if (known == entries_.end() && entries_.size() >= kMaxCommitteeMemberships) return false;
   const std::size_t old_size = known != entries_.end() ? get_value_size(known->second) : 0;
   const ReplicaMessage& body = message.body;
   const auto kept_size =
@@ -64,32 +66,32 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 void CommitteeSet::poll() {
   sibling_founder_.poll();
   for (auto& [id, entry] : entries_) {
-    poll_seat(id, entry);
-    if (entry.coordinator && entry.seat.is_coordinator())
+    poll_member(id, entry);
+    if (entry.coordinator && entry.member.is_coordinator())
       entry.coordinator->poll(services_.daemon.is_shutting_down);
   }
-  std::erase_if(entries_, [](const auto& entry) { return entry.second.seat.has_expired(); });
+  std::erase_if(entries_, [](const auto& entry) { return entry.second.member.has_expired(); });
 }
 
-void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
+void CommitteeSet::poll_member(GroupId id, Entry& entry) {
   Membership* group = services_.groups.find_group(id);
-  Replica& replica = entry.seat.get_replica();
+  Replica& replica = entry.member.get_replica();
   if (entry.coordinator && find_coordinator(id) == nullptr) {
     if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
     // The successor does not know of a request in progress, so its slot would stay unused until it expires.
     entry.coordinator->get_mover().cancel_request();
-    entry.coordinator->get_allocator().dismiss_newcomers();
+    entry.coordinator->get_allocator().dismiss_joiners();
     entry.coordinator.reset();
   }
-  entry.seat.poll(services_.daemon.is_shutting_down);
+  entry.member.poll(services_.daemon.is_shutting_down);
   if (group == nullptr) return;
-  group->routes.set_origin({kAnchorDestination}, entry.seat.is_coordinator());
-  if (entry.coordinator || !entry.seat.is_coordinator()) return;
+  group->routes.set_origin({kAnchorDestination}, entry.member.is_coordinator());
+  if (entry.coordinator || !entry.member.is_coordinator()) return;
   if (auto table = decode_message<SlotTable>(replica.get_value())) {
     std::vector<Position> positions(table->slots.size());
     std::ranges::transform(table->slots, positions.begin(), &Slot::position);
     entry.coordinator =
-        std::make_unique<Coordinator>(services_, *this, entry.seat, *group, std::move(*table));
+        std::make_unique<Coordinator>(services_, *this, entry.member, *group, std::move(*table));
     entry.handle = group->handle;
     context_.log_event("coordinator", fmt::format("level {} group {:016x}, term {}, slots [{}]", group->level,
                                                   id, replica.get_term(), fmt::join(positions, " ")));
@@ -99,22 +101,22 @@ void CommitteeSet::poll_seat(GroupId id, Entry& entry) {
 Coordinator* CommitteeSet::find_coordinator(GroupId group) {
   const auto found = entries_.find(group);
   if (found == entries_.end() || !found->second.coordinator) return nullptr;
-  const auto& [seat, coordinator, handle] = found->second;
+  const auto& [member, coordinator, handle] = found->second;
   const Membership* membership = services_.groups.find_group(group);
   const bool is_current = membership != nullptr && membership->handle == handle &&
-                          seat.get_replica().get_role() == Replica::Role::kLeader &&
-                          seat.get_replica().get_term() == coordinator->get_term();
+                          member.get_replica().get_role() == Replica::Role::kLeader &&
+                          member.get_replica().get_term() == coordinator->get_term();
   return is_current ? coordinator.get() : nullptr;
 }
 
-bool CommitteeSet::has_seat(GroupId group) const {
+bool CommitteeSet::is_committee_member(GroupId group) const {
   const auto entry = entries_.find(group);
-  return entry != entries_.end() && entry->second.seat.is_active();
+  return entry != entries_.end() && entry->second.member.is_active();
 }
 
 std::vector<Slot> CommitteeSet::list_slots(GroupId group) const {
-  if (!has_seat(group)) return {};
-  return decode_message<SlotTable>(entries_.at(group).seat.get_replica().get_value())
+  if (!is_committee_member(group)) return {};
+  return decode_message<SlotTable>(entries_.at(group).member.get_replica().get_value())
       .value_or(SlotTable{})
       .slots;
 }
@@ -123,7 +125,7 @@ bool CommitteeSet::has_handed_over() const {
   return std::ranges::all_of(entries_, [&](const auto& item) {
     const auto& [id, entry] = item;
     const Membership* group = services_.groups.find_group(id);
-    return !entry.seat.is_active() || group == nullptr || group->is_failed() ||
+    return !entry.member.is_active() || group == nullptr || group->is_failed() ||
            (entry.coordinator && entry.coordinator->is_irreplaceable());
   });
 }
@@ -131,8 +133,8 @@ bool CommitteeSet::has_handed_over() const {
 void CommitteeSet::found_group(GroupId id, int level, const SlotTable& table) {
   if (entries_.contains(id) || services_.groups.found_group(id, level) == nullptr) return;
   Entry& entry = add_entry(id);
-  entry.seat.get_replica().found_committee(encode_message(table));
-  poll_seat(id, entry);
+  entry.member.get_replica().found_committee(encode_message(table));
+  poll_member(id, entry);
 }
 
 GroupId CommitteeSet::found_network() {
@@ -145,7 +147,7 @@ GroupId CommitteeSet::found_network() {
 
 GroupId CommitteeSet::found_sibling(int level) {
   const GroupId id = context_.random.draw_id();
-  if (entries_.size() < kMaxCommitteeSeats) found_group(id, level, {});
+  if (entries_.size() < kMaxCommitteeMemberships) found_group(id, level, {});
   return id;
 }
 

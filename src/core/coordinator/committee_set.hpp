@@ -1,4 +1,4 @@
-// The committee seats of one node, and a Coordinator for each committee that it leads.
+// The committee memberships of one node, and a Coordinator for each committee that it leads.
 // Dispatches the messages that are addressed to a group.
 #pragma once
 
@@ -11,7 +11,7 @@ namespace vento {
 class CommitteeSet final : public CoordinatorHost {
  public:
   struct Entry {
-    CommitteeSeat seat;
+    CommitteeMember member;
     std::unique_ptr<Coordinator> coordinator;
     /// The handle of the membership that `coordinator` refers to.
     std::uint32_t handle = 0;
@@ -25,8 +25,8 @@ class CommitteeSet final : public CoordinatorHost {
 
   /// Returns null unless this node coordinates `group`.
   Coordinator* find_coordinator(GroupId group);
-  [[nodiscard]] bool has_seat(GroupId group) const;
-  /// Returns whether every seat that another node could take has been handed over.
+  [[nodiscard]] bool is_committee_member(GroupId group) const;
+  /// Returns whether every membership that another node could take has been handed over.
   [[nodiscard]] bool has_handed_over() const;
   [[nodiscard]] const std::map<GroupId, Entry>& get_entries() const { return entries_; }
 
@@ -37,10 +37,10 @@ class CommitteeSet final : public CoordinatorHost {
   SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
   SlotAllocator* find_allocator(GroupId group) override;
 
-  /// Returns false if `message` could exceed kMaxCommitteeSeats or kReplicaValueBudget.
+  /// Returns false if `message` could exceed kMaxCommitteeMemberships or kReplicaValueBudget.
   [[nodiscard]] bool has_capacity_for(const ConsensusMessage& message) const;
   Entry& add_entry(GroupId group);
-  void poll_seat(GroupId id, Entry& entry);
+  void poll_member(GroupId id, Entry& entry);
 
   Services services_;
   Context& context_;

@@ -6,12 +6,12 @@
 
 namespace vento {
 
-Coordinator::Coordinator(const Services& services, CoordinatorHost& host, CommitteeSeat& seat,
+Coordinator::Coordinator(const Services& services, CoordinatorHost& host, CommitteeMember& member,
                          const Membership& group, SlotTable table)
     : services_(services),
       context_(services.context),
       host_(host),
-      replica_(seat.get_replica()),
+      replica_(member.get_replica()),
       group_(group),
       term_(replica_.get_term()),
       table_(table),
@@ -27,7 +27,7 @@ Coordinator::Coordinator(const Services& services, CoordinatorHost& host, Commit
                              allocator_.is_confirmed(committed_table_, grant);
                     }),
       repair_timer_(services, {group.id, group.level, table_.holder}, mover_),
-      voter_manager_(context_, services.groups, seat, [this](GroupId id) { return list_children(id); }),
+      voter_manager_(context_, services.groups, member, [this](GroupId id) { return list_children(id); }),
       publisher_(context_, services.groups, group, term_) {
   table_.holder.merge_deadlines(group.view.holder);
   services.groups.record_lease_duration(std::chrono::seconds(table_.longest_lease_seconds));
@@ -47,9 +47,9 @@ void Coordinator::handle_request(const SlotRequest& request, const Path& return_
     allocator_.send_result(request, return_path, SlotReply::Result::kUnavailable);
   } else if (request.holder_level + 1 == group_.level) {
     allocator_.handle_request(request, return_path);
-  } else if (Newcomer newcomer{request, return_path, context_.now + kRequestTimeout};
-             redirected_requests_.size() < get_max_queue_length(newcomer.count_ids())) {
-    redirected_requests_.push_back(std::move(newcomer));
+  } else if (Joiner joiner{request, return_path, context_.now + kRequestTimeout};
+             redirected_requests_.size() < get_max_queue_length(joiner.count_ids())) {
+    redirected_requests_.push_back(std::move(joiner));
   }
 }
 
@@ -188,12 +188,12 @@ void Coordinator::redirect_requests() {
   add_parent_level();
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
   const bool has_parent = ancestry.is_complete() && !ancestry.groups.empty();
-  std::erase_if(redirected_requests_, [&](const Newcomer& newcomer) {
+  std::erase_if(redirected_requests_, [&](const Joiner& joiner) {
     if (has_parent) {
-      services_.relay.send_message(newcomer.path, MoveOrder{MoveReason::kRedirect, newcomer.request.holder,
-                                                            group_.id, ancestry.groups.front()->id});
+      services_.relay.send_message(joiner.path, MoveOrder{MoveReason::kRedirect, joiner.request.holder,
+                                                          group_.id, ancestry.groups.front()->id});
     }
-    return has_parent || context_.has_reached(newcomer.expiry);
+    return has_parent || context_.has_reached(joiner.expiry);
   });
 }
 

@@ -26,10 +26,10 @@ class CoordinatorHost : public SiblingHost {
 
 class Coordinator {
  public:
-  /// `table` is the committed value of the replica in `seat`. `group` must outlive the coordinator's last
+  /// `table` is the committed value of the replica in `member`. `group` must outlive the coordinator's last
   /// call.
-  Coordinator(const Services& services, CoordinatorHost& host, CommitteeSeat& seat, const Membership& group,
-              SlotTable table);
+  Coordinator(const Services& services, CoordinatorHost& host, CommitteeMember& member,
+              const Membership& group, SlotTable table);
 
   void handle_request(const SlotRequest& request, const Path& return_path);
   void handle_reply(const SlotReply& reply, const Path& return_path);
@@ -76,7 +76,7 @@ class Coordinator {
   /// Only the coordinator that sealed the root binding founds the parent, so that it is founded at most once.
   bool must_found_parent_ = false;
   /// Requests of holders that need a group above this one.
-  std::vector<Newcomer> redirected_requests_;
+  std::vector<Joiner> redirected_requests_;
   ConditionTimer unused_timer_;
 
   SlotAllocator allocator_;

@@ -211,13 +211,13 @@ void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
   const bool has_locator = !daemon_.is_activation_pending || groups_.get_own_addresses().size() > 1;
-  // A newcomer would have to found a network at once, and would soon hold kMaxBindings.
+  // A joiner would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(
       context_.self, std::min(kLastRepairMargin + kLastRepairLevelMargin, context_.lease_duration / 2));
   summary.memberships.reserve(groups_.get_memberships().size());
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);
-    // A newcomer behind a connectivity identity would keep it from retiring, unless a leaf does so already.
+    // A joiner behind a connectivity identity would keep it from retiring, unless a leaf does so already.
     const bool is_joinable = ancestry.is_complete() && !daemon_.is_shutting_down && has_locator &&
                              !is_expiring &&
                              (is_preferred || (group.is_ready && !group.is_failed() && !group.is_detour &&

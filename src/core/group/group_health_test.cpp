@@ -51,11 +51,11 @@ TEST_F(GroupHealthTest, AFailedPartWithoutHoldersKeepsItsRoutesUntilTheParentHas
   EXPECT_FALSE(group.is_forwarding());
 }
 
-TEST_F(GroupHealthTest, ADrainingIdentityYieldsToTheOtherMembersOfAFailedPart) {
+TEST_F(GroupHealthTest, AReroutingIdentityYieldsToTheOtherMembersOfAFailedPart) {
   add_holder();
   set_quorum(false);
   const std::uint32_t failed_cost = get_cost_after(kFailureDelay);
-  group.is_draining = true;
+  group.is_rerouting = true;
   EXPECT_GT(get_cost_after({}), failed_cost + kFailedGroupCost / 2);
 }
 
@@ -66,7 +66,7 @@ TEST_F(GroupHealthTest, AMemberWithoutQuorumYieldsAtOnceNextToAFailedPeer) {
   set_quorum(false);
   EXPECT_EQ(get_cost_after({}), kFallbackCost);
   set_quorum(true);
-  EXPECT_EQ(get_cost_after({}), kDrainPenalty);
+  EXPECT_EQ(get_cost_after({}), kReroutePenalty);
 }
 
 TEST_F(GroupHealthTest, AnIdentityYieldsWhileItDoesNotOwnTheParent) {
@@ -95,7 +95,7 @@ TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   EXPECT_EQ(get_cost_after({}), kFallbackCost);
   EXPECT_GE(get_cost_after(kFailureDelay), kFailedGroupCost);
   set_quorum(true);
-  EXPECT_EQ(get_cost_after(900ms), kDrainPenalty);
+  EXPECT_EQ(get_cost_after(900ms), kReroutePenalty);
   EXPECT_EQ(get_cost_after(100ms), 0);
 }
 

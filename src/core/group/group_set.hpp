@@ -11,7 +11,7 @@
 
 namespace vento {
 
-/// Returns whether user traffic fills the link to `neighbor`, which may be 0, and the link is slow even
+/// Returns whether user traffic saturates the link to `neighbor`, which may be 0, and the link is slow even
 /// without it.
 inline bool is_saturated_slow_link(const LinkLayer& links, NeighborId neighbor) {
   return links.is_saturated(neighbor) && links.get_neighbor(neighbor).round_trip_time >= kSlowRoundTrip;

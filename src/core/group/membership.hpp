@@ -92,7 +92,7 @@ struct Membership {
   /// The identity connects parts that were split when it attached. See DetourDetector.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
-  bool is_draining = false;
+  bool is_rerouting = false;
   Instant pinned_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;

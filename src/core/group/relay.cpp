@@ -7,7 +7,7 @@ namespace {
 
 /// A deferrable message is dropped if it would wait longer for a link.
 constexpr Duration kMaxDeferrableDelay = 250ms;
-/// A link that user traffic fills admits one deferrable message after dropping them for this long.
+/// A link that user traffic saturates admits one deferrable message after dropping them for this long.
 constexpr Duration kMaxDeferralTime = 60s;
 /// Two nodes may briefly each take the other for the coordinator.
 constexpr int kMaxRedirects = 6;

@@ -13,13 +13,13 @@ bool is_cut_off_from_holders(const RouteScope& routes) {
 
 std::uint32_t get_origin_cost(const Membership& group) {
   if (group.is_failed() || is_cut_off_from_holders(group.routes))
-    return kFailedGroupCost + (group.is_draining ? kFailedGroupCost : 0);
-  if (!group.ownership.is_owner()) return kFallbackCost + (group.is_draining ? kDrainPenalty : 0);
+    return kFailedGroupCost + (group.is_rerouting ? kFailedGroupCost : 0);
+  if (!group.ownership.is_owner()) return kFallbackCost + (group.is_rerouting ? kReroutePenalty : 0);
   // An identity whose only peer is behind a marginal link has to yield to that peer too.
   const auto& peers = group.routes.get_peers();
-  if (group.is_draining && peers.size() == 1 && peers.begin()->second.link_cost > kDrainPenalty)
-    return kDrainPenalty + peers.begin()->second.link_cost;
-  return group.is_draining || group.health == GroupHealth::kRecovering ? kDrainPenalty : 0;
+  if (group.is_rerouting && peers.size() == 1 && peers.begin()->second.link_cost > kReroutePenalty)
+    return kReroutePenalty + peers.begin()->second.link_cost;
+  return group.is_rerouting || group.health == GroupHealth::kRecovering ? kReroutePenalty : 0;
 }
 
 // A failed part without holders would only attract the traffic of the other parts.

@@ -31,8 +31,8 @@ constexpr int kReportRepeatCount = 2;
 /// The interval after a full trial without a result doubles this often, up to kMinFullTrialBackoff.
 constexpr int kMaxBrokenTrialCount = 8;
 constexpr int kMaxSparePacketCount = 3;
-/// The least size of a packet that was filled with segments.
-constexpr std::int64_t kMinFilledPacketSize = 1150;
+/// The least size of a packet that has no room for a further segment.
+constexpr std::int64_t kMinFullPacketSize = 1150;
 
 std::int64_t compute_excess_rate(const TrainReport& train, Duration min_round_trip) {
   // The jitter of a link with a long delay can compress a train.
@@ -51,7 +51,7 @@ std::int64_t compute_sustained_rate(const TrainReport& train, Duration min_round
   if (train.size < kShaperBurstSize + kFullPacketSize) return 0;
   // At least one full packet lay beyond the burst, and took no longer than the longest gap.
   const Duration gap = std::max({train.longest_gap, min_round_trip / 32, kMinTrainDuration});
-  return std::max<std::int64_t>(compute_excess_rate(train, min_round_trip), kMinFilledPacketSize * 1s / gap);
+  return std::max<std::int64_t>(compute_excess_rate(train, min_round_trip), kMinFullPacketSize * 1s / gap);
 }
 
 void TrainMeter::record_packet(Instant arrived_at, std::size_t size, bool continues_train,

@@ -116,7 +116,7 @@ class Channel {
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
   void fill_batch(Instant now, Priority priority, SegmentBatch& batch);
   [[nodiscard]] bool can_produce_message() const {
-    return !has_stream_error_ && senders_[static_cast<std::size_t>(Priority::kRouting)].is_drained();
+    return !has_stream_error_ && senders_[static_cast<std::size_t>(Priority::kRouting)].is_flushed();
   }
   /// Returns from when `priority` has something to send.
   [[nodiscard]] Instant get_data_time(Priority priority) const;

@@ -1,4 +1,4 @@
-// The channel on a slow link that user traffic fills. All times are simulated.
+// The channel on a slow link that user traffic saturates. All times are simulated.
 #include <gtest/gtest.h>
 
 #include "link/message_stream.hpp"

@@ -34,7 +34,7 @@ class DirectoryThrottle {
     sent_size_ = static_cast<std::int64_t>(segment_size + kPacketOverhead);
   }
 
-  /// The result follows the current delay, so the limit ends as soon as the queue has drained.
+  /// The result follows the current delay, so the limit ends as soon as the queue is empty.
   [[nodiscard]] Instant get_release_time(bool is_urgent) const {
     const Duration delay = quality_.get_congestion_delay();
     // A burst on a new slow link would precede both the measurement of its queue and the merge.

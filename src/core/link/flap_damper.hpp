@@ -7,7 +7,7 @@
 
 namespace vento::link_detail {
 
-/// Each failure adds a penalty that drains in real time. Three failures in a row are free, and so is one
+/// Each failure adds a penalty that decays in real time. Three failures in a row are free, and so is one
 /// every 20 s. The longest suppression is 10 s, which leaves time to converge within 30 s of the last change.
 class FlapDamper {
  public:

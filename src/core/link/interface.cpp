@@ -30,7 +30,7 @@ constexpr std::int64_t kSmallPacketBitCount = 1000;
 constexpr std::int64_t kIsolatedDiscoveryPercent = 10;
 constexpr std::int64_t kDiscoveryPercent = 1;
 constexpr std::int64_t kBusyProbePercent = 5;
-constexpr Duration kMaxCrowdedInterval = 640ms;
+constexpr Duration kMaxSharedSegmentInterval = 640ms;
 constexpr Duration kSlowPeriod = 15s;
 /// Hellos and challenges at this interval take 12% of 64 kbit/s.
 constexpr Duration kMinSlowRetryInterval = 250ms;
@@ -80,7 +80,7 @@ void Interface::update_policy() {
   policy_.configured_capacity = std::min(std::int64_t{config_.rate_kbit} * 1000 / 8, kMaxCapacity);
   policy_.probing.idle_interval = kIdleProbeInterval * idle_interval_scale_;
   policy_.probing.shared_retry_interval =
-      std::min(kRetryIntervalPerNeighbor * (share_count - 1), kMaxCrowdedInterval);
+      std::min(kRetryIntervalPerNeighbor * (share_count - 1), kMaxSharedSegmentInterval);
   policy_.probing.min_retry_interval = policy_.probing.shared_retry_interval / 2;
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
   policy_.probing.busy_interval =
@@ -155,9 +155,9 @@ Duration Interface::get_hello_interval(Instant now) const {
 Duration Interface::adjust_interval(Instant now, Duration interval, Duration elapsed) const {
   const Duration rate_interval =
       get_interval_for_share(neighbor_count_ == 0 ? kIsolatedDiscoveryPercent : kDiscoveryPercent);
-  const Duration minimum = std::max(
-      rate_interval,
-      std::clamp<Duration>(kFirstHelloInterval * neighbor_count_, kFirstHelloInterval, kMaxCrowdedInterval));
+  const Duration minimum =
+      std::max(rate_interval, std::clamp<Duration>(kFirstHelloInterval * neighbor_count_, kFirstHelloInterval,
+                                                   kMaxSharedSegmentInterval));
   return std::max<Duration>({interval, minimum, is_slow(now) ? slow_retry_interval_ : 0s}) *
          (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
 }

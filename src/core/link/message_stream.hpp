@@ -67,7 +67,7 @@ class StreamSender {
     return lost_count_ > 0 || front_offset_ > 0 || (!queue_.empty() && queue_.front().is_urgent);
   }
   /// Whether a message enqueued now would be the next to be sent.
-  [[nodiscard]] bool is_drained() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
+  [[nodiscard]] bool is_flushed() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
   /// Returns the queued bytes plus an estimate of the memory that each queued message takes besides.
   [[nodiscard]] std::size_t get_memory_size() const {

@@ -19,7 +19,7 @@ class RateMeter {
 
   /// With `has_loss`, one of the latest packets did not arrive.
   void record_train(Instant now, const TrainReport& train, bool has_loss);
-  /// Records that user traffic fills the link. Without a result, it then counts as slow until it is idle.
+  /// Records that user traffic saturates the link. Without a result, it then counts as slow until it is idle.
   void record_saturation() { latest_rate_ = get_rate() == 0 ? kDefaultCapacity : latest_rate_; }
   /// Records that get_deadline has passed, whether or not a trial could start.
   void record_attempt(Instant now) { retry_at_ = now + retry_backoff_.take_interval(); }

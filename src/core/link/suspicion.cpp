@@ -50,7 +50,7 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason)
   if (++timeout_count_ == 1) silent_since_ = sent_at;
   const float loss =
       std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
-  // A queue that user traffic has filled before may fill again faster than the retry timeout adapts.
+  // A queue that user traffic has saturated before may grow again faster than the retry timeout adapts.
   const Duration min_silence =
       std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
                 get_min_silence(reason)});

@@ -12,8 +12,8 @@ struct JoinTarget {
   const MembershipSummary* group = nullptr;
   Duration round_trip_time{};
   InterfaceIndex interface_index = 0;
-  /// User traffic fills the link, so only a whole group crosses it. Inside a level-1 group, the link would
-  /// carry the join, the route and the renewals of each node.
+  /// User traffic saturates the link, so only a whole group crosses it. Inside a level-1 group, the link
+  /// would carry the join, the route and the renewals of each node.
   bool is_saturated = false;
   bool is_unproven = false;
 };

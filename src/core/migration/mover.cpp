@@ -363,7 +363,7 @@ bool Mover::was_refused_within(Duration interval) const {
 }
 
 std::string_view Mover::get_step_name() const {
-  constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "confirm", "drain"};
+  constexpr std::array kNames{"drain", "commit", "attach", "announce", "confirm", "confirm", "switch"};
   return kNames.at(static_cast<std::size_t>(state_));
 }
 

@@ -15,7 +15,7 @@ void set_penalties(Membership& group, std::uint32_t anchor_penalty, std::uint32_
                              transit_penalty + (group.is_detour ? kFailedGroupCost : 0));
 }
 
-/// Returns whether neighbors have confirmed the routes by which this node will reach the draining `group`.
+/// Returns whether neighbors have confirmed the routes of this node to `group` from outside.
 bool confirm_outside_routes(GroupSet& groups, const Membership& group) {
   if (!group.is_ready) return true;
   bool is_confirmed = true;
@@ -51,12 +51,12 @@ bool has_unready_peer(const GroupSet& groups, const Membership& group) {
 
 }  // namespace
 
-Retirement::Retirement(const Services& services, std::function<bool(GroupId)> has_seat)
+Retirement::Retirement(const Services& services, std::function<bool(GroupId)> is_committee_member)
     : context_(services.context),
       daemon_(services.daemon),
       groups_(services.groups),
       relay_(services.relay),
-      has_seat_(std::move(has_seat)) {
+      is_committee_member_(std::move(is_committee_member)) {
   relay_.set_handler<Probe>([this](const Probe& probe, const Path&) { handle_probe(probe); });
   relay_.set_handler<ProbeReply>([this](const ProbeReply& reply, const Path&) { handle_reply(reply); });
 }
@@ -98,7 +98,7 @@ void Retirement::poll() {
   for (auto& [id, group] : groups_.get_memberships()) {
     if (group.role != MemberRole::kIdentity) {
       identities_.erase(id);
-      set_draining(group, false);
+      set_rerouting(group, false);
       set_penalties(group, 0, stall_penalty);
       continue;
     }
@@ -113,9 +113,9 @@ void Retirement::poll() {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {
-      set_draining(group, identity.state == State::kDraining);
+      set_rerouting(group, identity.state == State::kRerouting);
       set_penalties(group, get_anchor_penalty(group, identity),
-                    group.is_draining ? kDrainPenalty : stall_penalty);
+                    group.is_rerouting ? kReroutePenalty : stall_penalty);
     }
   }
   for (const GroupId id : retired) {
@@ -124,8 +124,8 @@ void Retirement::poll() {
   }
 }
 
-void Retirement::set_draining(Membership& group, bool is_draining) {
-  if (std::exchange(group.is_draining, is_draining) != is_draining) context_.request_pass();
+void Retirement::set_rerouting(Membership& group, bool is_rerouting) {
+  if (std::exchange(group.is_rerouting, is_rerouting) != is_rerouting) context_.request_pass();
 }
 
 bool Retirement::poll_identity(Membership& group, Identity& identity) {
@@ -139,7 +139,7 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
       identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime))
     return true;
 
-  const bool must_stay = is_pinned || has_seat_(group.id);
+  const bool must_stay = is_pinned || is_committee_member_(group.id);
   if (identity.state != State::kNeeded) {
     const bool has_new_peer = std::ranges::any_of(routes.get_peers(), [&](const auto& peer) {
       const auto known = identity.peers.find(peer.first);
@@ -154,15 +154,16 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   if (routes.get_peers().empty()) return true;
 
   const bool is_leaf = routes.get_peers().size() == 1;
-  if (is_leaf ? identity.state != State::kDraining
+  if (is_leaf ? identity.state != State::kRerouting
               : identity.state == State::kRetiring && identity.pending_nonces.empty()) {
-    enter_state(group, identity, State::kDraining);
+    enter_state(group, identity, State::kRerouting);
   } else if (identity.state == State::kNeeded && routes.is_bypassed(kAnchorDestination) &&
              context_.has_reached(identity.deadline)) {
     start_probes(group, identity);
   }
   // Adjacent identities often retire together, and must not each take the other for the remaining origin.
-  return identity.state == State::kDraining && group.is_draining && confirm_outside_routes(groups_, group) &&
+  return identity.state == State::kRerouting && group.is_rerouting &&
+         confirm_outside_routes(groups_, group) &&
          (is_leaf ||
           (is_bypassed(routes, DestinationKind::kChild) && is_bypassed(routes, DestinationKind::kVoter) &&
            is_bypassed(routes, DestinationKind::kExport)));

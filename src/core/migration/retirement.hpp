@@ -5,7 +5,7 @@
 //   kRetiring  The node is marked and relays no probe. Its own probes follow each peer's path towards the
 //              anchor, up to the first node on all of them. A new peer voids the attempt, and so does the
 //              probe of a node with a lower ID.
-//   kDraining  All probes returned, or there is only one peer. The node advertises a high cost, inside the
+//   kRerouting All probes returned, or there is only one peer. The node advertises a high cost, inside the
 //              group and for the group. It leaves once no peer routes via it and its neighbors have
 //              acknowledged its new route to the group.
 //
@@ -53,10 +53,10 @@ struct ProbeReply {
 
 class Retirement {
  public:
-  enum class State : std::uint8_t { kNeeded, kRetiring, kDraining };
+  enum class State : std::uint8_t { kNeeded, kRetiring, kRerouting };
 
-  /// `has_seat` returns whether the node is on the committee of a group, which it cannot leave then.
-  Retirement(const Services& services, std::function<bool(GroupId)> has_seat);
+  /// The node cannot leave a group for which `is_committee_member` returns true.
+  Retirement(const Services& services, std::function<bool(GroupId)> is_committee_member);
 
   void poll();
   [[nodiscard]] State get_state(GroupId group) const;
@@ -84,18 +84,18 @@ class Retirement {
   void handle_reply(const ProbeReply& reply);
   /// Returns whether the node may leave `group` now.
   bool poll_identity(Membership& group, Identity& identity);
-  /// `state` is kRetiring or kDraining.
+  /// `state` is kRetiring or kRerouting.
   void enter_state(const Membership& group, Identity& identity, State state);
   void start_probes(const Membership& group, Identity& identity);
   [[nodiscard]] std::uint32_t get_anchor_penalty(const Membership& group, Identity& identity);
   void cancel_attempt(Identity& identity);
-  void set_draining(Membership& group, bool is_draining);
+  void set_rerouting(Membership& group, bool is_rerouting);
 
   Context& context_;
   const DaemonState& daemon_;
   GroupSet& groups_;
   Relay& relay_;
-  std::function<bool(GroupId)> has_seat_;
+  std::function<bool(GroupId)> is_committee_member_;
   std::map<GroupId, Identity> identities_;
 };
 

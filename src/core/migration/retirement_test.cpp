@@ -25,7 +25,7 @@ TEST_P(GrantRelayTest, WaitsForASlowNeighborButNotForever) {
     node.context.now += duration;
     node.groups.poll();
     node.relay.poll();
-    // A leaf starts to drain in one pass, and leaves in the next.
+    // A leaf starts to reroute in one pass, and leaves in the next.
     retirement.poll();
     retirement.poll();
     return node.groups.find_group(kGroup) != nullptr;

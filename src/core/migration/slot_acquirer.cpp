@@ -87,7 +87,7 @@ bool SlotAcquirer::handle_reply(const SlotReply& reply, const Path& return_path,
   if (reply.result == Result::kWaiting) {
     // The member at the end of the original path may leave the group before the slot is free.
     path_ = return_path;
-    // The repeated requests of a crowd can fill a slow link, and displace the messages that would place it.
+    // The repeated requests of a join burst can saturate a slow link, and displace its placement messages.
     if (reply.send_time != Instant{})
       retry_delay_ = std::min(kJoinRetryRoundTrips * (context_.now - reply.send_time), kMaxJoinRetryDelay);
     deadline_ = std::min(context_.now + request_.retry_delay + timeout_.get_interval(),

@@ -168,7 +168,7 @@ TEST_F(SlotReleaseTest, ReclaimThatNamedAGrantToReplaceDeclinesAnotherPosition) 
   EXPECT_FALSE(was_sent(Operation::kRelease));
 }
 
-// A newcomer gets the revoked grants with its slot, before any view tells it the longest lease.
+// A joiner gets the revoked grants with its slot, before any view tells it the longest lease.
 TEST_F(SlotReleaseTest, RevocationOutlastsALongerLeaseThatIsLearnedLater) {
   holder.state.revoked_grants = {kRevokedGrant};
   advance_time({});

@@ -4,7 +4,7 @@
 
 #include <numeric>
 
-#include "consensus/committee_seat.hpp"
+#include "consensus/committee_member.hpp"
 #include "directory/messages.hpp"
 #include "group/gossip.hpp"
 #include "migration/detour_detector.hpp"

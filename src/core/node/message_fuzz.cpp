@@ -8,7 +8,7 @@
 #include <deque>
 #include <stdexcept>
 
-#include "consensus/committee_seat.hpp"
+#include "consensus/committee_member.hpp"
 #include "directory/directory.hpp"
 #include "group/gossip.hpp"
 #include "migration/detour_detector.hpp"

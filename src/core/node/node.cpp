@@ -187,7 +187,7 @@ class Node::Components final : public LinkListener {
   RepairTimer repair_timer{services, holder, mover};
   DetourDetector detour_detector{services};
   BorderWatch border_watch{services, links, mover};
-  Retirement retirement{services, [this](GroupId group) { return committees.has_seat(group); }};
+  Retirement retirement{services, [this](GroupId group) { return committees.is_committee_member(group); }};
   std::optional<RestartHint> stored_hint;
   Bootstrap bootstrap;
   KernelTable kernel_table;

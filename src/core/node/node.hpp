@@ -79,7 +79,7 @@ class Node {
   void set_announcements(const GatewayAnnouncements& announcements);
   /// Announcements that `policy` refuses are neither used nor passed on.
   void set_gateway_policy(GatewayPolicy policy);
-  /// Starts handing committee seats over. The host keeps polling until is_shutdown_complete or a timeout.
+  /// Starts handing committee memberships over. The host polls until is_shutdown_complete or a timeout.
   void begin_shutdown();
   [[nodiscard]] bool is_shutdown_complete() const;
 

@@ -23,7 +23,7 @@ struct MigrationStatus {
   int level = 0;
   std::uint64_t mover_id = 0;
   GroupId destination_group_id = 0;
-  /// "search", "attach", "commit", "announce", "confirm" or "drain".
+  /// "search", "attach", "commit", "announce", "confirm", "switch" or "drain".
   std::string step;
   std::string reason;
 };

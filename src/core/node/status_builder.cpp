@@ -32,6 +32,7 @@ std::vector<IdentityGroups> list_identity_groups(const GroupSet& groups) {
 
 std::vector<IdentityStatus> describe_identities(const GroupSet& groups, const Retirement& retirement,
                                                 const LinkLayer& links) {
+  // Status reports call kRerouting "draining".
   constexpr std::array kStateNames{"needed", "retiring", "draining"};
   std::vector<IdentityStatus> identities;
   for (auto& [membership, group_ids] : list_identity_groups(groups)) {
@@ -55,10 +56,10 @@ void describe_move(const Mover& mover, HolderId holder, int level, const HolderS
 void describe_committees(const CommitteeSet& committees, const GroupSet& groups, NodeStatus& status) {
   for (const auto& [id, entry] : committees.get_entries()) {
     const Membership* group = groups.find_group(id);
-    if (group == nullptr || !entry.seat.is_active()) continue;
-    const Replica& replica = entry.seat.get_replica();
+    if (group == nullptr || !entry.member.is_active()) continue;
+    const Replica& replica = entry.member.get_replica();
     const auto table = decode_message<SlotTable>(replica.get_value());
-    status.committees.push_back({id, group->level, entry.seat.is_coordinator(), replica.get_voters().size(),
+    status.committees.push_back({id, group->level, entry.member.is_coordinator(), replica.get_voters().size(),
                                  table ? table->slots.size() : 0});
     status.committees.back().is_root = table && table->holder.is_root();
     if (entry.coordinator) {

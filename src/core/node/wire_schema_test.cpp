@@ -1,4 +1,4 @@
-#include "consensus/committee_seat.hpp"
+#include "consensus/committee_member.hpp"
 #include "directory/messages.hpp"
 #include "group/gossip.hpp"
 #include "link/packet.hpp"

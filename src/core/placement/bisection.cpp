@@ -28,7 +28,7 @@ std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std:
                                    : branch_indices.try_emplace(vertex, branches.size()).first->second;
     if (branch == branches.size()) branches.push_back({.is_at_separator = vertex == separator});
     branches[branch].items.push_back(items[index]);
-    if (!items[index].is_newcomer) ++branches[branch].holder_count;
+    if (!items[index].is_joiner) ++branches[branch].holder_count;
   }
   std::ranges::stable_sort(branches, {}, [](const Branch& branch) {
     return std::tuple(-std::ssize(branch.items), branch.holder_count, branch.is_at_separator);
@@ -45,9 +45,9 @@ std::vector<DivisionItem> select_moving_half(Incarnation coordinator, const std:
   return selected;
 }
 
-std::vector<DivisionItem> select_half_with_newcomer(std::vector<DivisionItem> items,
-                                                    std::vector<DivisionItem> half, std::size_t capacity) {
-  if (std::ranges::any_of(half, &DivisionItem::is_newcomer) || items.size() - half.size() > capacity)
+std::vector<DivisionItem> select_half_with_joiner(std::vector<DivisionItem> items,
+                                                  std::vector<DivisionItem> half, std::size_t capacity) {
+  if (std::ranges::any_of(half, &DivisionItem::is_joiner) || items.size() - half.size() > capacity)
     return half;
   remove_items(items, half);
   return items;
@@ -62,7 +62,7 @@ void remove_items(std::vector<DivisionItem>& items, const std::vector<DivisionIt
 Path find_center(const std::vector<DivisionItem>& items) {
   Path center = items.front().path;
   for (const DivisionItem& item : items) {
-    const bool excludes_end = (item.is_newcomer || items.size() == 1) && !item.path.empty();
+    const bool excludes_end = (item.is_joiner || items.size() == 1) && !item.path.empty();
     const std::span<const Incarnation> path(item.path.data(), item.path.size() - (excludes_end ? 1 : 0));
     center.erase(std::ranges::mismatch(center, path).in1, center.end());
   }

@@ -48,7 +48,7 @@ TEST(Bisection, HalvesAreBalancedAndNeedAtMostOneIdentity) {
   }
 }
 
-TEST(Bisection, MoversOfACrowdFitInOneGroup) {
+TEST(Bisection, MoversOfAJoinBurstFitInOneGroup) {
   Random random(1);
   for (std::size_t capacity = 1; capacity <= 64; ++capacity) {
     const auto movers = select_moving_half(1, make_items(draw_tree_paths(random, 300)), capacity);
@@ -57,17 +57,17 @@ TEST(Bisection, MoversOfACrowdFitInOneGroup) {
   }
 }
 
-TEST(Bisection, PrefersNewcomers) {
+TEST(Bisection, PrefersJoiners) {
   const auto movers = select_moving_half(1, {{1, {}}, {2, {2}}, {3, {3}, true}, {4, {4}}, {5, {5}, true}}, 4);
   EXPECT_EQ(movers.size(), 2U);
-  EXPECT_TRUE(std::ranges::all_of(movers, &DivisionItem::is_newcomer));
+  EXPECT_TRUE(std::ranges::all_of(movers, &DivisionItem::is_joiner));
 }
 
-TEST(Bisection, ANewcomerMovesIfItsHalfFits) {
+TEST(Bisection, AJoinerMovesIfItsHalfFits) {
   const std::vector<DivisionItem> items{{1, {}}, {2, {2}}, {3, {3}, true}};
   const auto select_holders = [&](const DivisionItem& half, std::size_t capacity) {
     std::set<HolderId> holders;
-    for (const auto& item : select_half_with_newcomer(items, {half}, capacity)) holders.insert(item.holder);
+    for (const auto& item : select_half_with_joiner(items, {half}, capacity)) holders.insert(item.holder);
     return holders;
   };
   EXPECT_EQ(select_holders(items[1], 2), (std::set<HolderId>{1, 3}));

@@ -171,7 +171,7 @@ struct ReservationRequest {
   std::uint32_t plan_index = 0;
   /// Zero cancels the reservation.
   Duration lifetime{};
-  /// In the newcomer's step, the number of moves of the path.
+  /// In the joiner's step, the number of moves of the path.
   std::uint8_t move_count = 0;
 
   VENTO_FIELDS(search, group, beneficiary, outgoing, plan_index, lifetime, move_count)

@@ -5,7 +5,7 @@
 namespace vento {
 namespace {
 
-/// The newcomer of a failed path waits until its reservation expires, which has to take under 30 s.
+/// The joiner of a failed path waits until its reservation expires, which has to take under 30 s.
 constexpr int kMaxPathTimeoutFactor = 2;
 
 }  // namespace
@@ -37,7 +37,7 @@ void MigrationPath::update_plan() {
     const PathHop& hop = hops_[step.group_index];
     if (!pending_groups_.contains(hop.group)) send_request(hop, {id_, hop.group});
   }
-  // A newcomer that is to enter another group needs no further path, and no slot here.
+  // A joiner that is to enter another group needs no further path, and no slot here.
   if (steps_.front().group_index != 0) {
     allocator_.handle_reservation({id_, id_.origin, 0, hops_.front().child, plan_index_,
                                    (kRequestTimeout + kReservationTime) * timeout_factor_});

@@ -1,4 +1,4 @@
-// One migration path, run by the coordinator of a full group for one newcomer.
+// One migration path, run by the coordinator of a full group for one joiner.
 //
 //   kReserving  Each group that a holder is to enter reserves a slot for it: that of its outgoing child, or
 //               at the far end a free one. If another path has reserved that child, this one keeps its free
@@ -6,7 +6,7 @@
 //   kStarted    All holders have their orders. Each waits for its slot, so the far end moves first.
 //   kAborted    The free slot is taken, or a group did not answer.
 //
-// If a participant dies, the reservations expire and the newcomer gets a new path.
+// If a participant dies, the reservations expire and the joiner gets a new path.
 #pragma once
 
 #include "placement/path_plan.hpp"

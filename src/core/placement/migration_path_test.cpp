@@ -13,10 +13,10 @@ using enum ReservationReply::Result;
 constexpr GroupId kOrigin = 7;
 constexpr GroupId kFullGroup = 8;
 constexpr GroupId kFreeGroup = 9;
-constexpr HolderId kNewcomer = 11;
+constexpr HolderId kJoiner = 11;
 constexpr HolderId kChild = 12;
 
-/// A newcomer of kOrigin that is adjacent to kFullGroup, whose child kChild is adjacent to the distant
+/// A joiner of kOrigin that is adjacent to kFullGroup, whose child kChild is adjacent to the distant
 /// kFreeGroup. Every path starts at the neighbor, where the test reads the messages.
 class MigrationPathTest : public testing::Test, public TestLayers {
  public:
@@ -45,7 +45,7 @@ class MigrationPathTest : public testing::Test, public TestLayers {
   }
 
   const Incarnation peer = links.get_neighbor(neighbor).incarnation;
-  const std::vector<PathHop> hops{{kOrigin, {}, kNewcomer, {peer}},
+  const std::vector<PathHop> hops{{kOrigin, {}, kJoiner, {peer}},
                                   {kFullGroup, {peer, 21}},
                                   {kFreeGroup, {peer, 21, 22, kChild, 23}, kChild, {peer, 21, 22, kChild}}};
   SlotTable table;
@@ -64,7 +64,7 @@ TEST_F(MigrationPathTest, SendsOrdersOnlyAfterEveryGroupHasReserved) {
   EXPECT_EQ(answer_request(requests.at(kFullGroup), kReserved), kReserving);
   EXPECT_TRUE(destinations.empty());
   EXPECT_EQ(answer_request(requests.at(kFreeGroup), kReserved), kStarted);
-  EXPECT_EQ(destinations, (decltype(destinations){{kNewcomer, kFullGroup}, {kChild, kFreeGroup}}));
+  EXPECT_EQ(destinations, (decltype(destinations){{kJoiner, kFullGroup}, {kChild, kFreeGroup}}));
 }
 
 TEST_F(MigrationPathTest, PlansAgainWithoutAReservedChildAndIgnoresRepliesToTheOldPlan) {
@@ -73,7 +73,7 @@ TEST_F(MigrationPathTest, PlansAgainWithoutAReservedChildAndIgnoresRepliesToTheO
   answer_request(requests.at(kFullGroup), kChildReserved);
   EXPECT_EQ(answer_request(outdated_request, kReserved), kReserving);
   EXPECT_EQ(answer_request(requests.at(kFreeGroup), kReserved), kStarted);
-  EXPECT_EQ(destinations, (decltype(destinations){{kNewcomer, kFreeGroup}}));
+  EXPECT_EQ(destinations, (decltype(destinations){{kJoiner, kFreeGroup}}));
 }
 
 TEST_F(MigrationPathTest, CancelsItsReservationsIfTheFreeSlotIsTaken) {

@@ -2,7 +2,7 @@
 //
 // A holder can enter a group that it does not touch: each node in between then keeps a connectivity identity
 // in that group. A move of a child further along replaces some of these identities, but renumbers the child
-// and delays the newcomer by a drain time.
+// and delays the joiner by a drain time.
 #pragma once
 
 #include <set>
@@ -17,7 +17,7 @@ struct PathHop {
   GroupId group = 0;
   /// Leads to a member of `group`.
   Path path;
-  /// The child of the previous group that is nearest to `group`, or 0. In the first hop, the newcomer.
+  /// The child of the previous group that is nearest to `group`, or 0. In the first hop, the joiner.
   HolderId child = 0;
   Path child_path;
   /// A move of `child` would probably leave a connectivity identity.
@@ -33,7 +33,7 @@ struct PathStep {
   bool operator==(const PathStep&) const = default;
 };
 
-/// Returns the newcomer's step, followed by at most kMaxPathMoves moves of children that are not in
+/// Returns the joiner's step, followed by at most kMaxPathMoves moves of children that are not in
 /// `busy_children`. Minimizes a weighted sum of identities and moves. `hops` are groups of `level`.
 std::vector<PathStep> plan_steps(const std::vector<PathHop>& hops, int level,
                                  const std::set<HolderId>& busy_children);

@@ -9,7 +9,7 @@ namespace {
 
 using Steps = std::vector<PathStep>;
 
-/// Returns a line of groups with `width` nodes each. The newcomer is a leaf of the first node, and the child
+/// Returns a line of groups with `width` nodes each. The joiner is a leaf of the first node, and the child
 /// of the hop `index` is 100 + `index`.
 std::vector<PathHop> make_line(std::size_t group_count, std::size_t width) {
   std::vector<PathHop> hops{{1, {}, 100, {1000}}};

@@ -42,7 +42,7 @@ void PathSearch::handle_reply(const SurveyReply& reply) {
   }
 }
 
-std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& newcomer_path,
+std::vector<PathHop> PathSearch::take_free_slot(HolderId joiner, const Path& joiner_path,
                                                 GroupId avoided_group) {
   // One of the nearest free slots is drawn at random, so that concurrent searches spread out.
   std::size_t index = 0;
@@ -52,7 +52,7 @@ std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& n
     const Entry& entry = entries_[candidate];
     if (entry.free_slot_count == 0 || is_reached_through(candidate, avoided_group)) continue;
     const std::size_t distance =
-        range_ == Range::kShort ? entry.depth : get_distance(newcomer_path, entry.hop.path);
+        range_ == Range::kShort ? entry.depth : get_distance(joiner_path, entry.hop.path);
     if (distance > min_distance) continue;
     if (std::exchange(min_distance, distance) > distance) nearest_count = 0;
     nearest_count += entry.free_slot_count;
@@ -63,7 +63,7 @@ std::vector<PathHop> PathSearch::take_free_slot(HolderId newcomer, const Path& n
   ++taken_count_;
   std::vector<PathHop> hops;
   for (; index != 0; index = entries_[index].previous_index) hops.push_back(entries_[index].hop);
-  hops.push_back({id_.origin, {}, newcomer, newcomer_path});
+  hops.push_back({id_.origin, {}, joiner, joiner_path});
   std::ranges::reverse(hops);
   return hops;
 }
@@ -73,12 +73,12 @@ void PathSearch::mark_full(GroupId group) {
     entries_[index].free_slot_count = 0;
 }
 
-bool PathSearch::extend_search(std::size_t newcomer_count) {
+bool PathSearch::extend_search(std::size_t joiner_count) {
   std::erase_if(deadlines_, [&](const auto& survey) { return context_.has_reached(survey.second); });
   const std::size_t max_depth = range_ == Range::kShort ? kShortPathLength : kLongPathLength;
   // The window grows with the groups surveyed, so a distant slot takes few round trips and a near one few
   // surveys.
-  const std::size_t window = std::min(1 + newcomer_count + surveyed_count_ / 2, kMaxContacts);
+  const std::size_t window = std::min(1 + joiner_count + surveyed_count_ / 2, kMaxContacts);
   for (; surveyed_count_ < entries_.size() && deadlines_.size() < window; ++surveyed_count_) {
     const Entry& entry = entries_[surveyed_count_];
     if (entry.depth == max_depth) continue;

@@ -1,7 +1,7 @@
 // The search of a full group for free slots in other groups of its level.
 //
-// It surveys adjacent groups breadth first, and only while newcomers outnumber the free slots found. All
-// newcomers share one search, so a crowd surveys each group once.
+// It surveys adjacent groups breadth first, and only while joiners outnumber the free slots found. All
+// joiners share one search, so a join burst surveys each group once.
 #pragma once
 
 #include "placement/messages.hpp"
@@ -19,14 +19,13 @@ class PathSearch {
   PathSearch(const Services& services, GroupId group, Range range);
 
   void handle_reply(const SurveyReply& reply);
-  /// Returns the groups from this one to a free slot near `newcomer`, and counts that slot as taken. Returns
+  /// Returns the groups from this one to a free slot near `joiner`, and counts that slot as taken. Returns
   /// no hops if no free slot is known, except in or behind `avoided_group`.
-  std::vector<PathHop> take_free_slot(HolderId newcomer, const Path& newcomer_path,
-                                      GroupId avoided_group = 0);
+  std::vector<PathHop> take_free_slot(HolderId joiner, const Path& joiner_path, GroupId avoided_group = 0);
   /// Corrects the free slot count of `group` to zero.
   void mark_full(GroupId group);
-  /// Surveys more groups for `newcomer_count` newcomers. Returns false once all in range have been surveyed.
-  bool extend_search(std::size_t newcomer_count);
+  /// Surveys more groups for `joiner_count` joiners. Returns false once all in range have been surveyed.
+  bool extend_search(std::size_t joiner_count);
 
   [[nodiscard]] Range get_range() const { return range_; }
   [[nodiscard]] Instant get_start_time() const { return start_time_; }

@@ -10,7 +10,7 @@ namespace {
 using enum PathSearch::Range;
 
 constexpr GroupId kOrigin = 7;
-constexpr HolderId kNewcomer = 11;
+constexpr HolderId kJoiner = 11;
 constexpr HolderId kChild = 12;
 
 /// The test receives the surveys of all groups whose path is empty, and answers them from `contacts`.
@@ -35,9 +35,9 @@ class PathSearchTest : public testing::Test, public TestLayers {
 
 using GroupList = std::vector<GroupId>;
 
-GroupList take_groups(PathSearch& search, const Path& newcomer_path = {}) {
+GroupList take_groups(PathSearch& search, const Path& joiner_path = {}) {
   GroupList groups;
-  for (const PathHop& hop : search.take_free_slot(kNewcomer, newcomer_path)) groups.push_back(hop.group);
+  for (const PathHop& hop : search.take_free_slot(kJoiner, joiner_path)) groups.push_back(hop.group);
   return groups;
 }
 
@@ -59,7 +59,7 @@ TEST_F(PathSearchTest, ShortSearchSkipsCostlyMovesAndTakesEachSlotOnce) {
   EXPECT_EQ(take_groups(search), GroupList{});
 }
 
-TEST_F(PathSearchTest, LongSearchPrefersTheGroupNearestToTheNewcomerUntilItIsFull) {
+TEST_F(PathSearchTest, LongSearchPrefersTheGroupNearestToTheJoinerUntilItIsFull) {
   PathSearch search(services, kOrigin, kLong);
   search.extend_search(1);
   relay.poll();

@@ -3,8 +3,8 @@
 namespace vento {
 namespace {
 
-/// This many newcomers at once get a sibling group instead of a migration path each.
-constexpr std::size_t kCrowdSize = 3;
+/// This many joiners at once get a sibling group instead of a migration path each.
+constexpr std::size_t kMinJoinBurstSize = 3;
 /// Limits on the siblings that one group places, and the paths that it reserves, at the same time.
 constexpr std::size_t kMaxSiblings = 16;
 constexpr std::size_t kMaxPaths = 64;
@@ -26,10 +26,10 @@ void Planner::handle_reply(const SiblingReply& reply) {
 void Planner::poll() {
   poll_paths();
   poll_divisions();
-  const auto newcomers = allocator_.list_unserved_newcomers();
+  const auto joiners = allocator_.list_unserved_joiners();
   const std::size_t sibling_slot_count = divisions_.size() * context_.get_capacity(group_.level);
-  if (newcomers.size() > sibling_slot_count) {
-    if (context_.has_reached(backoff_end_)) serve_newcomers(std::span(newcomers).subspan(sibling_slot_count));
+  if (joiners.size() > sibling_slot_count) {
+    if (context_.has_reached(backoff_end_)) serve_joiners(std::span(joiners).subspan(sibling_slot_count));
   } else if (search_ && paths_.empty() &&
              (search_->get_range() == PathSearch::Range::kShort ||
               context_.has_reached(search_->get_start_time() + kSurveyLifetime))) {
@@ -38,7 +38,7 @@ void Planner::poll() {
   if (!search_ && paths_.empty()) busy_children_.clear();
 }
 
-void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
+void Planner::serve_joiners(std::span<const Joiner* const> joiners) {
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
   if (!ancestry.is_complete()) return;
   const Membership& root = ancestry.groups.empty() ? group_ : *ancestry.groups.back();
@@ -48,21 +48,21 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     can_divide |= (root.view.full_levels & to_level_mask(level)) == 0;
 
   // More holders follow one that leaves a split group, and an adjacent group may be split too.
-  const SlotRequest& first = newcomers.front()->request;
+  const SlotRequest& first = joiners.front()->request;
   const bool is_split_repair =
       first.source != 0 && (first.network.id == 0 || first.network.id == ancestry.network.id);
-  const bool is_crowd = newcomers.size() >= kCrowdSize || allocator_.is_filling_fast() ||
-                        !divisions_.empty() || is_split_repair;
+  const bool is_join_burst = joiners.size() >= kMinJoinBurstSize || allocator_.is_filling_fast() ||
+                             !divisions_.empty() || is_split_repair;
 
-  if (!is_crowd && !is_level_full && group_.level == 1 && context_.now >= short_search_retry_) {
-    if (find_paths(newcomers, PathSearch::Range::kShort)) return;
+  if (!is_join_burst && !is_level_full && group_.level == 1 && context_.now >= short_search_retry_) {
+    if (find_paths(joiners, PathSearch::Range::kShort)) return;
     short_search_retry_ = context_.now + kRefusalLifetime;
   }
   if (can_divide && context_.now >= division_retry_) {
-    // A division also frees slots in this group, so only the first sibling may have too few newcomers to fill
+    // A division also frees slots in this group, so only the first sibling may have too few joiners to fill
     // it.
     const std::size_t sibling_count = std::clamp<std::size_t>(
-        divisions_.size() + newcomers.size() / context_.get_capacity(group_.level), 1, kMaxSiblings);
+        divisions_.size() + joiners.size() / context_.get_capacity(group_.level), 1, kMaxSiblings);
     // Behind a congested link, concurrent siblings delay each other until all of them time out.
     if (sibling_count == divisions_.size() || (!divisions_.empty() && allocator_.get_timeout_factor() > 1))
       return;
@@ -75,7 +75,7 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
     return;
   }
   if (!is_level_full && context_.now >= long_search_retry_) {
-    if (find_paths(newcomers, PathSearch::Range::kLong)) return;
+    if (find_paths(joiners, PathSearch::Range::kLong)) return;
     long_search_retry_ = context_.now + kRefusalLifetime;
   }
   // Divisions in progress free slots only after a drain, so the first refusal of nodes needs a second
@@ -83,18 +83,18 @@ void Planner::serve_newcomers(std::span<const Newcomer* const> newcomers) {
   const bool is_confirmed =
       context_.now < std::exchange(exhaustion_end_, context_.now + 2 * kRefusalLifetime);
   if (is_confirmed || group_.level > 1) {
-    allocator_.refuse_newcomers(newcomers);
+    allocator_.refuse_joiners(joiners);
   } else {
     backoff_end_ = division_retry_ = long_search_retry_ =
         context_.schedule_pass(context_.random.add_jitter(3 * kDrainTime));
   }
 }
 
-bool Planner::find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range) {
+bool Planner::find_paths(std::span<const Joiner* const> joiners, PathSearch::Range range) {
   if (!search_ || search_->get_range() != range) search_.emplace(services_, group_.id, range);
-  for (; !newcomers.empty() && paths_.size() < kMaxPaths; newcomers = newcomers.subspan(1)) {
-    const Newcomer& newcomer = *newcomers.front();
-    auto hops = search_->take_free_slot(newcomer.request.holder, newcomer.path, newcomer.request.source);
+  for (; !joiners.empty() && paths_.size() < kMaxPaths; joiners = joiners.subspan(1)) {
+    const Joiner& joiner = *joiners.front();
+    auto hops = search_->take_free_slot(joiner.request.holder, joiner.path, joiner.request.source);
     if (hops.empty()) break;
     // A short path may not bypass a child, which would take connectivity identities.
     if (range == PathSearch::Range::kShort &&
@@ -102,8 +102,7 @@ bool Planner::find_paths(std::span<const Newcomer* const> newcomers, PathSearch:
       return false;
     paths_.emplace_back(services_, group_.level, allocator_, std::move(hops), busy_children_).poll();
   }
-  if (newcomers.empty() || paths_.size() == kMaxPaths || search_->extend_search(newcomers.size()))
-    return true;
+  if (joiners.empty() || paths_.size() == kMaxPaths || search_->extend_search(joiners.size())) return true;
   // Only a search that found nothing shows that there is no free slot. Any other has changed what it saw.
   const bool must_repeat = range == PathSearch::Range::kLong && search_->count_taken_slots() > 0;
   if (must_repeat) backoff_end_ = context_.schedule_pass(context_.random.add_jitter(kRetryInterval / 2));
@@ -145,7 +144,7 @@ void Planner::poll_divisions() {
   });
 }
 
-// The children and newcomers have changed since the division began, and siblings are placed in any order.
+// The children and joiners have changed since the division began, and siblings are placed in any order.
 void Planner::finish_division(Division& division) {
   const auto halves = select_halves(divisions_.size());
   const auto nearest = std::ranges::min_element(halves, {}, [&](const auto& half) {
@@ -164,16 +163,16 @@ std::vector<std::vector<DivisionItem>> Planner::select_halves(std::size_t divisi
     if (route == nullptr && allocator_.is_arriving(slot, kRequestTimeout))
       items.push_back({slot.holder, allocator_.get_request_path(slot.grant)});
   }
-  for (const Newcomer* newcomer : allocator_.list_unserved_newcomers())
-    items.push_back({newcomer->request.holder, newcomer->path, true});
+  for (const Joiner* joiner : allocator_.list_unserved_joiners())
+    items.push_back({joiner->request.holder, joiner->path, true});
 
   const std::size_t capacity = context_.get_capacity(group_.level);
   std::vector<std::vector<DivisionItem>> halves;
-  auto excess_count = std::ranges::count_if(items, &DivisionItem::is_newcomer);
+  auto excess_count = std::ranges::count_if(items, &DivisionItem::is_joiner);
   while (excess_count > 0 && halves.size() < division_count) {
     auto half = select_moving_half(context_.self, items, capacity);
-    // A group's slot is not released while any holder below it is absent, so no newcomer may wait for one.
-    if (group_.level > 1) half = select_half_with_newcomer(items, std::move(half), capacity);
+    // A group's slot is not released while any holder below it is absent, so no joiner may wait for one.
+    if (group_.level > 1) half = select_half_with_joiner(items, std::move(half), capacity);
     remove_items(items, half);
     excess_count -= std::ssize(half);
     halves.push_back(std::move(half));

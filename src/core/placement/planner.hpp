@@ -1,8 +1,8 @@
-// Gets slots for all newcomers of a full group at once. Those that nothing in progress will serve get, in
+// Gets slots for all joiners of a full group at once. Those that nothing in progress will serve get, in
 // order of preference:
 //
-//   a short migration path, unless they arrive in a crowd;
-//   new sibling groups, themselves newcomers one level up, each of which takes up to half of the children;
+//   a short migration path, unless they arrive in a join burst;
+//   new sibling groups, themselves joiners one level up, each of which takes up to half of the children;
 //   a migration path each to a free slot anywhere, if there is no slot for a sibling;
 //   a refusal.
 #pragma once
@@ -33,10 +33,10 @@ class Planner {
  private:
   void poll_paths();
   void poll_divisions();
-  void serve_newcomers(std::span<const Newcomer* const> newcomers);
-  /// Starts a path for each of `newcomers` as free slots are found. Returns false if there is none in
+  void serve_joiners(std::span<const Joiner* const> joiners);
+  /// Starts a path for each of `joiners` as free slots are found. Returns false if there is none in
   /// `range`.
-  bool find_paths(std::span<const Newcomer* const> newcomers, PathSearch::Range range);
+  bool find_paths(std::span<const Joiner* const> joiners, PathSearch::Range range);
   /// Returns what each of up to `division_count` successive divisions would move.
   [[nodiscard]] std::vector<std::vector<DivisionItem>> select_halves(std::size_t division_count) const;
   void finish_division(Division& division);
@@ -54,7 +54,7 @@ class Planner {
   std::list<Division> divisions_;
   /// Nothing new starts before this time.
   Instant backoff_end_{};
-  /// Until this time, newcomers for which no slot is found are refused at once.
+  /// Until this time, joiners for which no slot is found are refused at once.
   Instant exhaustion_end_{};
   /// Until these times, the strategy is known to fail.
   Instant short_search_retry_{};

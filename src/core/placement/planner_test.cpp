@@ -30,8 +30,8 @@ class PlannerTest : public testing::Test, public TestLayers {
     collect_messages(slot_replies);
   }
 
-  /// The newcomers have the IDs from 11.
-  void add_newcomers(HolderId count) {
+  /// The joiners have the IDs from 11.
+  void add_joiners(HolderId count) {
     for (HolderId holder = 11; holder < 11 + count; ++holder)
       allocator.handle_request({SlotRequest::Operation::kJoin, kGroup, holder, kTopLevel - 2, holder}, {});
     run_pass();
@@ -60,8 +60,8 @@ class PlannerTest : public testing::Test, public TestLayers {
   std::vector<SlotReply> slot_replies;
 };
 
-TEST_F(PlannerTest, FoundsAllSiblingsOfACrowdAtOnce) {
-  add_newcomers(13);
+TEST_F(PlannerTest, FoundsAllSiblingsOfAJoinBurstAtOnce) {
+  add_joiners(13);
   run_pass();
   ASSERT_EQ(sibling_requests.size(), 3U);
   planner.handle_reply(SiblingReply{sibling_requests[1].division, 20, SiblingProgress::kPlaced});
@@ -74,9 +74,9 @@ TEST_F(PlannerTest, FoundsAllSiblingsOfACrowdAtOnce) {
   }
 }
 
-TEST_F(PlannerTest, OneSurveyServesACrowd) {
+TEST_F(PlannerTest, OneSurveyServesAJoinBurst) {
   root.view.full_levels = to_level_mask(kTopLevel);
-  add_newcomers(3);
+  add_joiners(3);
   ASSERT_EQ(surveys.size(), 1U);
   planner.handle_reply(SurveyReply{surveys[0].search, kGroup, {{kAdjacentGroup, 3}}});
   run_pass();
@@ -90,7 +90,7 @@ TEST_F(PlannerTest, OneSurveyServesACrowd) {
 
 TEST_F(PlannerTest, TakesAnotherFreeSlotAfterAConflict) {
   root.view.full_levels = to_level_mask(kTopLevel);
-  add_newcomers(1);
+  add_joiners(1);
   planner.handle_reply(
       SurveyReply{surveys.at(0).search, kGroup, {{kAdjacentGroup, 3}, {kAdjacentGroup + 1, 3}}});
   run_pass();
@@ -118,7 +118,7 @@ TEST_F(PlannerTest, ASplitRepairGetsADivisionInsteadOfAShortPath) {
 
 TEST_F(PlannerTest, RefusesWithoutASearchIfEveryLevelIsFull) {
   root.view.full_levels = to_level_mask(kTopLevel) | to_level_mask(kTopLevel - 1);
-  add_newcomers(1);
+  add_joiners(1);
   ASSERT_EQ(slot_replies.size(), 1U);
   EXPECT_EQ(slot_replies[0].result, SlotReply::Result::kExhausted);
   EXPECT_TRUE(surveys.empty());

@@ -50,8 +50,7 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
       }
       break;
     case Operation::kRelease:
-      std::erase_if(newcomers_,
-                    [&](const Newcomer& newcomer) { return newcomer.request.grant == request.grant; });
+      std::erase_if(joiners_, [&](const Joiner& joiner) { return joiner.request.grant == request.grant; });
       for (Reservation& reservation : reservations_) {
         if (request.is_withdrawal() && reservation.beneficiary == request.holder) reservation.beneficiary = 0;
         // The holder may already be waiting to return, as a step of another path.
@@ -65,18 +64,18 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
 }
 
 void SlotAllocator::handle_join(const SlotRequest& request, const Path& return_path) {
-  const Newcomer newcomer{request, return_path,
-                          context_.now + std::max(kRequestTimeout, request.retry_delay * 3 / 2)};
-  const auto queued = std::ranges::find(newcomers_, request.holder,
-                                        [](const Newcomer& other) { return other.request.holder; });
-  if (queued != newcomers_.end()) {
-    *queued = newcomer;
+  const Joiner joiner{request, return_path,
+                      context_.now + std::max(kRequestTimeout, request.retry_delay * 3 / 2)};
+  const auto queued =
+      std::ranges::find(joiners_, request.holder, [](const Joiner& other) { return other.request.holder; });
+  if (queued != joiners_.end()) {
+    *queued = joiner;
     send_result(request, return_path, Result::kWaiting);
-  } else if (can_grant(request.holder) && (newcomers_.empty() || is_reserved(request.holder))) {
-    grant_slot(newcomer);
-  } else if (newcomers_.size() < get_max_queue_length(newcomer.count_ids()) &&
+  } else if (can_grant(request.holder) && (joiners_.empty() || is_reserved(request.holder))) {
+    grant_slot(joiner);
+  } else if (joiners_.size() < get_max_queue_length(joiner.count_ids()) &&
              (request.operation != Operation::kJoinIfFree || is_reserved(request.holder))) {
-    newcomers_.push_back(newcomer);
+    joiners_.push_back(joiner);
   } else {
     send_result(request, return_path, Result::kUnavailable);
   }
@@ -112,9 +111,9 @@ std::optional<Position> SlotAllocator::get_previous_position(const SlotRequest& 
   return is_inside ? std::optional(locator->get_position(0)) : std::nullopt;
 }
 
-void SlotAllocator::grant_slot(const Newcomer& newcomer) {
+void SlotAllocator::grant_slot(const Joiner& joiner) {
   assert_invariant(table_.slots.size() < context_.get_capacity(group_.level), "a full group grants no slot");
-  const SlotRequest& request = newcomer.request;
+  const SlotRequest& request = joiner.request;
   std::optional<Position> position = get_previous_position(request);
   while (!position || table_.find_slot(&Slot::position, *position) != nullptr) {
     position = table_.next_position;
@@ -123,7 +122,7 @@ void SlotAllocator::grant_slot(const Newcomer& newcomer) {
   }
   table_.slots.push_back(
       {*position, request.holder, request.grant, to_lease_seconds(request.lease_duration)});
-  renew_lease(table_.slots.back(), request, newcomer.path, Result::kGranted);
+  renew_lease(table_.slots.back(), request, joiner.path, Result::kGranted);
   first_holder_deadline_ = {};
 
   const auto reservation = std::ranges::find(reservations_, request.holder, &Reservation::beneficiary);
@@ -206,20 +205,19 @@ ReservationReply SlotAllocator::answer_reservation(const ReservationRequest& req
   return reply;
 }
 
-void SlotAllocator::refuse_newcomers(std::span<const Newcomer* const> newcomers) {
+void SlotAllocator::refuse_joiners(std::span<const Joiner* const> joiners) {
   refusal_time_ = context_.now;
   std::vector<GrantId> refused;
-  for (const Newcomer* newcomer : newcomers) {
-    send_result(newcomer->request, newcomer->path, Result::kExhausted);
-    refused.push_back(newcomer->request.grant);
+  for (const Joiner* joiner : joiners) {
+    send_result(joiner->request, joiner->path, Result::kExhausted);
+    refused.push_back(joiner->request.grant);
   }
-  std::erase_if(newcomers_,
-                [&](const Newcomer& newcomer) { return contains(refused, newcomer.request.grant); });
+  std::erase_if(joiners_, [&](const Joiner& joiner) { return contains(refused, joiner.request.grant); });
 }
 
-void SlotAllocator::dismiss_newcomers() {
-  for (const Newcomer& newcomer : std::exchange(newcomers_, {}))
-    send_result(newcomer.request, newcomer.path, Result::kUnavailable);
+void SlotAllocator::dismiss_joiners() {
+  for (const Joiner& joiner : std::exchange(joiners_, {}))
+    send_result(joiner.request, joiner.path, Result::kUnavailable);
 }
 
 void SlotAllocator::poll() {
@@ -234,17 +232,15 @@ void SlotAllocator::poll() {
     });
   }
   const auto has_expired = [&](const auto& entry) { return context_.has_reached(entry.expiry); };
-  if (std::erase_if(newcomers_, has_expired) + std::erase_if(reservations_, has_expired) > 0)
-    record_timeout();
+  if (std::erase_if(joiners_, has_expired) + std::erase_if(reservations_, has_expired) > 0) record_timeout();
   std::erase_if(reservations_, [&](const Reservation& reservation) {
     return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) == nullptr &&
-           std::ranges::none_of(newcomers_, [&](const Newcomer& newcomer) {
-             return newcomer.request.holder == reservation.outgoing;
-           });
+           std::ranges::none_of(
+               joiners_, [&](const Joiner& joiner) { return joiner.request.holder == reservation.outgoing; });
   });
-  std::erase_if(newcomers_, [&](const Newcomer& newcomer) {
-    const bool is_granted = can_grant(newcomer.request.holder);
-    if (is_granted) grant_slot(newcomer);
+  std::erase_if(joiners_, [&](const Joiner& joiner) {
+    const bool is_granted = can_grant(joiner.request.holder);
+    if (is_granted) grant_slot(joiner);
     return is_granted;
   });
   for (Reservation& reservation : reservations_) {
@@ -293,21 +289,21 @@ std::uint8_t SlotAllocator::get_full_levels() const {
   const std::uint8_t own_mask = to_level_mask(group_.level);
   std::uint8_t full_levels = table_.slots.empty() ? 0 : own_mask - 1;
   for (const Slot& slot : table_.slots) full_levels &= slot.counts.full_levels;
-  // Newcomers have to keep arriving at a group with an orphaned slot, for is_blocked_by_orphan.
+  // Joiners have to keep arriving at a group with an orphaned slot, for is_blocked_by_orphan.
   const bool is_full = count_free_slots() == 0 && (group_.level == 1 || !has_orphan());
   return is_full ? full_levels | own_mask : full_levels;
 }
 
-std::vector<const Newcomer*> SlotAllocator::list_unserved_newcomers() const {
-  std::vector<const Newcomer*> unserved;
-  if (newcomers_.empty()) return unserved;
-  // A child that is slow to leave may be cut off, so newcomers wait for its slot only briefly.
+std::vector<const Joiner*> SlotAllocator::list_unserved_joiners() const {
+  std::vector<const Joiner*> unserved;
+  if (joiners_.empty()) return unserved;
+  // A child that is slow to leave may be cut off, so joiners wait for its slot only briefly.
   auto freed_count = std::ranges::count_if(reservations_, [&](const Reservation& reservation) {
     return reservation.beneficiary == 0 && table_.find_slot(&Slot::holder, reservation.outgoing) != nullptr &&
            !context_.has_reached(reservation.start_time + kReservationTime);
   });
-  for (const Newcomer& newcomer : newcomers_) {
-    if (!is_reserved(newcomer.request.holder) && freed_count-- <= 0) unserved.push_back(&newcomer);
+  for (const Joiner& joiner : joiners_) {
+    if (!is_reserved(joiner.request.holder) && freed_count-- <= 0) unserved.push_back(&joiner);
   }
   return unserved;
 }

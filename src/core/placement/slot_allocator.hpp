@@ -1,16 +1,16 @@
-// The coordinator's side of slots: grants, renewals, releases, expiry, the queue of newcomers and
+// The coordinator's side of slots: grants, renewals, releases, expiry, the queue of joiners and
 // reservations.
 //
 // It edits the working copy of the slot table. A reply that depends on the table is sent only after a quorum
 // round that began after the request arrived. Timers, the queue and reservations are in memory only: a new
-// coordinator restarts every lease, and newcomers ask again.
+// coordinator restarts every lease, and joiners ask again.
 #pragma once
 
 #include "placement/slot_table.hpp"
 
 namespace vento {
 
-struct Newcomer {
+struct Joiner {
   SlotRequest request;
   Path path;
   Instant expiry;
@@ -20,13 +20,13 @@ struct Newcomer {
 };
 
 struct Reservation {
-  /// 0 if the slot of `outgoing` goes to the oldest newcomer.
+  /// 0 if the slot of `outgoing` goes to the oldest joiner.
   HolderId beneficiary = 0;
-  /// The holder or newcomer that is to move away. While it has no slot here, a beneficiary has a free one.
+  /// The holder or joiner that is to move away. While it has no slot here, a beneficiary has a free one.
   HolderId outgoing = 0;
   Instant expiry;
   SearchId search;
-  /// In the newcomer's step of a migration path, the number of its moves.
+  /// In the joiner's step of a migration path, the number of its moves.
   std::size_t path_length = 0;
   /// If set, is sent to `outgoing` again at `repeat_time`.
   std::optional<MoveOrder> order;
@@ -51,8 +51,8 @@ class SlotAllocator {
   ReservationReply answer_reservation(const ReservationRequest& request);
   /// Does nothing if the beneficiary has arrived first.
   void add_reservation(Reservation reservation);
-  /// Tells `newcomers` that the address space is exhausted, and removes them from the queue.
-  void refuse_newcomers(std::span<const Newcomer* const> newcomers);
+  /// Tells `joiners` that the address space is exhausted, and removes them from the queue.
+  void refuse_joiners(std::span<const Joiner* const> joiners);
   /// Answers at once, without a quorum round.
   void send_result(const SlotRequest& request, const Path& path, SlotReply::Result result);
   void record_timeout();
@@ -60,8 +60,8 @@ class SlotAllocator {
   void await_first_holder(Duration timeout) {
     if (table_.slots.empty()) first_holder_deadline_ = context_.schedule_pass(timeout);
   }
-  /// Makes the queued newcomers ask again, which some would do only after kMaxJoinRetryDelay.
-  void dismiss_newcomers();
+  /// Makes the queued joiners ask again, which some would do only after kMaxJoinRetryDelay.
+  void dismiss_joiners();
   void poll();
 
   /// Returns when the next quorum round has to begin for the deferred replies.
@@ -73,16 +73,16 @@ class SlotAllocator {
   /// Returns the levels at which neither this group nor any group below it has a free slot.
   [[nodiscard]] std::uint8_t get_full_levels() const;
   [[nodiscard]] std::size_t count_reservations() const { return reservations_.size(); }
-  /// Returns the newcomers that no move in progress will serve, oldest first.
-  [[nodiscard]] std::vector<const Newcomer*> list_unserved_newcomers() const;
+  /// Returns the joiners that no move in progress will serve, oldest first.
+  [[nodiscard]] std::vector<const Joiner*> list_unserved_joiners() const;
   /// Returns whether `holder` has been told to move away or has a slot reserved.
   [[nodiscard]] bool is_reserved(HolderId holder) const;
   /// Returns whether every holder in `table` has confirmed the revocation of `grant`.
   [[nodiscard]] bool is_confirmed(const SlotTable& table, GrantId grant) const;
   [[nodiscard]] bool is_idle() const {
-    return newcomers_.empty() && reservations_.empty() && context_.has_reached(first_holder_deadline_);
+    return joiners_.empty() && reservations_.empty() && context_.has_reached(first_holder_deadline_);
   }
-  /// Returns whether newcomers are being refused while the slot of a lost holder is far from its expiry.
+  /// Returns whether joiners are being refused while the slot of a lost holder is far from its expiry.
   [[nodiscard]] bool is_blocked_by_orphan() const;
   /// Returns what the timeouts of new divisions and paths are multiplied by. It doubles while they keep
   /// timing out, or behind a congested link every sibling would close before its first child arrives.
@@ -110,7 +110,7 @@ class SlotAllocator {
 
   void handle_join(const SlotRequest& request, const Path& return_path);
   bool reclaim_slot(const SlotRequest& request, const Path& return_path);
-  void grant_slot(const Newcomer& newcomer);
+  void grant_slot(const Joiner& joiner);
   void renew_lease(const Slot& slot, const SlotRequest& request, const Path& path, SlotReply::Result result);
   void defer_reply(const Path& path, SlotReply reply, Duration max_delay = {});
   [[nodiscard]] std::optional<Position> get_previous_position(const SlotRequest& request) const;
@@ -125,7 +125,7 @@ class SlotAllocator {
   SlotTable& table_;
   std::map<GrantId, Lease> leases_;
   Instant next_expiry_{};
-  std::vector<Newcomer> newcomers_;
+  std::vector<Joiner> joiners_;
   std::vector<Reservation> reservations_;
   std::vector<DeferredReply> deferred_replies_;
   Instant round_deadline_ = kNever;

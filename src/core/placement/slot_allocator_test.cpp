@@ -65,10 +65,10 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
-TEST_F(SlotAllocatorTest, ADismissedNewcomerIsToldToAskAgain) {
+TEST_F(SlotAllocatorTest, ADismissedJoinerIsToldToAskAgain) {
   fill_group();
   ASSERT_EQ(send_request(kJoin, 5).result, kWaiting);
-  allocator->dismiss_newcomers();
+  allocator->dismiss_joiners();
   relay.poll();
   EXPECT_EQ(immediate_reply.value().result, kUnavailable);
 }
@@ -150,7 +150,7 @@ TEST_F(SlotAllocatorTest, ReclaimNamesTheCurrentGrantAndAHintReplacesNone) {
   EXPECT_EQ(table.find_slot(&Slot::position, Position{0})->holder, 2U);
 }
 
-TEST_F(SlotAllocatorTest, FreedSlotGoesToItsBeneficiaryAndThenToTheOldestNewcomer) {
+TEST_F(SlotAllocatorTest, FreedSlotGoesToItsBeneficiaryAndThenToTheOldestJoiner) {
   fill_group();
   EXPECT_EQ(send_request(kJoinIfFree, 5).result, kUnavailable);
   for (const HolderId holder : {5, 6, 7}) EXPECT_EQ(send_request(kJoin, holder).result, kWaiting);
@@ -229,14 +229,14 @@ TEST_F(SlotAllocatorTest, RepeatsAnOrderUntilTheChildHasLeft) {
   EXPECT_EQ(order_count, 1);
 }
 
-TEST_F(SlotAllocatorTest, NewcomerWaitsOnlyBrieflyForAChildThatDoesNotLeave) {
+TEST_F(SlotAllocatorTest, JoinerWaitsOnlyBrieflyForAChildThatDoesNotLeave) {
   fill_group();
   allocator->add_reservation({.outgoing = 1, .expiry = kNever});
   advance_time(kReservationTime - 1s);
   send_request(kJoin, 5);
-  EXPECT_TRUE(allocator->list_unserved_newcomers().empty());
+  EXPECT_TRUE(allocator->list_unserved_joiners().empty());
   advance_time(1s);
-  EXPECT_EQ(allocator->list_unserved_newcomers().size(), 1U);
+  EXPECT_EQ(allocator->list_unserved_joiners().size(), 1U);
 }
 
 TEST_F(SlotAllocatorTest, LastFreeSlotGoesToOnePath) {

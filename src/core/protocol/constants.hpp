@@ -49,7 +49,7 @@ inline constexpr Duration kRouteLossLifetime = 8s;
 
 /// How long the kernel keeps a route without a replacement, so that a daemon restart loses no traffic.
 inline constexpr Duration kStaleRouteLifetime = 4s;
-inline constexpr std::uint32_t kDrainPenalty = 1U << 16;
+inline constexpr std::uint32_t kReroutePenalty = 1U << 16;
 /// Cost at which a member that does not own its group's prefix advertises it.
 inline constexpr std::uint32_t kFallbackCost = 1U << 22;
 /// How long the children of a group stay exported after its quorum has returned.
@@ -129,7 +129,7 @@ inline constexpr Duration kVoterTimeout = 1s;
 /// Above the round trip of a congested link, where retransmissions would delay the acknowledgments further.
 inline constexpr Duration kMaxAppendInterval = 8s;
 inline constexpr Duration kVoterSelectionInterval = 200ms;
-/// How long a node that declined a seat, or did not answer, is not invited again.
+/// How long a node that declined an invitation, or did not answer, is not invited again.
 inline constexpr Duration kMinExclusionTime = 5s;
 inline constexpr Duration kMaxExclusionTime = 1h;
 /// Voters are moved towards the center of a group once its routes have been unchanged for this long.
@@ -139,14 +139,14 @@ inline constexpr Duration kRebalanceIntervalPerNode = 30ms;
 inline constexpr Duration kMaxRebalanceInterval = 30s;
 /// How long a former voter remembers its votes; far longer than any message stays in transit.
 inline constexpr Duration kReplicaRetention = 600s;
-/// Both include the seats within kReplicaRetention. The budget limits the replicated values.
-inline constexpr std::size_t kMaxCommitteeSeats = 2048;
+/// Both include the former memberships within kReplicaRetention. The budget limits the replicated values.
+inline constexpr std::size_t kMaxCommitteeMemberships = 2048;
 inline constexpr QueueBudget kReplicaValueBudget{4U << 10, 48U << 10, 2U << 20};
 
 // Moves and placement.
 /// A slot request waits this many round trips longer, for quorum rounds and for queues beyond the first link.
 inline constexpr int kRequestRoundTrips = 16;
-/// A queued newcomer waits at least this many round trips before it asks again.
+/// A queued joiner waits at least this many round trips before it asks again.
 inline constexpr int kJoinRetryRoundTrips = 32;
 inline constexpr Duration kMaxJoinRetryDelay = 8s;
 inline constexpr Duration kMoveTimeout = 15s;
@@ -155,7 +155,7 @@ inline constexpr Duration kDrainTime = 500ms;
 inline constexpr Duration kKernelUpdateTime = 10ms;
 /// Drain time of a node that got its first locator less than kStartupPeriod ago.
 inline constexpr Duration kStartupDrainTime = 50ms;
-/// Drain time after a change of network, where no newcomer waits for the slot.
+/// Drain time after a change of network, where no joiner waits for the slot.
 inline constexpr Duration kMergeDrainTime = 2s;
 /// Lifetime of a reservation, for each move that has to finish before it can be used.
 inline constexpr Duration kReservationTime = kRequestTimeout;
@@ -167,7 +167,7 @@ inline constexpr Duration kDivisionTimeout = 90s;
 /// Each move delays the join by a drain time: see journal/group-sizes.md and journal/crowd-placement.md.
 inline constexpr std::size_t kShortPathLength = 1;
 inline constexpr std::size_t kMaxPathMoves = 3;
-/// How long the surveys of a search serve later newcomers.
+/// How long the surveys of a search serve later joiners.
 inline constexpr Duration kSurveyLifetime = 3s;
 /// The depth of a search, in groups, when division is impossible.
 inline constexpr std::size_t kLongPathLength = 32;

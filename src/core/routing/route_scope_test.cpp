@@ -289,11 +289,11 @@ TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
-TEST_F(RouteScopeTest, DrainingOriginWaitsForTheAnswerOfEveryPeer) {
+TEST_F(RouteScopeTest, ReroutingOriginWaitsForTheAnswerOfEveryPeer) {
   scope.enable_advertising();
   scope.set_origin({kDestination, 0, kOrigin}, true);
   advertise_path(0, {});
-  scope.set_origin({kDestination, kDrainPenalty, kOrigin}, true);
+  scope.set_origin({kDestination, kReroutePenalty, kOrigin}, true);
   for (const NeighborStatus& peer : peers) {
     EXPECT_FALSE(scope.confirm_route(kDestination));
     std::vector<ScopeUpdate> updates;

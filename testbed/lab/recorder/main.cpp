@@ -63,7 +63,7 @@ class Recorder {
         if (event.data.u32 == kInputKey) {
           is_input_open = false;
         } else {
-          drain_subscription(event.data.u32, previous_pass_s);
+          read_subscription(event.data.u32, previous_pass_s);
         }
       }
       if (event_count > 0) raise_uncertainty(worker_.get_time() - previous_pass_s);
@@ -93,7 +93,7 @@ class Recorder {
     return subscriptions_.size() == 1 && header_.at("uncertainty_s") == 0;
   }
 
-  void drain_subscription(std::uint32_t index, double previous_pass_s) {
+  void read_subscription(std::uint32_t index, double previous_pass_s) {
     while (const auto notification = subscriptions_[index].receive_notification()) {
       const double now_s = worker_.get_time();
       const EventContext context{node_ids_.at(notification->namespace_id.value_or(index)), now_s,

@@ -27,7 +27,9 @@ class CoordinatorFault:
             if node in mesh.network.remote_hosts:
                 continue
             status = mesh.run_ventoctl(node, "status")
-            if any(seat["is_coordinator"] and seat["is_root"] for seat in status["committees"]):
+            if any(
+                committee["is_coordinator"] and committee["is_root"] for committee in status["committees"]
+            ):
                 self.node, self._initial_locators = node, status["locators"]
                 return
         if mesh.shard is None:

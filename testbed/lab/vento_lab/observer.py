@@ -12,7 +12,7 @@ from .traffic import get_path_delay_bound, get_queue_delay_bound, plan_traffic
 from .workers import Worker
 
 # For the packets that are in a kernel queue when the run ends.
-_DRAIN_DURATION_S = 0.5
+_FLUSH_DURATION_S = 0.5
 # ventod probes a link rapidly for up to 8.5 s after its last user packet, such as a probe of the lab.
 _IDLE_DELAY_S = 8
 
@@ -78,7 +78,7 @@ class Observer:
         self._record.write_line("end")
         self._traffic.send_command({"type": "end"})
         transit_time_s = get_path_delay_bound(self._scenario) + get_queue_delay_bound(self._scenario)
-        time.sleep(_DRAIN_DURATION_S + transit_time_s)
+        time.sleep(_FLUSH_DURATION_S + transit_time_s)
         self.check_health()
         self._recorder.wait_for_exit()
         self._traffic.wait_for_exit()

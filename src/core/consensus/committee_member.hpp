@@ -17,9 +17,9 @@ struct ConsensusMessage {
   VENTO_FIELDS(group, body)
 };
 
-class CommitteeSeat {
+class CommitteeMember {
  public:
-  CommitteeSeat(Context& context, GroupSet& groups, Relay& relay, GroupId group)
+  CommitteeMember(Context& context, GroupSet& groups, Relay& relay, GroupId group)
       : context_(context), groups_(groups), relay_(relay), group_(group), replica_(context) {}
 
   void handle_message(const ReplicaMessage& message, const Path& return_path);
@@ -33,7 +33,7 @@ class CommitteeSeat {
   [[nodiscard]] bool is_active() const { return is_active_; }
   /// Returns whether the node has committed in its own term and has routes to a majority.
   [[nodiscard]] bool is_coordinator() const { return is_coordinator_; }
-  /// Returns whether the seat has been inactive for so long that it may be forgotten.
+  /// Returns whether the member has been inactive for so long that it may be forgotten.
   [[nodiscard]] bool has_expired() const { return inactivity_timer_.has_lasted(context_, kReplicaRetention); }
   /// Passes the coordinator role to `successor`, in a group that has `node_count` nodes.
   void hand_over(Incarnation successor, std::uint32_t node_count) {

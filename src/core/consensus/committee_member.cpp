@@ -1,4 +1,4 @@
-#include "consensus/committee_seat.hpp"
+#include "consensus/committee_member.hpp"
 
 namespace vento {
 namespace {
@@ -7,7 +7,7 @@ constexpr Duration kMaxElectionTransitTime = 10s;
 
 }  // namespace
 
-void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& return_path) {
+void CommitteeMember::handle_message(const ReplicaMessage& message, const Path& return_path) {
   if (return_path.empty()) return;
   set_path(return_path);
   replica_.handle_message(return_path.back(), message);
@@ -18,7 +18,7 @@ void CommitteeSeat::handle_message(const ReplicaMessage& message, const Path& re
   if (message.kind == kHandOver) hand_over_delay_ = message.election_delay;
 }
 
-void CommitteeSeat::poll(bool is_shutting_down) {
+void CommitteeMember::poll(bool is_shutting_down) {
   Membership* group = groups_.find_group(group_);
   is_active_ = group != nullptr && replica_.get_role() != Replica::Role::kDismissed;
   inactivity_timer_.update(context_, !is_active_);
@@ -54,7 +54,7 @@ void CommitteeSeat::poll(bool is_shutting_down) {
   routes.set_origin(origin, is_active_);
 }
 
-void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
+void CommitteeMember::poll_election(const RouteScope& routes, bool has_quorum) {
   const Route* coordinator = routes.find_coordinator();
   const bool is_remote = coordinator != nullptr && !coordinator->path.empty();
   const std::uint64_t coordinator_term =
@@ -97,8 +97,8 @@ void CommitteeSeat::poll_election(const RouteScope& routes, bool has_quorum) {
   }
 }
 
-void CommitteeSeat::send_messages(const RouteScope* routes, bool is_shutting_down) {
-  // A connectivity identity cannot retire before its seat has a successor.
+void CommitteeMember::send_messages(const RouteScope* routes, bool is_shutting_down) {
+  // A connectivity identity cannot retire before it has a successor on the committee.
   const auto has_departing_voter = [routes] {
     return routes != nullptr &&
            std::ranges::any_of(routes->list_routes(DestinationKind::kVoter), [](const Route* route) {
@@ -109,7 +109,7 @@ void CommitteeSeat::send_messages(const RouteScope* routes, bool is_shutting_dow
     const Route* route =
         routes != nullptr ? routes->find_route({DestinationKind::kVoter, receiver}) : nullptr;
     const Path& path = route != nullptr ? route->path : paths_[receiver];
-    // Invitations and dismissals carry the whole table, and would delay the rounds that place a crowd.
+    // Invitations and dismissals carry the whole table, and would delay the rounds that place a join burst.
     const RelayOptions options{.is_deferrable = message.kind == ReplicaMessage::Kind::kAppend &&
                                                 !contains(replica_.get_voters(), receiver) &&
                                                 (route == nullptr || message.is_dismissal) &&
