@@ -78,7 +78,8 @@ def test_transfer_crosses_a_bridge_with_a_smaller_mtu(network, bridge_mtu, uses_
     for client, server in [(first, last), (last, first)]:
         address = get_stable_address(server) if uses_stable_address else server.get_locator()
         assert count_downloaded_bytes(client, server, address) == TRANSFER_SIZE
-    [problem] = list_mtu_problems(second)
+    # Each end probes on its own timer. One result can suffice for both transfers, through the TCP MSS option.
+    [problem] = wait_until(lambda: list_mtu_problems(second))
     assert f"on mesh0-{switch.name} drops packets of over {bridge_mtu} bytes" in problem
     assert list_mtu_problems(first) == []
 
