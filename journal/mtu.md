@@ -29,3 +29,7 @@ What failed:
 - Probing every adjacency at its start would put 4.7 MB on a segment of 40 nodes (calculated). Shared segments are probed only under user traffic.
 - The probes and their replies first counted as user traffic, which is the condition for the next probe. An idle segment of 40 nodes then carried
   1,139 kbit/s, where 0.1.0 had 384. They are now reported to the link layer as control packets.
+- The first probe was due 1.5 s after an adjacency began, but the detection of user traffic on a new interface takes up to 3 s. On a full 64 kbit/s
+  bridge the search then timed out behind the queue and repeated, which added about 20 kB and cost the flows up to 1.6% of their packets.
+  With a round trip over 60 ms, the first probe now waits 5 s. With four real daemons and 12 phases of the link's start, 6 runs had
+  such a search and 5 lost packets; now none does.

@@ -16,6 +16,8 @@ namespace {
 constexpr Duration kUpdateInterval = 1s;
 /// A merge or join across a new link has the capacity first.
 constexpr Duration kFirstProbeDelay = 1500ms;
+/// For a link that may be slow. LinkDriver needs two samples, 3 s, to detect user traffic on a new interface.
+constexpr Duration kSlowFirstProbeDelay = 5s;
 /// A link with user traffic is probed again after this multiple of the probe's round trip, within the limits.
 constexpr int kRoundTripsPerProbe = 1000;
 constexpr Duration kMinProbeInterval = 5s;
@@ -87,12 +89,13 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
                                     const Segment& segment) const {
   // The idle traffic of a shared segment must not grow with the number of pairs.
   if (!neighbor.is_busy && (link.is_probed || segment.neighbor_count > 1)) return kNever;
-  const bool is_slow =
-      neighbor.info.round_trip_time > kSlowRoundTripTime && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
+  const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
+  const bool is_slow = has_long_round_trip && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
   if (neighbor.is_busy && is_slow) return link.probed_at + kMaxProbeInterval;
+  const Duration first_delay = has_long_round_trip ? kSlowFirstProbeDelay : kFirstProbeDelay;
   const Duration interval = link.is_probed ? std::clamp(kRoundTripsPerProbe * link.probe_round_trip_time,
                                                         kMinProbeInterval, kMaxProbeInterval)
-                                           : kFirstProbeDelay;
+                                           : first_delay;
   const Duration spacing =
       (segment.neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
   return std::max(link.probed_at + interval, segment.probed_at + spacing * spacing_percent_ / 100);
