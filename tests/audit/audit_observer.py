@@ -163,6 +163,8 @@ class Observer:
                     "corrupt_count": stream.verifier.count_corrupt_chunks(data),
                 }
                 write_entry(self.output, "stream", error=None, **fields)
+            elif stream.server is not None:
+                write_entry(self.output, "idle_stream", **fields, **stream.get_sender_state())
         except OSError as error:
             if stream.server is not None:
                 write_entry(self.output, "stream", error=str(error), **fields)

@@ -3,10 +3,21 @@
 import contextlib
 import hashlib
 import socket
+import struct
 
 CHUNK_BYTES = 4000  # Several segments of the maximum size.
 PEAK_CHUNK_COUNT = 4
 CONNECT_POLL_COUNT = 5
+TCP_INFO = struct.Struct("3xBB3xI12xI40xI28xIQ")
+TCP_INFO_FIELDS = (
+    "probe_count",
+    "backoff",
+    "rto_us",
+    "unacked_count",
+    "rtt_us",
+    "retransmission_count",
+    "pacing_rate",
+)
 
 
 def build_chunk(stream_name, index):
@@ -45,6 +56,10 @@ class Stream:
         with network.enter_node(node):
             endpoint = socket.socket(socket.AF_INET6, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
         return self.sockets.enter_context(endpoint)
+
+    def get_sender_state(self):
+        info = self.client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+        return dict(zip(TCP_INFO_FIELDS, TCP_INFO.unpack(info)))
 
     def transfer_chunks(self, is_peak):
         """Returns the bytes received. Raises OSError if the attempt or the connection failed."""
