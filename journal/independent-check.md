@@ -377,3 +377,60 @@ On beff9bb, 2,490 scenarios with fresh seeds passed. Of 1,008 more, which added 
 | By the author, alone on the host | All five promises held. One `stable_address.source` violation: 4 packets to a locator had a stable source address for 0.26 s |
 
 The first run had the same symptom while a node had only a deprecated locator. It is not fixed.
+
+## Radio links and the redesigned failover
+
+The auditor, a model, wrote none of the daemon. The audit gained radio links, the outage limits of 3 s and 12 s for both kinds of address,
+the limit of 30 s without a locator, verified TCP contents, and faults of transit nodes at peak traffic.
+This is every completed audit of real daemons: 51 runs of 30 to 60 nodes, on one shared host with 32 cores.
+
+**No run had a duplicate (9,243 checks), a delivery to a node without the address (7.3 million), corrupt TCP data, a reset or a crash.
+Not every promise held:** findings 1 and 2 exceed the outage limit, and finding 3 breaks route convergence. None of the findings is fixed.
+
+| Daemon | `--seed` | Runs | Peak load | Lost rounds, locator and stable | Longest outage, locator and stable | Findings |
+|---|--:|--:|--:|--:|--:|---|
+| 13e1e9e | 41001 | 7 | 71 | 2,392, 416 | 7.0 s, 8.0 s | 3, 4 |
+| dd7807e | 42001 | 8 | 89 | 531, 159 | 4.9 s, 9.8 s | One false alarm |
+| 774e791 | 43001 | 9 | 125 | 4,169, 478 | 18.7 s, 18.6 s | 1, 3, 5, 6 |
+| c6ad0e3 | 44001 | 9 | 90 | 1,423, 435 | 4.3 s, 35.7 s | 2, 5, 7 |
+| fc2f73b | 45001 | 9 | 34; CPU at most 75% | 1,739, 227 | 6.0 s, 6.2 s | None; a pass |
+| 821463b | 46001 | 9 | 46; CPU saturated for the last 90 s | 1,414, 393 | 8.6 s, 6.4 s | 5; also 3 and 6, both `starved` |
+
+Only the audit of fc2f73b had an unsaturated host throughout. It fixes none of the earlier findings, so its pass shows only that they are rare.
+Lost rounds are those of flows between connected nodes, from the flow's first answer, except in the 0.5 s before an operation.
+
+| | Runs | Finding | Cause |
+|--:|---|---|---|
+| 1 | 43004 | After a partition healed, nobody routed to a network of 5 nodes for 18.7 s | Its merge waited for a division in a group with missing holders. A small network is published only after 20 s (`kPublicationDelay`), which exceeds the 12 s limit |
+| 2 | 44004 | After a partition healed, replies to a node's stable address reached its clone for 36 s | The clone was detected after 43 s, although the correspondent kept receiving from the original |
+| 3 | 41002, 41003, 41006, and `starved` in 43001 ff. and 46001 ff. | Loops of up to 2.6 s without any fault | Those examined followed false suspicions while the host delayed the links. In 41002, about 50 suspicions caused 5,466 route writes |
+| 4 | 41004 | Two loops, of 1 ms and 4 ms, without a fault | A node removed a group's route before the neighbor that routed through it |
+| 5 | 43002, 43006, 43008, 44001, 46004, 46005 | Seven TCP connections stalled for 19 s to over 94 s while UDP worked | In the four with a recorded sender state, the kernel's retransmission timeout was still 11 to 120 s. The other three directly followed an earlier stall |
+| 6 | 43005, 46008 | Packets to a locator had the stable address as their source | In 43005, a daemon was paused during a move. Its old locator expired, and the new one was still deprecated |
+| 7 | 44007 | A restart of 1 s renumbered the node and lost 2 rounds | Its group had one other holder, which the operator's guide names as an exception |
+
+The simulator played about 60 `radio-small-bursts` schedules from seed 43001 on 821463b, until a time limit. Three violate the default checks:
+43002 (only a detour connects after 60 s), and 43016 and 43021 (2% loss during migrations). They were not analyzed. Four more violate only the strict checks:
+a stable address is unreachable for over 12 s in 43003, 43010, 43036 and 43056. With a `kPublicationDelay` of 10 s, seven failed too, and none of the
+failures was finding 1. That change therefore has no measured gain, and was not kept.
+
+The audit itself had two errors. Its first relay read one frame per device and iteration, and so delayed packets by up to 2 s without recording a stall.
+That provoked finding 3 in the first audit, and a second audit with that relay was stopped after 25 s. The judge also took a node that entered a group during its
+shutdown for a detour (42004). 774e791 corrects that, with tests for both sides; it still needs a reviewer other than its author.
+
+### Review of changes to tests from 38dc10c to 32fc2c6
+
+The review read the changes, and constructed no records.
+
+| Change | Judgement |
+|---|---|
+| Gateway recovery | Follows the new rule that a client stays with its gateway. It still requires that the recovered gateway works |
+| A node's own uplink | As strict: a learned default route exists, and the own one wins |
+| `loader_test` | Only additions |
+| `kernel_table_test` | 25d8284 dropped the assertion that a lost locator's route still forwards; 4e98739 restores it. A withdrawn export may now last 100 ms, as designed |
+| `wait_for_tunnels` | Also returns on a setup error. It is a precondition, so that can fail a test but not pass one |
+| `SplitCheck`, rejoined holders | A narrow exemption for holders that were reconnected to the larger part. The 60 s limit is unchanged |
+| Redundant identities | Wider: an identity that avoids a link with 30% loss is needed |
+| Acceptance targets of 10 s and 2% | Withdrawn with the hold, and still reported. The tests of the acceptance cases keep their ideal links |
+| Campaign seeds, and removed unit tests | No seed was removed. The removed tests belong to removed mechanisms, or were renamed |
+| Strict checks | The outage limits, stable addresses and 30 s without a locator count for the exit status only with `VENTO_STRICT=1` |
