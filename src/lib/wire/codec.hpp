@@ -14,9 +14,9 @@
 
 #include "base/types.hpp"
 
-#define VENTO_FIELDS(...)                                  \
-  static constexpr const char* kFieldNames = #__VA_ARGS__; \
-  auto tie_fields() { return std::tie(__VA_ARGS__); }      \
+#define VENTO_FIELDS(...)                                                   \
+  [[maybe_unused]] static constexpr const char* kFieldNames = #__VA_ARGS__; \
+  auto tie_fields() { return std::tie(__VA_ARGS__); }                       \
   [[nodiscard]] auto tie_fields() const { return std::tie(__VA_ARGS__); }
 
 namespace vento {
