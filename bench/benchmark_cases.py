@@ -57,6 +57,7 @@ class Case:
         return column.is_vento or column.daemon in self.peers
 
 
+_RESOURCE_FIELDS = ("cpu_median_s", "cpu_max_s", "rss_median_kib", "rss_max_kib")
 _MERGE_FIELDS = (
     "first_reachable_s",
     "reachable_s",
@@ -67,6 +68,7 @@ _MERGE_FIELDS = (
     "bridge_peak_control_percent",
     "lost_packet_count",
     "max_faultless_loop_s",
+    *_RESOURCE_FIELDS,
 )
 _COLD_START_FIELDS = (
     "cold_start_s",
@@ -190,7 +192,7 @@ _FAILOVER_CASES = [
             f"hub-return-{downtime_s}s",
             f"hub-return --shape star --downtime-s {downtime_s}",
             _STAR,
-            ("reachable_s", "settled_s", "renumbered_count", "rss_max_kib"),
+            ("reachable_s", "settled_s", "renumbered_count", *_RESOURCE_FIELDS),
             70 + downtime_s,
             is_resizable=False,
         )
@@ -201,7 +203,13 @@ _FAILOVER_CASES = [
             _FAILOVER,
             name=name,
             generator_arguments=f"radio-churn --churn-rate {rate} --flow-count 100 --flow-rate-pps 5",
-            report_fields=("delivered_percent", "max_loop_s", "renumbered_count", "control_bytes_per_s"),
+            report_fields=(
+                "delivered_percent",
+                "max_loop_s",
+                "renumbered_count",
+                "control_bytes_per_s",
+                *_RESOURCE_FIELDS,
+            ),
             expected_wall_time_s=450,
             tail_s=125,
         )

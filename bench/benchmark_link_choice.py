@@ -25,7 +25,7 @@ def _start_triangle(column: Column, direct_link: Document, flows: list[Document]
     scenario = parse_scenario({"nodes": [{"id": node} for node in range(3)], "links": links, "flows": flows})
     with Mesh(scenario, column.create_daemon(scenario)) as mesh:
         require(mesh.wait_until_settled(120), "the mesh did not settle within 120 s")
-        mesh.observer.mark_time_zero()
+        mesh.mark_time_zero()
         yield mesh
 
 

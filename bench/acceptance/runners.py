@@ -134,7 +134,7 @@ class LabRun(Run):
             self.apply_operation(Operation("start", batch))
         if not self.wait_until_settled():
             raise LabError(f"the initial topology did not settle: {self._mesh.get_progress().reason}")
-        self._mesh.observer.mark_time_zero()
+        self._mesh.mark_time_zero()
         self._mark_time_zero()
 
     def get_time(self) -> float:

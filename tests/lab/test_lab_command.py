@@ -36,6 +36,7 @@ def test_merge_is_reported_and_its_record_can_be_checked_again(tmp_path):
     assert (report["node_count"], report["network_count"], report["renumbered_count"]) == (4, 1, 1)
     for field in ("settled_s", "bridge_control_bytes", "idle_control_bytes_per_s", "rss_max_kib"):
         assert report[field] > 0
+    assert 0 < report["cpu_median_s"] <= report["cpu_max_s"] < MERGE["duration_s"]
     assert "<html" in (tmp_path / "run.html").read_text()
     assert " node 3: " in (tmp_path / "record" / "daemons.log").read_text()
     assert run_lab("check", "record", "--report=second.json", cwd=tmp_path).returncode == 0

@@ -24,7 +24,7 @@ def mesh():
     with Mesh(scenario, StaticChain(3)) as mesh:
         wait_until_ready(mesh)
         assert mesh.wait_until(lambda: can_cross_middle_node(mesh), 20)
-        mesh.observer.mark_time_zero()
+        mesh.mark_time_zero()
         # Loss before the first delivery of a flow counts as outage.
         mesh.wait_until(lambda: False, 1)
         yield mesh

@@ -168,8 +168,13 @@ class Mesh:
 
         return self.wait_until(has_settled, timeout_s)
 
+    def mark_time_zero(self) -> None:
+        self._monitor.start_cpu_measurement()
+        self.observer.mark_time_zero()
+
     def finish_record(self, idle_duration_s: float = 0) -> None:
         """Ends the run, measures idle control traffic for `idle_duration_s` and completes the record."""
+        self._monitor.record_cpu_times()
         self.observer.end_run()
         if idle_duration_s > 0:
             self.observer.measure_idle_control(self.topology, idle_duration_s)

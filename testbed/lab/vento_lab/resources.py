@@ -1,9 +1,10 @@
-"""Samples the host's processor load and RTNL latency, and the daemons' peak resident set sizes."""
+"""Samples the host's processor load and RTNL latency, and the daemons' CPU time and peak RSS."""
 
 import contextlib
 import ctypes
 import re
 import statistics
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -36,6 +37,17 @@ class ResourceMonitor:
         self._max_rtnl_wait_s = 0.0
         # By process ID.
         self._peak_rss_kib: dict[int, int] = {}
+        self._initial_cpu_times_s: dict[int, float] = {}
+
+    def start_cpu_measurement(self) -> None:
+        self._initial_cpu_times_s = self._read_cpu_times()
+
+    def record_cpu_times(self) -> None:
+        """Covers the running daemons, since start_cpu_measurement or their later start."""
+        initial_s = self._initial_cpu_times_s
+        if times_s := [time_s - initial_s.get(key, 0) for key, time_s in self._read_cpu_times().items()]:
+            self._record.write_line("metric", name="cpu_median_s", value=round(statistics.median(times_s), 4))
+            self._record.write_line("metric", name="cpu_max_s", value=round(max(times_s), 4))
 
     def record_sample(self) -> None:
         ticks = _read_cpu_ticks()
@@ -60,6 +72,15 @@ class ResourceMonitor:
         if self._peak_rss_kib:
             median_kib = statistics.median(self._peak_rss_kib.values())
             self._record.write_line("metric", name="rss_median_kib", value=median_kib)
+
+    def _read_cpu_times(self) -> dict[int, float]:
+        times_s = {}
+        clock_id = ctypes.c_int()
+        for process_id in self._get_process_ids():
+            if _libc.clock_getcpuclockid(process_id, ctypes.byref(clock_id)) == 0:
+                with contextlib.suppress(OSError):
+                    times_s[process_id] = time.clock_gettime(clock_id.value)
+        return times_s
 
     def _sample_memory(self) -> None:
         for process_id in self._get_process_ids():

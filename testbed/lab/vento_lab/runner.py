@@ -69,7 +69,7 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     def wait_for_offset(offset_s: float) -> None:
         mesh.wait_until(lambda: False, time_zero_s + offset_s - mesh.record.get_time())
 
-    mesh.observer.mark_time_zero()
+    mesh.mark_time_zero()
     display.print_line(f"time 0; the scenario lasts {mesh.scenario.duration_s:g} s")
     max_delay_s = 0.0
     for event in mesh.scenario.events:
