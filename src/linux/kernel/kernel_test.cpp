@@ -81,6 +81,8 @@ TEST_F(KernelTest, LifetimesNeverExceedDeadlines) {
 
 TEST_F(KernelTest, RewrittenInheritedLifetimeOmitsWhatAStalledInstallationMayHaveAdded) {
   set_locators({make_locator(1, 100s, false), make_locator(2, 10s)});
+  // A restart reinstalls a locator that has no local route yet.
+  wait_for_activation();
   std::vector<Locator> inherited = restart_daemon().locators;
   ASSERT_EQ(inherited.size(), 2U);
   std::swap(inherited[0].preferred, inherited[1].preferred);
