@@ -56,7 +56,10 @@ def _start_copies(trial: Trial, mover_count: int, has_end_to_end_flow: bool) -> 
     copy_count = max(1, trial.node_count // 50)
     copies = [_add_copy(scenario, mover_count, has_end_to_end_flow) for _ in range(copy_count)]
     trial.add_measurement("copy_count", copy_count)
-    run = trial.start_run(scenario, Settings(group_sizes=(6, 1 + mover_count), changes_any_link=True))
+    # Real daemons that start at once can found two networks in a chain, which then stays two groups.
+    founders = [trial.random.choice(copy.chain) for copy in copies]
+    settings = Settings(group_sizes=(6, 1 + mover_count), changes_any_link=True, founders=founders)
+    run = trial.start_run(scenario, settings)
     run.apply_operation(Operation("link_up", links=[link for copy in copies for link in copy.border_links]))
     run.wait_until_settled()
     for copy in copies:

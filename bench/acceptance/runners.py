@@ -36,6 +36,8 @@ class Settings:
     changes_any_link: bool = False
     # Whether the lab starts all daemons at once, as the simulator always does.
     is_cold_start: bool = False
+    # The lab starts the other nodes once these have locators.
+    founders: Sequence[int] = ()
     create_daemon: Callable[[Sequence[str]], Ventod] = Ventod
     # Another version of vento-sim.
     simulator: Path | None = None
@@ -105,20 +107,21 @@ class Run(ABC):
         self.view.move_steps.clear()
 
 
-def _list_start_batches(scenario: Document, batch_size: int) -> list[list[int]]:
+def _list_start_batches(scenario: Document, settings: Settings) -> list[list[int]]:
     """Returns the initial nodes in breadth-first batches, because a mass start can saturate a shared host."""
     parsed = parse_scenario(scenario)
     graph = build_graph(scenario, [link.ends for link in parsed.links if not link.is_up])
     components = list_components(graph, parsed.initial_nodes)
     order = [node for nodes in components for node in search_breadth_first(graph, min(nodes), nodes)]
-    return [order[index:][:batch_size] for index in range(0, len(order), batch_size)]
+    order = [node for node in order if node not in settings.founders]
+    batch_size = len(order) if settings.is_cold_start else _START_BATCH_SIZE
+    batches = [order[index:][:batch_size] for index in range(0, len(order), batch_size)]
+    return [list(settings.founders), *batches] if settings.founders else batches
 
 
 class LabRun(Run):
     def __init__(self, scenario: Document, settings: Settings, directory: Path, resources: ExitStack) -> None:
-        first_batch, *later_batches = _list_start_batches(
-            scenario, len(scenario["nodes"]) if settings.is_cold_start else _START_BATCH_SIZE
-        )
+        first_batch, *later_batches = _list_start_batches(scenario, settings)
         nodes = [{"id": node["id"], "up": node["id"] in first_batch} for node in scenario["nodes"]]
         self._mesh = resources.enter_context(
             Mesh(
