@@ -17,6 +17,7 @@ TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 	busybox qemu-user systemd bind9-dnsutils dnsmasq-base protobuf-compiler
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
 	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
+MODEL_PACKAGES := spin gcc libc6-dev
 BENCH_PACKAGES := babeld yggdrasil
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
@@ -68,12 +69,15 @@ lint: configure-fuzz
 	@echo mypy && $(PYTHON) -m mypy $(filter-out tests/%,$(PYTHON_FILES))
 	run-clang-tidy-$(CLANG_VERSION) -j $(JOBS) -p build/fuzz -quiet -extra-arg=-fno-caret-diagnostics
 
-# The router build mostly waits for downloads and configure scripts, so it overlaps the other steps.
-test: router-packages
+# Most steps end with a few long jobs, so sequences that use separate build directories overlap.
+# The tests of real daemons depend on timing, and run alone.
+test:
+	@tools/install-packages $(sort $(BUILD_PACKAGES) $(CLANG_PACKAGES) $(FORMAT_PACKAGES) $(LINT_PACKAGES) \
+		$(TEST_PACKAGES) $(ROUTER_PACKAGES) $(MODEL_PACKAGES))
 	mkdir -p build
-	$(MAKE) router-build >build/router.log 2>&1 & \
-	$(MAKE) lint test-unit test-campaign test-sanitize fuzz test-models FUZZ_SECONDS=10; exit_status=$$?; \
-	wait $$! || { cat build/router.log; exit 1; }; exit $$exit_status
+	printf '%s\n' 'lint fuzz' 'test-unit test-campaign' 'test-sanitize test-models' router-build | \
+		xargs -L 1 -P 0 sh -c '$(MAKE) "$$@" JOBS=$$((($(JOBS) + 1) / 2)) FUZZ_SECONDS=10 >build/$$1.log 2>&1 \
+			&& echo "passed: $$*" || { cat build/$$1.log; exit 1; }' sh
 	$(MAKE) test-system
 
 test-unit: build-tests
@@ -93,11 +97,11 @@ fuzz: configure-fuzz
 	find build/fuzz -path '*/fuzzers/*' -type f | xargs -r -n 1 -P $(JOBS) tools/run-fuzzer $(FUZZ_SECONDS)
 
 test-models:
-	@tools/install-packages spin gcc libc6-dev
+	@tools/install-packages $(MODEL_PACKAGES)
 	models/check
 
 test-system: package router-build build-tests
-	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 12 $(PYTEST_OPTIONS)
+	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 $(PYTEST_OPTIONS)
 
 clean:
 	rm -rf build
