@@ -25,6 +25,14 @@ masqueraded one, and got another source port. Packets from `vento-lookup` are th
 
 With 200,000 foreign routes and a health check, a gateway takes 0.2% of a core. It took half a core.
 
-## Limits
+## The other subnets of the site
 
-A prefix of the home that the gateway can neither see on a link nor in an advertisement looks like the Internet.
+A subnet of the home that was neither on a link nor advertised looked like the Internet. A test reached all six kinds that it tried.
+
+| Option | Result |
+|---|---|
+| Refuse every destination that has a more specific route | A host route to a VPN server, or a full table, would become a black hole |
+| List the prefixes that are routed through other routers | Needs a limit, beyond which it leaks |
+| Compare the packet's next hop with those of the default routes | Chosen. One rule for any number of routes |
+| Refuse the /48 around the gateway's prefixes | Closes more, but takes 255 other homes off the Internet where the delegation is a /56 |
+| Refuse the /56, and whatever an `unreachable` or static route names | Chosen. A route in an unused table names the rest, so no setting is needed |

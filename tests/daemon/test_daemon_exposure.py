@@ -3,6 +3,7 @@
 import pytest
 from daemon_network import wait_until
 from edge_network import (
+    IPV4_SERVER,
     ON_LINK_HOST,
     PRIVATE_HOST,
     SERVER,
@@ -102,6 +103,42 @@ def test_default_gateway_reaches_no_private_or_local_prefix(network, pair):
 
     gateway.reload_daemon('announce = ["default", "2001:db8:2::/64"]')
     wait_until(lambda: transfer_bytes(client, ON_LINK_HOST))
+
+
+def test_default_gateway_reaches_no_other_subnet_of_its_site(network, pair):
+    gateway, client = pair
+    upstream = add_home_uplink(network, gateway)
+    host, setting = add_lan(network, client)
+    client.reload_daemon(setting)
+    gateway.reload_daemon('announce = "default"')
+    device = f"dev wan-{upstream.name}"
+    # fe80::7 and 203.0.113.7 stand for a second router on the uplink.
+    routes = {
+        "2001:db8:a::1": f"2001:db8:a::/48 via fe80::7 {device} proto ospf",
+        "192.0.2.1": "192.0.2.0/25 via 203.0.113.7",
+        "2001:db8:b::1": f"2001:db8:b::/64 via fe80::1 {device}",
+        "2001:db8:c:100::1": f"2001:db8:c:100::/64 via fe80::1 {device} proto ospf",
+        "2001:db8:d:100::1": "unreachable 2001:db8:d::/48 table 9",
+    }
+    site_hosts = [*routes, "2001:db8:2:ff::1"]
+    run_script(
+        upstream,
+        *(f"ip address add {address} dev lo" for address in [*site_hosts, "2001:db8:2:100::1"]),
+        f"ip address add fe80::7/64 dev wan-{gateway.name} nodad",
+        f"ip address add 203.0.113.7/24 dev wan-{gateway.name}",
+    )
+    run_script(
+        gateway, *(f"ip route add {route}" for route in [*routes.values(), "unreachable 2001:db8:c::/48"])
+    )
+    wait_until(lambda: all(send_datagram(gateway, address) for address in site_hosts))
+    for server in (SERVER, IPV4_SERVER, "2001:db8:2:100::1"):
+        wait_until(lambda: send_datagram(host, server))
+    source_count = len(list_sources(upstream))
+    assert [address for address in site_hosts if send_datagram(host, address, 0.2)] == []
+    assert len(list_sources(upstream)) == source_count
+
+    gateway.reload_daemon('announce = "default"\nexpose = "2001:db8:2:ff::/64"')
+    wait_until(lambda: send_datagram(host, "2001:db8:2:ff::1"))
 
 
 def test_other_node_forwards_nothing_out_of_the_mesh_except_for_another_protocol(network, pair):

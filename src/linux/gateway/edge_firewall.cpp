@@ -16,6 +16,7 @@ constexpr const char* kMeshSet = "mesh";
 constexpr const char* kForwardChain = "forward";
 constexpr const char* kMeshChain = "from_mesh";
 constexpr const char* kIpv4Chain = "from_ipv4_client";
+constexpr const char* kInternetChain = "to_internet";
 /// For IPv6 and IPv4.
 constexpr std::array kSentCounters{"sent_ipv6", "sent_ipv4"};
 constexpr std::array kReceivedCounters{"received_ipv6", "received_ipv4"};
@@ -143,16 +144,25 @@ void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
   }
 }
 
-void EdgeFirewall::queue_ipv4_chain(const EdgePolicy& policy) {
+void EdgeFirewall::queue_ipv4_chain() {
   const auto add_rule = [this] { return table_.queue_rule(kIpv4Chain); };
   table_.queue_chain(kIpv4Chain);
   for (const Ipv6Prefix& prefix : kPrivateIpv4Prefixes)
     add_rule().match_prefix(kDestination, prefix).drop_packet();
-  for (const std::string& name : policy.ipv4.uplinks)
-    add_rule()
-        .match_metadata(NFT_META_OIFNAME, pad_name(name))
-        .match_connection_states(kNewState)
-        .accept_packet();
+  add_rule().set_verdict(NFT_GOTO, kInternetChain);
+}
+
+void EdgeFirewall::queue_internet_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kInternetChain); };
+  table_.queue_chain(kInternetChain);
+  // A packet of any other state would leave without translation.
+  add_rule().match_connection_states(~kNewState).drop_packet();
+  add_rule().match_prefix(kDestination, kGlobalSpace, NFT_CMP_NEQ).drop_packet();
+  for (const Ipv6Prefix& prefix : policy.site_prefixes)
+    add_rule().match_prefix(kDestination, prefix).drop_packet();
+  // Any other router on an uplink leads to a network of the site, however many routes it has.
+  for (const auto& [name, next_hops] : policy.uplink_routers)
+    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).match_next_hop(next_hops).accept_packet();
   add_rule().drop_packet();
 }
 
@@ -223,7 +233,8 @@ void EdgeFirewall::queue_forward_chain(const EdgePolicy& policy) {
 
 void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   const auto add_rule = [this] { return table_.queue_rule(kMeshChain); };
-  if (policy.ipv4.is_gateway) queue_ipv4_chain(policy);
+  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_internet_chain(policy);
+  if (policy.ipv4.is_gateway) queue_ipv4_chain();
   table_.queue_chain(kMeshChain);
   for (const Ipv6Prefix& space : kMeshSpaces)
     match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(kDestination, space).accept_packet();
@@ -255,13 +266,10 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   }
   for (const std::string& name : policy.uplinks) {
     if (!policy.is_default_gateway) break;
-    // A packet of any other state would leave without translation.
     add_rule()
+        .match_family(NFPROTO_IPV6)
         .match_metadata(NFT_META_OIFNAME, pad_name(name))
-        .match_prefix(kDestination, kGlobalSpace)
-        .match_connection_states(kNewState)
-        .accept_packet();
-    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).drop_packet();
+        .set_verdict(NFT_GOTO, kInternetChain);
   }
   match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_family(NFPROTO_IPV6).accept_packet();
   add_rule().drop_packet();

@@ -36,7 +36,8 @@ class EdgeFirewall {
   void queue_table(const EdgePolicy& policy);
   void queue_counter_chains(const EdgePolicy& policy);
   void queue_probe_chain(const EdgePolicy& policy);
-  void queue_ipv4_chain(const EdgePolicy& policy);
+  void queue_ipv4_chain();
+  void queue_internet_chain(const EdgePolicy& policy);
   void queue_tracking_chains(const EdgePolicy& policy);
   void queue_forward_chain(const EdgePolicy& policy);
   void queue_mesh_chain(const EdgePolicy& policy);

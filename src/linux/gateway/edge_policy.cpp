@@ -5,12 +5,24 @@ namespace {
 
 constexpr Ipv6Prefix kInterfaceIdentifiers{{}, 64};
 
-std::set<std::string> list_names(const LinkMap& links, const std::set<InterfaceIndex>& indexes) {
-  std::set<std::string> names;
-  for (const InterfaceIndex index : indexes) {
-    if (const auto link = links.find(index); link != links.end()) names.insert(link->second.name);
+void add_uplinks(EdgePolicy& policy, const Config& config, const LinkMap& links,
+                 const UplinkTable& uplink_table) {
+  for (const IpRoute& route : uplink_table.list_default_routes()) {
+    const auto link = links.find(route.interface_index);
+    const bool is_ipv4 = is_ipv4_prefix(route.prefix);
+    if (link == links.end() || (is_ipv4 && !config.forwards_ipv4())) continue;
+    const std::string& name = link->second.name;
+    (is_ipv4 ? policy.ipv4.uplinks : policy.uplinks).insert(name);
+    if (is_ipv4 ? !policy.ipv4.is_gateway : !policy.is_default_gateway) continue;
+    Ipv6Prefix next_hops{route.next_hop, 128};
+    if (route.next_hop == Ipv6Address{} || is_ipv4_prefix(next_hops) != is_ipv4)
+      next_hops = is_ipv4 ? kIpv4Space : kDefaultPrefix;
+    policy.uplink_routers.insert({name, next_hops});
+    // The interface also carries transit traffic to the prefixes of other gateways.
+    if (!is_ipv4 && policy.mesh_interfaces.contains(name))
+      policy.uplink_routers.insert({name, kDaemonLinkLocalSpace});
   }
-  return names;
+  if (!policy.uplink_routers.empty()) policy.site_prefixes = uplink_table.list_site_prefixes();
 }
 
 void add_translations(EdgePolicy& policy, const Config& config, const LinkMap& links,
@@ -51,7 +63,6 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const Ipv6Prefix& stable_prefix, bool is_ipv4_router) {
   EdgePolicy policy{.has_edge = has_mesh_edge(config, links, interface_table),
                     .stable_prefix = stable_prefix,
-                    .uplinks = list_names(links, uplink_table.list_uplinks(false)),
                     .lan_interface = config.lan_interface,
                     .local_prefixes = uplink_table.list_local_prefixes(),
                     .is_gateway = !config.announced_prefixes.empty()};
@@ -72,15 +83,12 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
       std::copy_n(stable_prefix.address.begin(), stable_prefix.length / 8, prefix.address.begin());
     policy.exposed_prefixes.push_back(prefix);
   }
-  if (config.forwards_ipv4()) {
-    policy.ipv4 = {list_names(links, uplink_table.list_uplinks(true)), config.is_ipv4_gateway(),
-                   is_ipv4_router};
-    // The LAN's own default route, or that of another routing protocol, is no uplink.
-    std::erase_if(policy.ipv4.uplinks, [&](const std::string& name) {
-      return !policy.ipv4.is_gateway &&
-             (name == policy.lan_interface || policy.mesh_interfaces.contains(name));
-    });
-  }
+  if (config.forwards_ipv4()) policy.ipv4 = {{}, config.is_ipv4_gateway(), is_ipv4_router};
+  add_uplinks(policy, config, links, uplink_table);
+  // The LAN's own default route, or that of another routing protocol, is no uplink.
+  std::erase_if(policy.ipv4.uplinks, [&](const std::string& name) {
+    return !policy.ipv4.is_gateway && (name == policy.lan_interface || policy.mesh_interfaces.contains(name));
+  });
   if (config.is_masquerading) add_translations(policy, config, links, uplink_table);
   return policy;
 }

@@ -17,6 +17,15 @@ struct Translation {
   bool operator==(const Translation&) const = default;
 };
 
+/// The routers through which an interface leads to the Internet.
+struct UplinkRouters {
+  std::string interface_name;
+  /// All addresses of the IP version if the route names no router.
+  Ipv6Prefix next_hops;
+
+  auto operator<=>(const UplinkRouters&) const = default;
+};
+
 struct Ipv4Policy {
   /// Those on which the node forwards IPv4.
   std::set<std::string> uplinks;
@@ -44,6 +53,9 @@ struct EdgePolicy {
   std::vector<Ipv6Prefix> announced_prefixes;
   /// The other prefixes next to the router, which do not.
   std::set<Ipv6Prefix> local_prefixes;
+  /// A default gateway forwards only through `uplink_routers`, and not to `site_prefixes`.
+  std::set<UplinkRouters> uplink_routers;
+  std::set<Ipv6Prefix> site_prefixes;
   std::vector<Translation> translations;
   Ipv4Policy ipv4;
   bool is_gateway = false;

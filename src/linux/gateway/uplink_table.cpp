@@ -2,16 +2,31 @@
 
 #include <algorithm>
 
+#include "address/announcement.hpp"
+
 namespace vento {
 namespace {
 
 constexpr std::size_t kMaxRoutesPerKind = 128;
+/// The lengths of the largest and of the usual IPv6 prefix of a site (RFC 6177), and of a subnet.
+constexpr std::uint8_t kMinSiteLength = 48;
+constexpr std::uint8_t kUsualSiteLength = 56;
+constexpr std::uint8_t kSubnetLength = 64;
 
 /// VPNs override a default route with its halves, or with 2000::/3.
 bool leads_to_internet(const Ipv6Prefix& prefix) {
   if (is_ipv4_prefix(prefix)) return prefix.length <= kIpv4Space.length + 1;
   return prefix.length <= kGlobalSpace.length + 1 &&
          (prefix.contains(kGlobalSpace) || kGlobalSpace.contains(prefix));
+}
+
+bool is_reject_route(const IpRoute& route) {
+  return route.type == RTN_UNREACHABLE || route.type == RTN_BLACKHOLE || route.type == RTN_PROHIBIT;
+}
+
+bool is_subnet_route(const IpRoute& route) {
+  return (route.protocol == RTPROT_BOOT || route.protocol == RTPROT_STATIC) &&
+         route.prefix.length >= kMinSiteLength && route.prefix.length <= kSubnetLength;
 }
 
 }  // namespace
@@ -27,7 +42,7 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
 }
 
 void UplinkTable::clear_routes() {
-  for (auto* routes : {&uplink_routes_, &automatic_local_routes_, &static_local_routes_}) routes->clear();
+  for (auto* routes : list_route_sets()) routes->clear();
   shared_interfaces_.clear();
 }
 
@@ -52,7 +67,7 @@ void UplinkTable::apply_notification(const nlmsghdr& message) {
 void UplinkTable::apply_route_message(const nlmsghdr& message) {
   const std::vector<IpRoute> routes = parse_routes(message);
   if (routes.empty()) return;
-  for (auto* known_routes : {&uplink_routes_, &automatic_local_routes_, &static_local_routes_}) {
+  for (auto* known_routes : list_route_sets()) {
     if (message.nlmsg_type == RTM_DELROUTE) {
       for (const IpRoute& route : routes) version_ += known_routes->erase(route);
     } else if ((message.nlmsg_flags & NLM_F_REPLACE) != 0) {
@@ -66,10 +81,13 @@ void UplinkTable::apply_route_message(const nlmsghdr& message) {
 
 void UplinkTable::add_route(const IpRoute& route) {
   const bool is_own = route.protocol >= kRouteProtocol && route.protocol <= kGatewayRouteProtocol;
-  if (is_own || route.type != RTN_UNICAST || !is_external_prefix(route.prefix)) return;
+  if (is_own || !is_external_prefix(route.prefix)) return;
   const auto insert_route = [&](std::set<IpRoute>& routes) {
     if (routes.size() < kMaxRoutesPerKind && routes.insert(route).second) ++version_;
   };
+  if (is_reject_route(route) && !is_too_short_to_announce(route.prefix) && !leads_to_internet(route.prefix))
+    insert_route(reject_routes_);
+  if (route.type != RTN_UNICAST) return;
   const auto covers_announcement = [&](const Ipv6Prefix& prefix) {
     return covers_prefix(route.prefix, prefix);
   };
@@ -80,8 +98,9 @@ void UplinkTable::add_route(const IpRoute& route) {
     insert_route(automatic_local_routes_);
   } else if (route.next_hop == Ipv6Address{}) {
     insert_route(static_local_routes_);
-  } else if (!is_ipv4_prefix(route.prefix) && shared_interfaces_.insert(route.interface_index).second) {
-    ++version_;
+  } else if (!is_ipv4_prefix(route.prefix)) {
+    if (is_subnet_route(route)) insert_route(subnet_routes_);
+    if (shared_interfaces_.insert(route.interface_index).second) ++version_;
   }
 }
 
@@ -144,13 +163,24 @@ bool UplinkTable::has_only_source_specific_defaults() const {
   return has_default;
 }
 
-std::set<InterfaceIndex> UplinkTable::list_uplinks(bool is_ipv4) const {
-  std::set<InterfaceIndex> indexes;
+std::vector<IpRoute> UplinkTable::list_default_routes() const {
+  std::vector<IpRoute> routes;
   for (const IpRoute& route : uplink_routes_) {
-    if (leads_to_internet(route.prefix) && is_ipv4_prefix(route.prefix) == is_ipv4)
-      indexes.insert(route.interface_index);
+    if (leads_to_internet(route.prefix)) routes.push_back(route);
   }
-  return indexes;
+  return routes;
+}
+
+std::set<Ipv6Prefix> UplinkTable::list_site_prefixes() const {
+  std::set<Ipv6Prefix> prefixes;
+  const auto add_site = [&](const Ipv6Prefix& prefix) {
+    if (kGlobalSpace.contains(prefix) && prefix.length <= kSubnetLength)
+      prefixes.insert(make_prefix(prefix.address, std::min(prefix.length, kUsualSiteLength)));
+  };
+  for (const Ipv6Prefix& prefix : list_local_prefixes()) add_site(prefix);
+  for (const IpRoute& route : subnet_routes_) add_site(route.prefix);
+  for (const IpRoute& route : reject_routes_) prefixes.insert(route.prefix);
+  return prefixes;
 }
 
 std::set<Ipv6Prefix> UplinkTable::list_local_prefixes() const {

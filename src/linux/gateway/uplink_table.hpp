@@ -35,10 +35,12 @@ class UplinkTable {
   [[nodiscard]] bool has_source_address(const IpRoute& route) const;
   /// Returns whether every IPv6 default route of the main table is source-specific, and there is one.
   [[nodiscard]] bool has_only_source_specific_defaults() const;
-  /// Returns the interfaces that lead to the Internet in any routing table.
-  [[nodiscard]] std::set<InterfaceIndex> list_uplinks(bool is_ipv4) const;
+  /// Returns the routes that lead to the Internet, in any routing table.
+  [[nodiscard]] std::vector<IpRoute> list_default_routes() const;
   /// Returns the prefixes that are on a link, advertised by a router, or delegated to this site.
   [[nodiscard]] std::set<Ipv6Prefix> list_local_prefixes() const;
+  /// Returns the further prefixes that may belong to this site although a default route leads to them.
+  [[nodiscard]] std::set<Ipv6Prefix> list_site_prefixes() const;
   /// Returns the interfaces through which another routing protocol has IPv6 routes.
   [[nodiscard]] const std::set<InterfaceIndex>& get_shared_interfaces() const { return shared_interfaces_; }
 
@@ -46,6 +48,10 @@ class UplinkTable {
   void apply_route_message(const nlmsghdr& message);
   void apply_address_message(const nlmsghdr& message);
   void clear_routes();
+  auto list_route_sets() {
+    return std::array{&uplink_routes_, &automatic_local_routes_, &static_local_routes_, &reject_routes_,
+                      &subnet_routes_};
+  }
   void add_route(const IpRoute& route);
 
   const LinkMap& links_;
@@ -55,6 +61,10 @@ class UplinkTable {
   /// The routes to local prefixes. A table full of static ones cannot displace those of the kernel.
   std::set<IpRoute> automatic_local_routes_;
   std::set<IpRoute> static_local_routes_;
+  /// Routes without a next hop, such as `unreachable`, which mark a delegated prefix.
+  std::set<IpRoute> reject_routes_;
+  /// Static routes through a router to a prefix of the size of a site or a subnet.
+  std::set<IpRoute> subnet_routes_;
   std::set<InterfaceIndex> shared_interfaces_;
   /// With whether the address is preferred as a source.
   std::map<IpAddress, bool> addresses_;

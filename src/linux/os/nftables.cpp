@@ -86,6 +86,17 @@ RuleWriter& RuleWriter::match_prefix(AddressField field, const Ipv6Prefix& prefi
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), compared_size);
 }
 
+RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix) {
+  const bool is_ipv4 = is_ipv4_prefix(prefix);
+  match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
+  const std::uint32_t start = is_ipv4 ? kIpv4Space.length / 8 : 0;
+  if (prefix.length == 8 * start) return *this;
+  start_expression("rt",
+                   {{NFTA_RT_KEY, is_ipv4 ? NFT_RT_NEXTHOP4 : NFT_RT_NEXTHOP6}, {NFTA_RT_DREG, NFT_REG_1}});
+  start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}});
+  return put_data(NFTA_CMP_DATA, &prefix.address.at(start), prefix.length / 8 - start);
+}
+
 RuleWriter& RuleWriter::match_udp_ports(std::uint16_t first_port, std::uint16_t last_port) {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP});
   load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2);

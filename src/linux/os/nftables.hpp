@@ -41,6 +41,9 @@ class RuleWriter {
   /// Also matches the IP version of `prefix`, which is IPv4 inside kIpv4Space.
   RuleWriter& match_prefix(AddressField field, const Ipv6Prefix& prefix,
                            std::uint32_t operation = NFT_CMP_EQ);
+  /// Matches the next hop of the packet's route, which is its destination if that is on the link. The length
+  /// of `prefix` must be a multiple of 8.
+  RuleWriter& match_next_hop(const Ipv6Prefix& prefix);
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
