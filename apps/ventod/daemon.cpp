@@ -51,7 +51,8 @@ Daemon::Daemon(CommandLine command_line, Config config)
       logger_(config_.log_format, [this](std::string_view line) { control_server_.publish_line(line); }),
       state_store_(started_at_, config_.state_directory),
       node_(create_node()),
-      link_driver_(node_.get_link_layer(), link_socket_, kernel_.get_interface_table(), logger_) {
+      link_driver_(node_.get_link_layer(), link_socket_, kernel_.get_interface_table(), tunnel_guard_,
+                   logger_) {
   apply_config(started_at_, config_);
   event_loop_.set_watch(signals_.get(), POLLIN, [this] { handle_signals(); });
   // A packet can arrive together with the notification that makes its interface usable.
@@ -187,6 +188,7 @@ void Daemon::run_until_stopped() {
 }
 
 void Daemon::poll_components() {
+  tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock());
   mtu_prober_.poll(read_clock());
   gateway_driver_.poll_firewall(read_clock());
@@ -253,7 +255,7 @@ Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   mtu_prober_.get_next_deadline(), shutdown_deadline_});
+                   mtu_prober_.get_next_deadline(), tunnel_guard_.get_next_deadline(), shutdown_deadline_});
 }
 
 }  // namespace vento

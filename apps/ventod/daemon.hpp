@@ -47,6 +47,7 @@ class Daemon {
   StateStore state_store_;
   Kernel kernel_;
   Node node_;
+  TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
   StallProber stall_prober_{node_.get_link_layer()};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};

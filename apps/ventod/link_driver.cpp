@@ -20,10 +20,11 @@ constexpr int kEchoBufferSize = 512 << 10;
 }  // namespace
 
 LinkDriver::LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
-                       Logger& logger)
+                       TunnelGuard& tunnel_guard, Logger& logger)
     : link_layer_(link_layer),
       socket_(socket),
       interface_table_(interface_table),
+      tunnel_guard_(tunnel_guard),
       logger_(logger),
       echo_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})) {
   set_buffer_sizes(echo_socket_, kEchoBufferSize);
@@ -85,8 +86,7 @@ void LinkDriver::receive_packets() {
     if (entry == active_interfaces_.end()) continue;
     if (packet->source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
-    } else {
-      const Instant now = read_clock();
+    } else if (const Instant now = read_clock(); tunnel_guard_.admit_packet(now, *packet)) {
       link_layer_.receive_packet(now, entry->first, packet->source, packet->payload,
                                  now - packet->arrival_time);
     }

@@ -6,6 +6,7 @@
 #include "link/link_layer.hpp"
 #include "logger.hpp"
 #include "os/link_socket.hpp"
+#include "tunnel_guard.hpp"
 
 namespace vento {
 
@@ -20,7 +21,7 @@ class LinkDriver {
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
-             Logger& logger);
+             TunnelGuard& tunnel_guard, Logger& logger);
 
   /// Passes the interface table's changes to the link layer.
   void update_interfaces(Instant now, const Config& config);
@@ -47,6 +48,7 @@ class LinkDriver {
   LinkLayer& link_layer_;
   LinkSocket& socket_;
   KernelInterfaceTable& interface_table_;
+  TunnelGuard& tunnel_guard_;
   Logger& logger_;
   std::map<InterfaceIndex, ActiveInterface> active_interfaces_;
   /// Gets a copy of each echo request, and is read with the transmit counters.

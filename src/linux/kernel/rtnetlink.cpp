@@ -7,6 +7,8 @@
 #include <linux/ipv6.h>
 #include <linux/netconf.h>
 
+#include <algorithm>
+
 namespace vento {
 namespace {
 
@@ -32,6 +34,13 @@ std::optional<LinkIpv6Settings> parse_ipv6_settings(const NetlinkAttributes& lin
                           values[DEVCONF_ACCEPT_RA]};
 }
 
+/// Hardware has no `kind`. An unknown kind counts as a tunnel.
+bool is_encapsulating_kind(std::string_view kind) {
+  constexpr std::array kPlainKinds{"",       "bond",    "bridge", "dsa",  "ipvlan",
+                                   "macsec", "macvlan", "team",   "veth", "vlan"};
+  return std::ranges::find(kPlainKinds, kind) == kPlainKinds.end();
+}
+
 }  // namespace
 
 std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
@@ -47,6 +56,12 @@ std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
       .has_carrier = (header.ifi_flags & IFF_RUNNING) != 0 && (header.ifi_flags & IFF_LOWER_UP) != 0,
       .is_carrier_pending = (header.ifi_flags & (IFF_RUNNING | IFF_LOWER_UP)) == IFF_LOWER_UP,
       .is_port = attributes.get_value<std::uint32_t>(IFLA_MASTER).has_value(),
+      .master_index = attributes.get_value<InterfaceIndex>(IFLA_MASTER).value_or(0),
+      .parent_index = attributes.get_bytes(IFLA_LINK_NETNSID).empty()
+                          ? attributes.get_value<InterfaceIndex>(IFLA_LINK).value_or(0)
+                          : 0,
+      .is_encapsulating = is_encapsulating_kind(
+          NetlinkAttributes(attributes.get_bytes(IFLA_LINKINFO)).get_string(IFLA_INFO_KIND)),
       .mtu = *mtu,
       .mac_address = attributes.get_value<MacAddress>(IFLA_ADDRESS).value_or(MacAddress{}),
       .ipv6 = parse_ipv6_settings(attributes)};

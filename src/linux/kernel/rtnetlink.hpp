@@ -40,6 +40,11 @@ struct LinkEntry {
   bool is_carrier_pending = false;
   /// A port of a bridge or bond. Its master receives its packets.
   bool is_port = false;
+  InterfaceIndex master_index = 0;
+  /// The link below a VLAN or a similar link, or 0.
+  InterfaceIndex parent_index = 0;
+  /// The link is virtual, and may send its packets inside other IP packets.
+  bool is_encapsulating = false;
   std::uint32_t mtu = 0;
   /// All zero unless the link is Ethernet.
   MacAddress mac_address{};

@@ -97,6 +97,16 @@ RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix) {
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), prefix.length / 8 - start);
 }
 
+RuleWriter& RuleWriter::match_sizes(std::uint32_t min_size, std::uint32_t max_size) {
+  load_metadata(NFT_META_LEN);
+  start_expression("byteorder", {{NFTA_BYTEORDER_SREG, NFT_REG_1},
+                                 {NFTA_BYTEORDER_DREG, NFT_REG_1},
+                                 {NFTA_BYTEORDER_OP, NFT_BYTEORDER_HTON},
+                                 {NFTA_BYTEORDER_LEN, sizeof(min_size)},
+                                 {NFTA_BYTEORDER_SIZE, sizeof(min_size)}});
+  return compare_value(NFT_CMP_GTE, htonl(min_size)).compare_value(NFT_CMP_LTE, htonl(max_size));
+}
+
 RuleWriter& RuleWriter::match_udp_ports(std::uint16_t first_port, std::uint16_t last_port) {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP});
   load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2);
@@ -310,6 +320,7 @@ std::size_t NftablesTable::compute_content_hash() {
         boost::hash_range(hash, bytes.begin(), bytes.end());
     });
   }
+  if (recorded_set_ == nullptr) return hash;
   // A sum does not depend on the order of the elements.
   for (const Bytes& key : read_elements(recorded_set_)) hash += boost::hash_range(key.begin(), key.end());
   return hash;

@@ -44,6 +44,7 @@ class RuleWriter {
   /// Matches the next hop of the packet's route, which is its destination if that is on the link. The length
   /// of `prefix` must be a multiple of 8.
   RuleWriter& match_next_hop(const Ipv6Prefix& prefix);
+  RuleWriter& match_sizes(std::uint32_t min_size, std::uint32_t max_size);
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
@@ -109,8 +110,8 @@ class NftablesTable {
   /// Returns 0 if there is no such counter.
   std::uint64_t read_packet_count(const char* counter);
 
-  /// Records the table's flags, chains and rules, and the elements of `set`, for has_changed.
-  void record_content(const char* set);
+  /// Records the table's flags, chains and rules, and the elements of any `set`, for has_changed.
+  void record_content(const char* set = nullptr);
   /// Returns whether the content differs from the record. Without a transaction on the host, it is one query.
   bool has_changed();
 
@@ -122,7 +123,7 @@ class NftablesTable {
   const char* name_;
   const char* failure_context_;
   NetlinkClient client_;
-  const char* recorded_set_ = "";
+  const char* recorded_set_ = nullptr;
   std::uint32_t generation_ = 0;
   std::size_t content_hash_ = 0;
 };
