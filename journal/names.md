@@ -15,6 +15,22 @@ Only the last option was built. The others were rejected by reasoning.
 
 The cost is a search that reaches every level 1 group, where that for a locator reaches two in each level 2 group.
 
+## A shared name during a partition
+
+With one of two owners cut off, a search was complete and had one match, so each side resolved the name to its own router.
+
+| Who remembers the conflict | Result |
+|---|---|
+| The requester | Helps only a requester that has asked before |
+| The replica, as a record of a departed member | Is cut off together with the member's group |
+| Each owner, in its signed record | Chosen. The record is reachable exactly when the wrong answer would be |
+
+One conflicting ID is enough for the answer, and keeps 3,000 routers called `OpenWrt` from updating each other 3,000 times. It does not expire,
+since any lifetime only postpones the wrong answer. It is not in the state file, so that a restart releases the name of a discarded router.
+
+A silent member used to count as having no name, for the sake of version 0.1.0. That could hide a second owner, and now makes the search incomplete.
+The figure below for one daemon of 0.1.0 predates that.
+
 ## The DNS library
 
 | Option | Result |

@@ -47,8 +47,10 @@ Ipv6Address parse_destination(const Invocation& invocation) {
   if (report.at("state") == "unknown")
     throw std::runtime_error(fmt::format("no reachable node has the name '{}'", name));
   if (report.at("state") == "ambiguous") {
-    throw std::runtime_error(fmt::format("several nodes have the name '{}'; use a unique name, such as:\n{}",
-                                         name, format_table(report.at("nodes"), "")));
+    throw std::runtime_error(
+        fmt::format("several nodes have the name '{}'. If one has left the mesh permanently, restart the "
+                    "other's daemon. Otherwise use a unique name, such as:\n{}",
+                    name, format_table(report.at("nodes"), "")));
   }
   if (report.at("state") != "resolved")
     throw std::runtime_error(fmt::format("cannot resolve '{}': a part of the mesh did not reply", name));

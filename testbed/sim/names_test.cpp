@@ -59,6 +59,19 @@ TEST_F(NamedMesh, EveryNameResolvesToItsOwners) {
   EXPECT_EQ(resolve_name(0, "absent").state, State::kUnknown);
 }
 
+TEST_F(NamedMesh, LookupTellsTheOwnersOfTheirConflict) {
+  run_for(30s);
+  for (NodeIndex node = 0; node < kPairCount; ++node)
+    ASSERT_EQ(resolve_name(kNodeCount - 1, get_host_name(node)).state, State::kAmbiguous);
+  run_for(5s);
+  Operation stop{OperationKind::kStop};
+  for (NodeIndex node = kPairCount; node < 2 * kPairCount; ++node) stop.nodes.push_back(node);
+  mesh.apply_operation(stop);
+  run_for(60s);
+  for (NodeIndex node = 0; node < kPairCount; ++node)
+    EXPECT_EQ(resolve_name(node, get_host_name(node)).state, State::kAmbiguous) << node;
+}
+
 // The kernel of a paused node forwards, so its name is in use although its group cannot reply.
 TEST_F(NamedMesh, OneMatchOfAnIncompleteSearchIsNoAnswerUnlessItIsKnown) {
   run_for(30s);

@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
@@ -94,6 +95,30 @@ def test_merge_makes_a_name_ambiguous_until_one_node_is_renamed(network):
     wait_until(lambda: query_dns(other_client, "roof.vento.internal AAAA") == get_address(twin))
     assert query_dns(other_twin, "openwrt.vento.internal AAAA") == get_address(other_twin)
     assert query_dns(other_client, f"{previous_name} AAAA") == get_address(twin)
+
+
+def test_shared_name_stays_ambiguous_while_one_owner_is_cut_off(network):
+    twin, client, other_client, other_twin = hosts = network.add_chain(4)
+    start_named_hosts(hosts, ["OpenWrt", "b", "c", "OpenWrt"], "--group-sizes=2,2,2,2")
+    # No lookup precedes the cut. Four nodes search for their own names within 4.6 s.
+    time.sleep(6)
+    client.run_command("ip link set mesh-2 down")
+    for part in (hosts[:2], hosts[2:]):
+        wait_until_settled(part)
+    for host in hosts:
+        # Searches are incomplete until a split group has been repaired.
+        assert wait_until(lambda: {query_dns(host, "openwrt.vento.internal AAAA")} - {"SERVFAIL"}) == {
+            "NXDOMAIN"
+        }
+    assert other_twin.get_report("status")["unique_name"] in client.run_ventoctl("resolve", "openwrt").stderr
+
+    other_twin.stop_daemon()
+    other_twin.config_path.write_text('host-name = "roof"')
+    other_twin.start_daemon("--group-sizes=2,2,2,2")
+    client.run_command("ip link set mesh-2 up")
+    wait_until(lambda: query_dns(client, "openwrt.vento.internal AAAA") == get_address(twin))
+    client.run_command("ip link set mesh-2 down")
+    wait_until(lambda: query_dns(twin, "openwrt.vento.internal AAAA") == get_address(twin))
 
 
 def test_lan_host_resolves_names_with_and_without_dnsmasq(network):

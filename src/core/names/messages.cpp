@@ -18,6 +18,14 @@ bool NameRecord::has_valid_signature() const {
          0;
 }
 
+StableId ConflictNotice::select_conflicting_owner(const NameRecord& record) const {
+  if (record.host_name != host_name ||
+      (record.conflicting_owner != 0 && record.conflicting_owner != former_owner))
+    return record.conflicting_owner;
+  const auto other = std::ranges::find_if(owners, [&](StableId id) { return id != record.get_owner(); });
+  return other == owners.end() ? 0 : *other;
+}
+
 void NameReply::add_record(const NameRecord& record) {
   if (records.size() < kMaxListedOwners &&
       std::ranges::count(records, record.public_key, &NameRecord::public_key) == 0)

@@ -19,6 +19,8 @@ struct NameRecord {
   /// Empty if the node has none.
   std::string host_name;
   std::array<std::uint8_t, 64> signature{};
+  /// Another node that had the same name when it was last reachable, or 0.
+  StableId conflicting_owner = 0;
 
   [[nodiscard]] StableId get_owner() const { return LocatorRecord{public_key}.get_owner(); }
   [[nodiscard]] Bytes encode_signed_content() const;
@@ -26,7 +28,25 @@ struct NameRecord {
 
   bool operator==(const NameRecord&) const = default;
   [[nodiscard]] bool is_valid() const { return host_name.empty() || is_host_name(host_name); }
-  VENTO_FIELDS(public_key, incarnation, sequence, host_name, signature)
+  VENTO_FIELDS(public_key, incarnation, sequence, host_name, signature, conflicting_owner)
+};
+
+/// Tells the owners of a name who else has it.
+struct ConflictNotice {
+  /// Each owner finds another among this many.
+  static constexpr std::size_t kMaxOwnerCount = 2;
+
+  std::string host_name;
+  std::vector<StableId> owners;
+  /// A node that has given the name up, or 0.
+  StableId former_owner = 0;
+
+  /// Returns what the notice makes of `record.conflicting_owner`.
+  [[nodiscard]] StableId select_conflicting_owner(const NameRecord& record) const;
+  [[nodiscard]] bool is_valid() const {
+    return host_name.size() <= kMaxHostNameSize && owners.size() <= kMaxOwnerCount;
+  }
+  VENTO_FIELDS(host_name, owners, former_owner)
 };
 
 /// Asks the receiver for its NameRecord.
@@ -34,8 +54,9 @@ struct NameRequest {
   static constexpr MessageType kType = MessageType::kNameRequest;
 
   Path return_path;
+  std::optional<ConflictNotice> notice;
 
-  VENTO_FIELDS(return_path)
+  VENTO_FIELDS(return_path, notice)
 };
 
 /// Selects the nodes with `host_name` or, if that is empty, the node `owner`.
@@ -69,11 +90,13 @@ struct NameSearch {
   Duration timeout{};
   std::uint64_t token = 0;
   Path return_path;
+  /// The replicas pass it to the members whose records it changes.
+  std::optional<ConflictNotice> notice;
 
   [[nodiscard]] bool is_valid() const {
     return level <= kWholeNetwork && return_path.size() <= kMaxPathLength;
   }
-  VENTO_FIELDS(query, group, level, replica_rank, timeout, token, return_path)
+  VENTO_FIELDS(query, group, level, replica_rank, timeout, token, return_path, notice)
 };
 
 struct NameReply {
@@ -91,15 +114,16 @@ struct NameReply {
   VENTO_FIELDS(token, records, is_complete)
 };
 
-/// A label for the operator. The link authenticates it, and no lookup uses it.
+/// A label for the operator, and the earliest sign of a conflict. The link authenticates it.
 struct NeighborName {
   static constexpr MessageType kType = MessageType::kNeighborName;
 
   Incarnation sender = 0;
   std::string host_name;
+  StableId owner = 0;
 
   [[nodiscard]] bool is_valid() const { return host_name.empty() || is_host_name(host_name); }
-  VENTO_FIELDS(sender, host_name)
+  VENTO_FIELDS(sender, host_name, owner)
 };
 
 }  // namespace vento

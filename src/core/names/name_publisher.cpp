@@ -21,14 +21,32 @@ NamePublisher::NamePublisher(Context& context, const GroupSet& groups, Relay& re
     : context_(context), groups_(groups), relay_(relay), signer_(signer) {
   relay.set_handler<NameRequest>([this](const NameRequest& request, const Path&) {
     update_signature();
+    if (request.notice) apply_notice(*request.notice);
     relay_.send_message(request.return_path, record_, {.is_urgent = true});
   });
 }
 
 void NamePublisher::set_host_name(const std::string& host_name) {
   record_.host_name = host_name;
+  record_.conflicting_owner = 0;
   record_.public_key = {};
   update_signature();
+}
+
+void NamePublisher::observe_name(StableId owner, const std::string& host_name) {
+  apply_notice(host_name == record_.host_name ? ConflictNotice{host_name, {owner}}
+                                              : ConflictNotice{record_.host_name, {}, owner});
+}
+
+void NamePublisher::apply_notice(const ConflictNotice& notice) {
+  const StableId owner = notice.select_conflicting_owner(record_);
+  if (record_.host_name.empty() || std::exchange(record_.conflicting_owner, owner) == owner) return;
+  record_.public_key = {};
+  const bool was_published = replica_ != 0;
+  update_signature();
+  const Membership* group = was_published ? find_own_group(groups_, 1) : nullptr;
+  if (const Route* replica = group == nullptr ? nullptr : select_name_replica(*group))
+    relay_.send_message(replica->path, record_);
 }
 
 void NamePublisher::update_signature() {

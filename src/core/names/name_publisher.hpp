@@ -15,10 +15,15 @@ class NamePublisher {
 
   void set_host_name(const std::string& host_name);
   [[nodiscard]] const std::string& get_host_name() const { return record_.host_name; }
+  [[nodiscard]] StableId get_id() const { return signer_.get_id(); }
+  [[nodiscard]] StableId get_conflicting_owner() const { return record_.conflicting_owner; }
+  /// Records or ends a conflict with `owner`, which has `host_name` now.
+  void observe_name(StableId owner, const std::string& host_name);
   void poll();
 
  private:
-  /// Signs the record if the name or the node key has changed.
+  void apply_notice(const ConflictNotice& notice);
+  /// Signs the record if its content or the node key has changed.
   void update_signature();
 
   Context& context_;

@@ -38,18 +38,37 @@ void NameResolver::apply_result(const NameQuery& query, Entry& entry, const Name
     nodes.push_back({record.get_owner(), record.host_name});
     if (entry.unique_node && entry.unique_node->id != nodes.back().id) entry.unique_node.reset();
   }
-  if (nodes.size() > 1) {
-    entry.resolution = {State::kAmbiguous, nodes};
-  } else if (!reply.is_complete) {
-    return;
-  } else if (nodes.empty()) {
-    entry.resolution = {State::kUnknown};
+  if (nodes.size() == 1 && !query.host_name.empty() && reply.records[0].conflicting_owner != 0) {
     entry.unique_node.reset();
-  } else {
-    entry.resolution = {State::kResolved, nodes};
-    entry.unique_node = nodes.front();
+    if (reply.is_complete && !std::exchange(entry.conflicted_record, reply.records[0]))
+      entry.next_attempt = {};
+    return;
   }
+  if (nodes.size() > 1 && std::ranges::count(reply.records, 0U, &NameRecord::conflicting_owner) != 0)
+    searcher_.send_notice({query.host_name, {nodes[0].id, nodes[1].id}});
+  if (nodes.size() > 1 || reply.is_complete) finish_lookup(entry, std::move(nodes));
+}
+
+void NameResolver::apply_owner_result(Entry& entry, const NameRecord& match, const NameReply& reply) {
+  std::vector<NamedNode> nodes{{match.get_owner(), match.host_name}};
+  const bool is_renamed = std::ranges::any_of(reply.records, [&](const NameRecord& record) {
+    return record.get_owner() == match.conflicting_owner && record.host_name != match.host_name &&
+           record.has_valid_signature();
+  });
+  if (is_renamed) {
+    searcher_.send_notice({match.host_name, {}, match.conflicting_owner});
+  } else {
+    nodes.push_back({match.conflicting_owner, match.host_name});
+  }
+  finish_lookup(entry, std::move(nodes));
+}
+
+void NameResolver::finish_lookup(Entry& entry, std::vector<NamedNode> nodes) const {
   entry.deadline = context_.now + (nodes.empty() ? kFailureLifetime : kCacheLifetime);
+  entry.unique_node = nodes.size() == 1 ? std::optional(nodes.front()) : std::nullopt;
+  entry.conflicted_record.reset();
+  const State state = nodes.size() == 1 ? State::kResolved : State::kAmbiguous;
+  entry.resolution = {nodes.empty() ? State::kUnknown : state, std::move(nodes)};
 }
 
 void NameResolver::poll_lookup(const NameQuery& query, Entry& entry) {
@@ -60,7 +79,9 @@ void NameResolver::poll_lookup(const NameQuery& query, Entry& entry) {
   } else if (context_.has_reached(std::max(entry.next_attempt, search_limiter_.get_next_token_time()))) {
     search_limiter_.take_token(context_.now);
     entry.next_attempt = context_.schedule_pass(kNameRetryInterval);
-    searcher_.start_search(query, entry.attempt_count++ / kAttemptsPerReplica);
+    searcher_.start_search(
+        entry.conflicted_record ? NameQuery{.owner = entry.conflicted_record->conflicting_owner} : query,
+        entry.attempt_count++ / kAttemptsPerReplica);
     context_.request_pass();
   }
 }
@@ -69,6 +90,10 @@ void NameResolver::poll() {
   for (const auto& [query, reply] : searcher_.take_results()) {
     if (const auto entry = entries_.find(query); entry != entries_.end())
       apply_result(query, entry->second, reply);
+    for (auto& [entry_query, entry] : entries_) {
+      if (entry.conflicted_record && entry.conflicted_record->conflicting_owner == query.owner)
+        apply_owner_result(entry, *entry.conflicted_record, reply);
+    }
   }
   for (auto& [query, entry] : entries_) {
     if (entry.resolution.state == State::kPending) poll_lookup(query, entry);

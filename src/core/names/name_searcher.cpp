@@ -21,6 +21,14 @@ void NameSearcher::start_search(const NameQuery& query, std::uint8_t replica_ran
   start_step({query, 0, NameSearch::kAllNetworks, replica_rank, kNameSearchTimeout});
 }
 
+void NameSearcher::send_notice(const ConflictNotice& notice) {
+  start_step({.query = {notice.host_name},
+              .level = NameSearch::kAllNetworks,
+              .timeout = kNameSearchTimeout,
+              .notice = notice});
+  context_.request_pass();
+}
+
 const Membership* NameSearcher::find_searched_group(const NameSearch& search) const {
   const Membership* found = nullptr;
   if (search.level == NameSearch::kWholeNetwork) {
@@ -64,11 +72,16 @@ void NameSearcher::start_step(const NameSearch& search) {
   const Duration timeout = std::min(search.timeout, kNameSearchTimeout);
   const std::uint64_t token = context_.random.draw_id();
   Step& step = steps_[token] = {search, {.token = search.token}, context_.now + timeout};
-  if (search.level == 0) return;
+  if (search.level == 0) {
+    if (const Membership* group = find_searched_group(search); group != nullptr && search.notice)
+      store_.forward_notice(*group, *search.notice);
+    return;
+  }
   NameSearch next{.query = search.query,
                   .replica_rank = search.replica_rank,
                   .timeout = timeout - kStepTimeoutMargin,
-                  .token = token};
+                  .token = token,
+                  .notice = search.notice};
   for (const auto& [group, path] : list_parts(search, next.level)) {
     next.group = group;
     next.return_path = reverse_path(context_.self, path);
@@ -110,7 +123,11 @@ void NameSearcher::poll() {
       ++entry;
       continue;
     }
-    if (step.search.level == NameSearch::kAllNetworks) {
+    if (step.search.notice && step.reply.records.size() > ConflictNotice::kMaxOwnerCount)
+      step.reply.records.resize(ConflictNotice::kMaxOwnerCount);
+    if (step.search.level == NameSearch::kAllNetworks && step.search.notice) {
+      notice_results_.emplace_back(*step.search.notice, std::move(step.reply));
+    } else if (step.search.level == NameSearch::kAllNetworks) {
       results_.emplace_back(step.search.query, std::move(step.reply));
     } else {
       relay_.send_message(step.search.return_path, step.reply, {.is_urgent = true});

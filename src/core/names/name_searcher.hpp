@@ -14,9 +14,15 @@ class NameSearcher {
   NameSearcher(Context& context, const GroupSet& groups, Relay& relay);
 
   void start_search(const NameQuery& query, std::uint8_t replica_rank);
+  /// Starts a search that carries `notice`. Its result is not among those of take_results.
+  void send_notice(const ConflictNotice& notice);
   void poll();
   /// Returns the ended searches of this node. Their signatures are not verified yet.
   std::vector<std::pair<NameQuery, NameReply>> take_results() { return std::exchange(results_, {}); }
+  /// The same for the searches of send_notice.
+  std::vector<std::pair<ConflictNotice, NameReply>> take_notice_results() {
+    return std::exchange(notice_results_, {});
+  }
 
  private:
   /// This node's part of one search.
@@ -43,6 +49,7 @@ class NameSearcher {
   /// By token.
   std::map<std::uint64_t, Step> steps_;
   std::vector<std::pair<NameQuery, NameReply>> results_;
+  std::vector<std::pair<ConflictNotice, NameReply>> notice_results_;
 };
 
 }  // namespace vento

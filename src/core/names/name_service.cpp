@@ -8,8 +8,10 @@ NameService::NameService(Context& context, const LinkLayer& links, const GroupSe
       links_(links),
       relay_(relay),
       publisher_(context, groups, relay, signer),
-      searcher_(context, groups, relay) {
+      searcher_(context, groups, relay),
+      conflict_detector_(context, groups, publisher_, searcher_) {
   relay.set_handler<NeighborName>([this](const NeighborName& message, const Path&) {
+    publisher_.observe_name(message.owner, message.host_name);
     for (auto& [neighbor, name] : neighbor_names_) {
       if (links_.get_neighbor(neighbor).incarnation == message.sender) name = message.host_name;
     }
@@ -51,11 +53,12 @@ void NameService::poll() {
   for (const NeighborId neighbor : std::exchange(uninformed_neighbors_, {})) {
     if (neighbor_names_.contains(neighbor))
       relay_.send_message({links_.get_neighbor(neighbor).incarnation},
-                          NeighborName{context_.self, get_host_name()});
+                          NeighborName{context_.self, get_host_name(), publisher_.get_id()});
   }
   publisher_.poll();
   searcher_.poll();
   resolver_.poll();
+  conflict_detector_.poll();
 }
 
 }  // namespace vento

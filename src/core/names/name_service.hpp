@@ -1,7 +1,7 @@
 // The host names of nodes: this node's own, those of its neighbors, and lookups of any other.
 #pragma once
 
-#include "names/name_publisher.hpp"
+#include "names/conflict_detector.hpp"
 #include "names/name_resolver.hpp"
 
 namespace vento {
@@ -34,6 +34,7 @@ class NameService {
   NamePublisher publisher_;
   NameSearcher searcher_;
   NameResolver resolver_{context_, searcher_};
+  ConflictDetector conflict_detector_;
   std::map<NeighborId, std::string> neighbor_names_;
   std::vector<NeighborId> uninformed_neighbors_;
 };

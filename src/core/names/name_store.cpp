@@ -8,7 +8,7 @@ namespace {
 /// These bound the effect of a lost publication. Any other replica than the first gets none.
 constexpr Duration kPublishedNameLifetime = 30min;
 constexpr Duration kRequestedNameLifetime = 30s;
-/// A member that is silent for longer is paused, or runs a version without names.
+/// A member that is silent for longer is paused.
 constexpr Duration kNameRequestTimeout = 2s;
 /// Twice the largest group, since a node that moves can be a replica in two.
 constexpr std::size_t kMaxStoredNames = 512;
@@ -49,9 +49,18 @@ bool NameStore::refresh_records(const Membership& group) {
       relay_.send_message(route->path, NameRequest{reverse_path(context_.self, route->path)},
                           {.is_urgent = true});
     }
-    is_complete &= context_.has_reached(entry.first_request + kNameRequestTimeout);
+    is_complete &=
+        context_.has_reached(entry.first_request + kNameRequestTimeout) && entry.record.has_value();
   }
   return is_complete;
+}
+
+void NameStore::forward_notice(const Membership& group, const ConflictNotice& notice) {
+  for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
+    const std::optional<NameRecord>& record = find_or_add_entry(route->value).record;
+    if (!record || notice.select_conflicting_owner(*record) != record->conflicting_owner)
+      relay_.send_message(route->path, NameRequest{reverse_path(context_.self, route->path), notice});
+  }
 }
 
 void NameStore::collect_records(const Membership& group, const NameQuery& query, NameReply& reply) const {

@@ -12,8 +12,10 @@ class NameStore {
  public:
   NameStore(Context& context, Relay& relay);
 
-  /// Asks the members whose records are missing or old. Returns true once each has answered or timed out.
+  /// Asks the members whose records are missing or old. Returns true once each has answered, or has
+  /// timed out and has an old record.
   bool refresh_records(const Membership& group);
+  void forward_notice(const Membership& group, const ConflictNotice& notice);
   void collect_records(const Membership& group, const NameQuery& query, NameReply& reply) const;
 
  private:
