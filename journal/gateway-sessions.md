@@ -46,3 +46,22 @@ All 96 further runs, at a load of 35 to 60, took at most 1.8 s.
 
 An idle home router sends about 58 B/s on its link to the gateway, against 33 without a session. It takes 0.2% of a core instead of
 0.03%, because it reads the counters five times a second. The link of a gateway carries that difference once for each home.
+
+## Outages of the path
+
+New connections must work 2 s after a gateway fails, so a path outage of just over 1 s also changed the gateway, and reset every connection.
+
+| Option | Result |
+|---|---|
+| A longer timeout | Misses the 2 s |
+| Return to the gateway when it answers again | Packets that take the other one meanwhile make the server reset their connection |
+| Keep every connection on its gateway | A call, a VPN or a `ping` would stay with a dead gateway for the whole timeout |
+| Keep only TCP connections, by a connection mark | Chosen. They cannot survive a new address anyway |
+
+Two versions failed the test with real daemons. The first marked replies too, which routed them back into the tunnel. In the second, a download
+through the former gateway counted as an answer of the present one, whose failure then went unnoticed.
+
+## Idle sessions
+
+An idle session cost a renewal every 40 s, and the directory's confirmations of both locators, which the renewals kept alive. Their only use was to notice a
+move or restart of the gateway. Its announcement now has an epoch that changes with both, so the client can stay silent.

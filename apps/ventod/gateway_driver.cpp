@@ -118,6 +118,10 @@ void GatewayDriver::poll(Instant now) {
   needs_announcement_ |= monitor_.poll(
       now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)});
   update_availability(now);
+  if (!config_.announced_prefixes.empty()) {
+    const std::uint32_t epoch = session_driver_.compute_epoch(now);
+    needs_announcement_ |= std::exchange(epoch_, epoch) != epoch;
+  }
   if (std::exchange(needs_announcement_, false)) update_announcements();
 }
 
@@ -143,6 +147,7 @@ void GatewayDriver::apply_routes(Instant now) {
   needs_routes_ |= session_driver_.take_change();
   // Before its first poll, the tunnel driver has not adopted the devices that the inherited routes use.
   if (now < route_retry_time_ || !has_polled_) return;
+  if (needs_routes_ || needs_forwarding_) update_pins();
   try {
     if (route_table_.is_stale() && repair_time_ == kNever) repair_time_ = now + kRouteRepairDelay;
     if (needs_routes_ || now >= repair_time_) {
@@ -153,6 +158,17 @@ void GatewayDriver::apply_routes(Instant now) {
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
     repair_time_ = route_retry_time_ = now + kEdgeCheckInterval;
+  }
+}
+
+void GatewayDriver::update_pins() {
+  const std::optional<ConnectionPinner::State> state = session_driver_.get_slots();
+  if (!state || (!pinner_ && !session_driver_.has_seen_gateway())) return;
+  try {
+    if (!pinner_) pinner_.emplace();
+    pinner_->set_state(*state, get_stable_prefix(id_));
+  } catch (const std::system_error& error) {
+    logger_.log_warning(error.what());
   }
 }
 
@@ -213,7 +229,7 @@ void GatewayDriver::update_availability(Instant now) {
 }
 
 void GatewayDriver::update_announcements() {
-  GatewayAnnouncements announcements{id_};
+  GatewayAnnouncements announcements{.gateway_id = id_, .epoch = epoch_};
   for (const Announcement& announcement : monitor_.get_announcements()) {
     const bool is_ipv4 = announcement.prefix == kIpv4Space;
     logger_.log_event(

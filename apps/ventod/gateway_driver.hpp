@@ -40,6 +40,8 @@ class GatewayDriver {
   void update_firewall();
   /// Logs a failure, which is repeated after a delay.
   void apply_routes(Instant now);
+  /// Logs a failure, which the next check repeats.
+  void update_pins();
   void update_routes();
   void update_ipv4_address();
   /// Returns true if the probe applies and has not passed recently.
@@ -68,11 +70,13 @@ class GatewayDriver {
   /// No value until netfilter has been opened.
   std::optional<EdgeFirewall> firewall_;
   std::string firewall_error_;
+  std::optional<ConnectionPinner> pinner_;
 
   /// The inputs of the last update.
   KernelCounters kernel_counters_;
   std::uint64_t uplink_version_ = 0;
   StableId id_ = 0;
+  std::uint32_t epoch_ = 0;
   bool has_tunnel_ = false;
   bool has_counters_ = false;
   bool is_ipv4_router_ = false;

@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <sodium.h>
 
+#include <boost/container_hash/hash.hpp>
+
 #include "os/clock.hpp"
 #include "os/link_socket.hpp"
 
@@ -16,12 +18,21 @@ constexpr Duration kMaintenanceInterval = 30s;
 /// Just below the metric of the hop-by-hop default route, and far above those of the node's own uplinks.
 constexpr std::uint32_t kTunnelDefaultMetric = 1'999'999'999;
 constexpr std::uint32_t kLeaseMetric = 512;
-/// No rule refers to this table. It names the gateways for the next daemon, with the IP version as the
-/// metric.
+/// No rule refers to this table. It names the gateways for the next daemon.
 constexpr std::uint32_t kSessionTable = 120;
+/// The lease routes of a previous daemon stay this long. Its clients renew when they see the new epoch.
+constexpr Duration kInheritedLeaseLifetime = 180s;
 
 std::uint32_t get_ip_version(bool is_ipv4) { return is_ipv4 ? 4 : 6; }
 Ipv6Prefix get_default_prefix(bool is_ipv4) { return is_ipv4 ? kIpv4Space : kDefaultPrefix; }
+
+/// Returns the metric of a route in kSessionTable.
+std::uint32_t get_session_metric(bool is_ipv4, std::uint32_t slot, bool is_former) {
+  return get_ip_version(is_ipv4) + 10 * slot + (is_former ? 100 : 0);
+}
+
+/// Returns the metric of a route in the table of a slot.
+std::uint32_t get_slot_metric(bool is_former) { return is_former ? 2 : 1; }
 
 /// The kernel ignores a discovered path MTU when it forwards IPv4, so each message of a session puts the
 /// present one into the route.
@@ -47,7 +58,8 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
       logger_(logger),
       socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),
       clients_{Client{false, {false, draw_nonce()}}, Client{true, {true, draw_nonce()}}},
-      lease_table_(node_key) {
+      lease_table_(node_key),
+      epoch_seed_(draw_nonce()) {
   set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
   set_control_priority(socket_);
   set_buffer_sizes(socket_, kSessionBufferSize);
@@ -60,19 +72,32 @@ void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes
   for (const IpRoute& route : routes) {
     if (kIpv4LeaseSpace.contains(route.prefix) && route.metric == kLeaseMetric)
       inherited_routes_.push_back(route);
-    for (Client& client : clients_) {
-      if (route.prefix == get_default_prefix(client.is_ipv4) && route.metric == kTunnelDefaultMetric) {
-        client.session.locator = route.locator;
-        client.session.mtu = route.mtu;
-      }
-      const std::optional<StableId> id = parse_stable_id(route.prefix.address);
-      if (!id || route.table != kSessionTable || route.metric != get_ip_version(client.is_ipv4)) continue;
+    adopt_route(now, clients_[0], route);
+    adopt_route(now, clients_[1], route);
+  }
+  inherited_expiry_ = now + kInheritedLeaseLifetime;
+}
+
+void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& route) {
+  const bool is_default = route.table == RT_TABLE_MAIN && route.metric == kTunnelDefaultMetric;
+  if (is_ipv4_prefix(route.prefix) == client.is_ipv4 &&
+      (is_default || route.metric == get_slot_metric(true))) {
+    Session& session = is_default ? client.session : client.former_session;
+    session.locator = route.locator;
+    session.mtu = route.mtu;
+  }
+  const std::optional<StableId> id = parse_stable_id(route.prefix.address);
+  if (!id || route.table != kSessionTable) return;
+  for (const std::uint32_t slot : {0, 1}) {
+    if (route.metric == get_session_metric(client.is_ipv4, slot, false)) {
       client.session.gateway_id = *id;
-      client.selector.adopt_gateway(now, *id);
+      client.selector.adopt_gateway(now, *id, slot);
       has_seen_gateway_ = true;
+    } else if (route.metric == get_session_metric(client.is_ipv4, slot, true)) {
+      client.former_session.gateway_id = *id;
+      client.selector.adopt_former_gateway(*id);
     }
   }
-  inherited_expiry_ = now + kIpv4LeaseLifetime;
 }
 
 void SessionDriver::receive_messages() {
@@ -92,7 +117,7 @@ void SessionDriver::receive_messages() {
                kIpv4LeaseSpace.contains(make_ipv4_host_prefix(message->ipv4_address))) {
       Client& client = clients_.at(message->is_ipv4 ? 1 : 0);
       if (client.selector.handle_reply(now, *id, *message)) next_poll_ = now;
-      update_session(now, client, true);
+      update_sessions(now, client, {*id});
     }
   }
 }
@@ -154,7 +179,7 @@ void SessionDriver::apply_moves(const std::vector<StableId>& moved_ids) {
     if (resolution.state != Resolution::State::kResolved) continue;
     install_lease(*lease, resolution.locator);
   }
-  for (Client& client : clients_) update_session(now, client);
+  for (Client& client : clients_) update_sessions(now, client, moved_ids);
 }
 
 void SessionDriver::poll(Instant now, EdgeFirewall* firewall) {
@@ -193,25 +218,42 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
         .routed_gateway = view.routed_gateway,
         .has_sent = counts.sent != previous.sent && counts.sent != 0,
         .has_received = counts.received != previous.received && counts.received != 0,
-        .is_required = client.is_ipv4 || !policy.gateway_ids.empty()};
+        .is_required = client.is_ipv4 || !policy.gateway_ids.empty(),
+        .epoch = compute_epoch(now) ^ view.epochs[client.selector.get_gateway()] ^
+                 view.epochs[client.selector.get_former_gateway().id]};
     // Without the counters, a client could not notice a failure, and keeps the hop-by-hop route.
     if (firewall == nullptr) client.selector.forget_gateway();
     for (const GatewayId id : client.selector.poll(now, input))
       send_message(id, client.selector.make_request(now));
   }
-  update_session(now, client);
+  update_sessions(now, client);
 }
 
-void SessionDriver::update_session(Instant now, Client& client, bool has_reply) {
-  Session session;
-  if (client.selector.is_confirmed()) {
-    session = {client.selector.get_gateway(), {}, client.selector.get_ipv4_address()};
-    const Resolution resolution = tunnel_driver_.get_directory().resolve_id(now, session.gateway_id);
-    if (session.gateway_id == client.session.gateway_id) session.locator = client.session.locator;
+std::uint32_t SessionDriver::compute_epoch(Instant now) {
+  Directory& directory = tunnel_driver_.get_directory();
+  return static_cast<std::uint32_t>(epoch_seed_ ^
+                                    boost::hash_value(directory.resolve_id(now, directory.get_id()).locator));
+}
+
+void SessionDriver::update_sessions(Instant now, Client& client, const std::vector<StableId>& contacted_ids) {
+  const auto make_session = [&](GatewayId id, std::uint32_t ipv4_address) {
+    if (id == 0) return Session{};
+    Session session{id};
+    if (id == client.session.gateway_id) session = client.session;
+    if (id == client.former_session.gateway_id) session = client.former_session;
+    session.ipv4_address = ipv4_address;
+    if (session.locator != Ipv6Address{} && std::ranges::count(contacted_ids, id) == 0) return session;
+    const Resolution resolution = tunnel_driver_.get_directory().resolve_id(now, id);
     if (resolution.state == Resolution::State::kResolved) session.locator = resolution.locator;
-    const bool is_mtu_current = !has_reply && session.locator == client.session.locator;
-    if (client.is_ipv4) session.mtu = is_mtu_current ? client.session.mtu : query_ipv4_mtu(session.locator);
-  }
+    if (client.is_ipv4) session.mtu = query_ipv4_mtu(session.locator);
+    return session;
+  };
+  const GatewaySelector& selector = client.selector;
+  const Session session =
+      make_session(selector.is_confirmed() ? selector.get_gateway() : 0, selector.get_ipv4_address());
+  const Session former_session =
+      make_session(selector.get_former_gateway().id, selector.get_former_gateway().ipv4_address);
+  has_changed_ |= std::exchange(client.former_session, former_session) != former_session;
   if (session.gateway_id != client.session.gateway_id) {
     logger_.log_event(
         {"gateway_selected",
@@ -222,29 +264,67 @@ void SessionDriver::update_session(Instant now, Client& client, bool has_reply) 
   has_changed_ |= std::exchange(client.session, session) != session;
 }
 
+std::optional<ConnectionPinner::State> SessionDriver::get_slots() const {
+  if (clients_[1].session.gateway_id != 0 && clients_[1].session.ipv4_address == 0) return std::nullopt;
+  ConnectionPinner::State state;
+  std::ranges::transform(clients_, state.begin(), [](const Client& client) {
+    GatewaySlots slots{client.selector.get_slot(), client.former_session.gateway_id != 0};
+    slots.ipv4_addresses.at(slots.slot) = client.session.ipv4_address;
+    slots.ipv4_addresses.at(slots.slot ^ 1) = client.former_session.ipv4_address;
+    return client.selector.is_idle() ? GatewaySlots{} : slots;
+  });
+  return state;
+}
+
+void SessionDriver::append_client_routes(const Client& client, const Ipv6Prefix& default_source,
+                                         std::vector<IpRoute>& routes) {
+  const TunnelTable& table = tunnel_driver_.get_table();
+  // The former gateway's connections need their route before the default route changes.
+  for (const bool is_former : {true, false}) {
+    const auto& [gateway_id, locator, ipv4_address, mtu] = is_former ? client.former_session : client.session;
+    const bool has_route = gateway_id != 0 && locator != Ipv6Address{};
+    const bool is_fragmented = !client.is_ipv4 && !is_former &&
+                               tunnel_driver_.get_fragmenter().update_route(
+                                   kDefaultPrefix, has_route ? std::optional(locator) : std::nullopt);
+    if (!has_route) continue;
+    const std::uint32_t slot = client.selector.get_slot() ^ (is_former ? 1 : 0);
+    const InterfaceIndex index = is_fragmented ? table.get_lookup_index() : table.get_tunnel_index();
+    // An outer packet has the mark of the inner one, and must not match the route of a slot.
+    if (client.former_session.gateway_id != 0) {
+      routes.push_back({.prefix = client.is_ipv4 ? kIpv4Space : kGlobalSpace,
+                        .table = get_slot_table(slot),
+                        .metric = get_slot_metric(is_former),
+                        .interface_index = index,
+                        .locator = locator,
+                        .mtu = mtu});
+    }
+    if (!is_former) {
+      routes.push_back({.prefix = get_default_prefix(client.is_ipv4),
+                        .source = client.is_ipv4 ? Ipv6Prefix{} : default_source,
+                        .metric = kTunnelDefaultMetric,
+                        .interface_index = index,
+                        .locator = locator,
+                        .mtu = mtu});
+    } else if (ipv4_address != 0) {
+      // The node's own connections are bound to the former lease.
+      routes.push_back({.prefix = make_ipv4_host_prefix(ipv4_address),
+                        .table = RT_TABLE_LOCAL,
+                        .interface_index = kLoopbackIndex,
+                        .type = RTN_LOCAL});
+    }
+    routes.push_back({.prefix = get_stable_prefix(gateway_id),
+                      .table = kSessionTable,
+                      .metric = get_session_metric(client.is_ipv4, slot, is_former),
+                      .interface_index = kLoopbackIndex,
+                      .type = RTN_UNREACHABLE});
+  }
+}
+
 std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source) {
   std::vector<IpRoute> routes;
   if (!tunnel_driver_.is_active()) return routes;
   const TunnelTable& table = tunnel_driver_.get_table();
-  for (const Client& client : clients_) {
-    const auto& [gateway_id, locator, ipv4_address, mtu] = client.session;
-    const bool has_route = gateway_id != 0 && locator != Ipv6Address{};
-    const bool is_fragmented =
-        !client.is_ipv4 && tunnel_driver_.get_fragmenter().update_route(
-                               kDefaultPrefix, has_route ? std::optional(locator) : std::nullopt);
-    if (!has_route) continue;
-    routes.push_back({.prefix = get_default_prefix(client.is_ipv4),
-                      .source = client.is_ipv4 ? Ipv6Prefix{} : default_source,
-                      .metric = kTunnelDefaultMetric,
-                      .interface_index = is_fragmented ? table.get_lookup_index() : table.get_tunnel_index(),
-                      .locator = locator,
-                      .mtu = mtu});
-    routes.push_back({.prefix = get_stable_prefix(gateway_id),
-                      .table = kSessionTable,
-                      .metric = get_ip_version(client.is_ipv4),
-                      .interface_index = kLoopbackIndex,
-                      .type = RTN_UNREACHABLE});
-  }
+  for (const Client& client : clients_) append_client_routes(client, default_source, routes);
   for (const auto& [id, lease] : lease_table_.get_leases()) routes.push_back(make_lease_route(lease));
   for (IpRoute route : inherited_routes_) {
     route.interface_index = table.get_tunnel_index();

@@ -2,6 +2,7 @@
 // for each IP version, the IPv4 leases, and the tunnel routes that follow from them.
 #pragma once
 
+#include "gateway/connection_pinner.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/gateway_selector.hpp"
@@ -40,7 +41,11 @@ class SessionDriver {
   [[nodiscard]] const GatewaySelector& get_selector(bool is_ipv4) const {
     return clients_.at(is_ipv4 ? 1 : 0).selector;
   }
+  /// Returns a value that changes when this node moves or restarts.
+  std::uint32_t compute_epoch(Instant now);
   [[nodiscard]] std::size_t get_lease_count() const { return lease_table_.get_leases().size(); }
+  /// Returns no value while the address of an adopted IPv4 session is unknown.
+  [[nodiscard]] std::optional<ConnectionPinner::State> get_slots() const;
 
  private:
   /// What the kernel's state for one IP version derives from.
@@ -58,6 +63,7 @@ class SessionDriver {
     GatewaySelector selector;
     TrafficCounts traffic_counts;
     Session session;
+    Session former_session;
   };
 
   void receive_messages();
@@ -65,7 +71,12 @@ class SessionDriver {
   void send_message(StableId id, const SessionMessage& message);
   void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
   void poll_client(Instant now, Client& client, EdgeFirewall* firewall);
-  void update_session(Instant now, Client& client, bool has_reply = false);
+  /// Asks the directory only for new gateways and for `contacted_ids`, so that an idle session causes no
+  /// lookup.
+  void update_sessions(Instant now, Client& client, const std::vector<StableId>& contacted_ids = {});
+  void adopt_route(Instant now, Client& client, const IpRoute& route);
+  void append_client_routes(const Client& client, const Ipv6Prefix& default_source,
+                            std::vector<IpRoute>& routes);
   [[nodiscard]] IpRoute make_lease_route(const Ipv4Lease& lease) const;
 
   Node& node_;
@@ -78,6 +89,7 @@ class SessionDriver {
   std::array<Client, 2> clients_;
   std::array<Availability, 2> availability_{Availability::kUnknown, Availability::kUnknown};
   Ipv4LeaseTable lease_table_;
+  const std::uint64_t epoch_seed_;
   /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.
   std::vector<IpRoute> inherited_routes_;
   Instant inherited_expiry_ = kNever;

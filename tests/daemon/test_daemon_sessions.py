@@ -60,12 +60,12 @@ def get_gateways(router):
     return {status["ipv6_gateway"], status["ipv4_gateway"]}
 
 
-def start_downloads(host):
+def start_downloads(host, servers=SERVERS):
     downloads = [
         host.start_process([*PEER_COMMAND, "stream", server], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-        for server in SERVERS
+        for server in servers
     ]
-    assert [download.stdout.readline() for download in downloads] == ["ready\n"] * 2
+    assert [download.stdout.readline() for download in downloads] == ["ready\n"] * len(servers)
     return downloads
 
 
@@ -73,7 +73,7 @@ def finish_downloads(downloads):
     for download in downloads:
         download.stdin.close()
     print("longest stalls in s:", [download.stdout.read() for download in downloads])
-    assert [download.wait(30) for download in downloads] == [0, 0]
+    assert [download.wait(30) for download in downloads] == [0] * len(downloads)
 
 
 def test_two_homes_with_one_subnet_reach_a_server_that_ignores_mtu_errors(network, chain):
@@ -171,6 +171,48 @@ def test_downloads_survive_renumbering_a_nearer_gateway_and_restarts(network):
         time.sleep(1)
     finish_downloads(downloads)
     assert get_gateways(router) == {get_stable_address(gateway)}
+
+
+@pytest.mark.parametrize("has_lan", [True, False])
+def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, near)
+    add_gateway(network, far, 1)
+    clients = [add_home(network, router), router] if has_lan else [router]
+    servers = SERVERS if has_lan else [SERVER]
+    wait_until(
+        lambda: send_datagram(router, SERVER) and get_gateways(router) - {None} == {get_stable_address(near)}
+    )
+    downloads = []
+    for gateway, other_gateway in [(near, far), (far, near)]:
+        downloads += [download for client in clients for download in start_downloads(client, servers)]
+        wait_until(lambda: router.get_report("status")["ipv6_gateway"])
+        for hook in ("prerouting", "postrouting"):
+            gateway.add_firewall_rule(hook, f'{"i" if hook == "prerouting" else "o"}ifname "mesh*" drop')
+        # The first SYN goes to the silent gateway.
+        assert transfer_bytes(clients[0], servers[-1], timeout_s=10)
+        assert transfer_bytes(clients[0], servers[0], timeout_s=10)
+        assert get_gateways(router) - {None} == {get_stable_address(other_gateway)}
+        assert all(client.send_ping(server) for client in clients for server in servers)
+        gateway.run_command("nft delete table inet test")
+        wait_until_settled([near, router, far])
+    router.stop_daemon(signal.SIGKILL)
+    router.start_daemon()
+    finish_downloads(downloads)
+
+
+def test_idle_home_contacts_its_gateway_only_after_a_restart(network, pair):
+    router, gateway = pair
+    add_gateway(network, gateway)
+    router.reload_daemon(add_lan(network, router)[1])
+    wait_until(lambda: router.get_report("status")["ipv4_address"])
+    gateway.stop_daemon()
+    gateway.start_daemon()
+    wait_until(lambda: gateway.get_report("status")["ipv4_lease_count"] == 1, 10)
+    time.sleep(2)
+    router.add_firewall_rule("output", "udp dport 26904 counter")
+    time.sleep(41)
+    assert "packets 0 " in router.run_command("nft list table inet test").stdout
 
 
 @pytest.mark.parametrize("fault", ["power", "carrier", "upstream"])

@@ -10,11 +10,12 @@ constexpr std::uint64_t kOfferDestinationCount = 32;
 
 bool is_offer(const Route& route) {
   return route.destination.id < 2 * kOfferDestinationCount && route.value != 0 && route.value >> 56 == 0 &&
-         route.detail.empty();
+         route.detail.size() == sizeof(GatewayAnnouncements::epoch);
 }
 
 /// Keeps the node's present destination. Otherwise it prefers one that no other gateway originates.
-Route make_offer(const RouteScope& scope, GatewayId gateway_id, bool is_ipv4) {
+Route make_offer(const RouteScope& scope, const GatewayAnnouncements& announcements, bool is_ipv4) {
+  const GatewayId gateway_id = announcements.gateway_id;
   const auto get_destination = [&](std::uint64_t offset) {
     return Destination{DestinationKind::kGateway, (is_ipv4 ? kOfferDestinationCount : 0) +
                                                       (gateway_id + offset) % kOfferDestinationCount};
@@ -24,7 +25,9 @@ Route make_offer(const RouteScope& scope, GatewayId gateway_id, bool is_ipv4) {
     const Route* route = scope.find_route(get_destination(offset));
     if (route == nullptr ? !selected : route->next_hop == 0) selected = get_destination(offset);
   }
-  return {.destination = selected.value_or(get_destination(0)), .value = gateway_id};
+  Bytes detail(sizeof(announcements.epoch));
+  boost::endian::store_big_u32(detail.data(), announcements.epoch);
+  return {.destination = selected.value_or(get_destination(0)), .value = gateway_id, .detail = detail};
 }
 
 }  // namespace
@@ -55,8 +58,8 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
   routes.reserve(announcements.prefixes.size() + 2);
   for (const Ipv6Prefix& prefix : announcements.prefixes)
     routes.push_back(make_gateway_route(prefix, announcements.gateway_id));
-  if (announcements.offers_ipv6) routes.push_back(make_offer(scope, announcements.gateway_id, false));
-  if (announcements.offers_ipv4) routes.push_back(make_offer(scope, announcements.gateway_id, true));
+  if (announcements.offers_ipv6) routes.push_back(make_offer(scope, announcements, false));
+  if (announcements.offers_ipv4) routes.push_back(make_offer(scope, announcements, true));
   scope.set_origins(DestinationKind::kGateway, routes);
 }
 
@@ -70,6 +73,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
       if (!is_ipv4 && parse_gateway_route(*route) == Ipv6Prefix{}) view.routed_gateway = route->value;
     } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4) {
       view.candidates.push_back(route->value);
+      view.epochs[route->value] = boost::endian::load_big_u32(route->detail.data());
     }
   }
   return view;

@@ -3,8 +3,9 @@
 // The route to an announced prefix has the prefix in `detail`, a hash of it as its `id`, and the GatewayId of
 // its origin as its `value`. All gateways to one prefix thus originate the same destination.
 //
-// A default gateway also originates an offer for each IP version: a route without `detail`, whose `id` is one
-// of a fixed number. A node thus knows the nearest gateway and some alternatives, however many there are.
+// A default gateway also originates an offer for each IP version: a route with its epoch in `detail`, whose
+// `id` is one of a fixed number. A node thus knows the nearest gateway and some alternatives, however many
+// there are.
 #pragma once
 
 #include "address/announcement.hpp"

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -27,6 +28,8 @@ struct GatewayAnnouncements {
   /// The node accepts sessions as a default gateway.
   bool offers_ipv6 = false;
   bool offers_ipv4 = false;
+  /// Changes when the gateway moves or restarts, which its idle clients would not notice otherwise.
+  std::uint32_t epoch = 0;
 };
 
 /// The other default gateways for one IP version.
@@ -35,6 +38,8 @@ struct GatewayView {
   std::vector<GatewayId> candidates;
   /// The origin of the hop-by-hop default route.
   std::optional<GatewayId> routed_gateway;
+  /// Of the candidates.
+  std::map<GatewayId, std::uint32_t> epochs;
 };
 
 /// An empty list accepts everything.

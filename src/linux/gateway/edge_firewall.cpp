@@ -3,6 +3,7 @@
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <netinet/icmp6.h>
 
+#include "gateway/connection_pinner.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
@@ -126,6 +127,7 @@ void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
     const AddressField remote = is_sent ? kDestination : kSource;
     for (const char* counter : counters) table_.queue_counter(counter);
     table_.queue_base_chain(chain, is_sent ? NF_INET_POST_ROUTING : NF_INET_PRE_ROUTING);
+    table_.queue_rule(chain).load_metadata(NFT_META_MARK).match_any_bit(kFormerGatewayMark).accept_packet();
     match_ipv4_interface(table_.queue_rule(chain), key, kTunnelDeviceName)
         .match_prefix(remote, kIpv4LeaseSpace, NFT_CMP_NEQ)
         .count_packet(counters[1]);
@@ -252,7 +254,7 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   add_rule()
       .match_family(NFPROTO_IPV4)
       .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
-      .load_reverse_path()
+      .load_route_interface(kSource)
       .compare_value(NFT_CMP_NEQ, pad_name(kTunnelDeviceName))
       .compare_set(NFT_CMP_EQ, kMeshSet)
       .accept_packet();

@@ -18,6 +18,12 @@ constexpr Duration kBusyRenewalInterval = 5s;
 constexpr Duration kStandbyProbeInterval = 60s;
 /// The tunnel route to a silent gateway stays this long if there is no other.
 constexpr Duration kRouteRetentionTime = 15s;
+/// For a gateway whose offer is hidden by that of another, so that the client does not see its epoch.
+constexpr Duration kUnlistedRenewalInterval = 40s;
+/// Outlasts the hold and the repair of a split.
+constexpr Duration kFormerGatewayTimeout = 30s;
+constexpr Duration kFormerGatewayRetryInterval = 1s;
+constexpr Duration kFormerGatewayProbeInterval = 20s;
 /// After the timeout, the interval between probes is this fraction of the time since.
 constexpr int kProbeBackoffDivisor = 8;
 /// A translator keeps an idle TCP connection for this long (RFC 5382).
@@ -36,12 +42,24 @@ bool is_routed_without_session(const GatewaySelector::Input& input) {
 
 }  // namespace
 
-void GatewaySelector::adopt_gateway(Instant now, GatewayId id) {
+void GatewaySelector::adopt_gateway(Instant now, GatewayId id, std::uint32_t slot) {
   select_gateway(now, id, State::kConfirmed);
+  slot_ = slot;
   last_traffic_time_ = now;
 }
 
+void GatewaySelector::forget_gateway() {
+  // The connections are still marked with the slot if the same gateway returns.
+  slot_ = std::exchange(*this, GatewaySelector(is_ipv4_, nonce_)).slot_;
+}
+
 void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
+  if (is_confirmed() || id == former_gateway_.id) {
+    former_gateway_ = is_confirmed()
+                          ? FormerGateway{gateway_, ipv4_address_, now, now + kFormerGatewayTimeout}
+                          : FormerGateway{};
+    slot_ ^= 1;
+  }
   gateway_ = id;
   state_ = state;
   last_sample_.reset();
@@ -64,7 +82,8 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     forget_gateway();
     return {};
   }
-  if (has_gateway(candidates_, gateway_) != has_gateway(input.candidates, gateway_)) {
+  const bool is_new_epoch = std::exchange(epoch_, input.epoch) != input.epoch;
+  if (is_new_epoch || has_gateway(candidates_, gateway_) != has_gateway(input.candidates, gateway_)) {
     next_renewal_ = now;
     repetition_end_ = now + get_timeout();
   }
@@ -80,7 +99,19 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     next_standby_probe_ = now + kStandbyProbeInterval;
     if (!has_gateway(targets, *standby)) targets.push_back(*standby);
   }
+  if (poll_former_gateway(now, input.has_sent, is_new_epoch) && !has_gateway(targets, former_gateway_.id))
+    targets.push_back(former_gateway_.id);
   return targets;
+}
+
+bool GatewaySelector::poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due) {
+  if (now >= former_gateway_.failure_time) former_gateway_ = {};
+  const bool is_active = has_traffic || former_gateway_.failure_time != kNever;
+  if (former_gateway_.id == 0 || (!is_renewal_due && (!is_active || now < former_gateway_.next_probe)))
+    return false;
+  former_gateway_.next_probe = now + kFormerGatewayRetryInterval;
+  former_gateway_.failure_time = std::min(former_gateway_.failure_time, now + kFormerGatewayTimeout);
+  return true;
 }
 
 void GatewaySelector::update_provisional_gateway(Instant now, const Input& input) {
@@ -93,7 +124,8 @@ void GatewaySelector::update_provisional_gateway(Instant now, const Input& input
 }
 
 void GatewaySelector::observe_traffic(Instant now, const Input& input) {
-  if (input.has_sent) next_renewal_ = std::min(next_renewal_, last_reply_time_ + kBusyRenewalInterval);
+  if (input.has_sent || input.has_received)
+    next_renewal_ = std::min(next_renewal_, last_reply_time_ + kBusyRenewalInterval);
   if (input.has_received && !has_refused_) {
     clear_suspicion();
   } else if (input.has_sent || (now >= next_renewal_ && input.is_required && !is_confirmed())) {
@@ -109,8 +141,9 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     const auto found = alternatives_.find(id);
     if (found == alternatives_.end() || now > found->second.last_reply_time + get_timeout()) continue;
     if (!has_refused_ && now < found->second.first_reply_time + kSearchLeadTime / 2 + round_trip_) continue;
-    ipv4_address_ = found->second.ipv4_address;
+    const std::uint32_t ipv4_address = found->second.ipv4_address;
     select_gateway(now, id, State::kConfirmed);
+    ipv4_address_ = ipv4_address;
     return;
   }
   if (now >= failure_time_ + kRouteRetentionTime || is_routed_without_session(input))
@@ -127,7 +160,7 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
   }
   if (now < next_probe_) return {};
   next_probe_ = now + std::min((now - failure_time_) / kProbeBackoffDivisor,
-                               has_refused_ ? kBusyRenewalInterval : kSessionRenewalInterval);
+                               has_refused_ ? kBusyRenewalInterval : kUnlistedRenewalInterval);
   std::vector<GatewayId> targets;
   if (now + kSearchLeadTime >= failure_time_) {
     targets = candidates_;
@@ -149,6 +182,11 @@ SessionMessage GatewaySelector::make_request(Instant now) const {
 bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
   if (is_idle() || reply.nonce != nonce_) return false;
   const bool is_accepted = reply.kind == SessionMessageKind::kAcceptance;
+  if (sender == former_gateway_.id) {
+    former_gateway_ = is_accepted
+                          ? FormerGateway{sender, reply.ipv4_address, now + kFormerGatewayProbeInterval}
+                          : FormerGateway{};
+  }
   if (sender != gateway_) {
     if (!is_accepted || failure_time_ == kNever || !has_gateway(candidates_, sender)) return false;
     Alternative& alternative = alternatives_[sender];
@@ -171,7 +209,9 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   state_ = State::kConfirmed;
   ipv4_address_ = reply.ipv4_address;
   last_reply_time_ = now;
-  next_renewal_ = previous_sample ? now + kSessionRenewalInterval : now;
+  const Duration interval =
+      has_gateway(candidates_, gateway_) ? kSessionRenewalInterval : kUnlistedRenewalInterval;
+  next_renewal_ = previous_sample ? now + interval : now;
   clear_suspicion();
   return false;
 }

@@ -1,13 +1,14 @@
 // A client's choice of its default gateway for one IP version. It does no I/O.
 //
-// A change of the gateway resets every translated connection, so the choice changes only after a failure.
+// A change of the gateway changes the public address, so the choice changes only after a failure.
 //
 //   kIdle --------traffic--------> kProvisional --acceptance--> kConfirmed
 //     ^                             |      ^                       |
 //     +-----no gateway is known-----+      +--refusal or timeout---+
 //
 // The gateway is probed while packets leave and none return. If it stays silent, other gateways are probed
-// too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route.
+// too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route. The silent
+// one stays as the former gateway, for its TCP connections, unless its silence lasts.
 #pragma once
 
 #include <map>
@@ -32,13 +33,25 @@ class GatewaySelector {
     bool has_received = false;
     /// No packet can leave without a session.
     bool is_required = false;
+    /// Changes when this node moves, and when its gateway or former gateway moves or restarts.
+    std::size_t epoch = 0;
+  };
+
+  struct FormerGateway {
+    /// 0 if there is none.
+    GatewayId id = 0;
+    std::uint32_t ipv4_address = 0;
+    Instant next_probe{};
+    /// kNever unless a probe is unanswered.
+    Instant failure_time = kNever;
   };
 
   GatewaySelector(bool is_ipv4, std::uint64_t nonce) : is_ipv4_(is_ipv4), nonce_(nonce) {}
 
   /// Continues the session of a previous daemon.
-  void adopt_gateway(Instant now, GatewayId id);
-  void forget_gateway() { *this = GatewaySelector(is_ipv4_, nonce_); }
+  void adopt_gateway(Instant now, GatewayId id, std::uint32_t slot);
+  void adopt_former_gateway(GatewayId id) { former_gateway_ = {id}; }
+  void forget_gateway();
   /// Returns the gateways to send make_request to.
   std::vector<GatewayId> poll(Instant now, const Input& input);
   [[nodiscard]] SessionMessage make_request(Instant now) const;
@@ -51,6 +64,9 @@ class GatewaySelector {
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
   /// Returns 0 until the confirmed gateway has sent the address.
   [[nodiscard]] std::uint32_t get_ipv4_address() const { return is_confirmed() ? ipv4_address_ : 0; }
+  [[nodiscard]] const FormerGateway& get_former_gateway() const { return former_gateway_; }
+  /// Returns 0 or 1. The former gateway has the other slot, and each keeps its slot when they swap roles.
+  [[nodiscard]] std::uint32_t get_slot() const { return slot_; }
 
  private:
   enum class State : std::uint8_t { kIdle, kProvisional, kConfirmed };
@@ -66,6 +82,8 @@ class GatewaySelector {
   void update_provisional_gateway(Instant now, const Input& input);
   void observe_traffic(Instant now, const Input& input);
   void handle_failure(Instant now, const Input& input);
+  /// Returns true if a probe is due.
+  bool poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due);
   void clear_suspicion();
   std::vector<GatewayId> list_probe_targets(Instant now);
   [[nodiscard]] Duration get_timeout() const;
@@ -75,6 +93,9 @@ class GatewaySelector {
   State state_ = State::kIdle;
   GatewayId gateway_ = 0;
   std::uint32_t ipv4_address_ = 0;
+  FormerGateway former_gateway_;
+  std::uint32_t slot_ = 0;
+  std::size_t epoch_ = 0;
   Duration round_trip_{};
   std::optional<Duration> last_sample_;
   std::vector<GatewayId> candidates_;

@@ -49,6 +49,21 @@ TEST_F(GatewaySelectorTest, LeavesASilentGatewayWithoutHelpFromRouting) {
   EXPECT_EQ(selector.get_gateway(), 2U);
 }
 
+TEST_F(GatewaySelectorTest, KeepsAFormerGatewayWhileItAnswers) {
+  accepting = {2};
+  run_for(20s);
+  accepting = {1, 2};
+  run_for(10min);
+  EXPECT_EQ(selector.get_former_gateway().id, 1U);
+  EXPECT_EQ(selector.get_slot(), 1U);
+  accepting = {1};
+  run_for(20s);
+  EXPECT_EQ(selector.get_former_gateway().id, 2U);
+  EXPECT_EQ(selector.get_slot(), 0U);
+  run_for(20s);
+  EXPECT_EQ(selector.get_former_gateway().id, 0U);
+}
+
 TEST_F(GatewaySelectorTest, SlowFirstReplyDoesNotDelayTheFailover) {
   selector.forget_gateway();
   input = {.candidates = {1, 2}, .is_required = true};
@@ -119,7 +134,10 @@ TEST_F(GatewaySelectorTest, YieldsToARoutedGatewayWithoutSessions) {
 TEST_F(GatewaySelectorTest, IdleSessionIsCheapAndEnds) {
   input.has_sent = false;
   run_for(10min);
-  EXPECT_LE(request_count, 10min / kSessionRenewalInterval + 1);
+  EXPECT_EQ(request_count, 0);
+  ++input.epoch;
+  run_for(10min);
+  EXPECT_EQ(request_count, 1);
   run_for(2h);
   EXPECT_TRUE(selector.is_idle());
 }
@@ -140,8 +158,9 @@ TEST(Ipv4LeaseTable, AddressesAreDistinctBoundedAndEqualAfterARestart) {
   EXPECT_EQ(table.renew_lease({}, kMaxIpv4LeaseCount + 1), nullptr);
   EXPECT_EQ(Ipv4LeaseTable(NodeKey{1}).renew_lease({}, 1)->address,
             table.renew_lease(Instant{1s}, 1)->address);
+  EXPECT_NE(table.renew_lease(Instant{1h}, kMaxIpv4LeaseCount + 1), nullptr);
   EXPECT_TRUE(table.remove_expired_leases(Instant{kIpv4LeaseLifetime}));
-  EXPECT_EQ(table.get_leases().size(), 1U);
+  EXPECT_EQ(table.get_leases().size(), 2U);
 }
 
 }  // namespace

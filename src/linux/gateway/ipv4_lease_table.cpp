@@ -7,6 +7,8 @@ namespace {
 
 constexpr std::uint32_t kFirstLeaseAddress = 100U << 24 | 64U << 16;
 constexpr std::uint32_t kLeaseAddressCount = 1U << (128 - kIpv4LeaseSpace.length);
+/// A client with traffic renews its lease much more often.
+constexpr Duration kMinLeaseIdleTime = 180s;
 
 }  // namespace
 
@@ -19,7 +21,7 @@ Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address) {
 Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
   Ipv4Lease* lease = find_lease(client_id);
   if (lease == nullptr) {
-    if (leases_.size() >= kMaxIpv4LeaseCount) return nullptr;
+    if (leases_.size() >= kMaxIpv4LeaseCount && !remove_idle_lease(now)) return nullptr;
     std::array<std::uint8_t, crypto_generichash_BYTES_MIN> hash{};
     boost::endian::store_big_u64(hash.data(), client_id);
     lease = &leases_[client_id];
@@ -32,6 +34,15 @@ Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
   }
   lease->expiry = now + kIpv4LeaseLifetime;
   return lease;
+}
+
+bool Ipv4LeaseTable::remove_idle_lease(Instant now) {
+  const auto oldest =
+      std::ranges::min_element(leases_, {}, [](const auto& entry) { return entry.second.expiry; });
+  if (now < oldest->second.expiry - kIpv4LeaseLifetime + kMinLeaseIdleTime) return false;
+  addresses_.erase(oldest->second.address);
+  leases_.erase(oldest);
+  return true;
 }
 
 Ipv4Lease* Ipv4LeaseTable::find_lease(std::uint64_t client_id) {

@@ -31,7 +31,8 @@ class Ipv4LeaseTable {
   /// choose one that the gateway's upstream uses.
   explicit Ipv4LeaseTable(const NodeKey& key) : key_(key) {}
 
-  /// Creates or extends the lease of `client_id`. Returns null if the table is full.
+  /// Creates or extends the lease of `client_id`. A full table drops its longest idle lease, and returns
+  /// null if none is idle.
   Ipv4Lease* renew_lease(Instant now, std::uint64_t client_id);
   /// Returns null if `client_id` has no lease.
   Ipv4Lease* find_lease(std::uint64_t client_id);
@@ -40,6 +41,9 @@ class Ipv4LeaseTable {
   [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const { return leases_; }
 
  private:
+  /// Returns false if no lease is idle.
+  bool remove_idle_lease(Instant now);
+
   NodeKey key_;
   std::map<std::uint64_t, Ipv4Lease> leases_;
   std::set<std::uint32_t> addresses_;

@@ -84,15 +84,15 @@ std::optional<IpAddress> parse_interface_address(const nlmsghdr& message) {
 
 void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route) {
   const bool is_ipv4 = is_ipv4_prefix(route.prefix);
+  const int scope = route.type == RTN_LOCAL ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;
   nlmsghdr& message = client.queue_request(
       type, type == RTM_NEWROUTE ? NLM_F_CREATE | NLM_F_REPLACE : 0,
-      rtmsg{
-          .rtm_family = static_cast<std::uint8_t>(is_ipv4 ? AF_INET : AF_INET6),
-          .rtm_dst_len = static_cast<std::uint8_t>(route.prefix.length - (is_ipv4 ? kIpv4Space.length : 0)),
-          .rtm_src_len = route.source.length,
-          .rtm_protocol = route.protocol,
-          .rtm_scope = static_cast<std::uint8_t>(type == RTM_NEWROUTE ? RT_SCOPE_UNIVERSE : RT_SCOPE_NOWHERE),
-          .rtm_type = route.type});
+      rtmsg{.rtm_family = static_cast<std::uint8_t>(is_ipv4 ? AF_INET : AF_INET6),
+            .rtm_dst_len = static_cast<std::uint8_t>(route.prefix.length - (is_ipv4 ? kIpv4Space.length : 0)),
+            .rtm_src_len = route.source.length,
+            .rtm_protocol = route.protocol,
+            .rtm_scope = static_cast<std::uint8_t>(type == RTM_NEWROUTE ? scope : RT_SCOPE_NOWHERE),
+            .rtm_type = route.type});
   put_ip_address(message, RTA_DST, route.prefix.address);
   if (route.source.length != 0) put_ip_address(message, RTA_SRC, route.source.address);
   put_attribute(message, RTA_TABLE, route.table);

@@ -7,9 +7,10 @@
 
 namespace vento {
 
-/// A client renews its session at this interval, and a gateway keeps an IPv4 lease for several of them.
-inline constexpr Duration kSessionRenewalInterval = 40s;
-inline constexpr Duration kIpv4LeaseLifetime = 180s;
+/// An idle client renews its session at this interval, and a gateway keeps an IPv4 lease for over two of
+/// them.
+inline constexpr Duration kSessionRenewalInterval = 6h;
+inline constexpr Duration kIpv4LeaseLifetime = 13h;
 
 enum class SessionMessageKind : std::uint8_t { kRequest, kAcceptance, kRefusal };
 

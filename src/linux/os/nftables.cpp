@@ -55,10 +55,11 @@ RuleWriter& RuleWriter::load_payload(std::uint32_t header, std::uint32_t offset,
                                       {NFTA_PAYLOAD_DREG, NFT_REG_1}});
 }
 
-RuleWriter& RuleWriter::load_reverse_path() {
-  return start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
-                                  {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIFNAME},
-                                  {NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR}});
+RuleWriter& RuleWriter::load_route_interface(AddressField field) {
+  return start_expression(
+      "fib", {{NFTA_FIB_DREG, NFT_REG_1},
+              {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIFNAME},
+              {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
 }
 
 RuleWriter& RuleWriter::compare_set(std::uint32_t operation, const char* set) {
@@ -113,10 +114,10 @@ RuleWriter& RuleWriter::match_udp_ports(std::uint16_t first_port, std::uint16_t 
   return compare_value(NFT_CMP_GTE, htons(first_port)).compare_value(NFT_CMP_LTE, htons(last_port));
 }
 
-RuleWriter& RuleWriter::apply_mask(const void* mask, std::uint32_t size) {
+RuleWriter& RuleWriter::apply_mask(const void* mask, std::uint32_t size, const void* toggled_bits) {
   start_expression(
       "bitwise", {{NFTA_BITWISE_SREG, NFT_REG_1}, {NFTA_BITWISE_DREG, NFT_REG_1}, {NFTA_BITWISE_LEN, size}});
-  return put_data(NFTA_BITWISE_MASK, mask, size).put_data(NFTA_BITWISE_XOR, Ipv6Address{}.data(), size);
+  return put_data(NFTA_BITWISE_MASK, mask, size).put_data(NFTA_BITWISE_XOR, toggled_bits, size);
 }
 
 RuleWriter& RuleWriter::match_connection_states(std::uint32_t states) {
@@ -124,9 +125,31 @@ RuleWriter& RuleWriter::match_connection_states(std::uint32_t states) {
       .match_any_bit(states);
 }
 
-RuleWriter& RuleWriter::clamp_mss(std::uint16_t size) {
+RuleWriter& RuleWriter::match_connection_mark(std::uint32_t mask, std::uint32_t value) {
+  start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_DREG, NFT_REG_1}});
+  return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
+}
+
+RuleWriter& RuleWriter::match_tcp_syn() {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP});
-  load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).match_any_bit(std::uint8_t{TH_SYN});
+  return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).match_any_bit(std::uint8_t{TH_SYN});
+}
+
+void RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t value) {
+  const std::uint32_t kept_bits = ~mask;
+  start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_DREG, NFT_REG_1}});
+  apply_mask(&kept_bits, sizeof(kept_bits), &value);
+  start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_SREG, NFT_REG_1}});
+}
+
+void RuleWriter::set_packet_mark_bits(std::uint32_t bits) {
+  const std::uint32_t kept_bits = ~bits;
+  load_metadata(NFT_META_MARK).apply_mask(&kept_bits, sizeof(kept_bits), &bits);
+  start_expression("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
+}
+
+RuleWriter& RuleWriter::clamp_mss(std::uint16_t size) {
+  match_tcp_syn();
   const std::uint16_t value = htons(size);
   start_expression("immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}})
       .put_data(NFTA_IMMEDIATE_DATA, &value, sizeof(value));
@@ -146,11 +169,13 @@ void RuleWriter::count_packet(const char* counter) {
 }
 
 void RuleWriter::translate_source(const Ipv6Address& address) {
+  const bool is_ipv4 = is_ipv4_prefix({address, 128});
+  const ByteSpan bytes = ByteSpan(address).last(is_ipv4 ? 4 : 16);
   start_expression("immediate", {{NFTA_IMMEDIATE_DREG, NFT_REG_1}})
-      .put_data(NFTA_IMMEDIATE_DATA, address.data(), address.size());
-  start_expression(
-      "nat",
-      {{NFTA_NAT_TYPE, NFT_NAT_SNAT}, {NFTA_NAT_FAMILY, NFPROTO_IPV6}, {NFTA_NAT_REG_ADDR_MIN, NFT_REG_1}});
+      .put_data(NFTA_IMMEDIATE_DATA, bytes.data(), bytes.size());
+  start_expression("nat", {{NFTA_NAT_TYPE, NFT_NAT_SNAT},
+                           {NFTA_NAT_FAMILY, is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6},
+                           {NFTA_NAT_REG_ADDR_MIN, NFT_REG_1}});
 }
 
 void RuleWriter::set_verdict(int verdict, const char* chain) {

@@ -24,12 +24,16 @@ class RuleWriter {
 
   RuleWriter& load_metadata(std::uint32_t key);
   RuleWriter& load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size);
-  /// Loads the name of the interface that leads back to the packet's source address.
-  RuleWriter& load_reverse_path();
+  /// Loads the name of the interface that leads to the address.
+  RuleWriter& load_route_interface(AddressField field);
   template <typename Value>
   RuleWriter& compare_value(std::uint32_t operation, const Value& value) {
     start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
     return put_data(NFTA_CMP_DATA, &value, sizeof(value));
+  }
+  template <typename Value>
+  RuleWriter& match_any_bit(Value mask) {
+    return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_NEQ, Value{0});
   }
   RuleWriter& compare_set(std::uint32_t operation, const char* set);
 
@@ -48,7 +52,12 @@ class RuleWriter {
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
+  RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
+  RuleWriter& match_tcp_syn();
 
+  /// These two keep the other bits of the mark.
+  void set_connection_mark(std::uint32_t mask, std::uint32_t value);
+  void set_packet_mark_bits(std::uint32_t bits);
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);
   void count_packet(const char* counter);
@@ -64,11 +73,9 @@ class RuleWriter {
   RuleWriter& start_expression(const char* name,
                                std::initializer_list<std::pair<std::uint16_t, std::uint32_t>> fields);
   RuleWriter& put_data(std::uint16_t type, const void* data, std::size_t size);
-  RuleWriter& apply_mask(const void* mask, std::uint32_t size);
-  template <typename Value>
-  RuleWriter& match_any_bit(Value mask) {
-    return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_NEQ, Value{0});
-  }
+  /// Computes `(register & mask) ^ toggled_bits`.
+  RuleWriter& apply_mask(const void* mask, std::uint32_t size,
+                         const void* toggled_bits = Ipv6Address{}.data());
   void open_attribute(std::uint16_t type);
   /// Makes the open attributes enclose all that was appended, and keeps `depth` of them open.
   RuleWriter& update_lengths(std::size_t depth = 3);

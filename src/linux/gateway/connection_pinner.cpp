@@ -1,0 +1,147 @@
+#include "gateway/connection_pinner.hpp"
+
+#include <linux/fib_rules.h>
+#include <linux/netfilter/nfnetlink_conntrack.h>
+
+#include "gateway/ipv4_lease_table.hpp"
+#include "tunnel/devices.hpp"
+
+namespace vento {
+namespace {
+
+/// The bits of a connection's mark. A connection that predates the table is in slot 0.
+constexpr std::uint32_t kSlotBit = 1U << 24;
+constexpr std::uint32_t kHandshakeBit = 1U << 25;
+constexpr std::uint32_t kIpv4Bit = 1U << 26;
+/// Directly before the transit rules.
+constexpr std::uint32_t kSlotRulePriority = 32763;
+/// After connection tracking.
+constexpr int kMarkingPriority = -150;
+/// Before the masquerading of the edge firewall, whose connections end with the leased address.
+constexpr int kPinnedTranslationPriority = 109;
+
+constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
+
+}  // namespace
+
+ConnectionPinner::ConnectionPinner()
+    : table_("vento_pins",
+             "cannot keep connections on their gateway (needs CONFIG_NFT_CT, _NAT and _FIB_INET)") {}
+
+void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix) {
+  if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && table_.has_changed())) {
+    stable_prefix_.reset();
+    replace_table(state, stable_prefix);
+    if (state[1] != state_[1]) remove_stale_connections(state[1]);
+    state_ = state;
+    stable_prefix_ = stable_prefix;
+  }
+  set_rules(false, state[0].has_former_gateway);
+  set_rules(true, state[1].has_former_gateway);
+}
+
+void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stable_prefix) {
+  const bool is_present = table_.is_present();
+  if (!is_present && state == State{}) return;
+  if (is_present) has_rules_.fill(true);
+  table_.begin_transaction();
+  if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
+  if (state != State{}) {
+    table_.queue_creation();
+    table_.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
+    table_.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
+  }
+  for (const bool is_ipv4 : {false, true}) {
+    const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
+    if (slots == GatewaySlots{}) continue;
+    const char* chain = is_ipv4 ? "pin_ipv4" : "pin_ipv6";
+    queue_slot_chain(chain, is_ipv4, slots);
+    queue_reply_rules(is_ipv4, slots);
+    const auto add_rule = [&](const char* hook_chain) {
+      return RuleWriter(table_.queue_rule(hook_chain)
+                            .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+                            .match_prefix(AddressField::kSource, is_ipv4 ? kIpv4Space : stable_prefix)
+                            .match_prefix(AddressField::kDestination, is_ipv4 ? kIpv4Space : kGlobalSpace));
+    };
+    for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
+      add_rule("prerouting")
+          .load_route_interface(AddressField::kDestination)
+          .compare_value(NFT_CMP_EQ, pad_name(device))
+          .set_verdict(NFT_GOTO, chain);
+      add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
+    }
+  }
+  table_.commit_transaction();
+  table_.record_content();
+}
+
+void ConnectionPinner::queue_reply_rules(bool is_ipv4, const GatewaySlots& slots) {
+  const auto add_rule = [&] {
+    return RuleWriter(table_.queue_rule("prerouting")
+                          .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
+                          .match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6)
+                          .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}));
+  };
+  if (slots.has_former_gateway)
+    add_rule()
+        .match_connection_mark(kSlotBit, (slots.slot ^ 1) * kSlotBit)
+        .set_packet_mark_bits(kFormerGatewayMark);
+  add_rule().accept_packet();
+}
+
+void ConnectionPinner::queue_slot_chain(const char* chain, bool is_ipv4, const GatewaySlots& slots) {
+  table_.queue_chain(chain);
+  table_.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
+  table_.queue_rule(chain).match_tcp_syn().set_connection_mark(
+      kSlotBit | kHandshakeBit | kIpv4Bit, slots.slot * kSlotBit | (is_ipv4 ? kHandshakeBit | kIpv4Bit : 0));
+  for (const std::uint32_t slot : {0, 1}) {
+    if (slots.has_former_gateway)
+      table_.queue_rule(chain)
+          .match_connection_mark(kSlotBit, slot * kSlotBit)
+          .set_packet_mark_bits(get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
+  }
+  const std::uint32_t address = slots.ipv4_addresses.at(slots.slot);
+  if (address == 0) return;
+  table_.queue_base_chain("translate", NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
+  table_.queue_rule("translate")
+      .match_connection_mark(kIpv4Bit, kIpv4Bit)
+      .match_metadata(NFT_META_OIFNAME, pad_name(kTunnelDeviceName))
+      .translate_source(make_ipv4_host_prefix(address).address);
+}
+
+void ConnectionPinner::set_rules(bool is_ipv4, bool are_present) {
+  bool& has_rules = has_rules_.at(is_ipv4 ? 1 : 0);
+  if (!std::exchange(has_rules, are_present) && !are_present) return;
+  NetlinkClient client(NETLINK_ROUTE);
+  for (const std::uint32_t slot : {0, 1}) {
+    nlmsghdr& message = client.queue_request(
+        are_present ? RTM_NEWRULE : RTM_DELRULE, are_present ? NLM_F_CREATE | NLM_F_EXCL : 0,
+        fib_rule_hdr{.family = static_cast<std::uint8_t>(is_ipv4 ? AF_INET : AF_INET6),
+                     .action = FR_ACT_TO_TBL});
+    put_attribute(message, FRA_TABLE, get_slot_table(slot));
+    put_attribute(message, FRA_PRIORITY, kSlotRulePriority);
+    put_attribute(message, FRA_PROTOCOL, kGatewayRouteProtocol);
+    put_attribute(message, FRA_FWMARK, get_packet_mark(slot));
+    put_attribute(message, FRA_FWMASK, get_packet_mark(slot));
+  }
+  execute_requests(client, "cannot set the rules of a former gateway", are_present ? EEXIST : ENOENT);
+}
+
+void ConnectionPinner::remove_stale_connections(const GatewaySlots& slots) const {
+  NetlinkClient client(NETLINK_NETFILTER);
+  for (const std::uint32_t slot : {0, 1}) {
+    const std::uint32_t previous_address = state_[1].ipv4_addresses.at(slot);
+    const bool is_address_kept = previous_address == slots.ipv4_addresses.at(slot);
+    if (previous_address == 0 || (is_address_kept && slot == slots.slot)) continue;
+    // The next SYN of an unanswered handshake must get the translation of the present gateway.
+    const std::uint32_t required_bits = kIpv4Bit | (is_address_kept ? kHandshakeBit : 0);
+    nlmsghdr& message =
+        client.queue_request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE, 0, nfgenmsg{});
+    put_attribute(message, CTA_MARK, htonl(required_bits | slot * kSlotBit));
+    put_attribute(message, CTA_MARK_MASK, htonl(required_bits | kSlotBit));
+  }
+  // Without CONFIG_NF_CT_NETLINK, the connections time out instead.
+  client.send_requests();
+}
+
+}  // namespace vento
