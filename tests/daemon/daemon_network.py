@@ -1,15 +1,16 @@
-"""Real daemons in the lab's containers, which belong to one user namespace and end with the test."""
+"""Builds a network step by step from the lab's namespaces and sandbox, without a scenario."""
 
 import json
 import shlex
 import signal
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import ExitStack, closing, contextmanager
 from itertools import permutations
 
 from vento_lab import get_program_path
-from vento_lab.containers import Container
+from vento_lab.daemons import NodeFiles
+from vento_lab.namespaces import Namespace, enter_private_mounts, enter_user_namespace
 from vento_lab.sandbox import Sandbox
 
 VENTOD = get_program_path("ventod")
@@ -70,14 +71,15 @@ class Host:
     def __init__(self, network, name):
         self.network = network
         self.name = name
-        self.container = Container(network.sandbox, network.container)
+        self.namespace = network.resources.enter_context(closing(Namespace()))
         self.directory = network.directory / name
-        self.state_directory = self.directory / "state"
+        self.files = NodeFiles(self.directory)
+        self.state_directory = self.files.state_directory
         self.state_directory.mkdir(parents=True)
-        self.socket_path = self.directory / "socket"
+        self.socket_path = self.files.socket_path
         self.log_path = self.directory / "log"
         self.config_path = self.directory / "vento.toml"
-        self.key_path = self.directory / "key"
+        self.key_path = self.files.key_path
         for path in (self.log_path, self.config_path, self.key_path):
             path.touch(mode=0o600)
         self.key_path.write_text(network.mesh_key)
@@ -85,12 +87,14 @@ class Host:
 
     def run_command(self, command, check=True, stdin_text=""):
         arguments = shlex.split(command) if isinstance(command, str) else command
-        result = self.container.run_process(arguments, stdin_text, timeout_s=120)
+        with self.namespace.enter():
+            result = self.network.sandbox.run_process(arguments, stdin_text, timeout_s=120)
         assert not check or result.returncode == 0, f"{command} failed: {result.stdout}{result.stderr}"
         return result
 
     def start_process(self, arguments, **options):
-        return self.container.start_process(arguments, text=True, **options)
+        with self.namespace.enter():
+            return self.network.sandbox.start_process(arguments, text=True, **options)
 
     def query_ip(self, arguments):
         return json.loads(self.run_command(f"ip -json -6 {arguments}").stdout or "[]")
@@ -119,8 +123,7 @@ class Host:
         self.run_command(["umount", path])
 
     def start_daemon(self, *flags, environment=()):
-        arguments = [VENTOD, "--config", self.config_path, "--key-file", self.key_path, "--log-format=json"]
-        arguments += ["--state-dir", self.state_directory, "--socket", self.socket_path, *flags]
+        arguments = [VENTOD, "--config", self.config_path, *self.files.list_ventod_options(), *flags]
         if "interfaces" not in self.config_path.read_text():
             arguments.append("mesh*")
         with self.log_path.open("a") as log:
@@ -141,7 +144,7 @@ class Host:
 
     def run_ventoctl(self, *arguments):
         assert self.daemon.poll() is None, f"ventod on {self.name} exited with {self.daemon.returncode}"
-        return self.run_command([VENTOCTL, "--socket", self.socket_path, *arguments], check=False)
+        return self.run_command([*self.files.get_ventoctl_command(), *arguments], check=False)
 
     def get_report(self, *arguments):
         result = self.run_ventoctl(*arguments, "--json")
@@ -166,10 +169,13 @@ class Host:
 
 class Network:
     def __init__(self):
+        enter_user_namespace()
+        self.resources = ExitStack()
+        # Its clean-up process must not see the mounts in its directories.
         self.sandbox = Sandbox()
+        self.resources.enter_context(enter_private_mounts())
         # Its path is short enough for the 107 bytes of a Unix socket address, unlike pytest's tmp_path.
         self.directory = self.sandbox.disk_directory
-        self.container = Container(self.sandbox)
         self.hosts = []
         self.mesh_key = generate_key()
 
@@ -180,7 +186,7 @@ class Network:
     def add_link(self, first, second, name_prefix="mesh"):
         first_name, second_name = f"{name_prefix}-{second.name}", f"{name_prefix}-{first.name}"
         first.run_command(
-            f"ip link add {first_name} up type veth peer {second_name} netns {second.container.process_id}"
+            f"ip link add {first_name} up type veth peer {second_name} netns {second.namespace.path}"
         )
         second.run_command(f"ip link set {second_name} up")
 
@@ -212,4 +218,5 @@ class Network:
                 *host.log_path.read_text().splitlines()[-25:],
                 sep="\n",
             )
+        self.resources.close()
         self.sandbox.close()

@@ -128,7 +128,7 @@ def test_flushed_ingress_filter_is_restored(pair):
 
 def test_missing_tun_device_is_reported_and_locators_work(network):
     hosts = network.add_chain(2)
-    network.container.run_process(["mount", "-t", "tmpfs", "none", "/dev/net"]).check_returncode()
+    hosts[0].run_command("mount -t tmpfs none /dev/net")
     start_mesh(hosts)
     wait_until(lambda: get_stable_address(hosts[0]) is None)
     status = hosts[0].get_report("status")

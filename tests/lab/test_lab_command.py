@@ -12,6 +12,7 @@ from pathlib import Path
 import pytest
 from lab_fixtures import LAB, create_chain, run_lab, write_scenario
 from vento_lab import daemons, parse_scenario
+from vento_lab.namespaces import is_host_root
 
 MERGE = create_chain(
     4,
@@ -99,7 +100,7 @@ def test_demo_ends_with_both_trees_and_the_verdict():
     assert "route_convergence" in after
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="every other test is already unprivileged")
+@pytest.mark.skipif(not is_host_root(), reason="every other test is already unprivileged")
 def test_relocated_copy_runs_without_root():
     with tempfile.TemporaryDirectory() as name:
         directory = Path(name)

@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from vento_lab.namespaces import is_host_root
 
 REPOSITORY = Path(__file__).parents[2]
 ENVIRONMENT = {**os.environ, "PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"}
@@ -39,7 +40,7 @@ def install_package(root):
 @pytest.fixture
 def package_root(tmp_path):
     """An otherwise empty root directory in which dpkg has installed the package."""
-    if os.geteuid() != 0:
+    if not is_host_root():
         pytest.skip("dpkg needs root")
     install_package(tmp_path)
     return tmp_path

@@ -31,6 +31,21 @@ class NodeFiles:
     def socket_path(self) -> Path:
         return self.directory / "control.sock"
 
+    @property
+    def key_path(self) -> Path:
+        return self.directory / "mesh.key"
+
+    def list_ventod_options(self) -> list[str]:
+        return [
+            f"--key-file={self.key_path}",
+            f"--state-dir={self.state_directory}",
+            f"--socket={self.socket_path}",
+            "--log-format=json",
+        ]
+
+    def get_ventoctl_command(self) -> Command:
+        return [get_program_path("ventoctl"), f"--socket={self.socket_path}"]
+
 
 class Daemon(ABC):
     name: str
@@ -90,22 +105,13 @@ class Ventod(Daemon):
             raise LabError(result.stderr.strip())
 
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
-        key_path = files.directory / "mesh.key"
-        key_path.touch(0o600)
-        key_path.write_bytes(self._key + b"\n")
+        files.key_path.touch(0o600)
+        files.key_path.write_bytes(self._key + b"\n")
         program, *arguments = self._command
         if self.first_program and node not in self._started_nodes:
             program = self.first_program
         self._started_nodes.add(node)
-        return [
-            program,
-            *arguments,
-            f"--key-file={key_path}",
-            f"--state-dir={files.state_directory}",
-            f"--socket={files.socket_path}",
-            "--log-format=json",
-            f"{INTERFACE_PREFIX}*",
-        ]
+        return [program, *arguments, *files.list_ventod_options(), f"{INTERFACE_PREFIX}*"]
 
 
 def _get_babel_interface_type(link: Link) -> str:

@@ -18,7 +18,6 @@ from .namespaces import enter_user_namespace, raise_descriptor_limit
 from .network import Network
 from .nodes import NodeSet, NodeState
 from .observer import Observer
-from .programs import get_program_path
 from .progress import Progress, ProgressFollower
 from .record import Record, get_boottime
 from .resources import ResourceMonitor
@@ -129,8 +128,9 @@ class Mesh:
 
     def run_ventoctl(self, node: int, *arguments: str) -> Any:
         """Returns the parsed output of `ventoctl ARGUMENTS --json`."""
-        socket_option = f"--socket={self.nodes[node].files.socket_path}"
-        result = self.run_process(node, [get_program_path("ventoctl"), socket_option, *arguments, "--json"])
+        result = self.run_process(
+            node, [*self.nodes[node].files.get_ventoctl_command(), *arguments, "--json"]
+        )
         if result.returncode != 0:
             raise LabError(f"ventoctl {' '.join(arguments)} failed on node {node}: {result.stderr.strip()}")
         return json.loads(result.stdout)

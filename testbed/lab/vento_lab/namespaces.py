@@ -10,8 +10,10 @@ from pathlib import Path
 
 from .errors import LabError
 
+_CLONE_NEWNS = 0x20000
 _CLONE_NEWUSER = 0x10000000
 _CLONE_NEWNET = 0x40000000
+_MS_REC_PRIVATE = 0x44000
 _CURRENT_NAMESPACE = "/proc/thread-self/ns/net"
 _SPARE_DESCRIPTOR_COUNT = 256
 
@@ -34,6 +36,26 @@ def enter_user_namespace() -> None:
     Path("/proc/self/setgroups").write_text("deny")
     Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
     Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
+
+
+def is_host_root() -> bool:
+    """Unlike os.geteuid, it distinguishes the root of a user namespace that has only one user."""
+    return os.geteuid() == 0 and Path("/proc/self/uid_map").read_text().split()[2] != "1"
+
+
+@contextmanager
+def enter_private_mounts() -> Iterator[None]:
+    """Only this thread, and the processes that it starts in the block, see each other's mounts."""
+    working_directory = os.getcwd()
+    with open("/proc/thread-self/ns/mnt", "rb") as previous_namespace:
+        _check_result(_libc.unshare(_CLONE_NEWNS), "create a mount namespace")
+        try:
+            result = _libc.mount(None, b"/", None, ctypes.c_ulong(_MS_REC_PRIVATE), None)
+            _check_result(result, "make the mounts private")
+            yield
+        finally:
+            _check_result(_libc.setns(previous_namespace.fileno(), _CLONE_NEWNS), "switch mount namespaces")
+            os.chdir(working_directory)
 
 
 def raise_descriptor_limit(node_count: int) -> None:
