@@ -1,5 +1,7 @@
 #include "sim/traffic.hpp"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
 #include "generate/sampling.hpp"
@@ -55,7 +57,12 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
     Port& port = mesh_.get_network().get_port(node, index);
     if (kind == PacketKind::kFlow && port.interface.has_carrier()) {
       host.count_user_packet(index);
-      if (!port.interface.enqueue_frame(mesh_.get_time(), kFlowPayloadSize + kPacketOverhead)) return false;
+      if (!port.interface.enqueue_frame(mesh_.get_time(), kFlowPayloadSize + kPacketOverhead)) {
+        mesh_.get_recorder().record_entry(
+            EventEntry{node, "queue_overflow",
+                       fmt::format("towards node {}", mesh_.get_scenario().nodes[port.peer].id)});
+        return false;
+      }
     }
     if (!port.interface.is_delivering()) return false;
     node = port.peer;
