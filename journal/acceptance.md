@@ -141,6 +141,8 @@ The figures in docs/acceptance.md are those of commit 13e1e9e, simulated with se
 
 - The crowd cases give each flow 400 packets/s. Flows 901 to 525 and 744 to 525 end on a link of 1,000 kbit/s, and lose 7% also outside migrations.
 - `cut-bypass` assumes that no flow uses the bypass. With airtime costs, it is the cheaper path in 4 of 20 copies.
+  No protocol avoids loss on a link that is cut silently, and the flows also revealed the cut that was to stay undetected. The links of the ring
+  later got one rate and delay. With the same limit, a seed that had lost 251 packets and five more seeds lost none.
 
 `nearly-full-rooftops` is a real miss, and new: with real daemons it had settled after 18 s. Its joins now end at the 27 s limit by founding networks,
 which then do not merge into the nearly full one. We did not trace why the migration paths stop, nor its flow loss.

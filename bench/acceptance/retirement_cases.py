@@ -51,10 +51,20 @@ def _add_copy(scenario: Document, mover_count: int, has_end_to_end_flow: bool) -
     )
 
 
+def _equalize_ring_costs(scenario: Document, copy: _Copy) -> None:
+    """With random radio attributes, the longer way around the ring can be the cheaper one."""
+    for link in scenario["links"]:
+        if {link["source"], link["target"]} <= set(copy.chain):
+            link.update(rate_kbit=12_000, delay_ms=3)
+
+
 def _start_copies(trial: Trial, mover_count: int, has_end_to_end_flow: bool) -> tuple[Run, list[_Copy]]:
     scenario: Document = {"nodes": [], "links": [], "flows": []}
     copy_count = max(1, trial.node_count // 50)
     copies = [_add_copy(scenario, mover_count, has_end_to_end_flow) for _ in range(copy_count)]
+    if not has_end_to_end_flow and trial.link_profile == "radio":
+        for copy in copies:
+            _equalize_ring_costs(scenario, copy)
     trial.add_measurement("copy_count", copy_count)
     # Real daemons that start at once can found two networks in a chain, which then stays two groups.
     founders = [trial.random.choice(copy.chain) for copy in copies]
