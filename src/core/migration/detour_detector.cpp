@@ -15,7 +15,12 @@ void DetourDetector::handle_notice(const LossNotice& notice) {
   Entry& entry = entries_[notice.group];
   const Instant loss_time = context_.now - notice.age;
   entry.loss_time = std::min(entry.loss_time, loss_time);
-  if (loss_time < group->get_part_entry_time()) entry.detour_end = context_.now + kDetourLifetime;
+  // Clock drift shifts the repeated notices of one loss. The first has the least error.
+  const bool is_repeated = context_.now < entry.expiry && std::chrono::abs(loss_time - entry.reported_time) <=
+                                                              notice.age / kClockDriftDivisor;
+  if (!is_repeated) entry.reported_time = loss_time;
+  entry.expiry = context_.now + kDetourLifetime;
+  if (entry.reported_time < group->get_part_entry_time()) entry.detour_end = context_.now + kDetourLifetime;
 }
 
 void DetourDetector::poll() {
@@ -31,7 +36,7 @@ void DetourDetector::poll() {
     if (is_detour) context_.log_event("detour", fmt::format("level {} group {:016x}", group.level, id));
   }
   std::erase_if(entries_, [&](const auto& item) {
-    return std::max(item.second.next_notice, item.second.detour_end) <= context_.now;
+    return std::max(item.second.next_notice, item.second.expiry) <= context_.now;
   });
 }
 

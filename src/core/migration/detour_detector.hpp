@@ -35,6 +35,9 @@ class DetourDetector {
   struct Entry {
     /// The earliest loss of the notices that have arrived since the last was sent.
     Instant loss_time = kNever;
+    /// The time of the latest reported loss, according to its first notice. Valid until `expiry`.
+    Instant reported_time{};
+    Instant expiry{};
     Instant next_notice{};
     Instant detour_end{};
   };

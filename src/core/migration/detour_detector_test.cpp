@@ -27,7 +27,17 @@ class DetourDetectorTest : public testing::Test, public TestLayers {
 
 TEST_F(DetourDetectorTest, OnlyALossBeforeTheAttachmentMakesADetour) {
   EXPECT_FALSE(is_detour_after_notice(5s));
-  EXPECT_TRUE(is_detour_after_notice(5001ms));
+  context.now += kDetourLifetime;
+  detector.poll();
+  EXPECT_TRUE(is_detour_after_notice(kDetourLifetime + 5001ms));
+}
+
+TEST_F(DetourDetectorTest, ClockDriftDoesNotMoveARepeatedLossBeforeTheAttachment) {
+  for (Duration age = 4980ms; age < 15s; age += 1008ms) {
+    EXPECT_FALSE(is_detour_after_notice(age));
+    context.now += 1s;
+  }
+  EXPECT_TRUE(is_detour_after_notice(16s));
 }
 
 TEST_F(DetourDetectorTest, ADetourEndsWithoutFurtherNotices) {
