@@ -55,6 +55,14 @@ GroupHealth get_failed_health(const Context& context, const GroupSet& groups, co
   return is_abandoned ? GroupHealth::kAbandoned : GroupHealth::kEmpty;
 }
 
+void update_loss_time(Instant now, Membership& group, bool is_failed) {
+  if (group.is_ready && group.is_real() && is_failed)
+    group.recent_loss.record_loss(now - group.hold.get_failed_time(now), now);
+  // The member next to a failed link may itself fail before it has reported the time of that loss.
+  if (!group.ownership.is_owner() && now - group.ownership.get_export_start() >= kFailureDelay)
+    group.suspected_loss.record_loss(group.ownership.get_export_start(), now);
+}
+
 }  // namespace
 
 // A node that forwards in a group must know every prefix that its peers route by.
@@ -104,8 +112,7 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
     group.health = context.has_reached(group.recovery_end) ? GroupHealth::kWorking : GroupHealth::kRecovering;
   }
   // A long failure may have no pass between its start and its end.
-  if (group.is_ready && group.is_real() && (has_failed || had_failed))
-    group.recent_loss.record_loss(context.now - group.hold.get_failed_time(context.now), context.now);
+  update_loss_time(context.now, group, has_failed || had_failed);
   using enum RepairHold::State;
   const RepairHold::State failed_state = groups.get_summaries().empty() ? kIsolated : kFailed;
   group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now,

@@ -89,6 +89,23 @@ TEST_F(GroupHealthTest, AnEarlierFailureOfTheParentEndsTheHoldOfAnIsolatedNode) 
   EXPECT_FALSE(groups.is_repair_held(group.id, &group));
 }
 
+TEST_F(GroupHealthTest, ASuspicionIsNoLossButBackdatesTheNextOne) {
+  group.routes.set_origins(DestinationKind::kVoter, {});
+  const Instant suspicion_time = context.now;
+  for (const bool is_suspect : {true, false}) {
+    Route coordinator{{DestinationKind::kVoter, 5}, 0, VoterState{2, false, true}.to_value()};
+    coordinator.is_suspect = is_suspect;
+    group.routes.apply_update(neighbor, {.routes = {coordinator}, .is_complete = true});
+    groups.poll();
+    context.now += 2s;
+  }
+  groups.poll();
+  EXPECT_EQ(group.get_loss_time(context.now), std::nullopt);
+  groups.remove_neighbor(neighbor);
+  groups.poll();
+  EXPECT_EQ(group.get_loss_time(context.now), suspicion_time);
+}
+
 TEST_F(GroupHealthTest, APartYieldsForASecondAfterItsFailure) {
   add_holder();
   set_quorum(false);

@@ -89,6 +89,9 @@ struct Membership {
   Instant attach_time{};
   /// When this node may have been cut off from other members.
   RecentLoss recent_loss;
+  /// When it stopped reaching the quorum over links that are not suspect. A suspicion may be false, so this
+  /// only backdates a `recent_loss`.
+  RecentLoss suspected_loss;
   /// The identity connects parts that were split when it attached. See DetourDetector.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
@@ -108,6 +111,11 @@ struct Membership {
   /// connects.
   [[nodiscard]] Instant get_part_entry_time() const {
     return standing == Standing::kNew ? attach_time : Instant::min();
+  }
+  /// Returns since when this node may have been cut off, or no value without a `recent_loss`.
+  [[nodiscard]] std::optional<Instant> get_loss_time(Instant now) const {
+    const auto time = recent_loss.get_time(now);
+    return time ? std::min(*time, suspected_loss.get_time(now).value_or(kNever)) : time;
   }
   [[nodiscard]] bool has_left_network(NetworkId network_id) const {
     return !addresses.empty() && std::ranges::all_of(addresses, [&](const GroupAddress& address) {

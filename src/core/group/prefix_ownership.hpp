@@ -26,6 +26,8 @@ class PrefixOwnership {
 
   [[nodiscard]] bool is_owner() const { return state_ != State::kExporter; }
   [[nodiscard]] bool exports_children() const { return state_ != State::kOwner; }
+  /// Returns since when the member has been no owner. Requires !is_owner().
+  [[nodiscard]] Instant get_export_start() const { return export_start_; }
 
  private:
   [[nodiscard]] bool reaches_majority(const RouteScope& routes) const;

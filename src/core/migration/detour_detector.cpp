@@ -25,7 +25,7 @@ void DetourDetector::handle_notice(const LossNotice& notice) {
 
 void DetourDetector::poll() {
   for (auto& [id, group] : groups_.get_memberships()) {
-    const auto own_loss_time = group.recent_loss.get_time(context_.now);
+    const auto own_loss_time = group.get_loss_time(context_.now);
     if (!own_loss_time && !entries_.contains(id)) continue;
     Entry& entry = entries_[id];
     entry.loss_time = std::min(entry.loss_time, own_loss_time.value_or(kNever));
