@@ -27,7 +27,7 @@ struct SlotTable {
   bool is_closed = false;
   /// The longest lease that any coordinator of the group has known of. A successor may lack their views.
   std::uint32_t longest_lease_seconds = 0;
-  /// After a large loss, the number of nodes before it. Otherwise 0.
+  /// After a large loss, the number of nodes before it, plus those counted as joiners since. Otherwise 0.
   std::uint32_t baseline = 0;
 
   /// Returns the first slot whose `member` equals `value`, or null.

@@ -89,7 +89,7 @@ void SplitDetector::poll() {
 }
 
 void SplitDetector::begin_hold(std::uint32_t baseline) {
-  table_.baseline = baseline;
+  table_.baseline = baseline_ = baseline;
   baseline_time_ = context_.now;
   hold_end_ = context_.now + group_.hold.get_remaining_time(context_.now) - kCountDelay;
   start_count(State::kCounting);
@@ -110,10 +110,12 @@ void SplitDetector::poll_count() {
   }
   // A failed wave may have missed holders, so it can only prove a majority.
   holder_count_ = result->holder_count;
-  missing_count_ = table_.baseline - std::min(table_.baseline, result->former_holder_count);
+  missing_count_ = baseline_ - std::min(baseline_, result->former_holder_count);
+  // A successor cannot tell the joiners from the former holders.
+  table_.baseline = holder_count_ + missing_count_;
   context_.log_event("holder_count",
                      fmt::format("level {} group {:016x} has {} nodes, and {} of {} are missing",
-                                 group_.level, group_.id, holder_count_, missing_count_, table_.baseline));
+                                 group_.level, group_.id, holder_count_, missing_count_, baseline_));
   context_.request_pass();
   if (holder_count_ > missing_count_) {
     state_ = State::kMajority;

@@ -66,6 +66,7 @@ class SplitDetector {
   State state_ = State::kIntact;
   ConditionTimer loss_timer_;
   WaveId wave_ = 0;
+  std::uint32_t baseline_ = 0;
   Instant baseline_time_{};
   Instant hold_end_{};
   /// From the latest count.

@@ -113,6 +113,16 @@ TEST_F(SplitDetectorTest, ASuccessorUsesTheCommittedBaseline) {
   EXPECT_TRUE(table.is_closed);
 }
 
+TEST_F(SplitDetectorTest, JoinersReplaceNoMissingNodesAtASuccessor) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  answer_count(35, 20);
+  std::destroy_at(&detector);
+  std::construct_at(&detector, services, group, table, allocator);
+  answer_both_counts(35, 35, 35);
+  EXPECT_TRUE(table.is_closed);
+}
+
 TEST_F(SplitDetectorTest, AChildThatReleasesItsSlotOverADetourStaysLost) {
   add_children(20, 40);
   advance_time(kCountDelay);
