@@ -48,7 +48,7 @@ void BorderWatch::poll() {
     largest_node_count_ = ancestry.network.node_count;
     growth_end_ = context_.now + (is_uniting ? kPartGrowthTimeout : kGrowthTimeout);
   }
-  announce_stalled_merge(ancestry);
+  publish_unmerged_network(ancestry);
   const bool is_expiring = ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
                            groups_.is_address_expiring(context_.self);
   const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
@@ -160,20 +160,15 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
              {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
 }
 
-// Networks that stay adjacent, for example in an exhausted address space, need routes to each other
-// everywhere. A neighbor without an address counts too, since other networks may be behind it.
-void BorderWatch::announce_stalled_merge(const Ancestry& ancestry) {
+// A merge may wait for a division, a hold or a free slot, and routing must not wait for it. A neighbor
+// without an address counts as foreign, since other networks may be behind it.
+void BorderWatch::publish_unmerged_network(const Ancestry& ancestry) {
   const auto is_foreign = [&](const auto& neighbor) {
     return neighbor.second.network.id != ancestry.network.id;
   };
-  const bool is_border = std::ranges::any_of(groups_.get_summaries(), is_foreign);
-  // The wait for a first address is part of the time that route convergence allows.
-  border_timer_.update(context_, is_border || groups_.get_own_state().bindings.empty());
-  merge_timer_.update(context_, is_border && ancestry.is_complete());
-  if (!merge_timer_.has_lasted(context_, kStalledMergeDelay)) return;
-  groups_.get_network_routes().require_network(ancestry.network.id);
-  // A merge that is only slow would get slower still, so it has as long as route convergence allows.
-  if (mover_.was_refused() || border_timer_.has_lasted(context_, kPublicationDelay))
+  border_timer_.update(context_,
+                       ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
+  if (border_timer_.has_lasted(context_, kPublicationDelay))
     groups_.get_network_routes().publish_network(ancestry.network.id);
 }
 

@@ -30,7 +30,7 @@ class BorderWatch {
   /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
   [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
   void unite_part(const Ancestry& ancestry, const JoinTarget& target);
-  void announce_stalled_merge(const Ancestry& ancestry);
+  void publish_unmerged_network(const Ancestry& ancestry);
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
   void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
@@ -43,10 +43,8 @@ class BorderWatch {
   const Mover& mover_;
   ConditionTimer failure_timer_;
   std::size_t working_level_count_ = 0;
-  /// For how long a neighbor has been in another network, and for how much of that this node has had a
-  /// working one.
+  /// For how long this node has had a working network, and a neighbor outside it.
   ConditionTimer border_timer_;
-  ConditionTimer merge_timer_;
   /// The node count of this network has kept rising until shortly before growth_end_.
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;

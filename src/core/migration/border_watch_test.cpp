@@ -92,23 +92,14 @@ TEST_F(BorderWatchTest, ASparseGroupCrossesASaturatedLinkAsABlockUnlessItWasRefu
   EXPECT_EQ(orders.at(1).holder, context.self);
 }
 
-TEST_F(BorderWatchTest, StaysBesideALesserNetworkAndAnnouncesItsOwnIfTheMergeStalls) {
+TEST_F(BorderWatchTest, StaysBesideALesserNetworkAndPublishesItsOwnIfTheMergeStalls) {
   set_adjacent_network(kLesserNetwork);
+  advance_time(kPublicationDelay - 1ms);
   EXPECT_FALSE(groups.get_network_routes().is_admitted(kNetwork));
-  advance_time(kStalledMergeDelay);
-  EXPECT_TRUE(groups.get_network_routes().is_admitted(kNetwork));
+  advance_time(1ms);
+  groups.poll();
+  EXPECT_EQ(groups.get_global_routes().list_routes(DestinationKind::kNetwork).at(0)->value, kSmallNetwork);
   EXPECT_TRUE(orders.empty());
-}
-
-TEST_F(BorderWatchTest, PublishesItsNetworkOnlyAfterThePublicationDelay) {
-  const auto get_class_after = [&](Duration delay) {
-    advance_time(delay);
-    groups.poll();
-    return groups.get_global_routes().list_routes(DestinationKind::kNetwork).at(0)->value;
-  };
-  set_adjacent_network(kLesserNetwork);
-  EXPECT_EQ(get_class_after(kPublicationDelay - 1ms), kMergingNetwork);
-  EXPECT_EQ(get_class_after(1ms), kSmallNetwork);
 }
 
 TEST_F(BorderWatchTest, LeavesAClosedGroupForAnyNetworkAfterTheRejoinDelay) {

@@ -68,10 +68,8 @@ inline constexpr Duration kNetworkAdmissionInterval = 500ms;
 /// A node that has admitted this many networks ignores further small ones. Moves have the second limit.
 inline constexpr std::size_t kMaxForeignNetworks = 64;
 inline constexpr std::size_t kMaxRequiredNetworks = 128;
-/// A network of one node is announced once it has been next to another for this long.
-inline constexpr Duration kStalledMergeDelay = 8s;
-/// After this long next to another, a small network is admitted also by nodes that route a large one.
-inline constexpr Duration kPublicationDelay = 20s;
+/// A small network that has had a foreign neighbor for this long asks all nodes to admit it.
+inline constexpr Duration kPublicationDelay = 2s;
 inline constexpr std::size_t kMaxPathLength = 255;
 inline constexpr std::size_t kMaxDestinationsPerScope = 1024;
 /// A neighbor whose routes in all scopes take more bytes loses its adjacency.
