@@ -73,18 +73,20 @@ void Directory::handle_search(const Search& search) {
 }
 
 void Directory::observe_groups() {
-  if (groups_.get_own_addresses().empty()) return;
-  const Ipv6Address locator = groups_.get_own_addresses().front().prefix.to_ipv6().address;
+  const std::optional<Prefix> own_locator = find_own_locator(groups_);
+  if (!own_locator) return;
+  const Ipv6Address locator = own_locator->to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
     endpoint_.signer.set_locator(locator);
-    const NetworkId network_id = groups_.get_own_addresses().front().prefix.network_id;
+    const NetworkId network_id = own_locator->network_id;
     clone_search_timer_.set_network_id(network_id);
     if (std::exchange(network_id_, network_id) != network_id) {
       if (is_key_stored_) recovery_.start_searches();
       // After a partition, the correspondents that this node searches for are searching for it too.
       is_publication_urgent_ |= resolver_.restart_lookups();
     }
-    move_notifier_.start_updates(groups_.get_own_addresses().back().prefix.network_id != network_id);
+    const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
+    move_notifier_.start_updates(!addresses.empty() && addresses.back().prefix.network_id != network_id);
     schedule_placement();
   }
   for (int level = 1; level <= kHomeLevel; ++level) {

@@ -11,6 +11,13 @@ std::uint64_t compute_weight(StableId id, HolderId child) {
   return value ^ value >> 31;
 }
 
+const Membership* find_containing_group(const GroupSet& groups, const Prefix& locator, int level) {
+  for (const auto& [id, group] : groups.get_memberships()) {
+    if (group.level == level && group.is_ready && group.contains_locator(locator)) return &group;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 std::vector<const Route*> select_replicas(const Membership& group, StableId id, std::size_t count) {
@@ -37,9 +44,19 @@ std::vector<const Route*> select_searched_groups(const Membership& group, Stable
   return groups;
 }
 
+std::optional<Prefix> find_own_locator(const GroupSet& groups) {
+  if (!groups.get_own_addresses().empty()) return groups.get_own_addresses().front().prefix;
+  for (const Prefix& locator : groups.get_inherited_locators()) {
+    if (find_containing_group(groups, locator, 1) != nullptr) return locator;
+  }
+  return std::nullopt;
+}
+
 const Membership* find_own_group(const GroupSet& groups, int level) {
   const auto& addresses = groups.get_own_addresses();
-  return addresses.empty() ? nullptr : groups.find_group(addresses.front().group_ids[level - 1]);
+  if (!addresses.empty()) return groups.find_group(addresses.front().group_ids[level - 1]);
+  const std::optional<Prefix> inherited_locator = find_own_locator(groups);
+  return inherited_locator ? find_containing_group(groups, *inherited_locator, level) : nullptr;
 }
 
 }  // namespace vento

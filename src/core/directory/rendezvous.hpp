@@ -17,7 +17,10 @@ std::vector<const Route*> select_replicas(const Membership& group, StableId id,
 /// record.
 std::vector<const Route*> select_searched_groups(const Membership& group, StableId id, std::size_t attempt);
 
-/// Returns the group of `level` that holds this node's preferred locator, or null.
+/// Returns the preferred locator, or else an inherited one that a group of this node routes.
+std::optional<Prefix> find_own_locator(const GroupSet& groups);
+
+/// Returns the group of `level` that contains the result of find_own_locator, or null.
 const Membership* find_own_group(const GroupSet& groups, int level);
 
 }  // namespace vento
