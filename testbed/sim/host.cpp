@@ -107,6 +107,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
       break;
     case OperationKind::kCloneState:
       disk_ = clone_source;
+      disk_.cloned_node_id = disk_.node_id;
       break;
     default:
       throw std::logic_error(fmt::format("{} is not a node operation", get_operation_name(kind)));
@@ -311,7 +312,8 @@ void Host::apply_output(Output output) {
   for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
   for (const PeerAddress& peer : node_->get_link_layer().take_silent_neighbors())
     network_.send_echo_request(index_, peer);
-  if (output.restart_hint) disk_ = {node_->get_status().node_id, std::move(*output.restart_hint)};
+  if (output.restart_hint)
+    disk_ = {node_->get_status().node_id, std::move(*output.restart_hint), disk_.cloned_node_id};
   tunnel_.apply_output(node_->get_directory(), std::move(output.directory));
   if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
 }

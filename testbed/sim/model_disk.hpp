@@ -11,6 +11,8 @@ struct ModelDisk {
   /// Stands for the node key. A daemon that finds none creates one.
   std::optional<NodeId> node_id;
   Bytes restart_hint;
+  /// The `node_id` that was last copied from another machine. No daemon reads it.
+  std::optional<NodeId> cloned_node_id;
 };
 
 /// Flips a bit of the hint, truncates it, or replaces it with random bytes and loses the key. No checksum
