@@ -48,7 +48,7 @@ void BorderWatch::poll() {
     largest_node_count_ = ancestry.network.node_count;
     growth_end_ = context_.now + (is_uniting ? kPartGrowthTimeout : kGrowthTimeout);
   }
-  publish_unmerged_network(ancestry);
+  publish_unmerged_network();
   const bool is_expiring = ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
                            groups_.is_address_expiring(context_.self);
   const Duration rejoin_delay = is_expiring ? Duration{} : kRejoinDelay;
@@ -162,14 +162,13 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
 
 // A merge may wait for a division, a hold or a free slot, and routing must not wait for it. A neighbor
 // without an address counts as foreign, since other networks may be behind it.
-void BorderWatch::publish_unmerged_network(const Ancestry& ancestry) {
-  const auto is_foreign = [&](const auto& neighbor) {
-    return neighbor.second.network.id != ancestry.network.id;
-  };
-  border_timer_.update(context_,
-                       ancestry.is_complete() && std::ranges::any_of(groups_.get_summaries(), is_foreign));
+void BorderWatch::publish_unmerged_network() {
+  const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
+  const NetworkId network_id = addresses.empty() ? 0 : addresses.front().prefix.network_id;
+  const auto is_foreign = [&](const auto& neighbor) { return neighbor.second.network.id != network_id; };
+  border_timer_.update(context_, network_id != 0 && std::ranges::any_of(groups_.get_summaries(), is_foreign));
   if (border_timer_.has_lasted(context_, kPublicationDelay))
-    groups_.get_network_routes().publish_network(ancestry.network.id);
+    groups_.get_network_routes().publish_network(network_id);
 }
 
 }  // namespace vento

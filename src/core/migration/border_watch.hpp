@@ -30,7 +30,7 @@ class BorderWatch {
   /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
   [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
   void unite_part(const Ancestry& ancestry, const JoinTarget& target);
-  void publish_unmerged_network(const Ancestry& ancestry);
+  void publish_unmerged_network();
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
   void order_move(const Ancestry& ancestry, const JoinTarget& target, bool is_slow);
@@ -43,7 +43,7 @@ class BorderWatch {
   const Mover& mover_;
   ConditionTimer failure_timer_;
   std::size_t working_level_count_ = 0;
-  /// For how long this node has had a working network, and a neighbor outside it.
+  /// For how long this node has had a locator, and a neighbor outside its network.
   ConditionTimer border_timer_;
   /// The node count of this network has kept rising until shortly before growth_end_.
   NetworkId network_id_ = 0;
