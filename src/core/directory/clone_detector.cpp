@@ -11,8 +11,18 @@ Query CloneDetector::make_probe(std::uint8_t attempt) {
 }
 
 void CloneDetector::handle_hint(const CloneHint& hint) {
-  if (probe_limiter_.take_token(endpoint_.context.now))
-    endpoint_.send_datagram(hint.locator, {.query = make_probe()});
+  const Instant now = endpoint_.context.now;
+  if (probe_limiter_.take_token(now)) endpoint_.send_datagram(hint.locator, {.query = make_probe()});
+  if (endpoint_.signer.get_uptime(now) >= kMaxRecoveryUptime || suspects_.size() >= kMaxCloneSuspects) return;
+  suspects_.try_emplace(hint.locator, now + kCloneProbePeriod);
+  next_repetition_ = std::min(next_repetition_, now + kCloneProbeInterval);
+}
+
+void CloneDetector::repeat_probes(bool has_correspondents) {
+  const Instant now = endpoint_.context.now;
+  std::erase_if(suspects_, [&](const auto& suspect) { return !has_correspondents || suspect.second < now; });
+  for (const auto& [locator, end_time] : suspects_) endpoint_.send_datagram(locator, {.query = make_probe()});
+  next_repetition_ = suspects_.empty() ? kNever : now + kCloneProbeInterval;
 }
 
 bool CloneDetector::handle_answer(const LocatorRecord& answer) {

@@ -16,6 +16,10 @@ class CloneDetector {
   void handle_hint(const CloneHint& hint);
   /// `answer` has this node's public key. Returns true if this node must replace its key.
   bool handle_answer(const LocatorRecord& answer);
+  /// Call at the deadline. Only a node that `has_correspondents` can have taken them from the original.
+  void repeat_probes(bool has_correspondents);
+
+  [[nodiscard]] Instant get_next_deadline() const { return next_repetition_; }
 
  private:
   Query make_probe(std::uint8_t attempt = 0);
@@ -24,6 +28,9 @@ class CloneDetector {
   RateLimiter probe_limiter_ = kCloneProbeRate;
   /// By nonce.
   std::map<std::uint64_t, Instant> probe_times_;
+  /// The hinted locators that are probed again, with the end of their probes.
+  std::map<Ipv6Address, Instant> suspects_;
+  Instant next_repetition_ = kNever;
 };
 
 }  // namespace vento

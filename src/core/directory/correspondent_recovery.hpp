@@ -3,14 +3,18 @@
 #pragma once
 
 #include "directory/clone_detector.hpp"
-#include "directory/resolver.hpp"
+#include "directory/move_notifier.hpp"
 
 namespace vento {
 
 class CorrespondentRecovery {
  public:
-  CorrespondentRecovery(Context& context, Resolver& resolver, CloneDetector& clone_detector)
-      : context_(context), resolver_(resolver), clone_detector_(clone_detector) {}
+  CorrespondentRecovery(Context& context, Resolver& resolver, MoveNotifier& move_notifier,
+                        CloneDetector& clone_detector)
+      : context_(context),
+        resolver_(resolver),
+        move_notifier_(move_notifier),
+        clone_detector_(clone_detector) {}
 
   /// Call when a node with a stored key gets a locator in another network, or its first one.
   void start_searches();
@@ -22,6 +26,7 @@ class CorrespondentRecovery {
  private:
   Context& context_;
   Resolver& resolver_;
+  MoveNotifier& move_notifier_;
   CloneDetector& clone_detector_;
   /// kNever until the first locator.
   Instant end_time_ = kNever;

@@ -51,6 +51,9 @@ void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_times
   if (answer.get_owner() != get_id()) {
     resolver_.handle_answer(answer, echoed_timestamp);
     move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
+    // The owner knows this node only by its previous key.
+    if (echoed_timestamp > 0s && echoed_timestamp <= key_change_uptime_)
+      resolver_.confirm_locator(answer.get_owner());
   } else if (clone_detector_.handle_answer(answer)) {
     replace_key(answer);
   }
@@ -78,17 +81,14 @@ void Directory::observe_groups() {
   const Ipv6Address locator = own_locator->to_ipv6().address;
   if (locator != endpoint_.signer.get_record().locator) {
     endpoint_.signer.set_locator(locator);
-    const NetworkId network_id = own_locator->network_id;
-    clone_search_timer_.set_network_id(network_id);
-    if (std::exchange(network_id_, network_id) != network_id) {
-      if (is_key_stored_) recovery_.start_searches();
-      // After a partition, the correspondents that this node searches for are searching for it too.
-      is_publication_urgent_ |= resolver_.restart_lookups();
-    }
     const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
-    move_notifier_.start_updates(!addresses.empty() && addresses.back().prefix.network_id != network_id);
+    move_notifier_.start_updates(!addresses.empty() &&
+                                 addresses.back().prefix.network_id != own_locator->network_id);
     schedule_placement();
   }
+  if (network_id_ != own_locator->network_id && find_own_group(groups_, 1) != nullptr)
+    enter_network(own_locator->network_id);
+  if (!groups_.get_own_addresses().empty()) group_ids_ = groups_.get_own_addresses().front().group_ids;
   for (int level = 1; level <= kHomeLevel; ++level) {
     const Membership* group = find_own_group(groups_, level);
     if (group == nullptr) continue;
@@ -96,6 +96,23 @@ void Directory::observe_groups() {
     if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
   }
   observe_networks();
+}
+
+void Directory::enter_network(NetworkId network_id) {
+  clone_search_timer_.set_network_id(network_id);
+  if (is_key_stored_) recovery_.start_searches();
+  // After a partition, the correspondents that this node searches for are searching for it too.
+  is_publication_urgent_ |= resolver_.restart_lookups();
+  network_id_ = network_id;
+
+  std::uint32_t previous_node_count = 0;
+  for (const GroupId id : group_ids_) {
+    if (const Membership* group = groups_.find_group(id))
+      previous_node_count = std::max(previous_node_count, group->view.node_count);
+  }
+  // The searches of a large network would load the link over which it has merged.
+  if (next_republication_ != kNever && previous_node_count < kSmallNetworkSize)
+    schedule_clone_search(previous_node_count);
 }
 
 void Directory::observe_networks() {
@@ -118,11 +135,7 @@ void Directory::schedule_placement() {
 void Directory::update_placement() {
   first_change_ = next_placement_ = kNever;
   if (!endpoint_.signer.has_locator()) return;
-  if (next_republication_ == kNever && is_key_stored_) {
-    const Duration window = kCloneSearchSpacing * (get_network_node_count() + 1);
-    first_clone_search_ =
-        context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
-  }
+  if (next_republication_ == kNever && is_key_stored_) schedule_clone_search(get_network_node_count());
   if (context_.now >= next_republication_) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepublishInterval);
     publisher_.forget_placements();
@@ -152,7 +165,9 @@ void Directory::replace_key(const LocatorRecord& clone_record) {
                   "changes from {} to {}",
                   format_address(clone_record.locator), format_address(previous_address),
                   format_address(get_stable_address(get_id()))));
+  key_change_uptime_ = endpoint_.signer.get_uptime(context_.now);
   publisher_.forget_placements();
+  is_publication_urgent_ = true;
   schedule_placement();
 }
 
@@ -160,7 +175,15 @@ std::int64_t Directory::get_network_node_count() const {
   return groups_.get_ancestry(context_.self).network.node_count;
 }
 
+void Directory::schedule_clone_search(std::int64_t node_count) {
+  const Duration window = kCloneSearchSpacing * (node_count + 1);
+  first_clone_search_ =
+      context_.now + kFirstPlacementDelay + Duration(context_.random.draw_below(window.count()));
+}
+
 void Directory::poll_clone_searches() {
+  if (context_.now >= clone_detector_.get_next_deadline())
+    clone_detector_.repeat_probes(!resolver_.list_correspondents().empty());
   if (context_.now >= first_clone_search_) {
     first_clone_search_ = kNever;
     clone_detector_.start_search();
@@ -193,7 +216,7 @@ Instant Directory::get_next_deadline() const {
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),
-                   recovery_.get_next_deadline()});
+                   recovery_.get_next_deadline(), clone_detector_.get_next_deadline()});
 }
 
 DirectoryStatus Directory::get_status() const {

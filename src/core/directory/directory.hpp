@@ -44,9 +44,13 @@ class Directory {
  private:
   void handle_search(const Search& search);
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp);
+  /// Call while `group_ids_` are those of the previous network.
+  void enter_network(NetworkId network_id);
   void observe_networks();
   void schedule_placement();
   void update_placement();
+  /// Spreads the searches of `node_count` nodes that start or merge together.
+  void schedule_clone_search(std::int64_t node_count);
   void poll_clone_searches();
   [[nodiscard]] std::int64_t get_network_node_count() const;
   void replace_key(const LocatorRecord& clone_record);
@@ -61,11 +65,15 @@ class Directory {
   MoveNotifier move_notifier_{endpoint_, resolver_};
   CloneDetector clone_detector_{endpoint_};
   CloneSearchTimer clone_search_timer_{context_};
-  CorrespondentRecovery recovery_{context_, resolver_, clone_detector_};
+  CorrespondentRecovery recovery_{context_, resolver_, move_notifier_, clone_detector_};
   bool is_key_stored_;
   /// The next poll publishes without waiting for the routes to settle.
   bool is_publication_urgent_ = false;
+  /// The uptime at the latest replace_key.
+  Duration key_change_uptime_{};
+  /// Of the preferred locator.
   NetworkId network_id_ = 0;
+  GroupIds group_ids_{};
   /// The networks that had a route at this forwarding version of the global scope.
   std::uint64_t global_version_ = 0;
   std::vector<NetworkId> routed_networks_;

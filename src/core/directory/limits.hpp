@@ -16,6 +16,8 @@ inline constexpr Duration kPlacementDelay = 300ms;
 inline constexpr Duration kFirstPlacementDelay = 1s;
 /// Publications are not acknowledged, and follow changes that may lose them, so each is repeated once.
 inline constexpr Duration kRepeatDelay = 4s;
+/// A failure that has lost a publication changes the path to its receiver within this time.
+inline constexpr Duration kDeliveryCheckPeriod = 20s;
 inline constexpr Duration kRepublishInterval = 30min;
 inline constexpr Duration kRecordLifetime = 80min;
 inline constexpr std::size_t kMaxStoredRecords = 4096;
@@ -59,6 +61,13 @@ inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
 // Moves.
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
+/// Once an acknowledgment is overdue, updates follow within this interval until this many have been sent, so
+/// that one crosses a lossy path before the old locator is removed.
+inline constexpr Duration kMaxUpdateBurstInterval = 200ms;
+inline constexpr int kUpdateBurstCount = 7;
+/// A correspondent is looked up after this many unacknowledged updates, or after this time.
+inline constexpr int kUpdateCountBeforeLookup = 4;
+inline constexpr Duration kUpdateLookupDelay = 4s;
 /// On a path of any round trip, one repetition leaves within kMaxDrainHold.
 inline constexpr Duration kMaxFirstUpdateTimeout = 1s;
 /// The same after a change of network, when the old locator drains for longer.
@@ -77,14 +86,25 @@ inline constexpr Duration kMovedCorrespondentDelay = 30s;
 inline constexpr std::size_t kMaxCachedRequesters = 1024;
 /// Exceeds the longest interval between two searches for an owner that does not answer.
 inline constexpr Duration kRequesterLifetime = 60s;
-/// A node recovers correspondents for this long after its first locator.
-inline constexpr Duration kRecoveryPeriod = 60s;
+/// A node recovers correspondents for this long after its first locator. By then their entries have expired.
+inline constexpr Duration kRecoveryPeriod = kCorrespondentLifetime + kMaxConfirmInterval;
+/// A recovered correspondent gets updates after this time, until it acknowledges the new incarnation.
+inline constexpr Duration kRecoveryUpdateDelay = 1s;
 /// A later search of a node for its own address is only one for clones.
 inline constexpr Duration kMaxRecoveryUptime = 5min;
 /// Between the first queries to two recovered correspondents, so that a thousand do not overflow a queue.
 inline constexpr Duration kRecoverySpacing = 200us;
 
 // Clones.
+/// A proven incarnation has one and a half round trips plus this margin to answer, up to the maximum, before
+/// a later one replaces it.
+inline constexpr Duration kSuccessionMargin = 20ms;
+inline constexpr Duration kMaxSuccessionDelay = 1s;
+/// A restarted node with correspondents repeats an unanswered probe, which a partition may have dropped.
+/// After the last one, an original has failed to confirm its own routes, and searches for their owners.
+inline constexpr Duration kCloneProbeInterval = 3s;
+inline constexpr Duration kCloneProbePeriod = kMaxConfirmInterval;
+inline constexpr std::size_t kMaxCloneSuspects = 4;
 /// A node with a stored key looks itself up within this time multiplied by the node count of its network.
 inline constexpr Duration kCloneSearchSpacing = 250ms;
 /// A repeated search follows this delay plus a jitter of up to the spacing multiplied by the node count.

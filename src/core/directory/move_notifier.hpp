@@ -15,6 +15,8 @@ class MoveNotifier {
 
   /// Call when the preferred locator has changed.
   void start_updates(bool has_changed_network = false);
+  /// Updates `id` from `start_time` on, without holding a drain.
+  void add_correspondent(StableId id, Instant start_time);
   /// Updates `id` too if the query that it has answered, sent at the uptime `timestamp`, preceded the move.
   void handle_answer(StableId id, Duration timestamp);
   void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
@@ -26,9 +28,10 @@ class MoveNotifier {
 
  private:
   struct PendingUpdate {
-    /// Rounds before this time skip the correspondent, whose acknowledgment may still be in transit.
-    Instant retry_time{};
-    bool was_sent = false;
+    Instant start_time;
+    Instant send_time;
+    Backoff backoff{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
+    int sent_count = 0;
   };
 
   void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
@@ -37,12 +40,11 @@ class MoveNotifier {
   Context& context_;
   Resolver& resolver_;
   std::map<StableId, PendingUpdate> pending_;
-  /// The current round continues at this ID.
+  /// The next batch starts at this ID.
   StableId next_id_ = 0;
   Instant next_batch_{};
   Instant drain_hold_end_{};
-  Backoff retry_backoff_{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
-  Duration max_first_timeout_{};
+  Duration max_first_timeout_ = kMaxFirstUpdateTimeout;
   Duration move_uptime_{};
 };
 

@@ -27,27 +27,37 @@ Publication Publisher::make_publication(const Placement& placement, bool is_incr
   return publication;
 }
 
-bool Publisher::update_local_replicas() {
-  const std::vector<Incarnation> previous = std::exchange(local_replicas_, {});
-  if (const Membership* group = find_own_group(groups_, 1)) {
-    for (const Route* route : select_replicas(*group, endpoint_.signer.get_id()))
-      local_replicas_.push_back(route->value);
-  }
-  return std::ranges::find_first_of(local_replicas_, previous) == local_replicas_.end();
-}
-
 bool Publisher::publish_record() {
-  // Replicas that fail together hand nothing over. The fault may have hit those in the other groups too.
-  if (update_local_replicas()) forget_placements();
-  const std::vector<Placement> previous = std::exchange(placements_, {});
-  bool has_sent = false;
-  for (const auto& [placement, path] : list_placements()) {
-    placements_.push_back(placement);
-    if (contains(previous, placement)) continue;
-    relay_.send_message(path, make_publication(placement, false));
-    has_sent = true;
+  const Instant now = endpoint_.context.now;
+  const std::vector<Incarnation> previous_replicas = std::exchange(local_replicas_, {});
+  std::vector<Path> local_paths;
+  if (const Membership* group = find_own_group(groups_, 1)) {
+    for (const Route* route : select_replicas(*group, endpoint_.signer.get_id())) {
+      local_replicas_.push_back(route->value);
+      local_paths.push_back(route->path);
+    }
   }
-  return has_sent;
+  // Replicas that fail together hand nothing over. The fault may have hit those in the other groups too.
+  if (std::ranges::find_first_of(local_replicas_, previous_replicas) == local_replicas_.end())
+    forget_placements();
+
+  const std::vector<Delivery> previous_deliveries = std::exchange(deliveries_, {});
+  bool has_new_placement = false;
+  for (const auto& [placement, path] : list_placements()) {
+    const bool is_local = placement.group == placement.scope;
+    Delivery delivery{placement, is_local ? local_paths : std::vector<Path>{path},
+                      now + kDeliveryCheckPeriod};
+    const auto previous = std::ranges::find(previous_deliveries, placement, &Delivery::placement);
+    const bool is_new = previous == previous_deliveries.end();
+    // The hand-over to a new local replica may be lost too.
+    if (!is_new && (!is_local || local_replicas_ == previous_replicas))
+      delivery.check_end = previous->check_end;
+    if (is_new || (now < delivery.check_end && delivery.paths != previous->paths))
+      relay_.send_message(path, make_publication(placement, false));
+    has_new_placement |= is_new;
+    deliveries_.push_back(std::move(delivery));
+  }
+  return has_new_placement;
 }
 
 void Publisher::add_correspondent(const Correspondent& correspondent) {
@@ -70,7 +80,8 @@ void Publisher::poll() {
   if (endpoint_.context.now < next_increment_) return;
   next_increment_ = kNever;
   for (const auto& [placement, path] : list_placements()) {
-    if (contains(placements_, placement)) relay_.send_message(path, make_publication(placement, true));
+    if (std::ranges::find(deliveries_, placement, &Delivery::placement) != deliveries_.end())
+      relay_.send_message(path, make_publication(placement, true));
   }
   changed_ids_.clear();
 }

@@ -14,10 +14,10 @@ class Publisher {
   Publisher(DirectoryEndpoint& endpoint, const GroupSet& groups, Relay& relay)
       : endpoint_(endpoint), groups_(groups), relay_(relay) {}
 
-  /// Sends the record to each group that lacks a usable one. Returns whether there was such a group.
+  /// Sends the record to each group that may lack a usable one. Returns whether one has never got it.
   bool publish_record();
   /// Makes the next publish_record send to every group.
-  void forget_placements() { placements_.clear(); }
+  void forget_placements() { deliveries_.clear(); }
   void add_correspondent(const Correspondent& correspondent);
   /// Omits every correspondent that is not in the sorted `ids` from later publications.
   void retain_correspondents(const std::vector<StableId>& ids);
@@ -36,15 +36,21 @@ class Publisher {
     bool operator==(const Placement&) const = default;
   };
 
-  /// Updates `local_replicas_`, and returns whether none of the previous ones remains.
-  bool update_local_replicas();
+  struct Delivery {
+    Placement placement;
+    /// To the replicas in this node's own group, or else to the group.
+    std::vector<Path> paths;
+    /// Until this time, a change of `paths` repeats the publication.
+    Instant check_end;
+  };
+
   [[nodiscard]] std::vector<std::pair<Placement, Path>> list_placements() const;
   [[nodiscard]] Publication make_publication(const Placement& placement, bool is_incremental) const;
 
   DirectoryEndpoint& endpoint_;
   const GroupSet& groups_;
   Relay& relay_;
-  std::vector<Placement> placements_;
+  std::vector<Delivery> deliveries_;
   /// The replicas in this node's level 1 group at the last publish_record.
   std::vector<Incarnation> local_replicas_;
   std::map<StableId, Ipv6Address> correspondents_;

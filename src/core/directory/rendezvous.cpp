@@ -46,10 +46,11 @@ std::vector<const Route*> select_searched_groups(const Membership& group, Stable
 
 std::optional<Prefix> find_own_locator(const GroupSet& groups) {
   if (!groups.get_own_addresses().empty()) return groups.get_own_addresses().front().prefix;
-  for (const Prefix& locator : groups.get_inherited_locators()) {
+  const std::vector<Prefix>& inherited_locators = groups.get_inherited_locators();
+  for (const Prefix& locator : inherited_locators) {
     if (find_containing_group(groups, locator, 1) != nullptr) return locator;
   }
-  return std::nullopt;
+  return inherited_locators.empty() ? std::nullopt : std::optional(inherited_locators.front());
 }
 
 const Membership* find_own_group(const GroupSet& groups, int level) {

@@ -17,7 +17,7 @@ std::vector<const Route*> select_replicas(const Membership& group, StableId id,
 /// record.
 std::vector<const Route*> select_searched_groups(const Membership& group, StableId id, std::size_t attempt);
 
-/// Returns the preferred locator, or else an inherited one that a group of this node routes.
+/// Returns the preferred locator, or else an inherited one, if possible in a group of this node.
 std::optional<Prefix> find_own_locator(const GroupSet& groups);
 
 /// Returns the group of `level` that contains the result of find_own_locator, or null.

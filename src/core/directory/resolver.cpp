@@ -5,6 +5,9 @@
 namespace vento {
 namespace {
 
+/// Bounds a claimed uptime, so that subtracting it cannot overflow.
+constexpr Duration kMaxUptime = 100 * 365 * 24h;
+
 Duration to_retry_timeout(Duration round_trip) {
   const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
                                      Duration::zero(), kMaxQueueMargin);
@@ -60,6 +63,8 @@ void Resolver::handle_query(const Query& query) {
     entry->answered_nonce = query.nonce;
     entry->answered_attempt = query.attempt;
     entry->answer_time = context_.now;
+    entry->claimed_locator = query.requester_locator;
+    entry->claim_expiry = context_.now + kMaxConfirmInterval;
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
@@ -81,23 +86,39 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   auto& [id, entry] = *found;
   const bool is_duplicate = !entry.lookup && answer.incarnation == entry.incarnation;
   if (answer.nonce != entry.nonce || is_duplicate || !endpoint_.verify_record(answer)) return;
-  if (!entry.lookup && entry.locator) {
-    endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
-    return;
-  }
+  Answer verified{answer, context_.now - std::clamp(answer.uptime, Duration::zero(), kMaxUptime)};
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
-    entry.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
+    verified.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
   }
+  const bool may_be_clone =
+      entry.locator && entry.locator != answer.locator && answer.incarnation != entry.incarnation;
+  if (may_be_clone) endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
+  const bool is_original = may_be_clone && verified.start_time < entry.incarnation_start_time;
+  if (entry.incarnation == 0 || is_original || (entry.lookup && !may_be_clone)) {
+    accept_answer(id, entry, verified);
+  } else if (entry.lookup &&
+             (!entry.lookup->successor || verified.start_time < entry.lookup->successor->start_time)) {
+    const Instant query_time = context_.now - verified.round_trip.value_or(Duration{});
+    entry.lookup->successor = std::make_unique<Answer>(verified);
+    entry.lookup->succession_time = query_time + entry.succession_delay;
+    next_deadline_ = std::min(next_deadline_, entry.lookup->succession_time);
+  }
+}
+
+void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   entry.lookup.reset();
   entry.failure_backoff.reset();
+  entry.round_trip = answer.round_trip.value_or(entry.round_trip);
+  entry.incarnation_start_time = answer.start_time;
+  entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
   const Duration min_interval =
-      answer.incarnation == entry.incarnation ? kConfirmInterval : kFirstConfirmInterval;
+      answer.record.incarnation == entry.incarnation ? kConfirmInterval : kFirstConfirmInterval;
   entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
                                                kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
                                                min_interval, kMaxConfirmInterval));
   entry.expiry = context_.now + kCorrespondentLifetime;
-  accept_record(id, entry, answer);
+  accept_record(id, entry, answer.record);
 }
 
 void Resolver::handle_update(const LocatorRecord& update) {
@@ -147,7 +168,7 @@ void Resolver::confirm_locator(StableId id) {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return;
   Entry& entry = found->second;
-  start_lookup(entry, entry.lookup ? entry.lookup->hint : entry.locator);
+  start_lookup(entry, entry.lookup ? entry.lookup->hint : find_locator(id));
 }
 
 bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant start_time) {
@@ -233,6 +254,8 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
   if (endpoint_.signer.has_locator()) {
     query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
     ++lookup.attempt_count;
+    if (entry.locator && entry.locator != lookup.hint)
+      endpoint_.send_datagram(*entry.locator, {.query = query});
     // A requester that has left its hint reports its new locator itself.
     const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
     if ((!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) &&
@@ -258,7 +281,7 @@ void Resolver::fail_lookup(Entry& entry) {
   entry.next_confirmation = context_.now + entry.failure_backoff.take_interval();
   if (!entry.locator) {
     entry.next_confirmation = context_.now + kNegativeCacheLifetime;
-    entry.expiry = std::max(entry.next_confirmation, entry.nonce_expiry);
+    entry.expiry = std::max({entry.next_confirmation, entry.nonce_expiry, entry.claim_expiry});
   }
   for (const Bytes& packet : take_packets(entry)) reject_packet(packet);
 }
@@ -283,6 +306,9 @@ void Resolver::poll() {
 }
 
 bool Resolver::poll_entry(StableId id, Entry& entry) {
+  if (entry.lookup && entry.lookup->successor &&
+      has_reached(std::min(entry.lookup->succession_time, entry.lookup->deadline)))
+    accept_answer(id, entry, *std::exchange(entry.lookup->successor, nullptr));
   if (entry.lookup && has_reached(entry.lookup->deadline)) fail_lookup(entry);
   const bool has_expired = !entry.lookup && has_reached(entry.expiry);
   if (entry.route_expiry != kNever && (has_expired || has_reached(entry.route_expiry))) {
@@ -304,7 +330,9 @@ std::optional<Ipv6Address> Resolver::find_locator(StableId id) const {
   const auto found = entries_.find(id);
   if (found == entries_.end()) return std::nullopt;
   const Entry& entry = found->second;
-  return !entry.locator && entry.lookup ? entry.lookup->hint : entry.locator;
+  if (entry.locator) return entry.locator;
+  if (entry.lookup && entry.lookup->hint) return entry.lookup->hint;
+  return context_.now < entry.claim_expiry ? std::optional(entry.claimed_locator) : std::nullopt;
 }
 
 std::vector<StableId> Resolver::list_correspondents() const {
@@ -315,11 +343,12 @@ std::vector<StableId> Resolver::list_correspondents() const {
   return ids;
 }
 
-Duration Resolver::get_retry_timeout(StableId id) const {
+Duration Resolver::get_round_trip(StableId id) const {
   const Entry& entry = entries_.at(id);
-  return !entry.locator && entry.lookup
-             ? to_retry_timeout(kLookupAgeFactor * (context_.now - entry.lookup->start_time))
-             : to_retry_timeout(entry.round_trip);
+  return !entry.locator && entry.lookup ? kLookupAgeFactor * (context_.now - entry.lookup->start_time)
+                                        : entry.round_trip;
 }
+
+Duration Resolver::get_retry_timeout(StableId id) const { return to_retry_timeout(get_round_trip(id)); }
 
 }  // namespace vento

@@ -4,7 +4,12 @@
 // A locator is proven by an answer that signs this node's nonce, or by an update of the same incarnation with
 // a higher sequence number. A node that is queried resolves the requester in turn, so each end of a
 // connection knows whom to update when it moves.
+//
+// Of two incarnations that answer, the one that started first is used, because the other will replace its
+// key.
 #pragma once
+
+#include <memory>
 
 #include "directory/endpoint.hpp"
 
@@ -44,11 +49,21 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
+  /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
+  [[nodiscard]] Duration get_round_trip(StableId id) const;
   /// Returns the least time between two copies of a datagram to the correspondent `id`.
   [[nodiscard]] Duration get_retry_timeout(StableId id) const;
 
  private:
   enum class Urgency : std::uint8_t { kBackground, kUrgent };
+
+  struct Answer {
+    LocatorRecord record;
+    /// When the owner's daemon started.
+    Instant start_time;
+    /// No value if the owner has echoed no timestamp.
+    std::optional<Duration> round_trip;
+  };
 
   struct Lookup {
     /// Where to send the query directly. The first attempt goes nowhere else.
@@ -60,6 +75,9 @@ class Resolver {
     /// Attempt n + 1 follows attempt n after n times this interval, or n - 1 times if the lookup is urgent.
     Duration retry_interval = Duration::max();
     std::uint8_t attempt_count = 0;
+    /// The answer of a later incarnation. It is accepted at `succession_time` unless the proven one answers.
+    std::unique_ptr<Answer> successor;
+    Instant succession_time = kNever;
   };
 
   /// An entry with neither `locator` nor `lookup` caches a failure until `next_confirmation`.
@@ -68,7 +86,13 @@ class Resolver {
     /// 0 until an answer arrives.
     Incarnation incarnation = 0;
     std::uint64_t sequence = 0;
+    Instant incarnation_start_time{};
+    /// The time that `incarnation` gets to answer a query before a later one replaces it.
+    Duration succession_delay{};
     std::optional<Lookup> lookup;
+    /// Where the latest answer went. Even an unproven requester uses that answer until `claim_expiry`.
+    Ipv6Address claimed_locator{};
+    Instant claim_expiry{};
     /// Of the latest lookup.
     std::uint64_t nonce = 0;
     Instant nonce_expiry{};
@@ -95,10 +119,11 @@ class Resolver {
   [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
   void start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency = Urgency::kUrgent);
-  /// Starts the search of the next attempt, if it has one, and returns the query for the hint.
+  /// Sends the next attempt to the replicas and the proven locator as needed, and returns it for the hint.
   std::optional<Query> start_attempt(StableId id, Entry& entry);
   void send_query(StableId id, Entry& entry);
   void fail_lookup(Entry& entry);
+  void accept_answer(StableId id, Entry& entry, const Answer& answer);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
   std::vector<Bytes> take_packets(Entry& entry);

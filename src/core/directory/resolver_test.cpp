@@ -170,7 +170,7 @@ TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {
 }
 
 TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
-  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 7U), std::pair(2000ms, 2U)}) {
+  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 8U), std::pair(2000ms, 2U)}) {
     TestNode mover(1, 1);
     mover.poll(1s);
     const LocatorRecord answer = mover.request_answer(server);
@@ -240,7 +240,7 @@ TEST_F(ResolverTest, UpdateAfterAMergeWaitsForAQueueThatHasGrown) {
   client.endpoint.signer.set_locator(make_locator(4));
   client.notifier.start_updates(true);
   EXPECT_EQ(client.count_datagrams(1900ms), 1U);
-  EXPECT_EQ(client.count_datagrams(300ms), 1U);
+  EXPECT_EQ(client.count_datagrams(kMaxUpdateBurstInterval), 1U);
 }
 
 TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
@@ -266,11 +266,11 @@ TEST_F(ResolverTest, RebootedNodeIsQueriedAgainSoonIfItsAnswerIsLost) {
   const TestNode rebooted(2, 9);
   client.resolver.handle_query(rebooted.endpoint.make_query(client.id, 1, 0));
   client.poll();
-  EXPECT_EQ(client.poll(kLookupRetryInterval).datagrams.at(0).locator, make_locator(9));
+  EXPECT_EQ(client.poll(kLookupRetryInterval).datagrams.at(1).locator, make_locator(9));
 }
 
 TEST_F(ResolverTest, RecoveryQueriesEachCorrespondentOnceAndOnlyAfterAStart) {
-  CorrespondentRecovery recovery(server.context, server.resolver, server.clone_detector);
+  CorrespondentRecovery recovery(server.context, server.resolver, server.notifier, server.clone_detector);
   const std::vector<Correspondent> correspondents{{client.id, make_locator(1)}};
   recovery.handle_correspondents(correspondents);
   EXPECT_EQ(server.count_datagrams(0s), 0U);
@@ -322,6 +322,60 @@ TEST_F(ResolverTest, OwnerThatAnswersAQueryFromBeforeAMoveIsUpdated) {
   EXPECT_EQ(client.count_datagrams(0s), 0U);
   client.notifier.handle_answer(server.id, 1s);
   EXPECT_EQ(client.count_datagrams(0s), 1U);
+}
+
+TEST_F(ResolverTest, OverdueUpdateIsRepeatedBeforeTheDrainEnds) {
+  client.poll(1s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(450ms);
+  client.resolver.handle_answer(answer, 1s);
+  client.move_to(4);
+  EXPECT_EQ(client.count_datagrams(900ms), 1U);
+  EXPECT_GE(client.count_datagrams(1200ms), kUpdateBurstCount - 1U);
+}
+
+TEST_F(ResolverTest, UnprovenRequesterStaysACorrespondentUntilItConfirmsItsRoute) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  server.move_to(4);
+  server.count_datagrams(kMaxConfirmInterval - 1s);
+  EXPECT_EQ(server.resolver.find_locator(client.id), make_locator(1));
+  server.count_datagrams(kCorrespondentLifetime);
+  EXPECT_EQ(std::min(server.resolver.get_next_deadline(), server.notifier.get_next_deadline()), kNever);
+}
+
+/// The client has a route to the server, and is confirming it.
+struct SuccessionTest : ResolverTest {
+  SuccessionTest() {
+    server.poll(10s);
+    client.resolver.handle_answer(client.request_answer(server));
+    client.resolver.handle_update(later_incarnation.endpoint.signer.get_record());
+    for (const DirectDatagram& datagram : client.poll().datagrams) {
+      const auto message = decode_message<DirectMessage>(datagram.payload).value_or(DirectMessage{});
+      nonces[datagram.locator] = message.query.value_or(Query{}).nonce;
+    }
+  }
+
+  void answer_query(const TestNode& owner) {
+    const RecordSigner& signer = owner.endpoint.signer;
+    client.resolver.handle_answer(
+        signer.sign_answer(owner.context.now, nonces.at(signer.get_record().locator)));
+  }
+
+  TestNode later_incarnation{2, 9};
+  std::map<Ipv6Address, std::uint64_t> nonces;
+};
+
+TEST_F(SuccessionTest, CloneThatAnswersFirstGetsNoRoute) {
+  answer_query(later_incarnation);
+  answer_query(server);
+  EXPECT_TRUE(client.poll(1s).routes.empty());
+}
+
+TEST_F(SuccessionTest, SilentIncarnationIsReplacedUntilItAnswers) {
+  answer_query(later_incarnation);
+  EXPECT_EQ(client.poll(kSuccessionMargin).routes.at(get_stable_prefix(server.id)), make_locator(9));
+  answer_query(server);
+  EXPECT_EQ(client.poll().routes.at(get_stable_prefix(server.id)), make_locator(2));
 }
 
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
