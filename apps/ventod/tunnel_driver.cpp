@@ -38,6 +38,7 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
 }
 
 void TunnelDriver::poll(Instant now) {
+  discard_stale_packets(now);
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
@@ -73,7 +74,7 @@ void TunnelDriver::configure_kernel() {
   }
   // The filter precedes the tunnel device, which accepts packets as soon as it is up.
   filter_ = std::make_unique<IngressFilter>(is_lan_protected_ && config_.forwards_ipv4());
-  filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_latest_deadline());
+  filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_preferred_deadline());
   update_interfaces();
   close_lookup_device();
   lookup_device_ = open_lookup_device(client_);
@@ -124,7 +125,17 @@ void TunnelDriver::disable_tunnel(const std::string& error) {
     logger_.log_warning("stable addresses are unavailable, and locators are routed as usual: " + error);
 }
 
+// TCP would take the delay of such a packet for the round trip, and wait as long after each later loss.
+void TunnelDriver::discard_stale_packets(Instant now) {
+  if (now - std::exchange(last_wakeup_time_, now) < kMaxPacketAge || !is_active()) return;
+  std::array<std::uint8_t, kTunnelMtu> buffer{};
+  for (std::uint32_t count = 0; count < kLookupQueueLength; ++count) {
+    if (read(lookup_device_.get(), buffer.data(), buffer.size()) < 0) return;
+  }
+}
+
 void TunnelDriver::receive_user_packets() {
+  discard_stale_packets(read_clock());
   std::array<std::uint8_t, kTunnelMtu> buffer{};
   for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
     const ssize_t size = read(lookup_device_.get(), buffer.data(), buffer.size());
@@ -161,7 +172,7 @@ void TunnelDriver::apply_output(const DirectoryOutput& output) {
   try {
     if (is_active()) {
       table_.change_routes(output.routes);
-      filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_latest_deadline());
+      filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_preferred_deadline());
     }
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());

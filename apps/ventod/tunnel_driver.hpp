@@ -49,6 +49,8 @@ class TunnelDriver {
   void update_address();
   void close_lookup_device();
   void disable_tunnel(const std::string& error);
+  /// Empties the queue of the lookup device if the daemon has not run for kMaxPacketAge.
+  void discard_stale_packets(Instant now);
   void receive_user_packets();
   void receive_datagrams();
   void receive_mtu_errors();
@@ -69,6 +71,7 @@ class TunnelDriver {
   KernelCounters kernel_counters_;
   /// It is no deadline: the link layer wakes the daemon at least every 1.5 s.
   Instant next_filter_check_{};
+  Instant last_wakeup_time_{};
   bool needs_setup_ = true;
   bool is_lan_protected_ = false;
   bool has_default_route_error_ = false;

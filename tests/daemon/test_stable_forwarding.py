@@ -258,3 +258,66 @@ def test_nothing_is_sent_to_locators_after_the_locator_of_a_killed_daemon_expire
     wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address, timeout_s=60)
     result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
     assert "Operation not permitted" in result.stderr
+
+
+def test_nothing_is_sent_to_locators_while_the_only_locator_is_deprecated(network):
+    host, _ = network.add_chain(2)
+
+    def pause_with_two_locators():
+        """Returns None if the daemon has replaced a locator first, as it does after 3 s."""
+        if host.daemon:
+            host.stop_daemon(signal.SIGKILL)
+        host.run_command("ip -6 address flush dev lo scope global")
+        host.run_command("ip address add fd76:1::1/128 dev lo valid_lft 6 preferred_lft 6")
+        host.run_command("ip address add fd76:2::1/128 dev lo valid_lft 300 preferred_lft 0")
+        host.start_daemon()
+        stable_address = wait_until(lambda: get_stable_address(host))
+        host.daemon.send_signal(signal.SIGSTOP)
+        return stable_address if sorted(host.get_kernel_locators()) == ["fd76:1::1", "fd76:2::1"] else None
+
+    address = wait_until(pause_with_two_locators, timeout_s=70)
+    host.run_command("ip route add fd76::1 dev mesh-1")
+    wait_until(lambda: host.query_ip("route get fd76::1")[0].get("prefsrc") == address, timeout_s=60)
+    result = host.run_command(["bash", "-c", "echo > /dev/udp/fd76::1/9"], check=False)
+    assert "Operation not permitted" in result.stderr
+
+
+def test_restarted_daemon_prefers_its_only_inherited_locator(network):
+    host, _ = network.add_chain(2)
+    host.run_command("ip address add fd76:2::1/128 dev lo valid_lft 300 preferred_lft 0")
+    host.start_daemon()
+    assert "fd76:" not in host.run_command("ip -6 address show deprecated").stdout
+
+
+def test_packets_that_waited_for_a_paused_daemon_are_not_delivered(pair):
+    client, server = pair
+    address = get_stable_address(server)
+    server.add_firewall_rule("input", "udp dport 9 counter")
+    client.daemon.send_signal(signal.SIGSTOP)
+    client.run_command(["bash", "-c", f"echo > /dev/udp/{address}/9"])
+    time.sleep(4)
+    client.daemon.send_signal(signal.SIGCONT)
+    wait_until_reachable(client, server)
+    client.run_command(["bash", "-c", f"echo > /dev/udp/{address}/9"])
+    wait_until_reachable(client, server)
+    assert "counter packets 1 " in server.run_command("nft list table inet test").stdout
+
+
+def test_clone_returns_the_correspondents_that_it_took_during_a_partition(network):
+    original, client, clone = network.add_chain(3)
+    witness = network.add_host()
+    network.add_link(client, witness)
+    start_mesh([original, client, witness])
+    address = start_correspondence(client, original)
+    time.sleep(4)  # After the first confirmations, the next are due in about 30 s.
+    # The adjacency stays up, so no route changes when the partition ends.
+    for hook in ("input", "output"):
+        original.add_firewall_rule(hook, "udp dport 26902-26903 drop")
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    clone.start_daemon()
+    wait_until(lambda: client.get_report("resolve", address)["locator"] == clone.get_locator())
+    time.sleep(7)  # The replicas send their last hints after the repeated publication.
+    original.run_command("nft delete table inet test")
+    wait_until(
+        lambda: client.get_report("resolve", address)["locator"] == original.get_locator(), timeout_s=5
+    )

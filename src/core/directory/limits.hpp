@@ -55,6 +55,8 @@ inline constexpr Duration kCorrespondentLifetime = 120s;
 /// A kernel route is removed after this time. If it is still in use, the next packet restores it.
 inline constexpr Duration kTunnelRouteLifetime = 120s;
 inline constexpr std::size_t kMaxCorrespondents = 4096;
+/// An older user packet is not delivered, whether it has waited for a lookup or for a stalled daemon.
+inline constexpr Duration kMaxPacketAge = kLookupTimeout;
 inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;
 inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
 

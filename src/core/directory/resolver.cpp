@@ -42,6 +42,7 @@ void Resolver::handle_user_packet(ByteSpan packet) {
     endpoint_.output.packets.emplace_back(packet.begin(), packet.end());
   } else if (entry->packets.size() < kMaxBufferedPacketsPerLookup &&
              buffered_size_ + packet.size() <= kMaxBufferedBytes) {
+    if (entry->packets.empty()) entry->packet_expiry = context_.now + kMaxPacketAge;
     entry->packets.emplace_back(packet.begin(), packet.end());
     buffered_size_ += packet.size();
   } else {
@@ -145,6 +146,8 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
   endpoint_.proven_correspondents.push_back({id, record.locator});
   if (entry.lookup) entry.lookup->hint = record.locator;
   if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
+  if (context_.now > entry.packet_expiry)
+    endpoint_.counters.dropped_packet_count += take_packets(entry).size();
   for (Bytes& packet : take_packets(entry)) endpoint_.output.packets.push_back(std::move(packet));
 }
 

@@ -104,6 +104,8 @@ class Resolver {
     Instant answer_time{};
     Duration round_trip{};
     std::vector<Bytes> packets;
+    /// When the oldest of `packets` reaches kMaxPacketAge.
+    Instant packet_expiry{};
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
     Instant next_confirmation{};

@@ -76,6 +76,15 @@ TEST_F(ResolverTest, BufferedPacketsFollowTheRouteInOrder) {
   EXPECT_EQ(output.packets, (std::vector{make_packet(server.id), make_packet(server.id, 200)}));
 }
 
+TEST_F(ResolverTest, AnswerThatIsReadAfterAStallReleasesNoOldPacket) {
+  const LocatorRecord answer = client.request_answer(server);
+  client.context.now += kMaxPacketAge + 1ms;
+  client.resolver.handle_answer(answer);
+  const DirectoryOutput output = client.poll();
+  EXPECT_EQ(output.routes.at(get_stable_prefix(server.id)), make_locator(2));
+  EXPECT_TRUE(output.packets.empty());
+}
+
 TEST_F(ResolverTest, AnswerWithAnyChangedByteIsRefused) {
   const Bytes encoded = encode_message(client.request_answer(server));
   for (std::size_t index = 0; index < encoded.size(); ++index) {

@@ -25,15 +25,6 @@ bool needs_update(const Locator& installed, const Locator& locator) {
 
 bool is_installable(const Locator& locator) { return locator.deadline >= read_clock() + kLifetimeResolution; }
 
-/// If all installed locators were deprecated, the kernel would choose the stable address as the source of
-/// packets to locators.
-void prefer_installable_locator(std::vector<Locator>& locators) {
-  const auto preferred = std::ranges::find(locators, true, &Locator::preferred);
-  if (preferred == locators.end() || is_installable(*preferred)) return;
-  const auto substitute = std::ranges::find_if(locators, is_installable);
-  if (substitute != locators.end()) std::swap(preferred->preferred, substitute->preferred);
-}
-
 }  // namespace
 
 bool KernelLocatorTable::is_locator(const AddressEntry& entry) {
@@ -53,6 +44,8 @@ std::vector<Locator> KernelLocatorTable::adopt_locators(Instant dumped_at,
     locators_.insert(locator.preferred ? locators_.begin() : locators_.end(), locator);
     inherited_deadlines_[locator.address] = locator.deadline;
   }
+  prefer_installable_locator(locators_);
+  std::ranges::stable_partition(locators_, &Locator::preferred);
   return locators_;
 }
 
@@ -70,19 +63,33 @@ bool KernelLocatorTable::is_entry_expected(const AddressEntry& entry) const {
          expires_at < locator->deadline + kMaxLifetimeError;
 }
 
-Instant KernelLocatorTable::get_latest_deadline() const {
-  Instant deadline{};
-  for (const Locator& locator : locators_) {
-    if (!pending_activations_.contains(locator.address)) deadline = std::max(deadline, locator.deadline);
-  }
-  return deadline;
+Instant KernelLocatorTable::get_preferred_deadline() const {
+  const auto preferred = std::ranges::find(locators_, true, &Locator::preferred);
+  const bool is_active = preferred != locators_.end() && !pending_activations_.contains(preferred->address);
+  return is_active ? get_trusted_deadline(*preferred) : Instant{};
+}
+
+bool KernelLocatorTable::can_become_preferred(const Locator& locator) const {
+  return get_trusted_deadline(locator) >= read_clock() + kLifetimeResolution;
+}
+
+// If all installed locators were deprecated, the kernel would choose the stable address as the source of
+// packets to locators.
+void KernelLocatorTable::prefer_installable_locator(std::vector<Locator>& locators) const {
+  const auto preferred = std::ranges::find(locators, true, &Locator::preferred);
+  if (preferred != locators.end() && is_installable(*preferred)) return;
+  const auto substitute = std::ranges::find_if(
+      locators, [this](const Locator& locator) { return can_become_preferred(locator); });
+  if (substitute == locators.end()) return;
+  if (preferred != locators.end()) preferred->preferred = false;
+  substitute->preferred = true;
 }
 
 Instant KernelLocatorTable::get_substitution_time() const {
   const auto preferred = std::ranges::find(locators_, true, &Locator::preferred);
   if (preferred == locators_.end()) return kNever;
   const bool has_substitute = std::ranges::any_of(locators_, [&](const Locator& other) {
-    return other.deadline > preferred->deadline && is_installable(other);
+    return other.deadline > preferred->deadline && can_become_preferred(other);
   });
   return has_substitute ? preferred->deadline - kLifetimeResolution : kNever;
 }

@@ -37,12 +37,14 @@ class KernelLocatorTable {
   /// While true, the kernel does not yet deliver packets to a new locator.
   [[nodiscard]] bool is_activation_pending() const { return !pending_activations_.empty(); }
   [[nodiscard]] const std::set<Ipv6Address>& get_pending_activations() const { return pending_activations_; }
-  /// Returns the latest deadline of an active locator, or time zero.
-  [[nodiscard]] Instant get_latest_deadline() const;
+  /// Returns until when the kernel has an active locator that is not deprecated, or time zero.
+  [[nodiscard]] Instant get_preferred_deadline() const;
 
  private:
   /// Returns the deadline from which a lifetime for `locator` may be computed.
   [[nodiscard]] Instant get_trusted_deadline(const Locator& locator) const;
+  [[nodiscard]] bool can_become_preferred(const Locator& locator) const;
+  void prefer_installable_locator(std::vector<Locator>& locators) const;
   void install_locator(const Locator& locator);
 
   void query_activations();

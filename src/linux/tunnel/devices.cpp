@@ -9,9 +9,6 @@
 namespace vento {
 namespace {
 
-/// Holds the burst of a fast TCP connection while its route is restored.
-constexpr std::uint32_t kLookupQueueLength = 4096;
-
 nlmsghdr& queue_link_request(NetlinkClient& client, std::uint16_t type, const char* name,
                              std::uint16_t flags = 0, unsigned device_flags = 0) {
   nlmsghdr& message =

@@ -19,6 +19,8 @@ inline constexpr std::uint8_t kVxlanNetworkId = 1;
 inline constexpr std::uint32_t kTunnelOverhead = 56;
 /// Fits an Ethernet MTU. Path MTU discovery and the Fragmenter handle smaller links.
 inline constexpr std::uint32_t kTunnelMtu = 1500 - kTunnelOverhead;
+/// Holds the burst of a fast TCP connection while its route is restored.
+inline constexpr std::uint32_t kLookupQueueLength = 4096;
 
 /// Executes the queued requests. Throws std::system_error with `context` on any error but `ignored_error`.
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error = 0);

@@ -28,9 +28,9 @@ class IngressFilter {
   explicit IngressFilter(bool accepts_ipv4);
 
   void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
-  /// Without a locator, the kernel selects the stable address as the source of packets to locators. Replies
-  /// could then reach only a clone, so those packets are dropped. That applies from `deadline` even if the
-  /// daemon has exited.
+  /// Without a preferred locator, the kernel selects the stable address as the source of packets to locators.
+  /// Replies could then reach only a clone, so those packets are dropped. That applies from `deadline` even
+  /// if the daemon has exited.
   void set_locator_deadline(Instant now, Instant deadline);
   /// Another program may have removed or changed the table.
   bool is_installed() { return !table_.has_changed(); }
