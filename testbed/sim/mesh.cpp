@@ -16,6 +16,7 @@ Mesh::Mesh(const RunInput& input)
     : input_(input),
       executor_(input.settings.thread_count, get_min_link_latency(input.scenario)),
       network_(input.scenario, input.settings.seed, executor_) {
+  network_.set_stall_time(input.settings.link_stall_time);
   for (NodeIndex node = 0; node < input.scenario.nodes.size(); ++node) {
     hosts_.emplace_back(node, input, executor_.get_scheduler(node), executor_.get_recorder(node), network_);
   }

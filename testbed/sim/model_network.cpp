@@ -16,7 +16,7 @@ Ipv6Address get_link_local_address(NodeIndex node) {
 }
 
 ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executor& executor)
-    : scenario_(scenario), executor_(executor), endpoints_(scenario.nodes.size()) {
+    : scenario_(scenario), seed_(seed), executor_(executor), endpoints_(scenario.nodes.size()) {
   std::map<std::pair<std::uint32_t, NodeIndex>, InterfaceIndex> first_segment_ports;
   for (LinkIndex link_index = 0; link_index < scenario.links.size(); ++link_index) {
     const ScenarioLink& link = scenario.links[link_index];
@@ -50,7 +50,18 @@ ModelInterface::ArrivalTimes ModelNetwork::transmit_frame(NodeIndex sender, Port
   endpoints_[sender].totals.byte_count += byte_count;
   if (scenario_.links[port.link].rate_kbit > 0)
     executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
-  return port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
+  auto arrivals =
+      port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
+  for (Duration& arrival : arrivals) arrival = get_stall_end(port.link, arrival);
+  return arrivals;
+}
+
+Duration ModelNetwork::get_stall_end(LinkIndex link, Duration time) const {
+  constexpr Duration kStallInterval = 10s;
+  const std::int64_t stall_index = time / kStallInterval;
+  const Duration end = stall_index * kStallInterval + stall_time_;
+  if (stall_index == 0 || time >= end) return time;
+  return derive_random(seed_, RandomStream::kLinkStall, link, stall_index).draw_below(3) == 0 ? end : time;
 }
 
 template <typename Action>

@@ -60,6 +60,8 @@ class ModelNetwork {
 
   /// Every node needs a listener before the first packet or operation.
   void set_listener(NodeIndex node, NetworkListener& listener) { endpoints_[node].listener = &listener; }
+  /// See Settings::link_stall_time.
+  void set_stall_time(Duration stall_time) { stall_time_ = stall_time; }
   void send_packet(NodeIndex sender, Packet packet);
   /// Sends an ICMPv6 echo request to the kernel of `peer`.
   void send_echo_request(NodeIndex sender, const PeerAddress& peer);
@@ -87,6 +89,8 @@ class ModelNetwork {
   /// Counts a control frame and returns when it arrives.
   ModelInterface::ArrivalTimes transmit_frame(NodeIndex sender, Port& port, std::size_t byte_count,
                                               bool is_multicast);
+  /// Returns the end of the stall of `link` that includes `time`, or else `time`.
+  [[nodiscard]] Duration get_stall_end(LinkIndex link, Duration time) const;
   template <typename Action>
   void send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival);
   void send_on_port(NodeIndex sender, Port& port, Packet packet);
@@ -97,7 +101,9 @@ class ModelNetwork {
   void apply_to_port(NodeIndex node, InterfaceIndex index, OperationKind kind);
 
   const Scenario& scenario_;
+  std::uint64_t seed_;
   Executor& executor_;
+  Duration stall_time_{};
   std::vector<Endpoint> endpoints_;
 };
 

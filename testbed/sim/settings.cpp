@@ -22,6 +22,7 @@ Settings parse_settings(std::string_view text) {
   settings.max_removal_delay = field["max_removal_delay_s"].get_duration(settings.max_removal_delay);
   settings.false_suspicion_interval =
       field["false_suspicion_interval_s"].get_duration(settings.false_suspicion_interval);
+  settings.link_stall_time = field["link_stall_s"].get_duration(settings.link_stall_time);
   if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
     const std::vector<JsonField> elements = sizes.get_elements(kTopLevel);
     settings.group_sizes.fill(1);
@@ -55,6 +56,7 @@ std::string format_run_input(const RunInput& input) {
       {"max_expiry_delay_s", to_seconds(input.settings.max_expiry_delay)},
       {"max_activation_delay_s", to_seconds(input.settings.max_activation_delay)},
       {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)},
+      {"link_stall_s", to_seconds(input.settings.link_stall_time)},
       {"false_suspicion_interval_s", to_seconds(input.settings.false_suspicion_interval)}};
   document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));
   return document.dump();

@@ -24,6 +24,8 @@ struct Settings {
   /// If not 0, each host waits about this long, and then briefly drops the control packets and echo replies
   /// that it receives on one link. User packets still pass, so the resulting suspicion is false.
   Duration false_suspicion_interval{};
+  /// Every 10 s, a third of the links deliver no control packet or echo for this long, and then all at once.
+  Duration link_stall_time{};
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
@@ -45,7 +47,7 @@ RunInput parse_run_input(std::string_view text);
 RunInput load_run_input(const std::filesystem::path& path);
 std::string format_run_input(const RunInput& input);
 
-enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults };
+enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults, kLinkStall };
 
 /// Returns an independent generator. Hosts and links pass scenario node IDs, so that removing one node from
 /// a scenario leaves the random choices of all others unchanged.
