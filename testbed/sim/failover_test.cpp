@@ -26,6 +26,31 @@ Report run_fault(RunInput input, const Operation& operation) {
   return Simulation(std::move(input)).run_scenario();
 }
 
+/// Node 0 is a hub, and each of its `branch_count` branches is a chain of `branch_length` nodes.
+RunInput build_star(NodeIndex branch_count, NodeIndex branch_length, std::uint64_t seed) {
+  RunInput input{{.nodes = {{0}}, .duration = 15s}, {.seed = seed, .group_sizes = {16, 16, 4, 4, 4, 4}}};
+  for (NodeIndex node = 1; node <= branch_count * branch_length; ++node) {
+    input.scenario.nodes.push_back({node});
+    input.scenario.links.push_back({.source = node,
+                                    .target = node > branch_count ? node - branch_count : 0,
+                                    .rate_kbit = 10'000,
+                                    .delay_ms = 1.0 + node % 5});
+  }
+  return input;
+}
+
+/// Runs `input`, and returns its report and the number of route changes from `start` after time 0.
+std::pair<Report, int> count_route_changes(RunInput input, Duration start) {
+  Simulation simulation(std::move(input));
+  int change_count = 0;
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    const bool is_counted = simulation.get_time_zero() && entry.time >= *simulation.get_time_zero() + start;
+    change_count += is_counted && std::holds_alternative<RouteEntry>(entry.body) ? 1 : 0;
+  });
+  Report report = simulation.run_scenario();
+  return {std::move(report), change_count};
+}
+
 class Failover : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<std::uint64_t>(1, 4));
 
@@ -41,6 +66,15 @@ TEST_P(Failover, CarrierLossNeedsNoHoldTime) {
   for (const LinkIndex link : {3U, 2 * kRimSize - 1}) input.scenario.links[link].up = false;
   const Report report = run_fault(input, {.kind = OperationKind::kLinkDown, .links = {{1, 0}}});
   EXPECT_LT(report["undelivered_packet_count"], 5);
+}
+
+TEST_P(Failover, AReturningHubDoesNotSendEachLeafToAllOthers) {
+  constexpr int kLeafCount = 80;
+  RunInput input = build_star(kLeafCount, 1, GetParam());
+  input.scenario.events = {{2s, {OperationKind::kPowerOff, {0}}}, {12s, {OperationKind::kStart, {0}}}};
+  const auto [report, change_count] = count_route_changes(input, 12s);
+  EXPECT_LT(report["reachable_s"].get<double>(), 1);
+  EXPECT_LT(change_count, kLeafCount * kLeafCount / 4);
 }
 
 TEST_P(Failover, AStalledHubIsNotSuspected) {

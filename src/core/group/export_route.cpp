@@ -21,7 +21,9 @@ Route make_export_route(const Prefix& prefix, int scope_level) {
   key = key << 8 | (end_level - prefix.level);
   // Network IDs are random, so the keys of different networks do not collide.
   const NetworkId network_id = scope_level == kGlobalLevel ? prefix.network_id : 0;
-  return {.destination = {DestinationKind::kExport, key ^ network_id}, .value = network_id};
+  return {.destination = {DestinationKind::kExport, key ^ network_id},
+          .value = network_id,
+          .is_exported_locator = prefix.level == 0};
 }
 
 std::optional<Prefix> parse_export_route(const Route& route, const Prefix& scope) {

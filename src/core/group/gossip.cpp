@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "group/export_filter.hpp"
+
 namespace vento {
 namespace {
 
@@ -69,6 +71,8 @@ void Gossip::begin_exchange(NeighborId neighbor) {
 
   neighbors_[neighbor] = {history_.add_neighbor(info, context_.now)};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
+  // The neighbor's first summary replaces this filter.
+  groups_.get_global_routes().set_export_filter(neighbor, ExportFilter::kNone);
 
   waves_.add_neighbor(neighbor);
   links_.request_transmission(neighbor);
@@ -210,6 +214,7 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
+  if (summary.is_leaf) summary.export_filter = select_export_filter(context_, links_, groups_);
   const bool has_locator = !daemon_.is_activation_pending || groups_.get_own_addresses().size() > 1;
   // A joiner would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(

@@ -1,5 +1,6 @@
 #include "group/group_set.hpp"
 
+#include "group/export_admission.hpp"
 #include "group/group_health.hpp"
 #include "group/new_roots.hpp"
 #include "group/route_origins.hpp"
@@ -17,6 +18,7 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
     if (context_.now < context_.start_time + kLostNodeLifetime) update_standing(*group, false);
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
+      group->routes.set_export_filter(neighbor, summary.export_filter);
     }
     context_.request_pass();
   }
@@ -81,7 +83,9 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
                         : group.routes.remove_peer(neighbor)) {
       group.peer_versions.erase(neighbor);
     }
+    group.routes.set_export_filter(neighbor, summary.export_filter);
   }
+  global_routes_.set_export_filter(neighbor, summary.export_filter);
   if (!summaries_.contains(neighbor)) new_neighbor_time_ = context_.now;
 
   attach_new_roots(*this, summaries_[neighbor] = std::move(summary));
@@ -139,6 +143,7 @@ void GroupSet::poll() {
     }
   }
   own_addresses_.poll();
+  admit_exports(memberships_, global_routes_);
   originate_routes();
 }
 

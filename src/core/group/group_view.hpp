@@ -6,6 +6,7 @@
 
 #include "group/move_reason.hpp"
 #include "protocol/context.hpp"
+#include "routing/route_scope.hpp"
 #include "wire/codec.hpp"
 
 namespace vento {
@@ -153,11 +154,12 @@ struct NodeSummary {
   BootState boot;
   /// The sender has one neighbor.
   bool is_leaf = false;
+  ExportFilter export_filter = ExportFilter::kAll;
 
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
-  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity)
+  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

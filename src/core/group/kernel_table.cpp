@@ -8,12 +8,24 @@ namespace {
 
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
-/// A withdrawn export stays for the first time, less the second for each hop to its origin. The
-/// first also bounds a loop among exports that were withdrawn while they changed.
-constexpr Duration kMaxExportRemovalDelay = 96ms;
-constexpr Duration kExportRemovalStep = 8ms;
 
 constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
+
+/// Calls `visit` with each export of `scope`. One that is draining ranks as suspect.
+void visit_exports(const RouteScope& scope, const std::function<void(const Route&)>& visit) {
+  for (const Route* route : scope.list_routes(DestinationKind::kExport)) visit(*route);
+  for (const auto& [id, drain] : scope.get_export_drains().get_drains()) {
+    visit({.destination = {DestinationKind::kExport, id},
+           .value = drain.value,
+           .is_suspect = true,
+           .next_hop = drain.next_hop});
+  }
+}
+
+bool has_exports(const RouteScope& scope) {
+  return !scope.list_routes(DestinationKind::kExport).empty() ||
+         !scope.get_export_drains().get_drains().empty();
+}
 
 }  // namespace
 
@@ -34,8 +46,7 @@ KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route
   return {{.route = make_kernel_route(links_, prefix, route.next_hop),
            .origin = route.path.size() == 1 ? route.next_hop : 0,
            .is_last_resort = route.is_suspect || route.cost >= kFallbackCost,
-           .is_export = route.destination.kind == DestinationKind::kExport,
-           .hop_count = static_cast<std::uint8_t>(route.path.size())},
+           .is_export = route.destination.kind == DestinationKind::kExport},
           route.cost,
           route.is_suspect};
 }
@@ -56,14 +67,14 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   const auto add_export = [&](const std::optional<Prefix>& prefix, const Route& route) {
     if (prefix && route.next_hop != 0) add_entry(prefix->to_ipv6(), route);
   };
-  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kExport))
-    add_export(parse_global_export_route(*route), *route);
+  visit_exports(groups_.get_global_routes(),
+                [&](const Route& route) { add_export(parse_global_export_route(route), route); });
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_forwarding()) continue;
-    for (const Route* route : group.routes.list_routes(DestinationKind::kExport)) {
-      for (const GroupAddress& address : group.addresses)
-        add_export(parse_export_route(*route, address.prefix), *route);
-    }
+    visit_exports(group.routes, [&, &addresses = group.addresses](const Route& route) {
+      for (const GroupAddress& address : addresses)
+        add_export(parse_export_route(route, address.prefix), route);
+    });
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (group.level == 1 && route->next_hop == 0) continue;
       for (const GroupAddress& address : group.addresses) {
@@ -165,20 +176,9 @@ bool KernelTable::is_released(const Prefix& locator) const {
   });
 }
 
-// A withdrawal spreads from the origin. A node that removed the route at once could forward by the group's
-// prefix to one that still forwards to it, so the farthest nodes go first.
-bool KernelTable::retain_export(ForwardingEntry& entry) {
-  if (entry.expiry == kNever)
-    entry.expiry = context_.now + kMaxExportRemovalDelay - entry.hop_count * kExportRemovalStep;
-  if (entry.expiry <= context_.now) return false;
-  next_expiry_ = std::min(next_expiry_, entry.expiry);
-  return true;
-}
-
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
-  if (entry.expiry <= context_.now) return false;
-  if (entry.is_export) return retain_export(entry);
+  if (entry.expiry <= context_.now || entry.is_export) return false;
   if (entry.is_inherited) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.
     if (entry.route.interface_index == 0 && !groups_.get_own_addresses().empty()) return false;
@@ -211,10 +211,9 @@ void KernelTable::update_all_routes() {
   const std::vector<Entry> current_entries = compute_routes();
   const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
   entries_.reserve(current_entries.size());
-  has_exports_ = !groups_.get_global_routes().list_routes(DestinationKind::kExport).empty() ||
-                 std::ranges::any_of(groups_.get_memberships(), [](const auto& entry) {
-                   return !entry.second.routes.list_routes(DestinationKind::kExport).empty();
-                 });
+  has_exports_ = has_exports(groups_.get_global_routes()) ||
+                 std::ranges::any_of(groups_.get_memberships(),
+                                     [](const auto& entry) { return has_exports(entry.second.routes); });
   const auto withdraw_entry = [&](ForwardingEntry entry) {
     if (retain_entry(entry)) entries_.push_back(entry);
   };

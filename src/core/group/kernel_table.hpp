@@ -15,9 +15,9 @@ class KernelTable {
     bool is_suspect = false;
 
     /// Of several entries for one prefix, that with the lowest rank is installed. The aggregator may omit a
-    /// suspect child but no export, so a neighbor's suspect export must not meet a suspect child here.
+    /// last-resort child but no export, so a neighbor's suspect export must not meet such a child here.
     [[nodiscard]] auto get_rank() const {
-      return std::tuple(is_suspect, is_last_resort, is_export != is_suspect, cost);
+      return std::tuple(is_last_resort, is_export != is_last_resort, is_suspect, cost);
     }
   };
 
@@ -48,7 +48,6 @@ class KernelTable {
   [[nodiscard]] bool is_released(const Prefix& locator) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
   bool retain_entry(ForwardingEntry& entry);
-  bool retain_export(ForwardingEntry& entry);
   /// Returns whether the inputs changed.
   bool update_inputs();
   /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.

@@ -73,28 +73,67 @@ TEST(KernelTable, PrefersAnExportToAChildOnlyIfTheChildIsSuspect) {
                        .exports = {make_export_route({100, {0, 0, 0, 0, 3, 0}, 1}, 2)}};
     update.routes[0].is_suspect = update.exports[0].is_suspect = is_suspect;
     node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
+    node.groups.find_group(1)->routes.admit_exports([](const Route&) { return true; });
     EXPECT_EQ(node.table.compute_routes().at(0).is_export, is_suspect);
   }
 }
 
-TEST(KernelTable, RemovesTheFartherOfTwoExportsFirst) {
+TEST(KernelTable, PrefersASuspectExportToAFallbackChild) {
   Forwarder node;
-  const Prefix near{100, {0, 0, 0, 0, 3, 4}, 0};
-  const Prefix far{100, {0, 0, 0, 0, 3, 5}, 0};
-  ScopeUpdate update{.exports = {make_export_route(near, 2), make_export_route(far, 2)}};
-  update.exports[1].path = {77};
-  for (const bool is_withdrawn : {false, true}) {
-    for (Route& route : update.exports) route.is_withdrawn = is_withdrawn;
-    node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
-    node.apply_changes();
+  ScopeUpdate update{.routes = {{{DestinationKind::kChild, 3}, kFallbackCost}},
+                     .exports = {make_export_route({100, {0, 0, 0, 0, 3, 0}, 1}, 2)}};
+  update.exports[0].is_suspect = true;
+  node.groups.find_group(1)->routes.apply_update(node.neighbor, update);
+  node.groups.find_group(1)->routes.admit_exports([](const Route&) { return true; });
+  EXPECT_TRUE(node.table.compute_routes().at(0).is_export);
+}
+
+/// Forwards by an export through its first neighbor, and advertises it to `dependent`.
+struct ExportDrainTest : testing::Test, TestLayers {
+  ExportDrainTest() : TestLayers(2) {
+    for (const NeighborStatus& status : links.get_neighbors()) {
+      if (status.id != neighbor) dependent = status.id;
+    }
+    groups.set_summary(dependent, {});
+    EXPECT_FALSE(is_removed_after(neighbor, {.exports = {route}}));
   }
-  std::vector<std::size_t> route_counts;
-  for (int step = 0; step < 100; ++step, node.context.now += 1ms) {
-    node.apply_changes();
-    route_counts.push_back(node.kernel_routes.size());
-    EXPECT_GE(node.kernel_routes.count(near.to_ipv6()), node.kernel_routes.count(far.to_ipv6()));
+
+  bool is_removed_after(NeighborId sender, ScopeUpdate update) {
+    groups.get_global_routes().apply_update(sender, std::move(update));
+    groups.poll();
+    std::vector<KernelRoute> replaced_routes;
+    std::vector<Ipv6Prefix> removed_routes;
+    table.collect_changes(replaced_routes, removed_routes);
+    return !removed_routes.empty();
   }
-  EXPECT_EQ(std::set(route_counts.begin(), route_counts.end()), (std::set<std::size_t>{0, 1, 2}));
+
+  bool take_acknowledgment() {
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    groups.get_global_routes().collect_updates(neighbor, updates, size);
+    return !updates.empty() && contains(updates.back().drained_exports, route.destination.id);
+  }
+
+  NeighborId dependent = 0;
+  Route route = make_export_route({100, {0, 0, 0, 0, 3, 4}, 0}, kGlobalLevel);
+  KernelTable table{context, daemon, links, groups, {}};
+};
+
+TEST_F(ExportDrainTest, AWithdrawnExportStaysUntilEveryPeerHasAcknowledged) {
+  route.is_withdrawn = true;
+  EXPECT_FALSE(is_removed_after(neighbor, {.exports = {route}}));
+  context.now += 500ms;
+  EXPECT_FALSE(is_removed_after(dependent, {}));
+  EXPECT_FALSE(take_acknowledgment());
+  EXPECT_TRUE(is_removed_after(dependent, {.drained_exports = {route.destination.id}}));
+  EXPECT_TRUE(take_acknowledgment());
+}
+
+TEST_F(ExportDrainTest, ASuspectOverlappingExportDrainsUntilTheTimeout) {
+  route.is_suspect = route.is_overlapping = true;
+  EXPECT_FALSE(is_removed_after(neighbor, {.exports = {route}}));
+  context.now += 2s;
+  EXPECT_TRUE(is_removed_after(dependent, {}));
 }
 
 TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {

@@ -25,6 +25,18 @@ KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, 
   return {prefix, neighbor.interface_index, neighbor.address};
 }
 
+NeighborId select_default_hop(const LinkLayer& links, const GroupSet& groups, const Membership& group) {
+  NeighborId hop = 0;
+  if (const Route* voter = group.routes.find_highest_voter()) {
+    hop = voter->next_hop;
+  } else if (const auto& summaries = groups.get_summaries(); summaries.size() == 1) {
+    const auto& [neighbor, summary] = *summaries.begin();
+    if (!summary.is_leaf && group.routes.get_peers().contains(neighbor)) hop = neighbor;
+  }
+  // Packets to unassigned addresses would displace others on a saturated link.
+  return is_saturated_slow_link(links, hop) ? 0 : hop;
+}
+
 RouteAggregator::RouteAggregator(Context& context, const LinkLayer& links, const GroupSet& groups,
                                  std::vector<KernelRoute> inherited_routes)
     : context_(context), links_(links), groups_(groups), installed_routes_(std::move(inherited_routes)) {
@@ -38,9 +50,8 @@ bool RouteAggregator::update_default_hops() {
     if (!group.is_ready) continue;
     DefaultHop& hop = default_hops_[id];
     const Route* voter = group.routes.find_highest_voter();
-    // Packets to unassigned addresses would displace others on a saturated link.
-    const bool has_hop = voter != nullptr && !is_saturated_slow_link(links_, voter->next_hop);
-    const KernelRoute route = make_kernel_route(links_, {}, has_hop ? voter->next_hop : 0);
+    const NeighborId neighbor = select_default_hop(links_, groups_, group);
+    const KernelRoute route = make_kernel_route(links_, {}, neighbor);
     hop.outdated_timer.update(context_, route != hop.route);
     // Without any voter, the stale routes that the hop covers expire first.
     const bool may_loop = voter != nullptr && !is_downstream(group.routes, *voter, hop.neighbor);
@@ -48,7 +59,7 @@ bool RouteAggregator::update_default_hops() {
                                ? Duration{}
                                : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
     if (!hop.outdated_timer.has_lasted(context_, delay)) continue;
-    hop = {route, has_hop ? voter->next_hop : 0};
+    hop = {route, neighbor};
     has_changed = true;
   }
   return has_changed;
@@ -78,7 +89,9 @@ KernelRoute RouteAggregator::get_default_route(const Ipv6Prefix& prefix) const {
 bool RouteAggregator::leads_to_other_part(const ForwardingEntry& entry) const {
   if (entry.route.interface_index == 0 || entry.expiry != kNever || entry.is_last_resort) return false;
   const Membership* group = find_group(entry.route.prefix);
-  return group != nullptr && !group->ownership.is_owner();
+  // An owner that is a peer is in this node's part, and may still forward to it by the longer routes.
+  return group != nullptr && !group->ownership.is_owner() &&
+         !group->routes.get_peers().contains(entry.origin);
 }
 
 std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const ForwardingEntry> entries) const {

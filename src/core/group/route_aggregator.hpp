@@ -13,6 +13,9 @@ namespace vento {
 /// Returns the route to `prefix` through `next_hop`, or an `unreachable` route if `next_hop` is 0.
 KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, NeighborId next_hop);
 
+/// Returns the neighbor that gets the packets to `group` that match no longer prefix, or 0 to drop them.
+NeighborId select_default_hop(const LinkLayer& links, const GroupSet& groups, const Membership& group);
+
 struct ForwardingEntry {
   KernelRoute route;
   /// Set while the route is stale.
@@ -23,7 +26,6 @@ struct ForwardingEntry {
   /// The route is suspect, or leads to a part that does not own the prefix.
   bool is_last_resort = false;
   bool is_export = false;
-  std::uint8_t hop_count = 0;
 };
 
 class RouteAggregator {

@@ -79,8 +79,11 @@ void RouteOrigins::add_exports(const GroupAddress& parent, Position position) {
     const Prefix prefix = locator.get_ancestor(item.prefix_level);
     // An export keeps its scope. The exports that raised it usually end just before it does.
     const int scope_level = std::max(item.scope_level, find_exported_level(prefix, parent.group_ids));
+    Route route = make_export_route(prefix, scope_level);
+    const Membership* enclosing = find_group(parent.group_ids[item.prefix_level]);
+    route.is_overlapping = enclosing != nullptr && enclosing->is_ready && enclosing->ownership.is_owner();
     exports_.emplace_back(scope_level == kGlobalLevel ? 0 : parent.group_ids[scope_level - 1],
-                          make_export_route(prefix, scope_level));
+                          std::move(route));
   }
 }
 

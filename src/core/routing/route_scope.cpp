@@ -13,12 +13,25 @@ std::uint32_t get_routing_cost(const NeighborInfo& info) {
 constexpr std::size_t kMaxRememberedOriginations = 4096;
 constexpr std::size_t kMaxUnsentOriginations = 1024;
 
+/// Returns how long the lost export `route` waits for the acknowledgments of its withdrawal.
+Duration get_drain_timeout(const Route& route) {
+  // An origin that has lost the quorum of the exported group sends the packets for the other part back.
+  return route.is_overlapping || route.is_exported_locator ? 2s : 100ms;
+}
+
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
 
+bool needs_route(const RouteScope::Peer& peer, const Route& route) {
+  if (route.destination.kind != DestinationKind::kExport) return true;
+  return peer.export_filter == ExportFilter::kGroups ? !route.is_exported_locator
+                                                     : peer.export_filter != ExportFilter::kNone;
+}
+
 bool can_advertise(const Route& route, const RouteScope::Peer& peer) {
-  return route.path.size() < kMaxPathLength && !contains(route.path, peer.incarnation);
+  return needs_route(peer, route) && route.path.size() < kMaxPathLength &&
+         !contains(route.path, peer.incarnation);
 }
 
 bool can_advertise(const std::optional<Route>& route, const RouteScope::Peer& peer) {
@@ -28,6 +41,10 @@ bool can_advertise(const std::optional<Route>& route, const RouteScope::Peer& pe
 bool is_locator_prefix(Destination destination) {
   using enum DestinationKind;
   return destination.kind == kChild || destination.kind == kNetwork || destination.kind == kExport;
+}
+
+bool needs_admission(Destination destination) {
+  return destination.kind == DestinationKind::kNetwork || destination.kind == DestinationKind::kExport;
 }
 
 /// A refresh repeats all routes of a peer, so it waits until more than this many further ones fit.
@@ -66,7 +83,21 @@ bool RouteScope::remove_peer(NeighborId neighbor) {
     // Even without a path of its own, the peer may have contradicted another.
     select_route(destination, *entry);
   }
+  export_drains_.remove_peer(neighbor);
   return true;
+}
+
+void RouteScope::set_export_filter(NeighborId neighbor, ExportFilter filter) {
+  const auto found = peers_.find(neighbor);
+  if (found == peers_.end() || found->second.export_filter == filter) return;
+  Peer& peer = found->second;
+  const Peer previous{.incarnation = peer.incarnation,
+                      .export_filter = std::exchange(peer.export_filter, filter)};
+  for (const Route* route : list_routes(DestinationKind::kExport)) {
+    const bool was_advertised = can_advertise(*route, previous);
+    if (was_advertised != can_advertise(*route, peer))
+      mark_dirty(neighbor, peer, route->destination, was_advertised);
+  }
 }
 
 void RouteScope::update_link_cost(NeighborId neighbor) {
@@ -149,17 +180,21 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   is_synchronized_ |= update.is_complete;
   peer->second.is_synchronized |= update.is_complete;
   for (const std::uint32_t origination : update.ended_originations) {
-    if (contains(ended_originations_, origination)) continue;
-    const bool has_path = std::ranges::any_of(entries_, [&](const auto& item) {
-      const auto& candidates = item.second->candidates;
-      return std::ranges::find(candidates, origination, &Route::origination) != candidates.end();
-    });
-    end_origination(origination, has_path, neighbor);
+    if (!contains(ended_originations_, origination))
+      end_origination(origination, find_candidate(origination), neighbor);
   }
   if (update.requests_refresh) {
     for (const auto& [destination, entry] : entries_) {
       if (can_advertise(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
     }
+  }
+  for (const std::uint64_t id : update.drained_exports) export_drains_.record_acknowledgment(id, neighbor);
+  std::vector<std::uint64_t> withdrawn_exports;
+  for (const Route& route : update.exports) {
+    const Route* best = find_route(route.destination);
+    // replace_best acknowledges the withdrawal of the next hop.
+    if (route.is_withdrawn && (best == nullptr || best->next_hop != neighbor))
+      withdrawn_exports.push_back(route.destination.id);
   }
   std::ranges::move(update.exports, back_inserter(update.routes));
   for (Route& route : update.routes) {
@@ -190,6 +225,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     }
     select_route(destination, entry);
   }
+  for (const std::uint64_t id : withdrawn_exports) acknowledge_withdrawal(neighbor, id);
   if (update.query != 0) {
     peer->second.due_answer = update.query;
     links_.request_batched_transmission(neighbor);
@@ -225,6 +261,20 @@ void RouteScope::admit_destination(Destination destination) {
   if (entry != nullptr && !std::exchange(entry->is_admitted, true)) select_route(destination, *entry);
 }
 
+void RouteScope::admit_exports(const std::function<bool(const Route&)>& is_needed) {
+  for (auto item = entries_.rbegin(); item != entries_.rend() && item->first.kind >= DestinationKind::kExport;
+       ++item) {
+    if (item->first.kind != DestinationKind::kExport || item->second->is_admitted) continue;
+    const bool has_needed_path = std::ranges::any_of(item->second->candidates, [&](const Route& candidate) {
+      return !candidate.is_overlapping &&
+             is_needed({.destination = candidate.destination,
+                        .value = candidate.value,
+                        .is_suspect = candidate.is_suspect || peers_.at(candidate.next_hop).is_suspect});
+    });
+    if (has_needed_path) admit_destination(item->first);
+  }
+}
+
 RouteScope::Entry* RouteScope::find_entry(Destination destination) const {
   const auto entry = entries_.find(destination);
   return entry != entries_.end() ? entry->second.get() : nullptr;
@@ -253,24 +303,29 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   const auto origin = std::ranges::find(origins_, destination, &Route::destination);
   const Route* selected = origin == origins_.end() ? nullptr : &*origin;
   // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
-  if (selected == nullptr && entry.best && previous_hop == 0)
+  // That of an export has the group's own routes.
+  const bool is_export = destination.kind == DestinationKind::kExport;
+  const bool is_member = origin != origins_.end() || (is_export && entry.lowest_metric == 0);
+  if (selected == nullptr && entry.best && previous_hop == 0 && !is_export)
     entry.feasible_metric = entry.lowest_metric = kInfiniteMetric;
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
   Metric infeasible_metric = kInfiniteMetric;
   bool has_contradiction = false;
-  const Metric switch_metric =
-      destination.kind == DestinationKind::kExport ? get_switch_metric(entry) : kInfiniteMetric;
+  const Metric switch_metric = is_export ? get_switch_metric(entry) : kInfiniteMetric;
   const bool is_worsening =
       has_worsened(entry) || (selected != nullptr && previous_hop == 0 && selected_metric > previous_metric);
   if (is_worsening && is_explained_by_failure(entry))
     entry.failure_expiry = context_.now + FailedLinks::kLifetime;
   for (const Route& candidate : entry.candidates) {
-    if (selected_metric == 0 || (destination.kind == DestinationKind::kNetwork && !entry.is_admitted)) break;
+    if (selected_metric == 0 || (needs_admission(destination) && !entry.is_admitted)) break;
     if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
       continue;
     const bool is_current = candidate.next_hop == previous_hop;
     const Peer& peer = peers_.at(candidate.next_hop);
     const Metric metric = get_metric(candidate, peer);
+    // Longest prefix match would prefer such a path to the enclosing prefix, which may avoid the suspect
+    // link.
+    if (candidate.is_overlapping && metric >= kSuspectMetric) continue;
     if (!is_current && (metric >= std::min(selected_metric, switch_metric) ||
                         contains(ended_originations_, candidate.origination)))
       continue;
@@ -283,8 +338,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     const bool is_new_peer =
         destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
     // A neighbor that originates the same prefix may have lost the quorum together with this node.
-    const bool is_infeasible = candidate.path.size() > 1 ? needs_answer || needs_hold(entry, candidate)
-                                                         : needs_answer && origin != origins_.end();
+    const bool is_infeasible =
+        candidate.path.size() > 1 ? needs_answer || needs_hold(entry, candidate) : needs_answer && is_member;
     if (!is_current && !has_new_holder && !is_new_peer && is_infeasible) {
       infeasible_metric = std::min(infeasible_metric, metric);
     } else if (is_current ? metric <= selected_metric : metric < selected_metric) {
@@ -373,7 +428,15 @@ Duration RouteScope::record_loss(Destination destination) {
   return loss->hold_time.get_interval();
 }
 
-void RouteScope::end_origination(std::uint32_t origination, bool has_path, NeighborId source) {
+const Route* RouteScope::find_candidate(std::uint32_t origination) const {
+  for (const auto& [destination, entry] : entries_) {
+    const auto candidate = std::ranges::find(entry->candidates, origination, &Route::origination);
+    if (candidate != entry->candidates.end()) return &*candidate;
+  }
+  return nullptr;
+}
+
+void RouteScope::end_origination(std::uint32_t origination, const Route* route, NeighborId source) {
   if (origination == 0 || contains(ended_originations_, origination)) return;
   const auto append_origination = [&](std::vector<std::uint32_t>& list, std::size_t limit) {
     if (list.size() == limit) list.erase(list.begin());
@@ -381,7 +444,8 @@ void RouteScope::end_origination(std::uint32_t origination, bool has_path, Neigh
   };
   append_origination(ended_originations_, kMaxRememberedOriginations);
   for (auto& [neighbor, peer] : peers_) {
-    if (has_path && neighbor != source) append_origination(peer.ended_originations, kMaxUnsentOriginations);
+    if (route != nullptr && neighbor != source && needs_route(peer, *route))
+      append_origination(peer.ended_originations, kMaxUnsentOriginations);
   }
 }
 
@@ -417,7 +481,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
                             best->value == entry.best->value && is_suspect == entry.best->is_suspect;
   if (has_same_hop && cost == entry.best->cost && best->path == entry.best->path &&
-      best->detail == entry.best->detail &&
+      best->detail == entry.best->detail && best->is_overlapping == entry.best->is_overlapping &&
       (best->next_hop == 0 || best->origination == entry.best->origination))
     return;
   for (auto& [neighbor, peer] : peers_) {
@@ -425,6 +489,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
       mark_dirty(neighbor, peer, destination, was_advertised);
   }
+  if (destination.kind == DestinationKind::kExport) update_drain(entry.best, best);
   const bool has_same_forwarding =
       has_same_hop && (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost);
   if (destination.kind <= DestinationKind::kGateway && !has_same_forwarding) ++forwarding_version_;
@@ -435,7 +500,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   std::uint32_t origination = entry.best && entry.best->next_hop == 0 ? entry.best->origination : 0;
   // After an increase, the stale paths would be cheaper than any current one.
   if (origination != 0 && (!is_origin || cost > entry.best->cost))
-    end_origination(std::exchange(origination, 0), true);
+    end_origination(std::exchange(origination, 0), &*entry.best);
   if (is_origin && origination == 0) origination = static_cast<std::uint32_t>(context_.random.draw_id());
   if (best != nullptr) {
     entry.best = *best;
@@ -448,6 +513,33 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   }
   if (destination.kind == DestinationKind::kVoter) select_coordinator();
   context_.request_pass();
+}
+
+void RouteScope::update_drain(const std::optional<Route>& previous, const Route* next) {
+  if (next != nullptr) {
+    const std::uint64_t id = next->destination.id;
+    acknowledge_withdrawal(previous ? previous->next_hop : export_drains_.remove_drain(id), id);
+  } else if (previous && previous->next_hop != 0) {
+    ExportDrains::Drain drain{previous->destination.id, previous->value, previous->next_hop,
+                              context_.now + get_drain_timeout(*previous)};
+    for (const auto& [neighbor, peer] : peers_) {
+      // An overlapping export still works, so it can wait even for a peer that has probably failed.
+      if (can_advertise(previous, peer) && (previous->is_overlapping || !peer.is_suspect))
+        drain.pending_peers.insert(neighbor);
+    }
+    export_drains_.add_drain(std::move(drain));
+  }
+}
+
+void RouteScope::acknowledge_withdrawal(NeighborId neighbor, std::uint64_t id) {
+  const auto peer = peers_.find(neighbor);
+  const auto candidates = get_candidates({DestinationKind::kExport, id});
+  if (peer == peers_.end() || export_drains_.get_next_hop(id) == neighbor ||
+      std::ranges::find(candidates, neighbor, &Route::next_hop) != candidates.end() ||
+      peer->second.drained_exports.size() == kMaxDestinationsPerScope)
+    return;
+  peer->second.drained_exports.push_back(id);
+  links_.request_batched_transmission(neighbor);
 }
 
 void RouteScope::select_coordinator() {
@@ -492,7 +584,7 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   if (!is_advertising_ || found == peers_.end()) return true;
   Peer& peer = found->second;
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
-      !peer.is_refresh_due)
+      !peer.is_refresh_due && peer.drained_exports.empty())
     return true;
   for (auto& ended = peer.ended_originations; ended.size() > kMaxEndedOriginations;
        ended.resize(ended.size() - kMaxEndedOriginations))
@@ -500,7 +592,9 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
         {.handle = peer.handle, .ended_originations = {ended.end() - kMaxEndedOriginations, ended.end()}});
   ScopeUpdate update{.handle = peer.handle,
                      .ended_originations = std::exchange(peer.ended_originations, {}),
-                     .requests_refresh = std::exchange(peer.is_refresh_due, false)};
+                     .requests_refresh = std::exchange(peer.is_refresh_due, false),
+                     .drained_exports = std::exchange(peer.drained_exports, {})};
+  size += update.drained_exports.size() * sizeof(std::uint64_t);
   size += update.ended_originations.size() * sizeof(std::uint32_t);
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
   while (!peer.dirty.empty() && size < kRouteBatchSize) {
@@ -540,6 +634,10 @@ void RouteScope::poll() {
     if (!context_.has_reached(held_[destination])) continue;
     held_.erase(destination);
     if (!entry.best && entry.candidates.empty()) remove_entry(destination);
+  }
+  for (const std::uint64_t id : export_drains_.list_finished_drains(context_)) {
+    acknowledge_withdrawal(export_drains_.remove_drain(id), id);
+    ++export_version_;
   }
   if (has_refused_routes_) request_refreshes();
 }

@@ -24,6 +24,7 @@
 #include "address/ipv6.hpp"
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
+#include "routing/export_drains.hpp"
 #include "routing/failed_links.hpp"
 #include "wire/codec.hpp"
 
@@ -63,6 +64,10 @@ struct Route {
   std::uint32_t origination = 0;
   /// A link of `path` is suspect. Such a route is selected only if there is no other.
   bool is_suspect = false;
+  /// The route is a kExport of a single locator.
+  bool is_exported_locator = false;
+  /// The route is a kExport whose origin owns the enclosing prefix again, so that prefix leads to it too.
+  bool is_overlapping = false;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
 
@@ -71,8 +76,11 @@ struct Route {
     return cost <= kMaxCost && path.size() <= kMaxPathLength && detail.size() <= 64;
   }
   VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination,
-               is_suspect)
+               is_suspect, is_exported_locator, is_overlapping)
 };
+
+/// The exports that a node asks its neighbors for. See select_export_filter.
+enum class ExportFilter : std::uint8_t { kAll, kGroups, kNone };
 
 inline constexpr std::size_t kMaxEndedOriginations = 256;
 
@@ -92,10 +100,12 @@ struct ScopeUpdate {
   bool requests_refresh = false;
   /// The kExport routes. Version 0.1.0 would advertise those in `routes` without installing them.
   std::vector<Route> exports;
+  /// The IDs of the exports that the receiver has withdrawn, and by which the sender does not forward to it.
+  std::vector<std::uint64_t> drained_exports;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
   VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations,
-               requests_refresh, exports)
+               requests_refresh, exports, drained_exports)
 };
 
 template <typename Value>
@@ -109,6 +119,7 @@ class RouteScope {
     Incarnation incarnation = 0;
     std::uint32_t link_cost = 0;
     bool is_suspect = false;
+    ExportFilter export_filter = ExportFilter::kAll;
     /// The destinations to send, each with whether the peer has a route to it from this node.
     boost::container::flat_map<Destination, bool> dirty;
     /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
@@ -129,6 +140,7 @@ class RouteScope {
     std::uint32_t preceding_query = 0;
     /// Still to be sent.
     std::vector<std::uint32_t> ended_originations;
+    std::vector<std::uint64_t> drained_exports;
   };
 
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
@@ -137,6 +149,8 @@ class RouteScope {
   bool set_peer(NeighborId neighbor, std::uint32_t handle);
   /// Returns whether `neighbor` was a peer.
   bool remove_peer(NeighborId neighbor);
+  /// Has no effect unless `neighbor` is a peer.
+  void set_export_filter(NeighborId neighbor, ExportFilter filter);
   /// Reads the cost and the suspicion of the link to `neighbor`.
   void update_link_cost(NeighborId neighbor);
   /// Call before the route changes that follow from `link`. Returns whether a path has its suspect.
@@ -157,6 +171,8 @@ class RouteScope {
   void apply_update(NeighborId neighbor, ScopeUpdate update);
   /// The peers' paths to a network are kept, but none is selected before this call.
   void admit_destination(Destination destination);
+  /// The same for each export with a path that `is_needed`. Its argument has no cost or path.
+  void admit_exports(const std::function<bool(const Route&)>& is_needed);
   /// Returns whether every peer has answered a query since the route last got worse, so that none relies on
   /// its earlier cost. Sends the queries as needed.
   bool confirm_route(Destination destination);
@@ -193,6 +209,7 @@ class RouteScope {
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
   /// The same for the exports.
   [[nodiscard]] std::uint64_t get_export_version() const { return export_version_; }
+  [[nodiscard]] const ExportDrains& get_export_drains() const { return export_drains_; }
   /// Returns whether the scope has exports, and so many destinations that members may refuse further ones.
   [[nodiscard]] bool has_export_overflow() const;
 
@@ -250,14 +267,21 @@ class RouteScope {
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Returns the hold time after a loss of the route to `destination`.
   Duration record_loss(Destination destination);
-  /// Records that `origination` has ended. If this node `has_path` from it, so may the peers.
-  void end_origination(std::uint32_t origination, bool has_path, NeighborId source = 0);
+  /// Returns any peer's route from `origination`, or null.
+  [[nodiscard]] const Route* find_candidate(std::uint32_t origination) const;
+  /// Records that `origination` has ended. If this node has a `route` from it, so may the peers.
+  void end_origination(std::uint32_t origination, const Route* route, NeighborId source = 0);
   /// Queries the peers whose paths have a metric below `max_metric`, and either need no hold or
   /// `includes_held`.
   void query_peers(const Entry& entry, Metric max_metric, bool includes_held);
   void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, Metric metric);
+  /// Starts or ends the drain of an export whose route changes from `previous` to `next`, which may be null.
+  void update_drain(const std::optional<Route>& previous, const Route* next);
+  /// Tells `neighbor`, which may be 0, that this node does not use it for the export `id`, if it has
+  /// withdrawn that.
+  void acknowledge_withdrawal(NeighborId neighbor, std::uint64_t id);
   void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised);
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;
@@ -280,6 +304,7 @@ class RouteScope {
   boost::container::flat_map<Destination, Instant> held_;
   std::vector<Loss> losses_;
   FailedLinks failed_links_;
+  ExportDrains export_drains_;
   /// The latest, oldest first.
   std::vector<std::uint32_t> ended_originations_;
   NeighborMap<Peer> peers_;

@@ -105,6 +105,7 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
     update.exports.push_back({{DestinationKind::kExport, key}});
   EXPECT_FALSE(scope.has_export_overflow());
   scope.apply_update(peers[0].id, update);
+  scope.admit_exports([](const Route&) { return true; });
   EXPECT_TRUE(scope.has_export_overflow());
   advertise_path(0, {kOrigin});
   EXPECT_NE(scope.find_route(kDestination), nullptr);
@@ -113,6 +114,7 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
 TEST_F(RouteScopeTest, AnExportChangesItsNextHopOnlyForHalfTheCost) {
   const Destination destination{DestinationKind::kExport, 1};
   scope.apply_update(peers[0].id, {.exports = {{destination, 100000}}});
+  scope.admit_exports([](const Route&) { return true; });
   scope.apply_update(peers[1].id, {.exports = {{destination, 60000}}});
   EXPECT_EQ(scope.find_route(destination)->next_hop, peers[0].id);
   scope.apply_update(peers[1].id, {.exports = {{destination, 30000}}});
