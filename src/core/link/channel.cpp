@@ -80,7 +80,7 @@ Duration Channel::get_queue_delay(Priority priority) {
   // A long queue forms a train, which measures the link within one short round trip.
   if (may_be_fast() && get_sender(priority).get_queued_byte_count() <= kMaxMessageSize) return {};
   const std::int64_t rate = size_limiter_.is_limited(largest_received_at_)
-                                ? std::min(SizeLimiter::kDataRate, pacer_.get_rate())
+                                ? std::min(size_limiter_.get_data_rate(), pacer_.get_rate())
                                 : pacer_.get_rate();
   return Duration(1s) * static_cast<std::int64_t>(get_sender(priority).get_queued_byte_count()) / rate;
 }

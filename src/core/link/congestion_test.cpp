@@ -183,6 +183,22 @@ TEST_P(CongestionTest, DeliversLargeMessagesThroughAnOverloadedQueue) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 10s));
 }
 
+TEST_P(CongestionTest, DeliversLargeMessagesThroughAShortOverloadedQueue) {
+  Network network(GetParam(),
+                  {.delay = 3ms, .rate_kbit = 1600, .max_queue_delay = 80ms, .has_byte_limit = true});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  const auto overload_link = [&](Duration duration) {
+    for (const Instant end = network.now + duration; network.now < end; network.run_busy_for(625us))
+      network.left.enqueue_frame(network.now, kUserFrameSize);
+  };
+  network.run_busy_for(5s);
+  overload_link(1s);
+  network.left.send_messages(Priority::kControl, 10, 1000);
+  overload_link(20s);
+  EXPECT_EQ(network.right.messages[Priority::kControl].size(), 10U);
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
 TEST_P(CongestionTest, SmallPacketsCoverTheRoundTripOfAFullQueue) {
   Network network(GetParam(), kSlowBridge);
   ASSERT_TRUE(network.wait_for_adjacency());

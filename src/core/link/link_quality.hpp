@@ -51,6 +51,7 @@ class LinkQuality {
   /// Returns whether get_min_round_trip has had samples from after a mass start.
   [[nodiscard]] bool has_round_trip_estimate() const { return has_round_trip_estimate_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
+  [[nodiscard]] Duration get_latest_round_trip() const { return latest_round_trip_; }
   /// Returns by how much both of the latest round trips on the link exceeded 100 ms, which suggests a queue.
   [[nodiscard]] Duration get_congestion_delay() const { return congestion_delay_; }
   /// Returns the part of the congestion delay that this adjacency has not always had.

@@ -6,6 +6,10 @@ namespace {
 /// Consecutive losses of large packets on a congested link that start the limit. Random loss must not
 /// start it, because the headers of small packets can themselves overload the link.
 constexpr std::uint32_t kMinLargeLossCount = 5;
+/// The full queue of a fast link is too short to count as congestion. It shows as this many times more
+/// consecutive losses than a small segment needs copies, which random loss does not cause.
+constexpr std::size_t kShortQueueLossFactor = 4;
+constexpr Duration kShortQueueLimitDuration = 2s;
 /// Above this delay the queue is probably full, so fewer losses suffice.
 constexpr Duration kLongCongestionDelay = 3s;
 constexpr std::uint32_t kMinLongQueueLossCount = 2;
@@ -23,6 +27,8 @@ constexpr float kSmallLossGain = 1.0F / 8;
 constexpr float kResidualLossRatio = 0.02F;
 constexpr std::size_t kMaxCopyCount = 8;
 constexpr Duration kMinSmallPacketInterval = 36ms;
+/// Below this round trip, the interval shrinks with it, since a shorter full queue means a faster link.
+constexpr Duration kFullIntervalRoundTrip = 550ms;
 constexpr PacketNumber kJitterRangeMilliseconds = 29;
 
 }  // namespace
@@ -30,6 +36,7 @@ constexpr PacketNumber kJitterRangeMilliseconds = 29;
 void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
   if (is_large) {
     large_loss_count_ = has_arrived ? 0 : large_loss_count_ + 1;
+    latest_large_time_ = now;
   } else {
     small_loss_ratio_ += ((has_arrived ? 0.0F : 1.0F) - small_loss_ratio_) * kSmallLossGain;
   }
@@ -46,12 +53,25 @@ void SizeLimiter::record_outcome(Instant now, bool is_large, bool has_arrived) {
                : is_limited(now) && small_loss_ratio_ >= kOverloadLossRatio) {
     limited_until_ = now + kLimitDurationFactor * quality_.get_congestion_delay();
   }
+  if (large_loss_count_ >= kShortQueueLossFactor * std::max<std::size_t>(get_copy_count(), 2))
+    limited_until_ = std::max(limited_until_, latest_large_time_ + kShortQueueLimitDuration);
 }
 
 void SizeLimiter::record_transmission(Instant now, PacketNumber number) {
   // The interval varies, so that the packets do not stay in phase with a periodic flow.
   const std::chrono::milliseconds jitter(number * number % kJitterRangeMilliseconds);
-  release_time_ = is_limited(now) ? now + kMinSmallPacketInterval + jitter : Instant::min();
+  release_time_ = is_limited(now) ? now + scale_interval(kMinSmallPacketInterval + jitter) : Instant::min();
+}
+
+Duration SizeLimiter::scale_interval(Duration interval) const {
+  const Duration round_trip =
+      std::clamp<Duration>(quality_.get_latest_round_trip(), 1ms, kFullIntervalRoundTrip);
+  return interval * round_trip.count() / kFullIntervalRoundTrip.count();
+}
+
+std::int64_t SizeLimiter::get_data_rate() const {
+  constexpr std::int64_t kFullIntervalDataRate = 600;
+  return Duration(kFullIntervalDataRate * 1s) / scale_interval(1s);
 }
 
 Instant SizeLimiter::get_release_time(Priority priority) const {

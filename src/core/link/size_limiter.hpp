@@ -13,8 +13,6 @@ class SizeLimiter {
  public:
   /// Keeps a compact packet at about 170 bytes with its headers.
   static constexpr std::size_t kMaxDataSize = 80;
-  /// The bytes of messages per second that small packets deliver at best.
-  static constexpr std::int64_t kDataRate = 600;
 
   explicit SizeLimiter(const LinkQuality& quality) : quality_(quality) {}
 
@@ -28,11 +26,17 @@ class SizeLimiter {
   [[nodiscard]] Instant get_release_time(Priority priority) const;
   /// Returns how many copies of a segment may be in flight while the limit applies.
   [[nodiscard]] std::size_t get_copy_count() const;
+  /// Returns the bytes of messages per second that small packets deliver at best.
+  [[nodiscard]] std::int64_t get_data_rate() const;
 
  private:
+  [[nodiscard]] Duration scale_interval(Duration interval) const;
+
   const LinkQuality& quality_;
   Instant limited_until_ = Instant::min();
   Instant release_time_ = Instant::min();
+  /// When the outcome of a large packet was last recorded.
+  Instant latest_large_time_{};
   /// A moving average over the small packets.
   float small_loss_ratio_ = 0;
   /// Since the last large packet that arrived.
