@@ -10,8 +10,6 @@ constexpr int kHubDelayFactor = 100;
 constexpr float kMaxCountedLoss = 0.4F;
 /// A network at fewer hops is about to arrive.
 constexpr std::size_t kMinFoundingDistance = 5;
-/// With fewer locators, the growth may have ended in exhaustion, and a further network could never merge.
-constexpr std::uint64_t kMinParallelCapacity = 4096;
 constexpr Duration kMinApproachTimeout = 2s;
 constexpr Duration kApproachTimeoutSpread = 4s;
 
@@ -77,8 +75,7 @@ bool FounderElection::poll_distant_networks(const std::vector<const Route*>& net
   for (const Route* route : networks) {
     if (route->cost < kFailedGroupCost) distance = std::min(distance, route->path.size());
   }
-  if (distance == SIZE_MAX || distance < kMinFoundingDistance ||
-      context_.get_node_capacity(kTopLevel) < kMinParallelCapacity) {
+  if (distance == SIZE_MAX || distance < kMinFoundingDistance) {
     network_distance_ = SIZE_MAX;
     return false;
   }
