@@ -73,5 +73,30 @@ TEST(SplitRepair, ANodeThatRebootsNextToAHeldPartGetsALocatorBeforeTheHoldEnds) 
   }
 }
 
+TEST(SplitRepair, NodesThatStartBehindAHeldPartShareOneNetworkBeforeTheHoldEnds) {
+  const std::vector<NodeIndex> chain{kNodeCount, kNodeCount + 1, kNodeCount + 2};
+  for (NodeIndex node = 0; node < kNodeCount; ++node) {
+    RunInput input = build_ring();
+    for (const NodeIndex joiner : chain) {
+      input.scenario.nodes.push_back({joiner, false});
+      input.scenario.links.push_back({joiner, joiner == chain.front() ? node : joiner - 1});
+    }
+    Mesh mesh(input);
+    mesh.start_hosts();
+    mesh.get_scheduler().run_until(20s);
+    mesh.apply_operation({.kind = OperationKind::kLinkDown, .links = {{node, node}}});
+    mesh.get_scheduler().run_until(21s);
+    mesh.apply_operation({.kind = OperationKind::kStart, .nodes = chain});
+    mesh.get_scheduler().run_until(28s);
+    std::set<GroupId> top_groups;
+    for (const NodeIndex joiner : chain) {
+      const NodeStatus status = mesh.get_host(joiner).get_node()->get_status();
+      ASSERT_FALSE(status.locators.empty()) << node;
+      top_groups.insert(status.locators.front().group_ids.back());
+    }
+    EXPECT_EQ(top_groups.size(), 1U) << node;
+  }
+}
+
 }  // namespace
 }  // namespace vento::sim

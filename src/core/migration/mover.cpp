@@ -124,6 +124,17 @@ void Mover::cancel_request() {
   enter_state(State::kIdle);
 }
 
+void Mover::abandon_move() {
+  cancel_request();
+  if (state_ == State::kIdle || state_ == State::kSwitch) return;
+  context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
+                                                   holder_.id, get_step_name()));
+  // The members of the destination have to reach the holder at its old address again.
+  notifier_.announce_old_networks(holder_.state, holder_.level);
+  drop_bindings(BindingState::kAnnounced);
+  enter_state(State::kIdle);
+}
+
 void Mover::handle_reply(const SlotReply& reply, const Path& return_path) {
   const bool had_refusal = was_refused();
   if (acquirer_.handle_reply(reply, return_path, holder_.state)) {
@@ -196,12 +207,7 @@ void Mover::poll_announcement() {
       context_.has_reached(deadline_) || (order_.reason != MoveReason::kSplit && is_repair_overdue());
   if (binding == nullptr || is_overdue || (state_ != State::kNotify && has_timed_out) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
-    context_.log_event("move_abandoned", fmt::format("level {} holder {:016x} in step {}", holder_.level,
-                                                     holder_.id, get_step_name()));
-    // The members of the destination have to reach the holder at its old address again.
-    notifier_.announce_old_networks(holder_.state, holder_.level);
-    drop_bindings(BindingState::kAnnounced);
-    enter_state(State::kIdle);
+    abandon_move();
     return;
   }
   order_.destination = binding->parent;

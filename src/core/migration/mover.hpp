@@ -48,6 +48,8 @@ class Mover {
   void replace_active_binding(const Binding& binding);
   /// Returns to kIdle if the holder is still waiting for a slot.
   void cancel_request();
+  /// Returns to kIdle, and gives up the new slot, unless the holder prefers it already.
+  void abandon_move();
   /// Gives up the slots of a group that has no holders.
   void drop_all_bindings();
   /// For a group, call only while its bindings are committed and published.

@@ -52,16 +52,10 @@ void Bootstrap::poll() {
     return;
   }
 
-  // Nodes that lost their leases together rejoin one after another, which takes long on a slow chain. Any
-  // join may wait behind a hold or a stalled division.
-  const bool is_waiting = has_had_binding_ || !groups_.get_summaries().empty();
-  join_timer_.update(context_,
-                     is_waiting && groups_.get_own_state().bindings.empty() && !mover_.was_refused());
-  if (join_timer_.has_lasted(context_, get_join_timeout())) {
-    join_timer_.reset();
-    mover_.cancel_request();
+  if (join_timer_.poll(groups_.get_own_addresses().empty() && !mover_.was_refused())) {
+    mover_.abandon_move();
     found_network();
-    is_join_stalled_ = !has_had_binding_;
+    is_join_stalled_ = true;
   }
   if (has_binding) {
     election_.leave_election();
@@ -88,15 +82,6 @@ void Bootstrap::poll() {
   }
   if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
   mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
-}
-
-// A neighbor that lists the groups of the previous daemon kept running, so this is no cold start, and the
-// node's correspondents are waiting. Its join may be behind a hold, which its own restart may have caused.
-Duration Bootstrap::get_join_timeout() const {
-  if (has_had_binding_) return kMoveTimeout;
-  // An inherited locator carries traffic meanwhile, and a new network may be slow to get its routes.
-  return groups_.get_former_memberships() && inherited_locators_.empty() ? kMaxRestartJoinTime
-                                                                         : kMaxFirstJoinTime;
 }
 
 // The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be

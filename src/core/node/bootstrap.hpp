@@ -2,12 +2,13 @@
 //
 //   - reclaims the slot of a locator that a previous daemon left in its kernel;
 //   - joins a neighbor's group;
-//   - founds a network, if FounderElection selects it.
+//   - founds a network, if FounderElection selects it or JoinTimer expires.
 #pragma once
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
 #include "node/founder_election.hpp"
+#include "node/join_timer.hpp"
 
 namespace vento {
 
@@ -29,6 +30,7 @@ class Bootstrap {
         committees_(committees),
         mover_(mover),
         election_(context_, groups_, links),
+        join_timer_(context_, groups_),
         hint_(hint),
         inherited_locators_(std::move(inherited_locators)) {}
 
@@ -41,8 +43,6 @@ class Bootstrap {
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
  private:
-  /// Returns how long the node waits for a slot before it founds a network.
-  [[nodiscard]] Duration get_join_timeout() const;
   void restore_memberships();
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();
@@ -53,6 +53,7 @@ class Bootstrap {
   CommitteeSet& committees_;
   Mover& mover_;
   FounderElection election_;
+  JoinTimer join_timer_;
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.
@@ -63,11 +64,9 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
-  /// For how long the node has been waiting for a binding.
-  ConditionTimer join_timer_;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
-  /// `founded_group_` replaces a first join that timed out.
+  /// `founded_group_` replaces a join that timed out.
   bool is_join_stalled_ = false;
 };
 

@@ -190,10 +190,12 @@ inline constexpr Duration kSlowRoundTrip = 20ms;
 /// A booting network merges over a slow link once it has not grown for this long.
 inline constexpr Duration kGrowthTimeout = 2500ms;
 inline constexpr Duration kReclaimTimeout = kRequestTimeout;
-/// A starting node then founds a network, so that it has a locator within 30 s.
-inline constexpr Duration kMaxFirstJoinTime = 27s;
-/// The same after a restart in a running mesh, so that the node's traffic resumes within 12 s.
-inline constexpr Duration kMaxRestartJoinTime = kReclaimTimeout + kRequestTimeout;
+/// A node without a locator waits this long next to a network, and then founds its own, so that its traffic
+/// starts within 12 s. Each node subtracts a part of the spread, so that it hears of earlier foundings.
+inline constexpr Duration kJoinTimeout = kReclaimTimeout + kRequestTimeout;
+inline constexpr Duration kJoinTimeoutSpread = 1s;
+/// The limit of any wait for a first slot, so that the node has a locator within 30 s.
+inline constexpr Duration kMaxJoinTime = 27s;
 
 /// From the fault, which an undetected one may precede by kMaxDetectionDelay: the end of any hold, and of a
 /// repair's wait for its waves.

@@ -1,0 +1,30 @@
+// Decides when a node stops waiting for a slot and founds a network, which needs no permission.
+//
+// Only a node at the edge of a network times out early. The nodes behind it then join the new network, so a
+// region that starts behind one stalled join founds one network.
+#pragma once
+
+#include "group/group_set.hpp"
+
+namespace vento {
+
+class JoinTimer {
+ public:
+  JoinTimer(Context& context, const GroupSet& groups) : context_(context), groups_(groups) {}
+
+  /// Returns whether the wait has timed out, and then restarts it. `is_waiting` is whether the node needs a
+  /// slot and has not been refused.
+  bool poll(bool is_waiting);
+
+ private:
+  [[nodiscard]] Duration get_edge_timeout() const;
+
+  Context& context_;
+  const GroupSet& groups_;
+  ConditionTimer wait_timer_;
+  /// Starts when a neighbor is first a member of a group.
+  ConditionTimer edge_timer_;
+  bool is_at_edge_ = false;
+};
+
+}  // namespace vento

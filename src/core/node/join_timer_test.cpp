@@ -1,0 +1,46 @@
+#include "node/join_timer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "group/test_layers.hpp"
+
+namespace vento {
+namespace {
+
+class JoinTimerTest : public testing::Test, public TestLayers {
+ public:
+  Duration measure_timeout() {
+    const Instant start = context.now;
+    while (!timer.poll(true) && context.now < start + 2 * kMaxJoinTime) context.now += 50ms;
+    return context.now - start;
+  }
+
+  void make_neighbor_a_member() { groups.set_summary(neighbor, {.memberships = {{7, 1}}}); }
+
+  JoinTimer timer{context, groups};
+};
+
+TEST_F(JoinTimerTest, OnlyANodeNextToAMemberTimesOutEarly) {
+  groups.set_summary(neighbor, {});
+  EXPECT_EQ(measure_timeout(), kMaxJoinTime);
+  make_neighbor_a_member();
+  const Duration timeout = measure_timeout();
+  EXPECT_GE(timeout, kJoinTimeout - kJoinTimeoutSpread);
+  EXPECT_LE(timeout, kJoinTimeout);
+}
+
+TEST_F(JoinTimerTest, InheritedLocatorDefersTheTimeout) {
+  make_neighbor_a_member();
+  groups.set_inherited_locators({Prefix{9}});
+  EXPECT_EQ(measure_timeout(), kMaxJoinTime);
+}
+
+TEST_F(JoinTimerTest, EachNetworkBeyondTheAdmissionBurstAddsAnAdmissionInterval) {
+  make_neighbor_a_member();
+  const Duration base_timeout = measure_timeout();
+  for (NetworkId id = 1; id <= kNetworkAdmissionBurst + 4; ++id) advertise_network(id);
+  EXPECT_EQ(measure_timeout(), base_timeout + 4 * kNetworkAdmissionInterval);
+}
+
+}  // namespace
+}  // namespace vento
