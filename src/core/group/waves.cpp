@@ -74,6 +74,7 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     total.has_established_member |= result.has_established_member;
     total.holder_count += result.holder_count;
     total.former_holder_count += result.former_holder_count;
+    total.joiner_count += result.joiner_count;
     for (Contact& contact : result.contacts) {
       if (contact.path.size() >= kMaxPathLength / 2) continue;
       contact.path.insert(contact.path.begin(), links_.get_neighbor(neighbor).incarnation);
@@ -201,6 +202,9 @@ void Waves::forward_wave(Wave& wave) {
     if (group->is_detour) return;
     wave.result.holder_count = group->is_holder() ? 1 : 0;
     wave.result.former_holder_count = group->holder_time <= context_.now - wave.request.age ? 1 : 0;
+    const auto& former = groups_.get_former_memberships();
+    if (!former || !contains(former->groups, group->id))
+      wave.result.joiner_count = wave.result.holder_count - wave.result.former_holder_count;
   }
   // The members of a former root belong to its new parent before they have heard of it.
   for (; group != nullptr; group = groups_.find_former_root(*group))

@@ -85,9 +85,11 @@ struct WaveResult {
   /// For kCount: the members that are holders, and those that have been for WaveRequest::age.
   std::uint32_t holder_count = 0;
   std::uint32_t former_holder_count = 0;
+  /// The other holders, except members that have restarted.
+  std::uint32_t joiner_count = 0;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
-               former_holder_count)
+               former_holder_count, joiner_count)
 };
 
 struct WaveBatch {

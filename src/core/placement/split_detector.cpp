@@ -112,12 +112,12 @@ void SplitDetector::poll_count() {
   holder_count_ = result->holder_count;
   missing_count_ = baseline_ - std::min(baseline_, result->former_holder_count);
   // A successor cannot tell the joiners from the former holders.
-  table_.baseline = holder_count_ + missing_count_;
+  table_.baseline = holder_count_ + missing_count_ + result->joiner_count;
   context_.log_event("holder_count",
                      fmt::format("level {} group {:016x} has {} nodes, and {} of {} are missing",
                                  group_.level, group_.id, holder_count_, missing_count_, baseline_));
   context_.request_pass();
-  if (holder_count_ > missing_count_) {
+  if (holder_count_ > missing_count_ + result->joiner_count) {
     state_ = State::kMajority;
   } else if (state_ == State::kCounting) {
     state_ = State::kMinority;

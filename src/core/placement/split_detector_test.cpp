@@ -30,11 +30,13 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
     services.waves.poll();
   }
 
-  void answer_count(std::uint32_t holder_count, std::uint32_t former_holder_count) {
+  void answer_count(std::uint32_t holder_count, std::uint32_t former_holder_count,
+                    std::uint32_t joiner_count = 0) {
     const WaveId wave = services.waves.take_batch(neighbor).requests.at(0).id;
     services.waves.handle_batch(neighbor, {.results = {{.id = wave,
                                                         .holder_count = holder_count,
-                                                        .former_holder_count = former_holder_count}}});
+                                                        .former_holder_count = former_holder_count,
+                                                        .joiner_count = joiner_count}}});
     services.waves.poll();
     detector.poll();
   }
@@ -110,6 +112,15 @@ TEST_F(SplitDetectorTest, ASuccessorUsesTheCommittedBaseline) {
   add_children(20, 10);
   table.baseline = 60;
   answer_both_counts(25, 25, 25);
+  EXPECT_TRUE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, JoinersMakeNoMajority) {
+  add_children(4, 7);
+  advance_time(kCountDelay);
+  answer_count(4, 4);
+  advance_time(kRepairHoldTime);
+  answer_count(8, 4, 4);
   EXPECT_TRUE(table.is_closed);
 }
 
