@@ -67,6 +67,8 @@ class Liveness {
 
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
+  /// Returns whether the neighbor's kernel has answered the latest of the probes that its daemon has not.
+  [[nodiscard]] bool is_kernel_answering() const { return retry_count_ < stall_retry_limit_; }
   [[nodiscard]] bool is_suspect() const { return suspicion_.is_suspect(); }
   /// Returns whether the neighbor's beacons arrive, apart from random loss.
   [[nodiscard]] bool has_beacons(Instant now) const;
@@ -87,9 +89,7 @@ class Liveness {
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
-  [[nodiscard]] bool is_stalled(Instant now) const {
-    return retry_count_ < stall_retry_limit_ && now < stall_deadline_;
-  }
+  [[nodiscard]] bool is_stalled(Instant now) const { return is_kernel_answering() && now < stall_deadline_; }
 
   const ProbePolicy& policy_;
   const LinkQuality& quality_;

@@ -264,7 +264,8 @@ bool Peer::poll(Instant now, std::vector<Packet>& packets) {
   if (session_ && session_->channel.has_failed(now)) {
     // Behind a queue, the peer may have opened a session with the token of the attempt already.
     auto attempt = session_->channel.is_slow() ? std::move(attempt_) : nullptr;
-    close_session(now, true);
+    // A stall is no fault of the link, which carries traffic until the withdrawn routes expire.
+    close_session(now, !session_->channel.get_liveness().is_kernel_answering());
     attempt_ = std::move(attempt);
     start_attempt(now, kRedialLifetime);
   }

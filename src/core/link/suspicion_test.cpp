@@ -94,6 +94,22 @@ TEST_P(SuspicionTest, AStalledNeighborIsSuspectOnlyOnceItsKernelStopsAnswering) 
   EXPECT_TRUE(network.run_until(1s, [&] { return is_suspicious(network.left); }));
 }
 
+TEST_P(SuspicionTest, RepeatedStallsAreNoFlaps) {
+  LinkLayer& link = *network.left.link;
+  for (int stall_count = 0; stall_count < 10; ++stall_count) {
+    network.right.stalled_until = network.now + 11s;
+    network.run_until(11s, [&] {
+      for (const PeerAddress& address : link.take_silent_neighbors())
+        link.report_stall(network.now, address, true);
+      return false;
+    });
+    ASSERT_TRUE(network.wait_for_adjacency(10s));
+    network.run_for(100ms);
+  }
+  EXPECT_GE(link.get_counters().neighbor_down_count, 10U);
+  EXPECT_EQ(link.get_counters().damped_flap_count, 0U);
+}
+
 TEST_P(SuspicionTest, VerificationFindsTheCutOfAnIdleLink) {
   network.run_for(network.draw_duration(3s));
   network.set_loss(100);
