@@ -81,6 +81,21 @@ TEST(FaultInjector, ReplayFileReproducesTheRecord) {
   EXPECT_GT(injection_count, 0);
 }
 
+TEST(FaultInjector, AFaultAfterTheLastTimedEventKeepsTheMergeProbesInTheReplay) {
+  Trial trial{{generate_scenario("merge", {.link_profile = LinkProfile::kIdeal, .island_sizes = {4, 3}}), {}},
+              {{.step = "attach", .delay = 1s}}};
+  trial.input.scenario.events.resize(1);
+  trial.input.scenario.flows.clear();
+  Simulation original(trial.input);
+  std::string replay_text;
+  FaultInjector injector(trial, original, [&](const AimedFault&, const RunInput& replay) {
+    replay_text = format_run_input(replay);
+  });
+  const std::string record = record_run(original);
+  Simulation replay(parse_run_input(replay_text));
+  EXPECT_TRUE(record_run(replay) == record);
+}
+
 TEST(Verdict, RanksDuplicatesThenAbortsThenTheEarliestViolation) {
   Report report = Report::parse(R"({"passed": false,
     "promises": {"route_convergence": {"violations": [{"t": 9, "message": "loop"}]}},

@@ -25,6 +25,8 @@ FaultInjector::FaultInjector(Trial trial, Simulation& simulation, InjectionHandl
       simulation_(simulation),
       handle_injection_(std::move(handle_injection)),
       random_(derive_random(trial_.input.settings.seed, RandomStream::kFaults)) {
+  const std::vector<ScenarioEvent>& events = trial_.input.scenario.events;
+  trial_.input.settings.max_merge_time = events.empty() ? Duration{} : events.back().at;
   simulation.get_mesh().get_recorder().add_observer([this](const RecordEntry& entry) {
     const auto* event = std::get_if<EventEntry>(&entry.body);
     if (event != nullptr && event->kind == "move_step" && simulation_.get_time_zero())

@@ -26,6 +26,9 @@ struct Settings {
   Duration false_suspicion_interval{};
   /// Every 10 s, a third of the links deliver no control packet or echo for this long, and then all at once.
   Duration link_stall_time{};
+  /// The merge probes start with the last event up to this time. A replay excludes the aimed faults, which
+  /// the original run did not know of in advance.
+  std::optional<Duration> max_merge_time;
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.

@@ -83,8 +83,12 @@ void Simulation::run_cold_start() {
 void Simulation::run_events() {
   time_zero_ = mesh_.get_time();
   mesh_.get_recorder().record_entry(TimeZeroEntry{});
+  const ScenarioEvent* merge_event = nullptr;
   for (const ScenarioEvent& event : input_.scenario.events) {
-    if (&event == &input_.scenario.events.back()) {
+    if (event.at <= input_.settings.max_merge_time.value_or(Duration::max())) merge_event = &event;
+  }
+  for (const ScenarioEvent& event : input_.scenario.events) {
+    if (&event == merge_event) {
       mesh_.get_scheduler().schedule_priority_action(
           *time_zero_ + event.at,
           [this, operation = event.operation] { traffic_.start_merge_probes(operation); });
