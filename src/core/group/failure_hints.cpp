@@ -7,6 +7,8 @@ namespace {
 
 /// Ends a hint on a cycle that is slower than FailedLinks::kLifetime.
 constexpr std::uint8_t kMaxHopCount = 32;
+/// This many unrelated faults at once are more likely a stall, which further route changes would prolong.
+constexpr std::size_t kMinStallFaultCount = 3;
 
 }  // namespace
 
@@ -18,6 +20,8 @@ void FailureHints::report_failure(NeighborId neighbor) {
 
 void FailureHints::handle_hint(NeighborId source, FailureHint hint) {
   if (!known_links_.add_link(context_.now, hint.link)) return;
+  if (known_links_.count_faults() >= kMinStallFaultCount)
+    links_.postpone_suspicions(context_.now + FailedLinks::kLifetime);
   bool has_path = groups_.get_global_routes().record_failure(hint.link);
   for (auto& [id, group] : groups_.get_memberships()) has_path |= group.routes.record_failure(hint.link);
   const bool is_forwarded = has_path && hint.hop_count++ < kMaxHopCount;

@@ -239,6 +239,12 @@ void LinkLayer::verify_neighbor(NeighborId neighbor) {
   peer->update_deadline(state_->now);
 }
 
+void LinkLayer::postpone_suspicions(Instant end_time) {
+  for (const auto& [id, peer] : state_->context.neighbors) {
+    if (peer->is_up()) peer->get_channel().get_liveness().postpone_suspicion(end_time);
+  }
+}
+
 void LinkLayer::set_mesh_keys(const std::vector<MeshKey>& mesh_keys) {
   state_->context.local.authenticator = link_detail::Authenticator(mesh_keys);
 }

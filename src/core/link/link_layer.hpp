@@ -68,6 +68,8 @@ class LinkLayer {
   void set_leaf_link(NeighborId neighbor, bool is_leaf_link);
   /// Probes `neighbor` at once, and suspects it as quickly as on a busy link.
   void verify_neighbor(NeighborId neighbor);
+  /// Until `end_time`, no neighbor becomes suspect sooner than on an idle link.
+  void postpone_suspicions(Instant end_time);
   /// Replaces LinkConfig::mesh_keys and keeps every adjacency. To rotate without a partition, complete each
   /// step on all nodes: {old, new}, then {new, old}, then {new}.
   void set_mesh_keys(const std::vector<MeshKey>& mesh_keys);

@@ -52,6 +52,7 @@ class Liveness {
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
   bool start_verification(Instant now);
+  void postpone_suspicion(Instant end_time) { suspicion_.postpone_suspicion(end_time); }
   void set_standby(bool is_on_standby) { is_on_standby_ = is_on_standby; }
   /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
   void record_progress(Instant now, Instant oldest_sent_at);

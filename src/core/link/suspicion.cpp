@@ -16,6 +16,8 @@ constexpr Duration kMaxPeakRoundTrip = 600ms;
 /// One burst of messages multiplies the round trip of a slow link.
 constexpr int kSlowRoundTripCount = 4;
 constexpr Duration kPeakHalfLife = 15s;
+/// A suspicion within this time after the previous one lasts at least kMinSuspicionTime.
+constexpr Duration kRepetitionWindow = 5s;
 
 Duration get_min_silence(ProbeReason reason) {
   if (reason == ProbeReason::kHint) return {};
@@ -43,7 +45,11 @@ void Suspicion::record_answer(Instant now) {
   // The route changes of false suspicions must not add to the overload that causes them.
   if (is_suspect() && timeout_count_ > 0) record_round_trip(now, now - silent_since_);
   timeout_count_ = 0;
-  if (is_suspect() && now >= suspected_at_ + kMinSuspicionTime) suspected_at_ = kNever;
+  if (!is_suspect()) return;
+  const bool is_repeated = suspected_at_ < trusted_at_ + kRepetitionWindow;
+  if (is_repeated && now < suspected_at_ + kMinSuspicionTime) return;
+  suspected_at_ = kNever;
+  trusted_at_ = now;
 }
 
 void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason) {
@@ -53,7 +59,7 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason)
   // A queue that user traffic has saturated before may grow again faster than the retry timeout adapts.
   const Duration min_silence =
       std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
-                get_min_silence(reason)});
+                get_min_silence(now < postponement_end_ ? ProbeReason::kIdle : reason)});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count =
       get_suspicion_probe_count(loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);

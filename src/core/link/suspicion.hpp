@@ -1,7 +1,6 @@
 // Decides whether the link of one adjacency is suspect: probably failed, long before the adjacency ends.
 //
-//   trusted --enough probes and time without an answer--> suspect --an answer after kMinSuspicionTime-->
-//   trusted
+//   trusted --enough probes and time without an answer--> suspect --an answer--> trusted
 //
 // An answer is a new acknowledgment or an echo reply of the neighbor's kernel.
 #pragma once
@@ -10,7 +9,7 @@
 
 namespace vento::link_detail {
 
-/// Limits how often a fading link can change routes.
+/// The least duration of a repeated suspicion, which limits how often a fading link can change routes.
 inline constexpr Duration kMinSuspicionTime = 1s;
 
 /// Returns how many consecutive exchanges fail about once in an hour of rapid probes.
@@ -28,6 +27,8 @@ class Suspicion {
   explicit Suspicion(const LinkQuality& quality) : quality_(quality) {}
 
   void record_round_trip(Instant now, Duration sample);
+  /// Until `end_time`, every silence needs the length that is suspect on an idle link.
+  void postpone_suspicion(Instant end_time) { postponement_end_ = end_time; }
   void record_answer(Instant now);
   /// Records that the packet sent at `sent_at` has timed out.
   void record_timeout(Instant now, Instant sent_at, ProbeReason reason);
@@ -39,6 +40,9 @@ class Suspicion {
 
   const LinkQuality& quality_;
   Instant suspected_at_ = kNever;
+  /// The end of the previous suspicion.
+  Instant trusted_at_ = Instant::min();
+  Instant postponement_end_ = Instant::min();
   /// When the first of the `timeout_count_` packets since the latest answer was sent.
   Instant silent_since_{};
   std::uint32_t timeout_count_ = 0;

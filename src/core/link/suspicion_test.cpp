@@ -66,10 +66,16 @@ TEST_P(SuspicionTest, AShortCutEndsNoAdjacencyAndItsSuspicionEnds) {
   ASSERT_TRUE(wait_for_suspicion(500ms));
   network.set_loss(0);
   network.run_for(link_detail::kMinSuspicionTime / 2);
-  EXPECT_TRUE(is_suspicious(network.left));
-  network.run_for(link_detail::kMinSuspicionTime);
   EXPECT_FALSE(is_suspicious(network.left) || is_suspicious(network.right));
   EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(SuspicionTest, APostponedSuspicionNeedsASilenceOfOneSecond) {
+  run_one_way_flow(5s);
+  network.left.link->postpone_suspicions(network.now + 5s);
+  network.left.conditions.loss_percent = 100;
+  EXPECT_FALSE(wait_for_suspicion(900ms));
+  EXPECT_TRUE(wait_for_suspicion(400ms));
 }
 
 TEST_P(SuspicionTest, AnInterruptionOf150MillisecondsIsNotSuspect) {
@@ -135,15 +141,20 @@ TEST_P(SuspicionTest, AQueueThatFillsRepeatedlyIsSuspectOnlyAtFirst) {
   EXPECT_LE(get_suspicion_count(network.left), 3U);
 }
 
+/// Advances `now` by `duration` of unanswered probes on a busy link. Returns whether that is suspect.
+bool record_silence(link_detail::Suspicion& suspicion, Instant& now, Duration duration) {
+  for (const Instant end = now + duration; now < end; now += 20ms)
+    suspicion.record_timeout(now + 20ms, now, link_detail::ProbeReason::kTraffic);
+  return suspicion.is_suspect();
+}
+
 TEST(SuspicionHistory, AFalseSuspicionDelaysTheNextForAWhile) {
   Instant now{1h};
   const link_detail::LinkQuality quality(now, 1ms);
   link_detail::Suspicion suspicion(quality);
   const auto is_silence_suspect = [&] {
-    for (const Instant end = now + 300ms; now < end; now += 20ms)
-      suspicion.record_timeout(now + 20ms, now, link_detail::ProbeReason::kTraffic);
+    const bool is_suspect = record_silence(suspicion, now, 300ms);
     suspicion.record_answer(now);
-    const bool is_suspect = suspicion.is_suspect();
     suspicion.record_answer(now += 2s);
     return is_suspect;
   };
@@ -151,6 +162,21 @@ TEST(SuspicionHistory, AFalseSuspicionDelaysTheNextForAWhile) {
   EXPECT_FALSE(is_silence_suspect());
   now += 30s;
   EXPECT_TRUE(is_silence_suspect());
+}
+
+TEST(SuspicionHistory, OnlyARepeatedSuspicionOutlastsItsAnswer) {
+  Instant now{1h};
+  const link_detail::LinkQuality quality(now, 1ms);
+  link_detail::Suspicion suspicion(quality);
+  for (const bool is_repeated : {false, true}) {
+    ASSERT_TRUE(record_silence(suspicion, now, 1s));
+    suspicion.record_answer(now);
+    EXPECT_EQ(suspicion.is_suspect(), is_repeated);
+  }
+  suspicion.record_answer(now + link_detail::kMinSuspicionTime / 2);
+  EXPECT_TRUE(suspicion.is_suspect());
+  suspicion.record_answer(now + link_detail::kMinSuspicionTime);
+  EXPECT_FALSE(suspicion.is_suspect());
 }
 
 TEST_P(SuspicionTest, RapidProbesTakeUnderOnePercentOfTheRate) {

@@ -1,6 +1,7 @@
 #include "routing/failed_links.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace vento {
 
@@ -19,6 +20,16 @@ bool FailedLinks::add_link(Instant now, const FailedLink& link) {
 
 bool FailedLinks::is_cause_known(Instant now) const {
   return !reports_.empty() && now < reports_.back().expiry && reports_.size() < kMaxCount;
+}
+
+// Links that share an end may have failed together with that node, or with one of its interfaces.
+std::size_t FailedLinks::count_faults() const {
+  std::set<Incarnation> ends;
+  for (const Report& report : reports_) {
+    if (!ends.contains(report.link.reporter) && !ends.contains(report.link.suspect))
+      ends.insert({report.link.reporter, report.link.suspect});
+  }
+  return ends.size() / 2;
 }
 
 bool FailedLinks::is_affected(Instant now, const Path& path) const {

@@ -24,6 +24,8 @@ class FailedLinks {
   bool add_link(Instant now, const FailedLink& link);
   /// Returns whether there is a recent failure, and none had to be ignored.
   [[nodiscard]] bool is_cause_known(Instant now) const;
+  /// Returns a lower bound on the number of faults that explain the links, as of the latest add_link.
+  [[nodiscard]] std::size_t count_faults() const;
   /// Returns whether `path` has a failed link, or a node that two of its neighbors suspect.
   [[nodiscard]] bool is_affected(Instant now, const Path& path) const;
 

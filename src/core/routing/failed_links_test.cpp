@@ -7,6 +7,13 @@ namespace {
 
 constexpr Instant kNow{1h};
 
+TEST(FailedLinks, LinksWithACommonEndCountAsOneFault) {
+  FailedLinks links;
+  for (const FailedLink& link : {FailedLink{1, 2}, {2, 1}, {3, 2}, {4, 5}, {4, 6}, {4, 7}})
+    links.add_link({}, link);
+  EXPECT_EQ(links.count_faults(), 2U);
+}
+
 TEST(FailedLinks, OneReportAffectsALinkAndTwoAffectANode) {
   FailedLinks links;
   EXPECT_TRUE(links.add_link(kNow, {1, 9}));

@@ -490,8 +490,9 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
       mark_dirty(neighbor, peer, destination, was_advertised);
   }
   if (destination.kind == DestinationKind::kExport) update_drain(entry.best, best);
-  const bool has_same_forwarding =
-      has_same_hop && (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost);
+  const bool has_same_forwarding = has_same_hop &&
+                                   (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost) &&
+                                   (best->path.size() == 1) == (entry.best->path.size() == 1);
   if (destination.kind <= DestinationKind::kGateway && !has_same_forwarding) ++forwarding_version_;
   if (destination.kind == DestinationKind::kExport && !has_same_forwarding) ++export_version_;
   if (destination.kind == DestinationKind::kChild && !has_same_forwarding)
