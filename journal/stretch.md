@@ -31,3 +31,15 @@ The last option amounts to one level fewer, which `group-sizes` can already expr
 
 The default stays. Nodes with different sizes never merge, so a new default would split every mesh during a router-by-router upgrade.
 The configuration reference recommends the larger level 2 for a new mesh of thousands of nodes. It has not run for two simulated years.
+
+## With exports and the hold
+
+`vento-sim age --threads 4` at `d334b98` played about 70 days in 22 minutes, so two years would have taken four hours. We stopped it there.
+Neither run violated a promise. The ranges are of weekly samples from day 35 on, after the second split.
+
+| `group-sizes` | Days | Stretch | Routes per node | In the kernel | Simulator heap per node, KiB |
+|---|--:|--:|--:|--:|--:|
+| `64,32,32,32,32,32` | 69 | 1.51 to 1.55 | 63 to 68 | 5.3 to 5.7 | 224 to 238 |
+| `64,256,32,32,32,32` | 74 | 1.08 to 1.22 | 148 to 205 | 12 to 19 | 271 to 315 |
+
+With the default sizes, the heap rose from 117 to 200 KiB at the first split, and levelled off after the third. We did not trace which containers keep their capacity.
