@@ -4,6 +4,7 @@ namespace vento {
 
 void NetworkRoutes::poll(std::span<const OwnNetwork> own_networks) {
   if (context_.now >= next_expiry_time_) expire_records();
+  remove_unrouted_confirmations();
   admit_advertised_networks(own_networks);
   originate_routes(own_networks);
 }
@@ -146,6 +147,17 @@ void NetworkRoutes::remove_confirmations(NetworkId old_network) {
   for (auto entry = changes_.lower_bound({old_network});
        entry != changes_.end() && entry->first.old_network == old_network; ++entry)
     entry->second.state = std::min(entry->second.state, ChangeState::kForwarded);
+}
+
+// Other nodes may get a lost route back later than this one.
+void NetworkRoutes::remove_unrouted_confirmations() {
+  if (std::exchange(forwarding_version_, routes_.get_forwarding_version()) ==
+      routes_.get_forwarding_version())
+    return;
+  for (auto& [change, record] : changes_) {
+    if (record.state == ChangeState::kConfirmed && !has_route(change.new_network))
+      record.state = ChangeState::kForwarded;
+  }
 }
 
 bool NetworkRoutes::is_confirmed(NetworkChange change) const {

@@ -97,6 +97,7 @@ class NetworkRoutes {
   [[nodiscard]] bool has_route_to_large_network() const;
   void originate_routes(std::span<const OwnNetwork> own_networks);
   void expire_records();
+  void remove_unrouted_confirmations();
 
   Context& context_;
   RouteScope& routes_;
@@ -108,6 +109,8 @@ class NetworkRoutes {
   /// A network was admitted or a change recorded since the last take_due_changes.
   bool has_new_records_ = false;
   Instant next_expiry_time_{};
+  /// Of `routes_`, at the last remove_unrouted_confirmations.
+  std::uint64_t forwarding_version_ = 0;
   RateLimiter rate_limiter_{kNetworkAdmissionInterval, kNetworkAdmissionBurst};
 };
 

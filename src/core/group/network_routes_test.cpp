@@ -95,7 +95,20 @@ TEST_F(NetworkRoutesTest, LateAdmissionOfTheOldNetworkAdmitsTheNewOneAndTellsThe
   EXPECT_EQ(services.waves.take_batch(neighbor).requests.at(0).kind, WaveKind::kNetworkNotice);
 }
 
+TEST_F(NetworkRoutesTest, LossOfTheNewNetworkDiscardsAConfirmation) {
+  advertise_network(kChange.old_network);
+  advertise_network(kChange.new_network);
+  networks.record_change(kChange, NetworkRoutes::ChangeState::kConfirmed);
+  scope.apply_update(
+      neighbor,
+      {.routes = {{.destination = {DestinationKind::kNetwork, kChange.new_network}, .is_withdrawn = true}}});
+  groups.poll();
+  advertise_network(kChange.new_network);
+  EXPECT_FALSE(networks.is_confirmed(kChange));
+}
+
 TEST_F(NetworkRoutesTest, AMoveIntoANetworkDiscardsItsConfirmations) {
+  advertise_network(kChange.new_network);
   advertise_network(kChange.old_network);
   advertise_network(1);
   receive_wave(WaveKind::kNetworkConfirmed, kChange);
