@@ -34,7 +34,7 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
                     "cannot bind UDP port " + std::to_string(kDirectoryPort));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
   if (fragmenter_.get_descriptor() >= 0)
-    event_loop_.set_watch(fragmenter_.get_descriptor(), POLLIN, [this] { receive_mtu_errors(); });
+    event_loop_.set_watch(fragmenter_.get_descriptor(), POLLIN, [this] { receive_tunnel_errors(); });
 }
 
 void TunnelDriver::poll(Instant now) {
@@ -157,13 +157,16 @@ void TunnelDriver::receive_datagrams() {
   }
 }
 
-void TunnelDriver::receive_mtu_errors() {
-  fragmenter_.receive_errors([this](const Ipv6Prefix& prefix, const Ipv6Address& locator) {
+void TunnelDriver::receive_tunnel_errors() {
+  const auto reinstall_route = [this](const Ipv6Prefix& prefix, const Ipv6Address& locator) {
     if (prefix.length == 0) {
       has_default_route_error_ = true;
     } else {
       apply_output({.routes = {{prefix, locator}}});
     }
+  };
+  fragmenter_.receive_errors(reinstall_route, [this](const Ipv6Prefix& prefix, const Ipv6Address&) {
+    directory_.receive_unreachable_error(prefix);
   });
 }
 

@@ -53,7 +53,7 @@ class TunnelDriver {
   void discard_stale_packets(Instant now);
   void receive_user_packets();
   void receive_datagrams();
-  void receive_mtu_errors();
+  void receive_tunnel_errors();
 
   Directory& directory_;
   const Config& config_;

@@ -261,6 +261,11 @@ void Host::capture_user_packet(const Ipv6Address& destination) {
   deliver_input([&] { node_->get_directory().receive_user_packet(get_local_time(), packet); });
 }
 
+void Host::handle_unreachable_error(const Ipv6Address& destination) {
+  if (is_executing())
+    deliver_input([&] { node_->get_directory().receive_unreachable_error({destination, 128}); });
+}
+
 void Host::report_user_traffic() {
   if (is_executing()) {
     deliver_input([&] {

@@ -47,6 +47,8 @@ class Host final : public NetworkListener {
   void handle_datagram(const RoutedDatagram& datagram) override;
   /// Passes a packet to the daemon, because its stable `destination` has no route.
   void capture_user_packet(const Ipv6Address& destination);
+  /// Delivers the ICMPv6 error for an encapsulated packet to the stable `destination`.
+  void handle_unreachable_error(const Ipv6Address& destination);
 
   [[nodiscard]] ProcessState get_state() const { return state_; }
   [[nodiscard]] bool is_running() const { return state_ == ProcessState::kRunning; }

@@ -10,6 +10,8 @@ namespace vento::sim {
 namespace {
 
 constexpr std::size_t kHopLimit = 255;
+/// The traditional default of net.ipv6.icmp.ratelimit, for each destination.
+constexpr Duration kErrorInterval = 1s;
 
 Duration get_packet_interval(double rate_pps) {
   return Duration(std::llround(std::clamp(1e6 / rate_pps, 1.0, 1e15)));
@@ -53,7 +55,10 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
     Host& host = mesh_.get_host(node);
     if (host.get_kernel().has_address(destination)) return node == target;
     const InterfaceIndex index = host.get_kernel().find_output_interface(destination);
-    if (index == 0) return false;
+    if (index == 0) {
+      if (kind == PacketKind::kTunnel) return_unreachable_error(node, source, target);
+      return false;
+    }
     Port& port = mesh_.get_network().get_port(node, index);
     if (kind == PacketKind::kFlow && port.interface.has_carrier()) {
       host.count_user_packet(index);
@@ -70,6 +75,18 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
   return false;
 }
 
+void Traffic::return_unreachable_error(NodeIndex router, NodeIndex source, NodeIndex target) {
+  Duration& next_error_time = next_error_times_[{router, source}];
+  const Duration now = mesh_.get_time();
+  if (now < next_error_time || mesh_.get_host(router).get_kernel().get_locators().empty()) return;
+  next_error_time = now + kErrorInterval;
+  mesh_.get_scheduler().schedule_action(now + 1ms, [this, router, source, target] {
+    const auto& address = mesh_.get_host(target).get_tunnel().get_address();
+    if (address && forward_to_any_locator(router, source))
+      mesh_.get_host(source).handle_unreachable_error(*address);
+  });
+}
+
 void Traffic::send_flow_packet(std::uint32_t flow_index) {
   const ScenarioFlow& flow = mesh_.get_scenario().flows[flow_index];
   const std::vector<Locator>& locators = mesh_.get_host(flow.target).get_kernel().get_locators();
@@ -84,8 +101,8 @@ std::optional<bool> Traffic::forward_through_tunnel(NodeIndex source, NodeIndex 
   if (!sender.get_tunnel().is_configured() || !receiver.get_address()) return false;
   const auto locator = sender.get_tunnel().find_locator(*receiver.get_address());
   if (!locator) return std::nullopt;
-  return !sender.get_kernel().get_locators().empty() && receiver.is_configured() &&
-         forward_packet(source, target, *locator, PacketKind::kProbe);
+  return !sender.get_kernel().get_locators().empty() &&
+         forward_packet(source, target, *locator, PacketKind::kTunnel) && receiver.is_configured();
 }
 
 std::optional<bool> Traffic::send_to_stable_address(NodeIndex source, NodeIndex target) {

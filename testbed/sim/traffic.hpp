@@ -22,12 +22,14 @@ class Traffic {
 
  private:
   /// Flow packets occupy transmit queues and mark interfaces as busy. Probes only observe.
-  enum class PacketKind : std::uint8_t { kFlow, kProbe };
+  enum class PacketKind : std::uint8_t { kFlow, kProbe, kTunnel };
 
   /// Returns true if the packet arrives at `target`. Configured link loss does not apply.
   bool forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination, PacketKind kind);
   bool forward_to_any_locator(NodeIndex source, NodeIndex target);
   bool probe_round_trip(NodeIndex first, NodeIndex second);
+  /// Sends the ICMPv6 error for an encapsulated packet to `target`, for which `router` has no route.
+  void return_unreachable_error(NodeIndex router, NodeIndex source, NodeIndex target);
   void send_flow_packet(std::uint32_t flow_index);
   /// Returns no value if the packet has no tunnel route, and waits in the daemon of `source`.
   std::optional<bool> send_to_stable_address(NodeIndex source, NodeIndex target);
@@ -44,6 +46,8 @@ class Traffic {
 
   Mesh& mesh_;
   Random random_;
+  /// By router and source.
+  std::map<std::pair<NodeIndex, NodeIndex>, Duration> next_error_times_;
   /// Each node with several or just changed locators, and a node that has reached it and must continue to.
   std::map<NodeIndex, std::optional<NodeIndex>> probe_sources_by_mover_;
 };

@@ -165,6 +165,27 @@ def test_correspondent_learns_the_new_locator_of_a_rebooted_node(chain):
     wait_until(lambda: client.send_ping(address), timeout_s=10)
 
 
+def test_sender_finds_a_rebooted_node_that_recovers_no_correspondent(network):
+    client, middle, server = network.add_chain(3)
+    # The founder stays the coordinator, so it has the unreachable route and the client has a next hop.
+    start_mesh([middle])
+    client.start_daemon()
+    server.start_daemon()
+    wait_for_tunnels([client, server])
+    address = start_correspondence(client, server)
+    time.sleep(4)  # After the first confirmation, the next is due in about 30 s.
+    old_locator = server.get_locator()
+    server.stop_daemon(signal.SIGKILL)
+    server.run_command("ip link delete vento-stable")
+    server.run_command(f"ip address delete {old_locator}/128 dev lo")
+    # Drops the datagrams that start with DirectMessage.correspondents, as if the replicas had rebooted too.
+    server.add_firewall_rule("input", "udp dport 26902 @th,64,8 0x3a counter drop")
+    server.start_daemon()
+    assert server.get_locator() != old_locator
+    wait_until(lambda: client.send_ping(address), timeout_s=12)
+    assert "counter packets 0 " not in server.run_command("nft list table inet test").stdout
+
+
 def test_clone_does_not_keep_the_correspondents_of_the_original(network):
     original, client, clone = network.add_chain(3)
     start_mesh([original, client])

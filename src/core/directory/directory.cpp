@@ -6,14 +6,15 @@
 
 namespace vento {
 
-Directory::Directory(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-                     const NodeKey& key, bool is_key_stored)
+Directory::Directory(Context& context, const LinkLayer& links, const GroupSet& groups,
+                     const KernelTable& kernel_table, Relay& relay, const NodeKey& key, bool is_key_stored)
     : context_(context),
       groups_(groups),
       endpoint_{context, {key, context.self, context.start_time}},
       publisher_(endpoint_, groups, relay),
       store_(endpoint_, groups, relay),
       search_router_(links, groups, relay),
+      locator_monitor_(context, kernel_table, resolver_),
       is_key_stored_(is_key_stored) {
   relay.set_handler<Search>([this](const Search& search, const Path&) { handle_search(search); });
   relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
@@ -45,6 +46,11 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
   if (message->correspondents_owner == get_id()) recovery_.handle_correspondents(message->correspondents);
+}
+
+void Directory::receive_unreachable_error(const Ipv6Prefix& prefix) {
+  if (const std::optional<StableId> id = parse_stable_id(prefix.address))
+    resolver_.handle_unreachable_locator(*id);
 }
 
 void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
@@ -96,6 +102,7 @@ void Directory::observe_groups() {
     if (std::exchange(group_versions_[level - 1], version) != version) schedule_placement();
   }
   observe_networks();
+  locator_monitor_.handle_route_change();
 }
 
 void Directory::enter_network(NetworkId network_id) {
@@ -206,6 +213,7 @@ DirectoryOutput Directory::poll() {
   publisher_.poll();
   recovery_.poll();
   move_notifier_.poll();
+  locator_monitor_.poll();
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
   for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
@@ -216,7 +224,8 @@ Instant Directory::get_next_deadline() const {
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),
-                   recovery_.get_next_deadline(), clone_detector_.get_next_deadline()});
+                   recovery_.get_next_deadline(), locator_monitor_.get_next_deadline(),
+                   clone_detector_.get_next_deadline()});
 }
 
 DirectoryStatus Directory::get_status() const {

@@ -5,6 +5,7 @@
 #include "directory/clone_detector.hpp"
 #include "directory/clone_search_timer.hpp"
 #include "directory/correspondent_recovery.hpp"
+#include "directory/locator_monitor.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
 #include "directory/replica_store.hpp"
@@ -21,13 +22,15 @@ struct DirectoryStatus {
 class Directory {
  public:
   /// `is_key_stored` says that `key` was read from a disk, which may be a copy of another node's.
-  Directory(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-            const NodeKey& key, bool is_key_stored);
+  Directory(Context& context, const LinkLayer& links, const GroupSet& groups, const KernelTable& kernel_table,
+            Relay& relay, const NodeKey& key, bool is_key_stored);
 
   // Inputs from the host, which polls the node afterwards.
   void adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
   void receive_user_packet(Instant now, ByteSpan packet);
   void receive_datagram(Instant now, ByteSpan payload);
+  /// Reports an ICMPv6 Destination Unreachable error for an encapsulated packet to `prefix`.
+  void receive_unreachable_error(const Ipv6Prefix& prefix);
   Resolution resolve_id(Instant now, StableId id);
 
   /// Call in every pass, after GroupSet::poll and before Waves::poll.
@@ -63,6 +66,7 @@ class Directory {
   SearchRouter search_router_;
   Resolver resolver_{endpoint_};
   MoveNotifier move_notifier_{endpoint_, resolver_};
+  LocatorMonitor locator_monitor_;
   CloneDetector clone_detector_{endpoint_};
   CloneSearchTimer clone_search_timer_{context_};
   CorrespondentRecovery recovery_{context_, resolver_, move_notifier_, clone_detector_};

@@ -51,6 +51,10 @@ inline constexpr Duration kFirstConfirmInterval = 5s;
 /// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
 inline constexpr int kConfirmTimeoutCount = 30;
 inline constexpr Duration kMaxConfirmInterval = 60s;
+/// While packets to a locator find no route, its owner is queried at about this interval.
+inline constexpr Duration kUnreachableQueryInterval = 3s;
+/// From a change of this node's routes until it compares them with the locators of its correspondents.
+inline constexpr Duration kLocatorCheckInterval = 1s;
 inline constexpr Duration kCorrespondentLifetime = 120s;
 /// A kernel route is removed after this time. If it is still in use, the next packet restores it.
 inline constexpr Duration kTunnelRouteLifetime = 120s;

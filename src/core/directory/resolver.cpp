@@ -174,6 +174,16 @@ void Resolver::confirm_locator(StableId id) {
   start_lookup(entry, entry.lookup ? entry.lookup->hint : find_locator(id));
 }
 
+void Resolver::handle_unreachable_locator(StableId id) {
+  const auto found = entries_.find(id);
+  if (found == entries_.end() || !found->second.locator) return;
+  Entry& entry = found->second;
+  Instant& due_time = entry.lookup ? entry.lookup->next_attempt : entry.next_confirmation;
+  due_time = std::min(
+      due_time, entry.query_time + std::max(kUnreachableQueryInterval, to_retry_timeout(entry.round_trip)));
+  next_deadline_ = std::min(next_deadline_, due_time);
+}
+
 bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant start_time) {
   Entry* entry = find_or_add_entry(correspondent.id);
   if (entry == nullptr || entry->locator || entry->lookup) return false;
@@ -231,7 +241,8 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
   if (!entry.lookup && (entry.locator || context_.now >= entry.nonce_expiry)) {
     entry.nonce = context_.random.draw_id();
     entry.nonce_expiry = context_.now + kNonceLifetime;
-    entry.query_count = 0;
+    // Attempt 0 goes only to the hint, where a failed confirmation has had no answer.
+    entry.query_count = hint && hint == entry.locator && is_unreachable(entry) ? 1 : 0;
   }
   if (!entry.lookup) entry.lookup = Lookup{.start_time = context_.now, .next_attempt = context_.now};
   Lookup& lookup = *entry.lookup;
@@ -256,6 +267,7 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
   std::optional<Query> query;
   if (endpoint_.signer.has_locator()) {
     query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
+    entry.query_time = context_.now;
     ++lookup.attempt_count;
     if (entry.locator && entry.locator != lookup.hint)
       endpoint_.send_datagram(*entry.locator, {.query = query});
@@ -344,6 +356,14 @@ std::vector<StableId> Resolver::list_correspondents() const {
     if (find_locator(id)) ids.push_back(id);
   }
   return ids;
+}
+
+std::vector<Correspondent> Resolver::list_routes() const {
+  std::vector<Correspondent> routes;
+  for (const auto& [id, entry] : entries_) {
+    if (entry.locator && entry.route_expiry != kNever) routes.push_back({id, *entry.locator});
+  }
+  return routes;
 }
 
 Duration Resolver::get_round_trip(StableId id) const {

@@ -38,6 +38,8 @@ class Resolver {
   Resolution resolve_id(StableId id);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
   void confirm_locator(StableId id);
+  /// Confirms the locator of `id` soon. Call repeatedly while packets to it find no route.
+  void handle_unreachable_locator(StableId id);
   /// Starts a lookup at `start_time` and returns true, unless `correspondent` is known or being looked up.
   bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
   /// Searches at once for every owner that has not answered, and returns whether there is one. Call when more
@@ -49,6 +51,9 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
+  /// Returns the correspondents that have a kernel route.
+  [[nodiscard]] std::vector<Correspondent> list_routes() const;
+  [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
   [[nodiscard]] Duration get_round_trip(StableId id) const;
   /// Returns the least time between two copies of a datagram to the correspondent `id`.
@@ -98,6 +103,7 @@ class Resolver {
     Instant nonce_expiry{};
     /// The queries sent with `nonce`.
     std::uint8_t query_count = 0;
+    Instant query_time{};
     /// Of the latest answered query from this correspondent, which arrives once per replica.
     std::uint64_t answered_nonce = 0;
     std::uint8_t answered_attempt = 0;

@@ -41,7 +41,7 @@ class Node::Components final : public LinkListener {
     daemon.is_restarted = !held_locators.get_installed().empty();
     if (config.confirms_activation) set_pending_activations({});
     if (config.node_key) {
-      directory = std::make_unique<Directory>(context, links, groups, relay, *config.node_key,
+      directory = std::make_unique<Directory>(context, links, groups, kernel_table, relay, *config.node_key,
                                               config.is_node_key_stored);
       names = std::make_unique<NameService>(context, links, groups, relay, directory->get_signer());
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);

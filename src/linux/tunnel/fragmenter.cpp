@@ -48,6 +48,7 @@ Fragmenter::Fragmenter()
   icmp6_filter filter{};
   ICMP6_FILTER_SETBLOCKALL(&filter);
   ICMP6_FILTER_SETPASS(ICMP6_PACKET_TOO_BIG, &filter);
+  ICMP6_FILTER_SETPASS(ICMP6_DST_UNREACH, &filter);
   set_socket_option(error_socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
 }
 
@@ -71,7 +72,7 @@ bool Fragmenter::send_packet(ByteSpan packet) {
   return true;
 }
 
-void Fragmenter::receive_errors(const RouteHandler& reinstall_route) {
+void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable) {
   constexpr std::size_t kInnerHeaderOffset = sizeof(icmp6_hdr) + kTunnelOverhead;
   std::array<std::uint8_t, kInnerHeaderOffset + kMaxQuoteSize> buffer{};
   for (int count = 0; count < kMaxErrorsPerDispatch; ++count) {
@@ -81,8 +82,12 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route) {
     const ByteSpan packet = error->payload.subspan(kInnerHeaderOffset);
     const auto route = routes_.find(parse_destination_prefix(packet));
     if (route == routes_.end()) continue;
-    // The error only selects the route to check. The kernel validates it and stores its MTU.
     const auto [prefix, entry] = *route;
+    if (error->payload[0] == ICMP6_DST_UNREACH) {
+      report_unreachable(prefix, entry.locator);
+      continue;
+    }
+    // The error only selects the route to check. The kernel validates it and stores its MTU.
     const std::uint32_t inner_mtu = query_inner_mtu(entry.locator);
     if (!entry.is_fragmented && inner_mtu < kMinInnerMtu) reinstall_route(prefix, entry.locator);
     relay_error(packet, std::max(inner_mtu, kMinInnerMtu));

@@ -29,11 +29,12 @@ class Fragmenter {
   /// Returns false, and sends nothing, unless the route of the IPv6 `packet` requires fragmentation.
   bool send_packet(ByteSpan packet);
 
-  /// Readable after an ICMPv6 Packet Too Big error. -1 without CAP_NET_RAW.
+  /// Readable after an ICMPv6 Packet Too Big or Destination Unreachable error. -1 without CAP_NET_RAW.
   [[nodiscard]] int get_descriptor() const { return error_socket_.get(); }
-  /// Reads those errors, and relays them to the senders of the inner packets. Before that, it calls
-  /// `reinstall_route` for a route that has begun to require fragmentation.
-  void receive_errors(const RouteHandler& reinstall_route);
+  /// Reads those errors. It relays the former to the senders of the inner packets, after calling
+  /// `reinstall_route` for a route that has begun to require fragmentation. The latter go to
+  /// `report_unreachable`.
+  void receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable);
 
  private:
   struct Route {

@@ -1,0 +1,28 @@
+// Finds the tunnel routes to a locator that this node has no route to. Other nodes report such a locator with
+// an ICMPv6 error, but the local kernel drops the encapsulated packet silently.
+#pragma once
+
+#include "directory/resolver.hpp"
+#include "group/kernel_table.hpp"
+
+namespace vento {
+
+class LocatorMonitor {
+ public:
+  LocatorMonitor(Context& context, const KernelTable& kernel_table, Resolver& resolver)
+      : context_(context), kernel_table_(kernel_table), resolver_(resolver) {}
+
+  /// Call whenever the routes may have changed.
+  void handle_route_change();
+  void poll();
+
+  [[nodiscard]] Instant get_next_deadline() const { return next_check_; }
+
+ private:
+  Context& context_;
+  const KernelTable& kernel_table_;
+  Resolver& resolver_;
+  Instant next_check_ = kNever;
+};
+
+}  // namespace vento
