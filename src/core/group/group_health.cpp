@@ -94,12 +94,13 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
         return other->is_ready && !other->is_failed;
       });
   const bool has_quorum = group.routes.has_quorum();
-  group.failure_timer.update(context, !is_synchronizing && !has_quorum);
+  // A member that bypasses a detour in time must not fail: that would renew its loss, and so the detour.
+  group.failure_timer.update(context, !is_synchronizing && (!has_quorum || is_behind_detour(group)));
   group.election_timer.update(context, !is_synchronizing && group.routes.find_coordinator() == nullptr);
   const bool had_failed = group.is_failed();
   group.quorum_state = get_quorum_state(group);
   const bool has_failed =
-      group.quorum_state == QuorumState::kIsolated || group.view.is_closed || is_behind_detour(group) ||
+      group.quorum_state == QuorumState::kIsolated || group.view.is_closed ||
       group.failure_timer.has_lasted(context, kFailureDelay) ||
       group.election_timer.has_lasted(context, std::min(kMoveTimeout, context.lease_duration / 3));
   // A new member of a failed part has that part's routes before its own timer has expired.

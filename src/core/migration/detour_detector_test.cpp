@@ -63,6 +63,9 @@ TEST_F(DetourDetectorTest, AMemberBehindADetourFailsAlthoughItReachesTheQuorum) 
     group.routes.apply_update(neighbor, {.routes = {coordinator}, .is_complete = true});
     context.now += kMaxRouteHoldTime;
     groups.poll();
+    EXPECT_FALSE(group.is_failed()) << "a route that bypasses the detour may still arrive";
+    context.now += kFailureDelay;
+    groups.poll();
     EXPECT_TRUE(group.routes.has_quorum());
     EXPECT_EQ(group.is_failed(), cost != 0);
   }
