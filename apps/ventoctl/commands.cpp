@@ -92,7 +92,7 @@ bool run_keygen(const Invocation& invocation) {
                       [](const Json& report) { return format_value(report.at("key")) + "\n"; });
 }
 
-/// Returns no links if the daemon is not running or is an older version, since a trace does not need it.
+/// Returns no links if the daemon is not running, since a trace does not need it.
 Json fetch_trace_links(const Invocation& invocation, const Ipv6Address& locator) {
   try {
     const Json token = fetch_report(invocation, "start-trace " + format_address(locator)).at("token");

@@ -5,8 +5,6 @@ namespace vento {
 bool ViewPublisher::offer_view(GroupView view) {
   const GroupView& last = group_.view;
   if (last.version.first > term_) return false;
-  // A border node of version 0.1.0 ignores `was_refused`, and moves the children only of a sparse group.
-  view.is_sparse |= view.was_refused;
   const auto get_flags = [&](const GroupView& other) {
     return std::tuple(other.is_sparse, other.was_refused, other.is_closed, other.full_levels,
                       other.free_slot_count == 0);

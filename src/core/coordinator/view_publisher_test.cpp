@@ -7,13 +7,14 @@
 namespace vento {
 namespace {
 
-TEST(ViewPublisher, MarksARefusedGroupAsSparseForEarlierVersions) {
+TEST(ViewPublisher, PublishesARefusalAtOnce) {
   TestLayers node;
   const Membership& group = *node.groups.found_group(7, 1);
   ViewPublisher publisher(node.context, node.groups, group, 1);
   for (const bool was_refused : {false, true, false}) {
     ASSERT_TRUE(publisher.offer_view({.id = group.id, .was_refused = was_refused}));
-    EXPECT_EQ(group.view.is_sparse, was_refused);
+    EXPECT_EQ(group.view.was_refused, was_refused);
+    EXPECT_FALSE(group.view.is_sparse);
   }
 }
 

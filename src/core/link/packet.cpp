@@ -46,8 +46,7 @@ constexpr std::uint64_t kProbeFlag = 1;
 constexpr std::uint64_t kHelloReportFlag = 2;
 constexpr std::uint64_t kHelloReportRequestFlag = 4;
 constexpr std::uint64_t kTrainFlag = 8;
-/// Version 0.1.0 sends fragments and compact packets only to a neighbor that sets these.
-constexpr std::uint64_t kSlowLinkSupportFlags = 16 | 32;
+// The flags 16 and 32 are reserved.
 constexpr std::uint64_t kStandbySupportFlag = 64;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
@@ -316,15 +315,12 @@ Bytes encode_packet(const PacketFields& fields) {
   } else {
     write_fixed64(writer, kSessionId, fields.session_id);
   }
-  write_varint(
-      writer, kFlags,
-      (fields.channel.continues_train ? kTrainFlag : 0) |
-          (fields.type == PacketType::kChallenge || fields.type == PacketType::kAccept ? kSlowLinkSupportFlags
-                                                                                       : 0) |
-          (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
-          (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
-          (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
-          (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
+  write_varint(writer, kFlags,
+               (fields.channel.continues_train ? kTrainFlag : 0) |
+                   (fields.handshake.accepts_standby ? kStandbySupportFlag : 0) |
+                   (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
+                   (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
+                   (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
   if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);
   }

@@ -613,7 +613,7 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   }
   if (peer.dirty.empty()) {
     peer.dirty.shrink_to_fit();
-    update.is_complete = update.answers_queries = !std::exchange(peer.is_complete, true);
+    update.is_complete = !std::exchange(peer.is_complete, true);
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
   }

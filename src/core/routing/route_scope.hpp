@@ -93,8 +93,6 @@ struct ScopeUpdate {
   /// Asks the receiver to send this number as `answer`, after all its pending routes. 0 is no query.
   std::uint32_t query = 0;
   std::uint32_t answer = 0;
-  /// Set together with `is_complete`. Version 0.1.0 does not wait for the answers of a peer that omits it.
-  bool answers_queries = false;
   std::vector<std::uint32_t> ended_originations;
   /// Asks the receiver to send all its routes again, because the sender had no capacity for some.
   bool requests_refresh = false;
@@ -104,7 +102,7 @@ struct ScopeUpdate {
   std::vector<std::uint64_t> drained_exports;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
-  VENTO_FIELDS(handle, routes, is_complete, query, answer, answers_queries, ended_originations,
+  VENTO_FIELDS(handle, routes, is_complete, query, answer, kReservedField, ended_originations,
                requests_refresh, exports, drained_exports)
 };
 

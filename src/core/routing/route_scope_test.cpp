@@ -21,7 +21,7 @@ class RouteScopeTest : public testing::Test {
     peers = network.left.link->get_neighbors();
     for (const NeighborStatus& peer : peers) {
       scope.set_peer(peer.id, 1);
-      scope.apply_update(peer.id, {.is_complete = true, .answers_queries = true});
+      scope.apply_update(peer.id, {.is_complete = true});
     }
   }
 
