@@ -4,6 +4,7 @@ import re
 import signal
 import subprocess
 import time
+from ipaddress import ip_address
 from pathlib import Path
 
 import pytest
@@ -199,6 +200,9 @@ def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
     router.stop_daemon(signal.SIGKILL)
     router.start_daemon()
     finish_downloads(downloads)
+    wait_until(lambda: near.send_ping(get_stable_address(far)))
+    flow = f"src={ip_address(near.get_locator()).exploded} dst={ip_address(far.get_locator()).exploded}"
+    assert not re.search(f"{flow} .*dport=26903", router.run_command("cat /proc/net/nf_conntrack").stdout)
 
 
 def test_idle_home_contacts_its_gateway_only_after_a_restart(network, pair):

@@ -48,6 +48,12 @@ void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stabl
   if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
   if (state != State{}) {
     table_.queue_creation();
+    // On a node without an edge, this table is what enables connection tracking.
+    table_.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
+    table_.queue_rule("raw")
+        .match_udp_ports(kTunnelPort, kTunnelPort)
+        .match_prefix(AddressField::kDestination, kLocatorSpace)
+        .skip_tracking();
     table_.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
     table_.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
   }

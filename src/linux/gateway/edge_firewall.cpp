@@ -25,8 +25,6 @@ constexpr std::array kProbeCounters{"probes_ipv6", "probes_ipv4"};
 constexpr const char* kTranslationChain = "translate";
 /// How nft(8) displays the keys of the set: as interface names.
 constexpr std::uint32_t kInterfaceNameType = 41;
-/// Before connection tracking.
-constexpr int kRawPriority = -300;
 /// After the source translation of other tables, so that an operator's own takes precedence.
 constexpr int kTranslationPriority = 110;
 constexpr std::uint32_t kNewState = NF_CT_STATE_BIT(IP_CT_NEW);

@@ -10,6 +10,9 @@
 
 namespace vento {
 
+/// The priority of a chain that precedes connection tracking.
+inline constexpr int kRawPriority = -300;
+
 enum class AddressField : std::uint8_t { kSource, kDestination };
 
 /// An interface name as nftables compares it: padded with zeros.
