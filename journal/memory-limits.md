@@ -15,8 +15,11 @@ Peak heap growth in `src/node/memory_limit_test.cpp` (simulated links, glibc on 
 | Requests with paths of 255 nodes | 14.6 MB | 5.0 MB |
 | Routes in 10 groups | 28.4 MB | 7.6 MB |
 
-Without the wave limits, the flood of wave requests grows the heap by 32.0 MB. Random messages of every type stay below their
-cap even with these limits removed: each case needs a specific sequence, so that test only guards against new containers.
+Without the wave limits, the flood of wave requests grows the heap by 32.0 MB.
+
+Random messages of every type first stayed below their cap without any limit, because they were small and all for the node itself. They now have long paths, and half of
+them are for a slow neighbor or an unknown coordinator: 3.4 MB, and 7.0 MB without the limits of the relay's queues, against a cap of 5.2 MB.
+Name searches take 0.7 MB, and 7.0 MB without their limit.
 
 ## Options
 

@@ -9,8 +9,11 @@
 #include "group/gossip.hpp"
 #include "migration/detour_detector.hpp"
 #include "migration/retirement.hpp"
+#include "names/messages.hpp"
 #include "node/node.hpp"
 #include "placement/messages.hpp"
+#include "topology/node_reporter.hpp"
+#include "topology/path_tracer.hpp"
 
 // Defined only if a sanitizer replaces the allocator.
 extern "C" [[gnu::weak]] std::size_t get_sanitizer_heap_size() asm("__sanitizer_get_current_allocated_bytes");
@@ -139,6 +142,8 @@ class MemoryLimitTest : public testing::Test {
       field = T(Duration(1LL << random.draw_below(32)));
     } else if constexpr (std::is_same_v<T, Ipv6Address>) {
       field = Prefix{random.draw_id()}.to_ipv6().address;
+    } else if constexpr (std::is_same_v<T, std::string>) {
+      field = "node" + std::to_string(random.draw_below(1000));
     } else if constexpr (requires { field.reset(); }) {
       random.draw_below(4) == 0 ? draw_field(field.emplace()) : field.reset();
     } else if constexpr (!std::is_empty_v<T>) {
@@ -154,9 +159,18 @@ class MemoryLimitTest : public testing::Test {
     return message;
   }
 
+  /// For the node, its slow neighbor or an unknown coordinator. The path makes a stored envelope large.
+  Envelope draw_envelope() {
+    Envelope envelope{.return_path = draw_path(kMaxPathLength - 1)};
+    const std::uint64_t choice = random.draw_below(4);
+    if (choice == 0) envelope.forward_path = {2};
+    if (choice == 1) envelope.options = {99, 99, 1};
+    return envelope;
+  }
+
   template <typename... Messages>
   void relay_random_messages() {
-    (relay_message(draw_message<Messages>(), {.return_path = draw_path(random.draw_below(8))}), ...);
+    (relay_message(draw_message<Messages>(), draw_envelope()), ...);
   }
 
   /// Also expects that the node has decoded every message and still has its locator.
@@ -183,16 +197,18 @@ class MemoryLimitTest : public testing::Test {
 };
 
 TEST_F(MemoryLimitTest, RandomMessagesOfEveryType) {
-  for (int round = 0; round < 3000; ++round) {
+  for (int round = 0; round < 1500; ++round) {
     auto gossip = draw_message<GossipMessage>();
     // A false view of its own group would end the node's role as coordinator.
     std::erase_if(gossip.views, [&](const GroupView& view) { return view.id == group; });
     send_gossip(gossip);
     relay_random_messages<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
                           ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest,
-                          SiblingReply, LossNotice, DelayNotice, Search, Publication>();
+                          SiblingReply, LossNotice, DelayNotice, Search, Publication, NameRecord, NameRequest,
+                          NameSearch, NameReply, NeighborName, TraceRequest, TraceReply, ReportRequest,
+                          NodeReport>();
   }
-  expect_heap_growth_below(6 * kMebibyte);
+  expect_heap_growth_below(5 * kMebibyte);
 }
 
 TEST_F(MemoryLimitTest, WaveRequests) {
@@ -208,6 +224,16 @@ TEST_F(MemoryLimitTest, WaveRequests) {
 TEST_F(MemoryLimitTest, SurveyRequests) {
   for (int round = 0; round < 120'000; ++round) relay_message(SurveyRequest{{group, random.draw_id()}, 99});
   expect_heap_growth_below(5 * kMebibyte);
+}
+
+TEST_F(MemoryLimitTest, NameSearches) {
+  // Each search waits for the name of this member.
+  send_gossip({.updates = {{1, {Route{{DestinationKind::kChild, 9}, 1, 1}}, true}}});
+  run_for(100ms);
+  for (int round = 0; round < 3000; ++round)
+    relay_message(NameSearch{
+        .query = {"roof"}, .group = group, .timeout = 4s, .return_path = draw_path(kMaxPathLength)});
+  expect_heap_growth_below(2 * kMebibyte);
 }
 
 TEST_F(MemoryLimitTest, EnvelopesThatWaitForACoordinator) {
