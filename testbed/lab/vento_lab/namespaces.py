@@ -28,11 +28,11 @@ def _check_result(result: int, action: str) -> None:
 
 
 def enter_user_namespace() -> None:
-    """Moves an unprivileged, single-threaded process into user and network namespaces of its own."""
+    """Moves an unprivileged, single-threaded process into user, mount and network namespaces of its own."""
     user_id, group_id = os.geteuid(), os.getegid()
     if user_id == 0:
         return
-    _check_result(_libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNET), "create a user namespace")
+    _check_result(_libc.unshare(_CLONE_NEWUSER | _CLONE_NEWNS | _CLONE_NEWNET), "create a user namespace")
     Path("/proc/self/setgroups").write_text("deny")
     Path("/proc/self/uid_map").write_text(f"0 {user_id} 1")
     Path("/proc/self/gid_map").write_text(f"0 {group_id} 1")
