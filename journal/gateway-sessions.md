@@ -65,3 +65,13 @@ through the former gateway counted as an answer of the present one, whose failur
 
 An idle session cost a renewal every 40 s, and the directory's confirmations of both locators, which the renewals kept alive. Their only use was to notice a
 move or restart of the gateway. Its announcement now has an epoch that changes with both, so the client can stay silent.
+
+Bytes per second towards a gateway with two idle homes, in 70 s windows after their last packets. One run each, with real daemons. A link without sessions had 41 to 46.
+
+| Window | Before | After |
+|---|--:|--:|
+| 70-140 s | 187 | 63 |
+| 140-210 s | 83 | 48 |
+| 210-280 s | 76 | 48 |
+
+After 420 idle seconds the gateway had no correspondent left. The first datagram of each IP version was answered, from one home at once, and from the other after a merge had renumbered the gateway.
