@@ -28,6 +28,9 @@ With one of two owners cut off, a search was complete and had one match, so each
 One conflicting ID is enough for the answer, and keeps 3,000 routers called `OpenWrt` from updating each other 3,000 times. It does not expire,
 since any lifetime only postpones the wrong answer. It is not in the state file, so that a restart releases the name of a discarded router.
 
+The delay of a router's search for its own name first followed the present node count, which can be low during a move. A merge of 30 and 15 real daemons then sent
+20 to 21 kB across its bridge (5 runs), against 9 to 10 kB without these searches (5 runs). With the largest count so far it sends 9 and 10 kB.
+
 A silent member used to count as having no name, for the sake of version 0.1.0. That could hide a second owner, and now makes the search incomplete.
 The figure below for one daemon of 0.1.0 predates that.
 

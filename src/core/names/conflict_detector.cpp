@@ -13,11 +13,10 @@ constexpr std::int64_t kDelayStepCount = 65536;
 }  // namespace
 
 Duration ConflictDetector::compute_search_delay() const {
-  const std::int64_t node_count = groups_.get_ancestry(context_.self).network.node_count;
-  Duration step = std::min(node_count * kSearchSpacingPerNode, kMaxSearchSpacing) / kDelayStepCount;
+  Duration step = std::min(node_count_ * kSearchSpacingPerNode, kMaxSearchSpacing) / kDelayStepCount;
   if (publisher_.get_conflicting_owner() != 0) step *= kConflictSpacingFactor;
   return backoff_.get_interval() +
-         step * node_count * static_cast<std::int64_t>(publisher_.get_id() % kDelayStepCount);
+         step * node_count_ * static_cast<std::int64_t>(publisher_.get_id() % kDelayStepCount);
 }
 
 void ConflictDetector::poll() {
@@ -40,7 +39,9 @@ void ConflictDetector::poll() {
     start_time_ = context_.now;
     backoff_.reset();
   }
-  if (start_time_ == kNever || !context_.has_reached(start_time_ + compute_search_delay())) return;
+  if (start_time_ == kNever) return;
+  node_count_ = std::max<std::int64_t>(node_count_, groups_.get_ancestry(context_.self).network.node_count);
+  if (!context_.has_reached(start_time_ + compute_search_delay())) return;
   start_time_ = context_.now;
   backoff_.increase();
   searcher_.send_notice({host_name, {id}});

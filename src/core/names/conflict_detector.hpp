@@ -26,6 +26,8 @@ class ConflictDetector {
   std::tuple<std::string, StableId, NetworkId, StableId> subject_;
   /// The start of the delay before the next search, or kNever after a complete one.
   Instant start_time_ = kNever;
+  /// The largest size that the network has had. The present count can be low during a move.
+  std::int64_t node_count_ = 0;
   Backoff backoff_{3s, 1h, 4};
 };
 
