@@ -9,6 +9,8 @@ SOL_PACKET = 263
 PACKET_VNET_HDR = 15
 # After the virtio header, the Ethernet header and six bytes of the IPv6 header.
 NEXT_HEADER_OFFSET = 10 + 14 + 6
+PORT_OFFSET = 10 + 14 + 40 + 2
+LINK_PORT = 26901
 
 with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as packet_socket:
     # The virtio header preserves checksum offload, without which a veth peer drops the frame.
@@ -22,4 +24,5 @@ with socket.socket(socket.AF_PACKET, socket.SOCK_RAW) as packet_socket:
             frames.append(frame)
     for frame in frames:
         packet_socket.send(frame)
-    print(len(frames))
+    # The daemon's counter of received packets omits the directory's datagrams.
+    print(sum(int.from_bytes(frame[PORT_OFFSET:][:2]) == LINK_PORT for frame in frames))
