@@ -4,7 +4,9 @@ namespace vento {
 
 void RepairHold::set_state(State state, Instant now, Instant loss_time) {
   if (state == state_) return;
-  failed_time_ = get_failed_time(now);
+  // A connection ended when its links fell silent. An older `loss_time` is that of another fault.
+  failed_time_ =
+      get_failed_time(state_ == State::kConnected ? std::max(loss_time, now - kMaxDetectionDelay) : now);
   // A pause of a neighbor can double the delay.
   const Duration loss_age = std::min<Duration>(now - loss_time, 2 * kMaxDetectionDelay);
   if (state_ == State::kConnected && failed_time_ == Duration{})

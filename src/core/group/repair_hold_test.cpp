@@ -34,6 +34,15 @@ TEST_F(RepairHoldTest, FailuresAddUpUntilTheConnectionHasLasted) {
   EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime);
 }
 
+TEST_F(RepairHoldTest, TheSilenceBeforeAFailureIsNoConnection) {
+  silence = 9s;
+  stay_in_state(kFailed, 4s);
+  stay_in_state(kConnected, kRepairHoldTime + silence - 1ms);
+  EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime - 4s);
+  stay_in_state(kConnected, kRepairHoldTime + silence);
+  EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime);
+}
+
 TEST_F(RepairHoldTest, AnIsolatedNodeWaitsLongerAndGivesAReturningNeighborTime) {
   EXPECT_EQ(get_hold_time(kIsolated), kIsolatedHoldTime);
   stay_in_state(kIsolated, 15s);
