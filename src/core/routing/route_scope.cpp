@@ -443,8 +443,14 @@ void RouteScope::end_origination(std::uint32_t origination, const Route* route, 
     list.push_back(origination);
   };
   append_origination(ended_originations_, kMaxRememberedOriginations);
+  if (route == nullptr) return;
+  const Route* best = find_route(route->destination);
+  const bool is_selected = best != nullptr && best->origination == origination;
   for (auto& [neighbor, peer] : peers_) {
-    if (route != nullptr && neighbor != source && needs_route(peer, *route))
+    // Only a leaf filters exports, and it has no path besides the selected one.
+    const bool may_have_path =
+        peer.export_filter == ExportFilter::kAll || (is_selected && needs_route(peer, *route));
+    if (may_have_path && neighbor != source)
       append_origination(peer.ended_originations, kMaxUnsentOriginations);
   }
 }
