@@ -8,6 +8,10 @@ namespace {
 
 /// Stale routes expire up to this much late, so that they share recomputations.
 constexpr Duration kExpiryBatchDelay = 100ms;
+/// A next hop is settled once it has lasted this long.
+constexpr Duration kSettlingTime = 1s;
+/// A route that has been lost for this long is not just waiting for the end of its hold time.
+constexpr Duration kSettlingDelay = 2 * kRouteHoldTime;
 
 constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return entry.route.prefix; };
 
@@ -151,8 +155,11 @@ void KernelTable::update_child(const Prefix& parent, Position position) {
   const bool is_known = known != entries_.end() && known->route.prefix == prefix;
   const std::optional<Entry> entry = find_child_entry(parent, position);
   if (entry && !restart_filter_.is_postponed(entry->route, entry->origin)) {
-    if (!is_known) known = entries_.emplace(known);
-    *known = *entry;
+    if (is_known) {
+      *known = replace_entry(*known, *entry);
+    } else {
+      entries_.insert(known, *entry);
+    }
   } else if (is_known && !retain_entry(*known)) {
     entries_.erase(known);
   }
@@ -176,6 +183,27 @@ bool KernelTable::is_released(const Prefix& locator) const {
   });
 }
 
+ForwardingEntry KernelTable::replace_entry(const ForwardingEntry& previous, ForwardingEntry entry) const {
+  const bool was_settled = previous.settling_end <= context_.now;
+  entry.settled_interface_index =
+      was_settled ? previous.route.interface_index : previous.settled_interface_index;
+  entry.settled_gateway = was_settled ? previous.route.gateway : previous.settled_gateway;
+  entry.settled_origin = was_settled ? previous.origin : previous.settled_origin;
+  entry.settling_end = entry.route != previous.route ? context_.now + kSettlingTime : previous.settling_end;
+  return entry;
+}
+
+// The last choices before a loss are among obsolete paths, and may form a cycle. The settled hops form a
+// tree.
+void KernelTable::settle_entry(ForwardingEntry& entry) const {
+  if (std::exchange(entry.settling_end, {}) != Instant{}) {
+    entry.route = {entry.route.prefix, entry.settled_interface_index, entry.settled_gateway};
+    entry.origin = entry.settled_origin;
+  }
+  // A neighbor that has stopped originating the prefix would send the packets back.
+  if (groups_.get_summaries().contains(std::exchange(entry.origin, 0))) entry.route = {entry.route.prefix};
+}
+
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
   if (entry.expiry <= context_.now || entry.is_export) return false;
@@ -194,15 +222,19 @@ bool KernelTable::retain_entry(ForwardingEntry& entry) {
   }
   // A neighbor that has given up its locator would send the packets back.
   if (prefix && prefix->level == 0 && groups_.get_summaries().contains(std::exchange(entry.origin, 0)))
-    entry.route = {entry.route.prefix};
+    entry = {{entry.route.prefix}, entry.expiry, entry.is_inherited};
   // The former next hop of a released locator may leave the group. The default hop is safe only if the
   // route led the same way, since that neighbor may otherwise still forward to this node.
   if (prefix && prefix->level == 0 && entry.expiry == kNever && is_released(*prefix)) {
     if (entry.route.interface_index != 0 && !aggregator_.is_installed(entry.route.prefix)) return false;
-    entry.route = {entry.route.prefix};
+    entry = {{entry.route.prefix}};
   }
   entry.expiry = std::min(entry.expiry, context_.now + kStaleRouteLifetime);
-  next_expiry_ = std::min(next_expiry_, entry.expiry + kExpiryBatchDelay);
+  const Instant settling_time = entry.expiry - kStaleRouteLifetime + kSettlingDelay;
+  if (entry.settling_end <= entry.expiry - kStaleRouteLifetime) entry.settling_end = {};
+  if (settling_time <= context_.now) settle_entry(entry);
+  const bool is_settled = entry.origin == 0 && entry.settling_end == Instant{};
+  next_expiry_ = std::min(next_expiry_, is_settled ? entry.expiry + kExpiryBatchDelay : settling_time);
   return true;
 }
 
@@ -222,8 +254,11 @@ void KernelTable::update_all_routes() {
     if (restart_filter_.is_postponed(entry.route, entry.origin)) continue;
     for (; previous != previous_entries.end() && previous->route.prefix < entry.route.prefix; ++previous)
       withdraw_entry(*previous);
-    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) ++previous;
-    entries_.push_back(entry);
+    if (previous != previous_entries.end() && previous->route.prefix == entry.route.prefix) {
+      entries_.push_back(replace_entry(*previous++, entry));
+    } else {
+      entries_.push_back(entry);
+    }
   }
   std::for_each(previous, previous_entries.end(), withdraw_entry);
 }

@@ -46,6 +46,10 @@ class KernelTable {
   [[nodiscard]] bool is_in_remote_group(const Prefix& prefix) const;
   /// Returns whether the route to `locator` was lost just now because its node has given it up.
   [[nodiscard]] bool is_released(const Prefix& locator) const;
+  /// Returns `entry`, with the settled next hop that follows from `previous`.
+  [[nodiscard]] ForwardingEntry replace_entry(const ForwardingEntry& previous, ForwardingEntry entry) const;
+  /// Gives the stale `entry` a next hop that cannot loop.
+  void settle_entry(ForwardingEntry& entry) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
   bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.

@@ -158,6 +158,40 @@ TEST(KernelTable, ForwardsToALostLocatorButNotToAReleasedOne) {
   }
 }
 
+/// Has two neighbors, of which the first has advertised a network for 5 s with the path `GetParam()`.
+struct LostRouteTest : testing::TestWithParam<Path>, TestLayers {
+  LostRouteTest() : TestLayers(2) {
+    advertise_route(0, {.cost = 1000, .path = GetParam()});
+    context.now += 5s;
+  }
+
+  void advertise_route(std::size_t index, Route route) {
+    route.destination = {DestinationKind::kNetwork, 100};
+    route.value = kLargeNetwork;
+    groups.set_summary(neighbors[index].id, {});
+    groups.get_global_routes().apply_update(neighbors[index].id, {.routes = {route}});
+    groups.poll();
+    table.collect_changes(replaced_routes, removed_routes);
+  }
+
+  std::vector<NeighborStatus> neighbors = links.get_neighbors();
+  KernelTable table{context, daemon, links, groups, {}};
+  std::vector<KernelRoute> replaced_routes;
+  std::vector<Ipv6Prefix> removed_routes;
+};
+INSTANTIATE_TEST_SUITE_P(Paths, LostRouteTest, testing::Values(Path{}, Path{77}));
+
+TEST_P(LostRouteTest, ReturnsToItsSettledNextHopUnlessThatWasTheOrigin) {
+  advertise_route(1, {.path = {78}});
+  advertise_route(0, {.is_withdrawn = true});
+  advertise_route(1, {.is_withdrawn = true});
+  EXPECT_EQ(replaced_routes.back().gateway, neighbors[1].info.address);
+  context.now += 2 * kRouteHoldTime;
+  table.collect_changes(replaced_routes, removed_routes);
+  EXPECT_EQ(replaced_routes.back().gateway == neighbors[0].info.address, !GetParam().empty());
+  EXPECT_EQ(removed_routes.size(), GetParam().empty() ? 1 : 0);
+}
+
 TEST(KernelTable, IncrementalChangesAddUpToTheFullTable) {
   Forwarder node;
   Random random(1);

@@ -49,6 +49,10 @@ bool RouteAggregator::update_default_hops() {
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_ready) continue;
     DefaultHop& hop = default_hops_[id];
+    // An identity beneath a split yields the group to the holders, whose default hops may lead through it.
+    const bool overrides_route = !group.is_holder() && !group.is_rerouting && group.ownership.is_owner() &&
+                                 group.health == GroupHealth::kWorking;
+    has_changed |= std::exchange(hop.overrides_route, overrides_route) != overrides_route;
     const Route* voter = group.routes.find_highest_voter();
     const NeighborId neighbor = select_default_hop(links_, groups_, group);
     const KernelRoute route = make_kernel_route(links_, {}, neighbor);
@@ -59,7 +63,7 @@ bool RouteAggregator::update_default_hops() {
                                ? Duration{}
                                : kDefaultHopDelay + (voter == nullptr ? kStaleRouteLifetime : Duration{});
     if (!hop.outdated_timer.has_lasted(context_, delay)) continue;
-    hop = {route, neighbor};
+    hop = {route, neighbor, {}, overrides_route};
     has_changed = true;
   }
   return has_changed;
@@ -77,6 +81,12 @@ const Membership* RouteAggregator::find_group(const Ipv6Prefix& prefix) const {
     }
   }
   return highest;
+}
+
+bool RouteAggregator::is_overridden(const Ipv6Prefix& prefix) const {
+  if (prefix.length == 128 || prefix.length <= 128 - 8 * kTopLevel) return false;
+  const Membership* group = find_group(prefix);
+  return group != nullptr && default_hops_.at(group->id).overrides_route;
 }
 
 KernelRoute RouteAggregator::get_default_route(const Ipv6Prefix& prefix) const {
@@ -102,11 +112,14 @@ std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const Forwa
   };
   std::vector<KernelRoute> routes;
   std::vector<Enclosure> enclosures;
+  const bool has_override =
+      std::ranges::any_of(default_hops_, [](const auto& item) { return item.second.overrides_route; });
   for (const ForwardingEntry& entry : entries) {
     const Ipv6Prefix& prefix = entry.route.prefix;
     while (!enclosures.empty() && !enclosures.back().route.prefix.contains(prefix)) enclosures.pop_back();
-    const bool is_originated = entry.route.interface_index == 0;
     const bool is_current = entry.expiry == kNever;
+    const bool is_originated =
+        entry.route.interface_index == 0 || (has_override && is_current && is_overridden(prefix));
     // Longest prefix match would prefer this entry to the route that still works.
     if ((entry.is_last_resort || !is_current) && !entry.is_inherited && !entry.is_export &&
         !enclosures.empty() && leads_to_other_part(*enclosures.back().entry))

@@ -26,6 +26,11 @@ struct ForwardingEntry {
   /// The route is suspect, or leads to a part that does not own the prefix.
   bool is_last_resort = false;
   bool is_export = false;
+  /// `route` and `origin` before the changes that end at `settling_end`. See KernelTable::replace_entry.
+  InterfaceIndex settled_interface_index = 0;
+  Ipv6Address settled_gateway{};
+  NeighborId settled_origin = 0;
+  Instant settling_end{};
 };
 
 class RouteAggregator {
@@ -48,12 +53,16 @@ class RouteAggregator {
     KernelRoute route;
     NeighborId neighbor = 0;
     ConditionTimer outdated_timer;
+    /// The hop applies even if another member's route to the group is cheaper.
+    bool overrides_route = false;
   };
 
   /// Returns the ready group that has `prefix`, or null. A root stands for its whole network.
   [[nodiscard]] const Membership* find_group(const Ipv6Prefix& prefix) const;
   /// Returns whether `entry` leads out of this node's part of a split group, to the owner of the prefix.
   [[nodiscard]] bool leads_to_other_part(const ForwardingEntry& entry) const;
+  /// Returns whether `prefix` is that of a group whose default hop overrides the selected route.
+  [[nodiscard]] bool is_overridden(const Ipv6Prefix& prefix) const;
   /// Returns the route for the unassigned addresses in `prefix`, which this node originates.
   [[nodiscard]] KernelRoute get_default_route(const Ipv6Prefix& prefix) const;
   [[nodiscard]] std::vector<KernelRoute> aggregate_routes(std::span<const ForwardingEntry> entries) const;

@@ -70,6 +70,23 @@ TEST_F(RouteAggregatorTest, TheCoordinatorDropsUnassignedAddresses) {
   EXPECT_EQ(find_interface(root.get_child(2).to_ipv6()), 0U);
 }
 
+TEST_F(RouteAggregatorTest, AnIdentityWithTheQuorumDoesNotReturnPacketsToTheHolders) {
+  scope.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1, false, true}.to_value()}, true);
+  groups.poll();
+  apply_entries({make_neighbor_entry(root)});
+  EXPECT_EQ(find_interface(root.get_child(2).to_ipv6()), 0U);
+}
+
+TEST_F(RouteAggregatorTest, ASuspectChildYieldsOnlyToAnOwnerOutsideThePart) {
+  ForwardingEntry owner = make_neighbor_entry(root);
+  const ForwardingEntry child{.route = {root.get_child(1).to_ipv6(), 7}, .is_last_resort = true};
+  apply_entries({owner, child});
+  EXPECT_EQ(find_interface(child.route.prefix), owner.route.interface_index);
+  owner.origin = neighbor;
+  apply_entries({owner, child});
+  EXPECT_EQ(find_interface(child.route.prefix), 7U);
+}
+
 TEST_F(RouteAggregatorTest, ADefaultHopThatMayForwardBackEndsAtOnce) {
   apply_entries({own_network});
   scope.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1}.to_value()}, true);

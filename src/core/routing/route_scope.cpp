@@ -15,8 +15,10 @@ constexpr std::size_t kMaxUnsentOriginations = 1024;
 
 /// Returns how long the lost export `route` waits for the acknowledgments of its withdrawal.
 Duration get_drain_timeout(const Route& route) {
+  // The farthest nodes time out first, which keeps the order of the removal.
+  const auto hop_count = std::ssize(route.path);
   // An origin that has lost the quorum of the exported group sends the packets for the other part back.
-  return route.is_overlapping || route.is_exported_locator ? 2s : 100ms;
+  return route.is_overlapping || route.is_exported_locator ? 2s - hop_count * 25ms : 100ms - hop_count * 8ms;
 }
 
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
