@@ -13,6 +13,10 @@ constexpr Duration kMaxDeferralTime = 60s;
 constexpr int kMaxRedirects = 6;
 /// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
 constexpr std::uint32_t kMaxQueuedSearches = 64;
+/// A move can use the whole control budget of a slow link for many seconds. An urgent search that finds this
+/// backlog at the lowest priority takes the highest instead, at a limited rate for each link.
+constexpr Duration kMinSearchPromotionDelay = 50ms;
+constexpr RateLimiter kSearchPromotionRate{250ms, 8};
 /// The estimate of a queue delay ignores the other priorities and retransmissions.
 constexpr int kQueueDelayMargin = 4;
 constexpr Duration kMaxSaturatedRoundTrip = 7s;
@@ -62,6 +66,7 @@ void Relay::add_neighbor(NeighborId neighbor) {
 
 void Relay::remove_neighbor(NeighborId neighbor) {
   search_counts_.erase(neighbor);
+  promotion_limiters_.erase(neighbor);
   deferral_ends_.erase(neighbor);
   std::erase_if(neighbors_, [&](const auto& entry) { return entry.second == neighbor; });
 }
@@ -107,6 +112,14 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   return retry_filter_.admit_attempt(context_.now, neighbor, attempt, timeout);
 }
 
+bool Relay::promote_search(const Envelope& envelope, NeighborId neighbor) {
+  return envelope.type == MessageType::kDirectorySearch && envelope.options.is_urgent &&
+         !links_.is_saturated(neighbor) &&
+         links_.get_queue_delay(neighbor, Priority::kDirectory) >= kMinSearchPromotionDelay &&
+         promotion_limiters_.try_emplace(neighbor, kSearchPromotionRate)
+             .first->second.take_token(context_.now);
+}
+
 void Relay::add_to_inbox(Instant expiry, Envelope envelope) {
   const std::size_t size = envelope.payload.size() + std::span(envelope.return_path).size_bytes();
   if (inbox_.size() >= kMaxQueueLength || inbox_size_ + size > kMaxInboxSize) return;
@@ -132,7 +145,8 @@ void Relay::forward_envelope(Envelope envelope) {
                  DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;
   if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
-  if (!admit_attempt(envelope, cheapest->second)) return;
+  const bool is_promoted = promote_search(envelope, cheapest->second);
+  if (!is_promoted && !admit_attempt(envelope, cheapest->second)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, cheapest->second}] =
         context_.now + 2 * kRequestTimeout + kQueueDelayMargin * queue_delay;
@@ -140,6 +154,10 @@ void Relay::forward_envelope(Envelope envelope) {
   envelope.forward_path.erase(envelope.forward_path.begin());
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;
   if (is_directory) envelope.return_path.clear();
+  if (is_promoted) {
+    links_.send_message(cheapest->second, Priority::kControl, encode_message(envelope));
+    return;
+  }
   std::uint64_t replacement_key = envelope.replacement_key;
   if (envelope.type == MessageType::kDirectorySearch)
     replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches +

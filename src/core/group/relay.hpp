@@ -141,6 +141,8 @@ class Relay {
   bool admit_deferrable_message(NeighborId neighbor);
   /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
   bool admit_attempt(const Envelope& envelope, NeighborId neighbor);
+  /// Returns whether `envelope` is a search that passes the backlog of the link to `neighbor`.
+  bool promote_search(const Envelope& envelope, NeighborId neighbor);
   /// Returns false if the envelope has to wait for a coordinator.
   bool deliver_envelope(Envelope& envelope);
 
@@ -149,6 +151,7 @@ class Relay {
   GroupSet& groups_;
   std::multimap<Incarnation, NeighborId> neighbors_;
   std::map<NeighborId, std::uint32_t> search_counts_;
+  std::map<NeighborId, RateLimiter> promotion_limiters_;
   std::map<NeighborId, Instant> deferral_ends_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;

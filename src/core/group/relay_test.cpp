@@ -26,6 +26,13 @@ struct RetriedMessage {
   VENTO_FIELDS(attempt_id)
 };
 
+struct TestSearch {
+  static constexpr MessageType kType = MessageType::kDirectorySearch;
+  Bytes content;
+
+  VENTO_FIELDS(content)
+};
+
 class RelayTest : public testing::Test, public TestLayers {
  public:
   RelayTest() {
@@ -185,6 +192,14 @@ TEST_F(RelayTest, SaturatedLinkReportsItsRoundTripToTheSenderOfASlotRequest) {
 }
 
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }
+
+TEST_F(RelayTest, OnlyAFewUrgentSearchesPassABacklog) {
+  for (int index = 0; index < 60; ++index)
+    relay.send_message({peer}, TestSearch{Bytes(2000)}, {.is_urgent = index >= 40});
+  const auto envelopes = transmit_envelopes();
+  ASSERT_EQ(envelopes.size(), 8U);
+  EXPECT_TRUE(envelopes[0].options.is_urgent);
+}
 
 }  // namespace
 }  // namespace vento
