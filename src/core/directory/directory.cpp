@@ -72,12 +72,10 @@ Resolution Directory::resolve_id(Instant now, StableId id) {
 
 void Directory::handle_search(const Search& search) {
   const Query& query = search.query;
-  if (query.target == get_id() && endpoint_.signer.has_locator()) resolver_.handle_query(query);
-  for (const Ipv6Address& locator : store_.find_locators(query.target))
-    endpoint_.send_datagram(locator, {.query = query});
-  if (query.target == query.requester && query.timestamp < kMaxRecoveryUptime)
-    store_.send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
-  store_.record_query(query);
+  if (query.target == get_id() && query.requester_incarnation != context_.self &&
+      endpoint_.signer.has_locator())
+    resolver_.handle_query(query);
+  store_.handle_query(query);
   search_router_.forward_search(search);
 }
 

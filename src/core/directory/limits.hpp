@@ -34,6 +34,8 @@ inline constexpr int kRetryRoundTripCount = 2;
 inline constexpr Duration kMaxRetryTimeout = 6s;
 /// Until the first answer, the round trip counts as this multiple of the age of the lookup.
 inline constexpr int kLookupAgeFactor = 2;
+/// The round trip of a lookup that is older than kMaxRetryTimeout, and must have been lost.
+inline constexpr Duration kDefaultRoundTrip = 500ms;
 /// A longer round trip may include a queue that is still growing, so a multiple of the excess is added.
 inline constexpr Duration kMaxUnqueuedRoundTrip = 150ms;
 inline constexpr int kQueueMarginFactor = 6;
@@ -67,10 +69,10 @@ inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
 // Moves.
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
-/// Once an acknowledgment is overdue, updates follow within this interval until this many have been sent, so
-/// that one crosses a lossy path before the old locator is removed.
-inline constexpr Duration kMaxUpdateBurstInterval = 200ms;
-inline constexpr int kUpdateBurstCount = 7;
+/// Once an acknowledgment is overdue, updates follow within this fraction of the limit on the first timeout,
+/// so that one crosses a lossy path before the old locator is removed. That ends this long after the limit.
+inline constexpr int kUpdateBurstDivisor = 5;
+inline constexpr Duration kUpdateBurstDuration = 700ms;
 /// A correspondent is looked up after this many unacknowledged updates, or after this time.
 inline constexpr int kUpdateCountBeforeLookup = 4;
 inline constexpr Duration kUpdateLookupDelay = 4s;

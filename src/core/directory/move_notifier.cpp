@@ -42,8 +42,9 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   Duration interval = std::max(timeout, update.backoff.take_interval());
   if (++update.sent_count == 1) {
     interval = std::min(interval, max_first_timeout_);
-  } else if (update.sent_count < kUpdateBurstCount && resolver_.get_round_trip(id) < max_first_timeout_) {
-    interval = std::min(interval, kMaxUpdateBurstInterval);
+  } else if (context_.now < update.start_time + max_first_timeout_ + kUpdateBurstDuration &&
+             resolver_.get_round_trip(id) < max_first_timeout_) {
+    interval = std::min(interval, max_first_timeout_ / kUpdateBurstDivisor);
   }
   update.send_time = context_.now + interval;
   // After a split, the correspondent may have lost its locator too. On a fast path, the search for it ends

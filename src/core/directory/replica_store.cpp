@@ -74,6 +74,23 @@ void ReplicaStore::limit_correspondents(std::vector<Correspondent>& corresponden
   correspondents.resize(std::min({correspondents.size(), kMaxPublishedCorrespondents, free_count}));
 }
 
+void ReplicaStore::handle_query(const Query& query) {
+  const std::pair attempt(query.nonce, query.attempt);
+  if (contains(forwarded_attempts_, attempt)) return;
+  const std::size_t datagram_count = endpoint_.output.datagrams.size();
+  const bool is_clone_search = query.target == query.requester;
+  for (const Ipv6Address& locator : find_locators(query.target)) {
+    if (!is_clone_search || locator != query.requester_locator)
+      endpoint_.send_datagram(locator, {.query = query});
+  }
+  if (is_clone_search && query.timestamp < kMaxRecoveryUptime)
+    send_correspondents(query.target, query.requester_incarnation, query.requester_locator);
+  requesters_.record_query(endpoint_.context.now, query);
+  if (endpoint_.output.datagrams.size() == datagram_count) return;
+  std::shift_right(forwarded_attempts_.begin(), forwarded_attempts_.end(), 1);
+  forwarded_attempts_.front() = attempt;
+}
+
 void ReplicaStore::send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator) {
   std::vector<Correspondent> correspondents = requesters_.list_requesters(endpoint_.context.now, owner);
   for (auto [entry, last] = entries_.equal_range(owner); entry != last; ++entry) {

@@ -19,7 +19,8 @@ class ReplicaStore {
   /// Returns false if a record waits for its group to get members.
   bool hand_over_records();
 
-  void record_query(const Query& query) { requesters_.record_query(endpoint_.context.now, query); }
+  /// Forwards `query` to the stored locators of its target, and remembers the requester.
+  void handle_query(const Query& query);
   /// Sends the nodes that search for `owner`, and the correspondents of its incarnations other than
   /// `incarnation`, to `locator`.
   void send_correspondents(StableId owner, Incarnation incarnation, const Ipv6Address& locator);
@@ -49,6 +50,8 @@ class ReplicaStore {
   /// The entries of one owner are in order of arrival.
   std::multimap<StableId, Entry> entries_;
   RequesterCache requesters_;
+  /// The nonces and attempts of the latest forwarded queries. A search arrives once for each merging network.
+  std::array<std::pair<std::uint64_t, std::uint8_t>, 8> forwarded_attempts_{};
   RateLimiter datagram_limiter_ = kCorrespondentDatagramRate;
 };
 

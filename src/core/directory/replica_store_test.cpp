@@ -50,6 +50,15 @@ TEST_F(ReplicaStoreTest, OlderRecordDoesNotReplaceANewerOne) {
   EXPECT_EQ(store.find_locators(owner.get_id()), std::vector{make_locator(1, 2)});
 }
 
+TEST_F(ReplicaStoreTest, EachAttemptIsForwardedOnceAndNotToItsSender) {
+  store.handle_publication(make_publication(1));
+  store.handle_query({owner.get_id(), 1, 0, owner.get_id(), 2, make_locator(1, 1)});
+  EXPECT_TRUE(endpoint.output.datagrams.empty());
+  for (const std::uint8_t attempt : {0, 1, 0, 1})
+    store.handle_query({owner.get_id(), 2, attempt, 9, 9, make_locator(1, 9)});
+  EXPECT_EQ(endpoint.output.datagrams.size(), 2U);
+}
+
 TEST_F(ReplicaStoreTest, NextIncarnationGetsEveryPublishedCorrespondent) {
   Publication publication = make_publication(1);
   publication.correspondents = {{10, make_locator(1, 10)}, {11, make_locator(1, 11)}};
@@ -69,7 +78,7 @@ TEST_F(ReplicaStoreTest, NextIncarnationGetsEveryPublishedCorrespondent) {
 
 TEST_F(ReplicaStoreTest, OwnerGetsTheLatestRequestersThatSearchedForItRepeatedly) {
   const auto record_query = [&](StableId requester, std::uint8_t attempt) {
-    store.record_query({owner.get_id(), 1, attempt, requester, 1, make_locator(1, 2)});
+    store.handle_query({owner.get_id(), 1, attempt, requester, 1, make_locator(1, 2)});
   };
   for (StableId requester = 1; requester <= kMaxCachedRequesters + 1; ++requester) record_query(requester, 1);
   record_query(5, 2);

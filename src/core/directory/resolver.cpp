@@ -368,8 +368,9 @@ std::vector<Correspondent> Resolver::list_routes() const {
 
 Duration Resolver::get_round_trip(StableId id) const {
   const Entry& entry = entries_.at(id);
-  return !entry.locator && entry.lookup ? kLookupAgeFactor * (context_.now - entry.lookup->start_time)
-                                        : entry.round_trip;
+  if (entry.locator || !entry.lookup) return entry.round_trip;
+  const Duration lookup_age = context_.now - entry.lookup->start_time;
+  return lookup_age < kMaxRetryTimeout ? kLookupAgeFactor * lookup_age : kDefaultRoundTrip;
 }
 
 Duration Resolver::get_retry_timeout(StableId id) const { return to_retry_timeout(get_round_trip(id)); }

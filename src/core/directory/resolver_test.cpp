@@ -179,7 +179,7 @@ TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {
 }
 
 TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
-  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 8U), std::pair(2000ms, 2U)}) {
+  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 11U), std::pair(2000ms, 2U)}) {
     TestNode mover(1, 1);
     mover.poll(1s);
     const LocatorRecord answer = mover.request_answer(server);
@@ -249,7 +249,7 @@ TEST_F(ResolverTest, UpdateAfterAMergeWaitsForAQueueThatHasGrown) {
   client.endpoint.signer.set_locator(make_locator(4));
   client.notifier.start_updates(true);
   EXPECT_EQ(client.count_datagrams(1900ms), 1U);
-  EXPECT_EQ(client.count_datagrams(kMaxUpdateBurstInterval), 1U);
+  EXPECT_EQ(client.count_datagrams(300ms), 1U);
 }
 
 TEST_F(ResolverTest, LateAnswerCountsWithinTheNonceLifetime) {
@@ -340,7 +340,14 @@ TEST_F(ResolverTest, OverdueUpdateIsRepeatedBeforeTheDrainEnds) {
   client.resolver.handle_answer(answer, 1s);
   client.move_to(4);
   EXPECT_EQ(client.count_datagrams(900ms), 1U);
-  EXPECT_GE(client.count_datagrams(1200ms), kUpdateBurstCount - 1U);
+  EXPECT_EQ(client.count_datagrams(1200ms), 6U);
+}
+
+TEST_F(ResolverTest, LostReverseQueryDoesNotSlowTheUpdates) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  server.count_datagrams(10s);
+  server.move_to(4);
+  EXPECT_GE(server.count_datagrams(2s), 6U);
 }
 
 TEST_F(ResolverTest, UnprovenRequesterStaysACorrespondentUntilItConfirmsItsRoute) {
