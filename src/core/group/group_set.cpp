@@ -61,6 +61,13 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   view.holder.merge_deadlines(group->view.holder);
   record_lease_duration(view.lease_duration);
   const GroupView previous = std::exchange(group->view, std::move(view));
+  for (Binding binding : previous.holder.bindings) {
+    if (!binding.is_root() || binding.is_sealed || binding.state >= BindingState::kRemoving ||
+        std::ranges::count(group->view.holder.bindings, binding.grant, &Binding::grant) > 0)
+      continue;
+    binding.deadline = std::min(binding.deadline, context_.now);
+    group->removed_root = binding;
+  }
   attach_parents(group->view.holder, group->level, MemberRole::kIdentity);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     // On a shared segment, a flood grows with the pairs of nodes. A neighbor whose path to the coordinator
@@ -135,7 +142,7 @@ void GroupSet::poll() {
   for (int level = kTopLevel; level >= 1; --level) {
     for (auto& [id, group] : memberships_) {
       if (group.level != level) continue;
-      derive_addresses(group.view.holder, id, level, group.addresses);
+      update_addresses(group);
       update_readiness(context_, *this, group);
       update_failure(context_, *this, group);
       if (group.is_ready) group.ownership.update(context_, group.routes, group.is_failed());
@@ -154,6 +161,17 @@ void GroupSet::attach_parents(const HolderState& holder, int level, MemberRole r
       parent->role = std::max(parent->role, is_real ? MemberRole::kReal : MemberRole::kImplied);
     }
   }
+}
+
+// The members behind this node missed the same removal wave, and keep their locators until they get the view.
+void GroupSet::update_addresses(Membership& group) {
+  if (!group.removed_root || context_.has_reached(group.removed_root->deadline + kDrainTime)) {
+    derive_addresses(group.view.holder, group.id, group.level, group.addresses);
+    return;
+  }
+  HolderState holder = group.view.holder;
+  holder.bindings.push_back(*group.removed_root);
+  derive_addresses(holder, group.id, group.level, group.addresses);
 }
 
 void GroupSet::update_holder_time(Membership& group) {

@@ -88,6 +88,7 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
  private:
+  void update_addresses(Membership& group);
   void update_holder_time(Membership& group);
   void leave_outdated_groups();
   void attach_parents(const HolderState& holder, int level, MemberRole role);

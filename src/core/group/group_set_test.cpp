@@ -38,6 +38,22 @@ class GroupSetTest : public testing::Test, public TestLayers {
   }
 };
 
+TEST_F(GroupSetTest, AMemberThatMissedTheRemovalOfANetworkRoutesItBrieflyWithoutALocator) {
+  move_group(BindingState::kDraining);
+  ASSERT_EQ(poll_addresses().size(), 2U);
+  const Membership& group = *groups.find_group(kGroup);
+  GroupView view = group.view;
+  view.version = {1, 4};
+  view.holder.bindings.pop_back();
+  groups.accept_view(view, 0);
+  EXPECT_EQ(poll_addresses().size(), 1U);
+  ASSERT_EQ(group.addresses.size(), 2U);
+  EXPECT_EQ(group.addresses.back().deadline, context.now);
+  context.now += kDrainTime;
+  groups.poll();
+  EXPECT_EQ(group.addresses.size(), 1U);
+}
+
 TEST_F(GroupSetTest, LocatorEndsWithTheEarliestLeaseOnItsPath) {
   const GroupAddress address = poll_addresses().at(0);
   EXPECT_EQ(address.prefix, Prefix{kNetwork}.get_ancestor(1).get_child(3));

@@ -75,6 +75,8 @@ struct Membership {
   NeighborMap<ViewVersion> peer_versions;
   /// Preferred first.
   std::vector<GroupAddress> addresses;
+  /// A root binding that left the view without a removal wave through this node. Its deadline is that time.
+  std::optional<Binding> removed_root;
   /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
   bool is_ready = false;
   MemberRole role = MemberRole::kIdentity;
