@@ -19,7 +19,9 @@ class OutageTest : public RingFixture {
 
   std::size_t count_violations(Duration end) {
     finish_run(end);
-    return report["strict_checks"]["violation_count"];
+    const std::size_t violation_count = report["strict_checks"]["violation_count"];
+    EXPECT_TRUE(violation_count == 0 || report["passed"] == false);
+    return violation_count;
   }
 };
 

@@ -73,8 +73,7 @@ std::string format_summary(const Report& report) {
     text += "The host's CPU was saturated, so every time may be too long.\n";
   text += "\n";
   for (const auto& [name, verdict] : report.at("promises").items()) text += format_verdict(name, verdict);
-  return text + format_verdict("end_conditions", report.at("end_conditions")) +
-         format_verdict("strict_checks", report.at("strict_checks"));
+  return text + format_verdict("end_conditions", report.at("end_conditions"));
 }
 
 }  // namespace vento

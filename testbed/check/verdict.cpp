@@ -1,7 +1,6 @@
 #include "check/verdict.hpp"
 
 #include <algorithm>
-#include <cstdlib>
 
 namespace vento {
 namespace {
@@ -40,8 +39,7 @@ Report Verdict::to_json() const {
 void Verdicts::add_strict_violation(Verdict& promise, Duration time, const std::vector<NodeIndex>& nodes,
                                     const std::string& message) {
   strict_checks.add_violation(time, nodes, message);
-  const char* const setting = std::getenv("VENTO_STRICT");
-  if (setting != nullptr && setting == std::string_view("1")) promise.add_violation(time, nodes, message);
+  promise.add_violation(time, nodes, message);
 }
 
 std::size_t Verdicts::get_violation_count() const {

@@ -50,7 +50,7 @@ struct Verdicts {
         end_conditions(scenario),
         strict_checks(scenario) {}
 
-  /// Adds a violation to `strict_checks`, and to `promise` if the environment has VENTO_STRICT=1.
+  /// Adds a violation to `promise`, and lists it in `strict_checks` too.
   void add_strict_violation(Verdict& promise, Duration time, const std::vector<NodeIndex>& nodes,
                             const std::string& message);
   [[nodiscard]] std::size_t get_violation_count() const;
@@ -62,7 +62,7 @@ struct Verdicts {
   Verdict route_convergence;
   Verdict restart_safety;
   Verdict end_conditions;
-  /// The limits of outages and of the time without a locator. They do not count for `passed` themselves.
+  /// The part of the promises that limits outages and the time without a locator, or judges stable addresses.
   Verdict strict_checks;
 };
 
