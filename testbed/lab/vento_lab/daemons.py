@@ -2,6 +2,7 @@
 
 import base64
 import json
+import os
 import secrets
 import subprocess
 from abc import ABC, abstractmethod
@@ -78,7 +79,8 @@ class Daemon(ABC):
 
 class Ventod(Daemon):
     name = "vento"
-    has_stable_addresses = True
+    # Without access to this device, the daemon routes only locators.
+    has_stable_addresses = os.access("/dev/net/tun", os.R_OK | os.W_OK)
     device_commands = (
         "tuntap add vento-lookup mode tun",
         "link set vento-lookup txqueuelen 4096 mtu 1444 addrgenmode none",
