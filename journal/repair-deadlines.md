@@ -45,3 +45,5 @@ The scenarios are in `tests/campaign/open/`, and fail with `VENTO_STRICT=1`. The
 `move-timeouts` seed 3465036 broke the 60 s limit at 34bb05d and passes now only because timings shifted. Several transit nodes are paused for 4 s of
 every 5 s, out of phase. We infer that no adjacency ends, so that no hold starts, while the group is never connected. Counting the time for
 which a neighbor's daemon is silent towards the hold would cover it. [failure-triage.md](failure-triage.md) continues this, and explains why its replay file did not fail.
+
+The outages of stable addresses are continued in [stable-outages.md](stable-outages.md).
