@@ -34,6 +34,15 @@ Each gain compares builds that differ only in that change.
 Some replay files did not reproduce their failure. The merge probes start with the last event of a scenario, which in a replay can be an aimed
 fault. `max_merge_time_s` now names the original event.
 
+## Fresh runs afterwards
+
+These ran once at 1a55342, with the strict checks. That commit also has the changes to joins, routes and the directory of the same period.
+
+| Workload | Failed | Failures |
+|---|--:|---|
+| `mixed`, from seed 5,400,000 | 6 of 10,000 | A stable address: 5400287, 5401754, 5407957, 5408339. No locator for 12 s: 5401563. A detour: 5405114 |
+| Storms 201 to 217 on Leipzig, and 201 to 203 on NYC Mesh | 2 of 20 | Leipzig 207 and NYC 201: a flow lost one packet in a short migration window |
+
 ## Rejected
 
 | Idea | Reason |
@@ -57,3 +66,5 @@ fault. `max_merge_time_s` now names the original event.
 | `tests/campaign/open/alternating-pauses.json`, after `move-timeouts` 5300402: a split lasts over 60 s | Two daemons on one path never run at the same time. Each adjacency is down for only 2 s in 15 s, which neither ends a hold nor leaves time to found a network | Count the silence towards the age of the fault, and found without a delay beyond 50 s |
 | `move-timeouts` 5311412: the same | Members run for 3 ms in 8 s and keep their adjacencies, so each wave of the repair takes 15 s or more | A repair's waves skip a stalled member, and the old slot then expires |
 | `move-timeouts` 5312659: the smaller part kept the prefix | Paused voters delayed the closure, and the successor began the hold again | Commit the end of the hold with the baseline |
+| `tests/campaign/open/neighbors-restart-with-detour.json`, `mixed` 5405114: a lasting detour | A node and all its neighbors restart together, so nobody knows that it had left the group, and it counts as a former member | Store the memberships with the restart hint |
+| Leipzig storm 207, and probably NYC 201 | Directory datagrams still fill a queue while they loop | Send them with a hop limit near the path length, instead of 255 |
