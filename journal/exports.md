@@ -47,10 +47,11 @@ forwards to it. With about 120 false suspicions per run on 120 nodes:
 |---|--:|--:|
 | At once | 3 to 18, each for one link delay | not measured |
 | After 800 ms less 25 ms per hop, if the export was 0.5 s old | 0.2 | 0.69 s |
-| After 96 ms less 8 ms per hop (chosen) | 0.7 | under 0.09 s |
+| After 96 ms less 8 ms per hop | 0.7 | under 0.09 s |
 
 The long delay was landed first, and was wrong: it froze whatever transient state the last update had left. Such states came from
 exports that moved to a lower scope just before they ended, so an export now keeps its scope.
+[Acknowledgments](false-suspicion.md#the-invariant-behind-the-loops) have since replaced the delay.
 
 ## Many exports at once
 
@@ -73,6 +74,5 @@ been run with the 3,700 daemons.
 ## What remains
 
 - Under such a burst, loops still last about a second.
-- A withdrawal that is delayed for longer than 96 ms loops until it arrives.
 - In a group that is already split, a healthy fallback route beats a falsely suspected route to the owner. This is reasoned, not measured.
 - Exports are also sent over a suspect link. After a false suspicion they are the only routes to a third part.

@@ -31,3 +31,21 @@ The choice is now made once, at the release.
 
 The selection in which a route got worse took an alternative without a query, because the query was numbered only afterwards. A member that
 lost its quorum also took the prefix from an adjacent member that was about to lose it. Both now wait for an answer.
+
+## Loops for addresses that nobody has
+
+The checker walks only to existing locators. In churn storms, however, directory datagrams to a removed locator circled in a loop of retained routes,
+filled a link's queue and displaced user packets. We therefore walked every changed prefix in the route traces of seven simulated storms, and summed the
+durations of all loops of over 0.5 s.
+
+| Build | Loops | Sum |
+|---|--:|--:|
+| Before | 787 | 2,170 s |
+| With the three changes below, which were not measured apart | 345 | 573 s |
+
+- The last choices before a route is lost are among obsolete paths, and two nodes retained routes to each other. A route that stays lost for 0.3 s now
+  returns to the last next hop that had lasted 1 s. Removing it instead would lose the traffic through a restarting daemon.
+- A retained group route led to its former origin, whose default hop led back. It now ends after the same 0.3 s.
+- An identity beneath a split forwarded its group to a holder, whose default hop was that identity, for up to 15 s. It now uses its own default hop.
+
+Most remaining long loops are between a retained locator route and the default hop of a neighbor without that route. They last up to about 4 s.
