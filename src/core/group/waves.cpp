@@ -91,11 +91,17 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   const auto outbox = outboxes_.find(neighbor);
   if (outbox == outboxes_.end()) return batch;
   auto& [requests, results] = outbox->second.batch;
+  if (requests.size() > kMaxRecordCount)
+    std::ranges::stable_partition(
+        requests, [](const WaveRequest& request) { return request.kind == WaveKind::kSurvey; });
   std::size_t record_count = 0;
   for (; !requests.empty() && record_count++ < kMaxRecordCount; requests.pop_back())
     batch.requests.push_back(requests.back());
   std::size_t taken_size = batch.requests.size() * sizeof(WaveRequest);
   std::size_t encoded_size = 0;
+  // Surveys can fill a link for longer than a move may wait. The newest of them is the likeliest to be of
+  // use.
+  std::ranges::stable_partition(results, [](const WaveResult& result) { return !result.contacts.empty(); });
   for (record_count = 0; !results.empty() && record_count < kMaxContacts; results.pop_back()) {
     encoded_size += get_encoded_size(results.back());
     if (encoded_size > kMaxEncodedResultSize) break;

@@ -49,6 +49,24 @@ TEST_F(WavesTest, CompletesOnceThePeerAnswers) {
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
 }
 
+TEST_F(WavesTest, ResultOfABarrierPassesABacklogOfSurveys) {
+  receive_requests(1);
+  for (WaveId id = 2; id < 100; ++id) {
+    groups.set_summary(neighbor, {{{7, 1, 1}, {.id = 8, .level = 1, .is_joinable = true}}});
+    waves.handle_batch(neighbor, {.requests = {{.id = id, .group = 7, .kind = WaveKind::kSurvey}}});
+    waves.poll();
+  }
+  const std::vector<WaveResult> results = waves.take_batch(neighbor).results;
+  EXPECT_EQ(results.at(0).id, 1U);
+  EXPECT_FALSE(results.at(1).contacts.empty());
+}
+
+TEST_F(WavesTest, RequestOfABarrierPassesABacklogOfSurveys) {
+  for (int count = 0; count < 100; ++count) waves.start_wave(7, WaveKind::kSurvey);
+  waves.poll();
+  EXPECT_EQ(waves.take_batch(neighbor).requests.at(0).id, wave);
+}
+
 TEST_F(WavesTest, RepeatsRecentChangesToSmallNetworksToANewNeighbor) {
   constexpr NetworkChange kToSmallNetwork{20, 21};
   constexpr NetworkChange kToLargeNetwork{20, 22};
