@@ -34,7 +34,7 @@ so these still wait 27 s. The campaign's strict checks hardly improved: 8 of 425
 
 ## Left open
 
-The scenarios are in `tests/campaign/open/`, and fail with `VENTO_STRICT=1`. The causes are read from traces; no design was tried.
+These scenarios failed the strict checks, which were optional then. The causes are read from traces. [stalled-joins.md](stalled-joins.md) has the later changes.
 
 | Scenario | Cause | Design to try |
 |---|---|---|
