@@ -56,7 +56,7 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
     if (host.get_kernel().has_address(destination)) return node == target;
     const InterfaceIndex index = host.get_kernel().find_output_interface(destination);
     if (index == 0) {
-      if (kind == PacketKind::kTunnel) return_unreachable_error(node, source, target);
+      if (kind == PacketKind::kTunnel && node != source) return_unreachable_error(node, source, target);
       return false;
     }
     Port& port = mesh_.get_network().get_port(node, index);
