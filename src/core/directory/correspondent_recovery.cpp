@@ -13,6 +13,7 @@ void CorrespondentRecovery::handle_correspondents(const std::vector<Corresponden
   if (end_time_ == kNever || context_.now >= end_time_) return;
   next_contact_ = std::max(next_contact_, context_.now);
   for (const Correspondent& correspondent : correspondents) {
+    if (move_notifier_.is_full()) return;
     if (!resolver_.contact_correspondent(correspondent, next_contact_)) continue;
     move_notifier_.add_correspondent(correspondent.id, next_contact_ + kRecoveryUpdateDelay);
     next_contact_ += kRecoverySpacing;

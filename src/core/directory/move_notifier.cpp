@@ -19,6 +19,7 @@ void MoveNotifier::start_updates(bool has_changed_network) {
 }
 
 void MoveNotifier::add_correspondent(StableId id, Instant start_time) {
+  if (is_full()) return;
   next_batch_ = std::min(get_next_deadline(), start_time);
   pending_.try_emplace(id, PendingUpdate{start_time, start_time});
 }

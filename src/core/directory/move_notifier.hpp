@@ -22,6 +22,7 @@ class MoveNotifier {
   void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
   void poll();
 
+  [[nodiscard]] bool is_full() const { return pending_.size() >= kMaxCorrespondents; }
   [[nodiscard]] Instant get_next_deadline() const { return pending_.empty() ? kNever : next_batch_; }
   /// Until this time, correspondents may still send to the previous locator, so no move starts its drain.
   [[nodiscard]] Instant get_drain_hold_end() const { return drain_hold_end_; }

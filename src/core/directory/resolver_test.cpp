@@ -292,6 +292,15 @@ TEST_F(ResolverTest, RecoveryQueriesEachCorrespondentOnceAndOnlyAfterAStart) {
   EXPECT_EQ(server.count_datagrams(0s), 0U);
 }
 
+TEST_F(ResolverTest, RecoveryAcceptsNoCorrespondentBeyondTheLimit) {
+  CorrespondentRecovery recovery(server.context, server.resolver, server.notifier, server.clone_detector);
+  recovery.start_searches();
+  for (StableId id = 1; id <= kMaxCorrespondents + 1; ++id)
+    recovery.handle_correspondents({{id, make_locator(7)}});
+  EXPECT_TRUE(server.resolver.find_locator(kMaxCorrespondents));
+  EXPECT_FALSE(server.resolver.find_locator(kMaxCorrespondents + 1));
+}
+
 TEST_F(ResolverTest, WaitingLookupIsRepeatedOnceMoreNodesAreReachable) {
   client.request_answer(server);
   client.resolver.restart_lookups();

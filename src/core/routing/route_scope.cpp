@@ -528,6 +528,8 @@ void RouteScope::update_drain(const std::optional<Route>& previous, const Route*
   if (next != nullptr) {
     const std::uint64_t id = next->destination.id;
     acknowledge_withdrawal(previous ? previous->next_hop : export_drains_.remove_drain(id), id);
+  } else if (previous && export_drains_.get_drains().size() >= kMaxDestinationsPerScope) {
+    acknowledge_withdrawal(previous->next_hop, previous->destination.id);
   } else if (previous && previous->next_hop != 0) {
     ExportDrains::Drain drain{previous->destination.id, previous->value, previous->next_hop,
                               context_.now + get_drain_timeout(*previous)};

@@ -111,6 +111,25 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
+TEST_F(RouteScopeTest, DrainingExportsAreBounded) {
+  std::uint64_t key = 0;
+  std::size_t drain_count = 0;
+  for (int round = 0; round < 20; ++round) {
+    ScopeUpdate update;
+    for (int index = 0; index < 700; ++index)
+      update.exports.push_back(
+          {.destination = {DestinationKind::kExport, ++key}, .is_exported_locator = true});
+    scope.apply_update(peers[0].id, update);
+    scope.admit_exports([](const Route&) { return true; });
+    for (Route& route : update.exports) route.is_withdrawn = true;
+    scope.apply_update(peers[0].id, update);
+    drain_count = std::max(drain_count, scope.get_export_drains().get_drains().size());
+    context.now += kRouteHoldTime;
+    scope.poll();
+  }
+  EXPECT_LE(drain_count, kMaxDestinationsPerScope);
+}
+
 TEST_F(RouteScopeTest, AnExportChangesItsNextHopOnlyForHalfTheCost) {
   const Destination destination{DestinationKind::kExport, 1};
   scope.apply_update(peers[0].id, {.exports = {{destination, 100000}}});
