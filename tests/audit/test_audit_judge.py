@@ -278,16 +278,17 @@ def test_detour_does_not_replace_renumbering(move_time, expected, fault_name):
     assert {rule: statuses[rule] for rule in statuses if rule.startswith("group_connectivity")} == expected
 
 
-@pytest.mark.parametrize("identities, is_detour", [([[1]], False), ([[3]], True), ([], True)])
-def test_member_during_its_shutdown_returns_as_a_former_member(identities, is_detour):
+@pytest.mark.parametrize(
+    "identities, split_time, is_detour",
+    [([[1]], 40, False), ([[1]], 39.2, True), ([[3]], 40, True), ([], 40, True)],
+)
+def test_member_during_its_shutdown_returns_as_a_former_member(identities, split_time, is_detour):
     """Node 3 has identities after its SIGTERM, and connects node 0 to group 1 after its restart."""
     entries = move_nodes(5, [4], 2) + make_entry(5, "identities", node=3, identities=[])
-    entries += make_operation(39, "stop", nodes=[3]) + make_entry(
-        39.5, "identities", node=3, identities=identities
-    )
-    entries += make_operation(40, "link_down", links=[(0, 1)]) + make_operation(
-        41, "restart", nodes=[3], state="intact"
-    )
+    entries += make_operation(39, "stop", nodes=[3])
+    entries += make_entry(39.5, "identities", node=3, identities=identities)
+    entries += make_operation(split_time, "link_down", links=[(0, 1)])
+    entries += make_operation(41, "restart", nodes=[3], state="intact")
     entries += make_entry(42, "identities", node=3, identities=[[1]])
     statuses = judge_entries(entries, PLAN | {"links": [*PLAN["links"], (0, 3)]})
     assert ("group_connectivity.renumbering" in statuses) == is_detour
