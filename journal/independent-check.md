@@ -416,7 +416,7 @@ failures was finding 1. That change therefore has no measured gain, and was not 
 
 The audit itself had two errors. Its first relay read one frame per device and iteration, and so delayed packets by up to 2 s without recording a stall.
 That provoked finding 3 in the first audit, and a second audit with that relay was stopped after 25 s. The judge also took a node that entered a group during its
-shutdown for a detour (42004). 774e791 corrects that, with tests for both sides; it still needs a reviewer other than its author.
+shutdown for a detour (42004). 774e791 corrects that, with tests for both sides; the next section reviews it.
 
 ### Review of changes to tests from 38dc10c to 32fc2c6
 
@@ -434,3 +434,75 @@ The review read the changes, and constructed no records.
 | Acceptance targets of 10 s and 2% | Withdrawn with the hold, and still reported. The tests of the acceptance cases keep their ideal links |
 | Campaign seeds, and removed unit tests | No seed was removed. The removed tests belong to removed mechanisms, or were renamed |
 | Strict checks | The outage limits, stable addresses and 30 s without a locator count for the exit status only with `VENTO_STRICT=1` |
+
+## Review of 6f19f91 to 1d3b5fc
+
+The reviewer, a model, wrote none of these changes. It proposed the fixes below.
+
+**Reading found no path to a duplicate address.** A join that times out gives up its slot through `SlotRequestSender`, which releases nothing that a kernel
+locator uses, and founds a network with a new random ID. The directory only reads an inherited locator. Preferring an inherited locator
+rewrites it with the reduced lifetime. The removed root that a part still routes has an expired deadline, so it yields no locator.
+
+| Finding | Evidence | Outcome |
+|---|---|---|
+| `MoveNotifier::pending_` had no limit for 180 s after a restart | In a unit test, lists of 25,000 correspondents a second took 11 MB in 4 s | Fixed in 1d3b5fc |
+| `ExportDrains` had no limit | One neighbor caused 9,800 drains in a scope of 1,024 destinations | Fixed in 1d3b5fc |
+| The simulator returned an ICMPv6 error for a missing route at the source, which Linux does not | The fixed campaign passes without it | Fixed in b4fb8d5 |
+| Since 783995b, a neighbor that runs 0.1.0 does not wait for the answers to its route queries | Read in its source; not run | In the changelog |
+
+The *fixed campaign* is the 434 seeds and the scenarios of `tools/run-campaign`.
+
+| Change to a test | Judgement |
+|---|---|
+| `VENTO_STRICT` removed | Stricter, as the specification requires |
+| A link is filled once no further packet per second fits | **Wider:** from 98% of 64 kbit/s instead of 100%. It is a reasonable reading of "filled", but the text does not require it |
+| Packets to an undetected clone count as late | **Wider, and not in the specification.** It waives the 1% limit for losses of any cause, even if the original is in another component. The 12 s limit and flows to the original are judged as before |
+| Both of these | With both reverted at 64f9a66, the fixed campaign and 60 fresh seeds of `faults-across-filled-bridge` still pass |
+| Simulated ICMPv6 errors | They model the kernel, and a test of real daemons covers the same case. They are optimistic: 1 ms, and no link loss |
+| No stable flows in a lab without `/dev/net/tun` | **Wider on such a host:** a run passes without judging stable addresses. `docs/lab.md` says so |
+| `cut-bypass`, equal link costs | A correction with the same limit of 0. A flow on the cut link has an outage, and would reveal the cut that the case needs undetected |
+| One founder per chain in the bypass cases | As strict. It only establishes a precondition, whose failure was a lab error |
+| `kernel_test`, wait for activation | As strict: the same assertions |
+| `replay_frames.py` | As strict. It replays the same frames, and counts those that the daemon's counter includes |
+| 774e791 in this audit | A correction. A group that the node enters after the split still makes it a detour; a new test case shows that |
+| `RemovesTheFartherOfTwoExportsFirst` | Replaced with its mechanism, by tests of the acknowledgments and the timeout. No unit test covers the order of the timeouts |
+| `AShortCutEndsNoAdjacencyAndItsSuspicionEnds` | Follows the design, with a shorter limit. A new test covers the minimum duration of a repeated suspicion |
+| `UpdatesFollowTheRoundTrip` | Still an exact count, 11 instead of 7 by design. That of the slow path is unchanged |
+| Tests of detours, publication, refusals and idle sessions | Follow the design, with exact bounds |
+| `memory_limit_test` | Half the rounds, but more message types, larger envelopes and a lower limit |
+| Seeds and scenarios | No seed was removed and no scenario edited. 700ea54 deleted `open/start-behind-stalled-join.json` instead of moving it; it passes under its own seed and 24 others, and seed 4772 remains |
+
+## Audit of 1d3b5fc
+
+This is every audit of that commit: 16 runs of 30 to 60 real daemons, in all seven radio profiles, on one shared host with 32 cores. No finding was `starved`.
+
+**No run had a duplicate (3,397 checks), a delivery to a node without the address (2.3 million), corrupt TCP data, a reset or a crash.
+Neither audit passed:** both ended with exit status 1.
+
+| `--seed` | Runs | Peak CPU | Longest kernel stall | Lost rounds, locator and stable | Longest outage, locator and stable | Longest split | Violations |
+|--:|--:|--:|--:|--:|--:|--:|---|
+| 71001 | 5 | 83% | 0.1 s | 198, 24 | 2.0 s, 0.9 s | 19.9 s | 1 of `tcp_progress` |
+| 72001 | 11 | 74% | 1.0 s | 1,279, 163 | 6.0 s, 5.9 s | 24.0 s | 3 of `tcp_progress`, 1 of `migration_loss` |
+
+The simulator played 392 radio schedules, seeds 71101 to 71156, until a time limit. Three violate `traffic_continuity`.
+
+| | Runs | Finding | Cause |
+|--:|---|---|---|
+| 5 | 71004, 72002, 72003, 72010 | A TCP connection stalled for 23 s to over 127 s while UDP worked | An interruption of 9 to 68 s had backed its timeout off, and then one retransmission or its acknowledgment was lost. The round-trip estimates were normal, 39 to 79 ms |
+| 8 | 72003 | A flow lost 1 of 48 rounds in a migration window | The coordinator of the target's group lost power. It was not on the flow's path, but that path changed, and a packet was lost 0.15 s later. Nobody migrated: the judge opens a window for any removed locator |
+| 9 | Simulated 71103, 71107 | A flow to a stable address went to a former clone for about 8 s | The original did not answer one query. The correspondent accepted the clone's earlier answer 50 ms after the clone had replaced its key, and kept it until the next confirmation |
+| 10 | Simulated 71140 | A flow lost 2 of 50 packets in a migration window | A cut-off part had moved its group to a new network. When the paused node between them resumed, another member applied that view and removed its old locator before the mesh routed the new one |
+
+Finding 5 is consistent with the links' configured loss. Of 62 retransmissions after four or more backoffs while UDP worked, 7 failed, and the loss
+of their paths predicts 4.0. All 7 were on paths that lose 6% to 18% of round trips. The relay does not record its drops, so this is not proven. The rule is unchanged.
+
+| Earlier finding | In these runs |
+|---|---|
+| 1, unpublished network | Did not recur |
+| 2, replies to a clone | Not on real daemons. Finding 9 is a shorter form with another cause |
+| 3 and 4, loops without a fault | Did not recur. Finding 3 needed an overloaded host, which these runs did not test |
+| 5, TCP stalls | Recurred |
+| 6, stable source address | Did not recur in 3.8 million checks |
+| 7, renumbering after a short restart | Did not recur in two runs of `radio-small-restarts`. Its documented exception remains |
+
+The earlier audit on an unsaturated host had no finding without any fix, so these absences alone do not show that a fix works.
