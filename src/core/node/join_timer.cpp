@@ -1,6 +1,12 @@
 #include "node/join_timer.hpp"
 
 namespace vento {
+namespace {
+
+/// Single joins elsewhere do not add this many nodes within a timeout.
+constexpr std::uint64_t kMassJoinNodeCount = 64;
+
+}  // namespace
 
 bool JoinTimer::poll(bool is_waiting) {
   const auto& summaries = groups_.get_summaries();
@@ -8,6 +14,7 @@ bool JoinTimer::poll(bool is_waiting) {
   const auto is_member = [](const auto& neighbor) { return !neighbor.second.memberships.empty(); };
   is_at_edge_ = is_waiting && (is_at_edge_ || std::ranges::any_of(summaries, is_member));
   wait_timer_.update(context_, is_waiting);
+  if (is_at_edge_) restart_on_growth();
   edge_timer_.update(context_, is_at_edge_);
   // An inherited locator carries the node's traffic meanwhile.
   const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
@@ -18,6 +25,15 @@ bool JoinTimer::poll(bool is_waiting) {
     edge_timer_.reset();
   }
   return has_timed_out;
+}
+
+// In a mass start the join is queued, not stalled. A new network would add a merge to the same queue.
+void JoinTimer::restart_on_growth() {
+  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+    if (summary.network.node_count < adjacent_node_count_ + kMassJoinNodeCount) continue;
+    adjacent_node_count_ = summary.network.node_count;
+    edge_timer_.reset();
+  }
 }
 
 // A network is useless until the mesh admits its route, so many stalled nodes found theirs at that rate.

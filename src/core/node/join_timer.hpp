@@ -17,6 +17,7 @@ class JoinTimer {
   bool poll(bool is_waiting);
 
  private:
+  void restart_on_growth();
   [[nodiscard]] Duration get_edge_timeout() const;
 
   Context& context_;
@@ -25,6 +26,8 @@ class JoinTimer {
   /// Starts when a neighbor is first a member of a group.
   ConditionTimer edge_timer_;
   bool is_at_edge_ = false;
+  /// The size of the largest adjacent network when edge_timer_ last restarted.
+  std::uint32_t adjacent_node_count_ = 0;
 };
 
 }  // namespace vento

@@ -35,6 +35,23 @@ TEST_F(JoinTimerTest, InheritedLocatorDefersTheTimeout) {
   EXPECT_EQ(measure_timeout(), kMaxJoinTime);
 }
 
+TEST_F(JoinTimerTest, OnlyAMassJoinIntoTheAdjacentNetworkRestartsTheTimeout) {
+  const auto set_node_count = [&](std::uint32_t node_count) {
+    groups.set_summary(neighbor, {.memberships = {{7, 1}}, .network = {node_count, 9}});
+  };
+  const auto measure_timeout_after_growth = [&](std::uint32_t node_count) {
+    set_node_count(500);
+    EXPECT_FALSE(timer.poll(true));
+    context.now += 4s;
+    set_node_count(node_count);
+    return measure_timeout();
+  };
+  EXPECT_LE(measure_timeout_after_growth(510), kJoinTimeout - 4s);
+  EXPECT_GE(measure_timeout_after_growth(700), kJoinTimeout - kJoinTimeoutSpread);
+  // A count that returns after a split is no growth.
+  EXPECT_LE(measure_timeout_after_growth(700), kJoinTimeout - 4s);
+}
+
 TEST_F(JoinTimerTest, EachNetworkBeyondTheAdmissionBurstAddsAnAdmissionInterval) {
   make_neighbor_a_member();
   const Duration base_timeout = measure_timeout();
