@@ -16,10 +16,8 @@ bool JoinTimer::poll(bool is_waiting) {
   wait_timer_.update(context_, is_waiting);
   if (is_at_edge_) restart_on_growth();
   edge_timer_.update(context_, is_at_edge_);
-  // An inherited locator carries the node's traffic meanwhile.
   const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
-                             (is_at_edge_ && !groups_.has_inherited_locators() &&
-                              edge_timer_.has_lasted(context_, get_edge_timeout()));
+                             (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()));
   if (has_timed_out) {
     wait_timer_.reset();
     edge_timer_.reset();

@@ -29,10 +29,10 @@ TEST_F(JoinTimerTest, OnlyANodeNextToAMemberTimesOutEarly) {
   EXPECT_LE(timeout, kJoinTimeout);
 }
 
-TEST_F(JoinTimerTest, InheritedLocatorDefersTheTimeout) {
+TEST_F(JoinTimerTest, InheritedLocatorDoesNotDeferTheTimeout) {
   make_neighbor_a_member();
   groups.set_inherited_locators({Prefix{9}});
-  EXPECT_EQ(measure_timeout(), kMaxJoinTime);
+  EXPECT_LE(measure_timeout(), kJoinTimeout);
 }
 
 TEST_F(JoinTimerTest, OnlyAMassJoinIntoTheAdjacentNetworkRestartsTheTimeout) {
