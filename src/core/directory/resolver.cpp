@@ -131,6 +131,8 @@ void Resolver::handle_update(const LocatorRecord& update) {
       start_lookup(entry, update.locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
       return;
     }
+    // A clone sends the original's record when it yields. A true successor answers the next attempt again.
+    if (entry.lookup) entry.lookup->successor.reset();
     accept_record(id, entry, update);
   }
   const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};

@@ -396,6 +396,12 @@ TEST_F(SuccessionTest, CloneThatAnswersFirstGetsNoRoute) {
   EXPECT_TRUE(client.poll(1s).routes.empty());
 }
 
+TEST_F(SuccessionTest, CloneThatHasYieldedDoesNotReplaceAnOriginalWhoseAnswerIsLost) {
+  answer_query(later_incarnation);
+  client.resolver.handle_update(server.endpoint.signer.get_record());
+  EXPECT_TRUE(client.poll(1s).routes.empty());
+}
+
 TEST_F(SuccessionTest, SilentIncarnationIsReplacedUntilItAnswers) {
   answer_query(later_incarnation);
   EXPECT_EQ(client.poll(kSuccessionMargin).routes.at(get_stable_prefix(server.id)), make_locator(9));
