@@ -51,3 +51,23 @@ measure either order alone. Just before it, `nearly-full-surge` took 5.2 and 9.5
 - The case misses its 10 s. Once the upper levels are full, dozens of groups each survey the whole mesh for the last slots. The root could publish which of its children
   have a free slot at each level, so that a search descends instead of flooding.
 - Depending on the hierarchy that forms, the case's flows offer more than a link on their paths carries, and then lose packets with or without migrations.
+
+## The timeout in a real mass start
+
+The simulator has no CPU time, and started an island of 2,500 nodes in 3 to 5 s with one founder (10 seeds). Real daemons need about 10 s, so the 6 s timeout fired for
+joins that were only queued. Each new network then added a merge to the same queues. The wait now restarts whenever the adjacent network has grown by 64 nodes.
+
+3,700 real daemons on 14 machines, one run each. The two builds did not run on the same set of machines:
+
+| Seed | Networks founded, before / after | Cold start, before / after, s |
+|---|--:|--:|
+| 6201 | 19 / 3 | 10.2 / 10.9 |
+| 6202 | 22 / 4 | 10.5 / 8.3 |
+| 6203 | 278 / 2 | Not settled when the bridge came up at 30 s; that merge took 9.3 s / 9.2 |
+| 6204 | 2 / no record | 9.5 / no record: it was collected before it was complete |
+| 6205 | 93 / 8 | 16.4 / 12.3 |
+
+The cost is that a join which is really stalled waits up to 27 s while hundreds of others succeed.
+
+The timeout also had an exception for a node with an inherited locator. In `mixed` seed 8005215 nobody routed that locator, and the node waited 15 s in Attach.
+The exception is gone, and the fixed seeds still pass.
