@@ -15,6 +15,7 @@ TUNSETIFF, TUNSETIFINDEX, TUNSETCARRIER, IFF_TAP_NO_PI = 0x400454CA, 0x400454DA,
 PROBE_MARKER = b"audit-probe"
 QUEUE_LIMIT_S = 0.05
 MAX_FRAME_BYTES = 2048
+HEADER_BYTES = 128  # Includes the TCP ports and sequence number of an encapsulated packet.
 MIN_STALL_S, IDLE_POLL_S = 0.02, 0.01
 RELAY_COUNT = 3  # Processes, each with its share of the links.
 
@@ -77,6 +78,8 @@ class Relay:
                 if arrival := direction.schedule_frame(frame, now):
                     item = arrival, next(self.sequence), direction.output_descriptor, frame
                     heapq.heappush(self.frames, item)
+                else:
+                    self.write_entry("drop", link=direction.end, headers=frame[:HEADER_BYTES].hex())
         except BlockingIOError:
             return
 
