@@ -435,12 +435,13 @@ The review read the changes, and constructed no records.
 | Campaign seeds, and removed unit tests | No seed was removed. The removed tests belong to removed mechanisms, or were renamed |
 | Strict checks | The outage limits, stable addresses and 30 s without a locator count for the exit status only with `VENTO_STRICT=1` |
 
-## Review of 6f19f91 to 1d3b5fc
+## Review of 6f19f91 to 836fcd1
 
 The reviewer, a model, wrote none of these changes. It proposed the fixes below.
 
 **Reading found no path to a duplicate address.** A join that times out gives up its slot through `SlotRequestSender`, which releases nothing that a kernel
-locator uses, and founds a network with a new random ID. The directory only reads an inherited locator. Preferring an inherited locator
+locator uses, and founds a network with a new random ID. That includes a reclaim, which times out after 6 s since b0b4573.
+The directory only reads an inherited locator. Preferring an inherited locator
 rewrites it with the reduced lifetime. The removed root that a part still routes has an expired deadline, so it yields no locator.
 
 | Finding | Evidence | Outcome |
@@ -449,6 +450,7 @@ rewrites it with the reduced lifetime. The removed root that a part still routes
 | `ExportDrains` had no limit | One neighbor caused 9,800 drains in a scope of 1,024 destinations | Fixed in 1d3b5fc |
 | The simulator returned an ICMPv6 error for a missing route at the source, which Linux does not | The fixed campaign passes without it | Fixed in b4fb8d5 |
 | Since 783995b, a neighbor that runs 0.1.0 does not wait for the answers to its route queries | Read in its source; not run | In the changelog |
+| Since 04dd6e7, a node next to a network that keeps gaining 64 nodes can wait 27 s for a locator, which exceeds the outage limit of its flows | Read in the source. The audit's radio meshes are too small for it | Untested here |
 
 The *fixed campaign* is the 434 seeds and the scenarios of `tools/run-campaign`.
 
@@ -469,32 +471,38 @@ The *fixed campaign* is the 434 seeds and the scenarios of `tools/run-campaign`.
 | `AShortCutEndsNoAdjacencyAndItsSuspicionEnds` | Follows the design, with a shorter limit. A new test covers the minimum duration of a repeated suspicion |
 | `UpdatesFollowTheRoundTrip` | Still an exact count, 11 instead of 7 by design. That of the slow path is unchanged |
 | Tests of detours, publication, refusals and idle sessions | Follow the design, with exact bounds |
+| `InheritedLocatorDefersTheTimeout` | Inverted with the rule, to the shorter limit |
 | `memory_limit_test` | Half the rounds, but more message types, larger envelopes and a lower limit |
 | Seeds and scenarios | No seed was removed and no scenario edited. 700ea54 deleted `open/start-behind-stalled-join.json` instead of moving it; it passes under its own seed and 24 others, and seed 4772 remains |
 
-## Audit of 1d3b5fc
+## Audits of 1d3b5fc to 836fcd1
 
-This is every audit of that commit: 16 runs of 30 to 60 real daemons, in all seven radio profiles, on one shared host with 32 cores. No finding was `starved`.
+This is every audit of these commits: 34 runs of 30 to 60 real daemons, in all seven radio profiles, on one shared host with 32 cores. No finding was `starved`.
 
-**No run had a duplicate (3,397 checks), a delivery to a node without the address (2.3 million), corrupt TCP data, a reset or a crash.
-Neither audit passed:** both ended with exit status 1.
+**No run had a duplicate (6,575 checks), a delivery to a node without the address (4.9 million), corrupt TCP data, a reset or a crash.
+No audit passed:** each had a TCP stall. The rules of the five promises held in all runs but 72003.
 
-| `--seed` | Runs | Peak CPU | Longest kernel stall | Lost rounds, locator and stable | Longest outage, locator and stable | Longest split | Violations |
-|--:|--:|--:|--:|--:|--:|--:|---|
-| 71001 | 5 | 83% | 0.1 s | 198, 24 | 2.0 s, 0.9 s | 19.9 s | 1 of `tcp_progress` |
-| 72001 | 11 | 74% | 1.0 s | 1,279, 163 | 6.0 s, 5.9 s | 24.0 s | 3 of `tcp_progress`, 1 of `migration_loss` |
+| Daemon | `--seed` | Runs | Peak CPU | Longest kernel stall | Lost rounds, locator and stable | Longest outage, locator and stable | Longest split | Violations |
+|---|--:|--:|--:|--:|--:|--:|--:|---|
+| 1d3b5fc | 71001 | 5 | 83% | 0.1 s | 198, 24 | 2.0 s, 0.9 s | 19.9 s | 1 of `tcp_progress` |
+| 1d3b5fc | 72001 | 11 | 74% | 1.0 s | 1,279, 163 | 6.0 s, 5.9 s | 24.0 s | 3 of `tcp_progress`, 1 of `migration_loss` |
+| b0b4573 | 73001 | 10 | 70% | 1.1 s | 1,377, 149 | 5.3 s, 4.7 s | 23.7 s | 2 of `tcp_progress` |
+| 836fcd1 | 74001 | 8 | 69% | 0.5 s | 957, 104 | 3.2 s, 3.7 s | 23.3 s | 1 of `tcp_progress` |
 
-The simulator played 392 radio schedules, seeds 71101 to 71156, until a time limit. Three violate `traffic_continuity`.
+The simulator played 392 radio schedules on 1d3b5fc, seeds 71101 to 71156, until a time limit. Three violate `traffic_continuity`.
 
 | | Runs | Finding | Cause |
 |--:|---|---|---|
-| 5 | 71004, 72002, 72003, 72010 | A TCP connection stalled for 23 s to over 127 s while UDP worked | An interruption of 9 to 68 s had backed its timeout off, and then one retransmission or its acknowledgment was lost. The round-trip estimates were normal, 39 to 79 ms |
+| 5 | 71004, 72002, 72003, 72010, 73001, 73005, 74004 | A TCP connection stalled for 23 s to over 127 s while UDP worked | A partition or a stopped daemon had backed its timeout off, and then a retransmission or its acknowledgment was lost. The round-trip estimates were normal |
 | 8 | 72003 | A flow lost 1 of 48 rounds in a migration window | The coordinator of the target's group lost power. It was not on the flow's path, but that path changed, and a packet was lost 0.15 s later. Nobody migrated: the judge opens a window for any removed locator |
 | 9 | Simulated 71103, 71107 | A flow to a stable address went to a former clone for about 8 s | The original did not answer one query. The correspondent accepted the clone's earlier answer 50 ms after the clone had replaced its key, and kept it until the next confirmation |
 | 10 | Simulated 71140 | A flow lost 2 of 50 packets in a migration window | A cut-off part had moved its group to a new network. When the paused node between them resumed, another member applied that view and removed its old locator before the mesh routed the new one |
 
-Finding 5 is consistent with the links' configured loss. Of 62 retransmissions after four or more backoffs while UDP worked, 7 failed, and the loss
-of their paths predicts 4.0. All 7 were on paths that lose 6% to 18% of round trips. The relay does not record its drops, so this is not proven. The rule is unchanged.
+836fcd1 fixes finding 9. Findings 5, 8 and 10 are open, and the rules are unchanged.
+
+The links' configured loss is the likely cause of finding 5, but is proven only once. Of 106 retransmissions after four or more backoffs while UDP worked,
+12 failed, all on paths that lose 2% to 18% of round trips. That loss predicts only 6.3, without queue overflows. The relay recorded its drops
+only in the last audit, and had dropped the acknowledgment in its one stall.
 
 | Earlier finding | In these runs |
 |---|---|
@@ -502,7 +510,7 @@ of their paths predicts 4.0. All 7 were on paths that lose 6% to 18% of round tr
 | 2, replies to a clone | Not on real daemons. Finding 9 is a shorter form with another cause |
 | 3 and 4, loops without a fault | Did not recur. Finding 3 needed an overloaded host, which these runs did not test |
 | 5, TCP stalls | Recurred |
-| 6, stable source address | Did not recur in 3.8 million checks |
-| 7, renumbering after a short restart | Did not recur in two runs of `radio-small-restarts`. Its documented exception remains |
+| 6, stable source address | Did not recur in 8.1 million checks |
+| 7, renumbering after a short restart | Did not recur in five runs of `radio-small-restarts`. Its documented exception remains |
 
 The earlier audit on an unsaturated host had no finding without any fix, so these absences alone do not show that a fix works.
