@@ -214,7 +214,11 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
-  if (summary.is_leaf) summary.export_filter = select_export_filter(context_, links_, groups_);
+  // Only exports can replace the stale routes through a lost neighbor.
+  export_filter_start_ =
+      neighbors_.size() > 1 ? kNever : std::min(export_filter_start_, context_.now + kStaleRouteLifetime);
+  if (summary.is_leaf && context_.has_reached(export_filter_start_))
+    summary.export_filter = select_export_filter(context_, links_, groups_);
   const bool has_locator = !daemon_.is_activation_pending || groups_.get_own_addresses().size() > 1;
   // A joiner would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(

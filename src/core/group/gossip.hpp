@@ -91,6 +91,8 @@ class Gossip {
   /// The latest neighbor at each address.
   std::map<LinkAddress, NeighborId> neighbors_by_address_;
   NeighborHistory history_;
+  /// From this time on, a leaf may ask for fewer exports.
+  Instant export_filter_start_{};
 };
 
 }  // namespace vento
