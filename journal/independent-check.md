@@ -435,7 +435,7 @@ The review read the changes, and constructed no records.
 | Campaign seeds, and removed unit tests | No seed was removed. The removed tests belong to removed mechanisms, or were renamed |
 | Strict checks | The outage limits, stable addresses and 30 s without a locator count for the exit status only with `VENTO_STRICT=1` |
 
-## Review of 6f19f91 to 836fcd1
+## Review of 6f19f91 to ce6a469
 
 The reviewer, a model, wrote none of these changes. It proposed the fixes below.
 
@@ -475,12 +475,12 @@ The *fixed campaign* is the 434 seeds and the scenarios of `tools/run-campaign`.
 | `memory_limit_test` | Half the rounds, but more message types, larger envelopes and a lower limit |
 | Seeds and scenarios | No seed was removed and no scenario edited. 700ea54 deleted `open/start-behind-stalled-join.json` instead of moving it; it passes under its own seed and 24 others, and seed 4772 remains |
 
-## Audits of 1d3b5fc to 836fcd1
+## Audits of 1d3b5fc to ce6a469
 
-This is every audit of these commits: 34 runs of 30 to 60 real daemons, in all seven radio profiles, on one shared host with 32 cores. No finding was `starved`.
+This is every audit of these commits: 41 runs of 30 to 60 real daemons, in all seven radio profiles, on one shared host with 32 cores. No finding was `starved`.
 
-**No run had a duplicate (6,575 checks), a delivery to a node without the address (4.9 million), corrupt TCP data, a reset or a crash.
-No audit passed:** each had a TCP stall. The rules of the five promises held in all runs but 72003.
+**No run had a duplicate (7,842 checks), a delivery to a node without the address (5.9 million), corrupt TCP data, a reset or a crash.
+No audit passed:** each had a TCP stall. The rules of the five promises held in all runs but 72003 and 75003.
 
 | Daemon | `--seed` | Runs | Peak CPU | Longest kernel stall | Lost rounds, locator and stable | Longest outage, locator and stable | Longest split | Violations |
 |---|--:|--:|--:|--:|--:|--:|--:|---|
@@ -488,29 +488,32 @@ No audit passed:** each had a TCP stall. The rules of the five promises held in 
 | 1d3b5fc | 72001 | 11 | 74% | 1.0 s | 1,279, 163 | 6.0 s, 5.9 s | 24.0 s | 3 of `tcp_progress`, 1 of `migration_loss` |
 | b0b4573 | 73001 | 10 | 70% | 1.1 s | 1,377, 149 | 5.3 s, 4.7 s | 23.7 s | 2 of `tcp_progress` |
 | 836fcd1 | 74001 | 8 | 69% | 0.5 s | 957, 104 | 3.2 s, 3.7 s | 23.3 s | 1 of `tcp_progress` |
+| ce6a469 | 75001 | 7 | Saturated for the first 75 s, and nearly so later | 1.0 s | No figure | No figure | No figure | 1 of `tcp_progress`, 1 of `route_loop` |
 
 The simulator played 392 radio schedules on 1d3b5fc, seeds 71101 to 71156, until a time limit. Three violate `traffic_continuity`.
 
 | | Runs | Finding | Cause |
 |--:|---|---|---|
-| 5 | 71004, 72002, 72003, 72010, 73001, 73005, 74004 | A TCP connection stalled for 23 s to over 127 s while UDP worked | A partition or a stopped daemon had backed its timeout off, and then a retransmission or its acknowledgment was lost. The round-trip estimates were normal |
+| 5 | 71004, 72002, 72003, 72010, 73001, 73005, 74004, 75001 | A TCP connection stalled for 23 s to over 127 s while UDP worked | A partition or a stopped daemon had backed its timeout off, and then a retransmission or its acknowledgment was lost. The round-trip estimates were normal |
 | 8 | 72003 | A flow lost 1 of 48 rounds in a migration window | The coordinator of the target's group lost power. It was not on the flow's path, but that path changed, and a packet was lost 0.15 s later. Nobody migrated: the judge opens a window for any removed locator |
 | 9 | Simulated 71103, 71107 | A flow to a stable address went to a former clone for about 8 s | The original did not answer one query. The correspondent accepted the clone's earlier answer 50 ms after the clone had replaced its key, and kept it until the next confirmation |
 | 10 | Simulated 71140 | A flow lost 2 of 50 packets in a migration window | A cut-off part had moved its group to a new network. When the paused node between them resumed, another member applied that view and removed its old locator before the mesh routed the new one |
+| 3 | 75003 | A loop of 15 ms without a fault | On the saturated host, the relay stalled for 0.13 s, which caused four false suspicions. One node's export then met its neighbor's route to the group |
 
-836fcd1 fixes finding 9. Findings 5, 8 and 10 are open, and the rules are unchanged.
+836fcd1 fixes finding 9. Findings 3, 5, 8 and 10 are open, and the rules are unchanged.
 
-The links' configured loss is the likely cause of finding 5, but is proven only once. Of 106 retransmissions after four or more backoffs while UDP worked,
-12 failed, all on paths that lose 2% to 18% of round trips. That loss predicts only 6.3, without queue overflows. The relay recorded its drops
-only in the last audit, and had dropped the acknowledgment in its one stall.
+The links' configured loss is the likely cause of finding 5, but is proven only twice. Of 128 retransmissions after four or more backoffs while UDP worked,
+13 failed, all on paths that lose 2% to 18% of round trips. That loss predicts only 7.6, without queue overflows. The relay recorded its drops
+only in the last two audits, and had dropped the acknowledgment in both of their stalls.
 
 | Earlier finding | In these runs |
 |---|---|
 | 1, unpublished network | Did not recur |
 | 2, replies to a clone | Not on real daemons. Finding 9 is a shorter form with another cause |
-| 3 and 4, loops without a fault | Did not recur. Finding 3 needed an overloaded host, which these runs did not test |
+| 3, loops after false suspicions | Recurred once, on the saturated host |
+| 4, loops at the removal of a group's route | Did not recur |
 | 5, TCP stalls | Recurred |
-| 6, stable source address | Did not recur in 8.1 million checks |
-| 7, renumbering after a short restart | Did not recur in five runs of `radio-small-restarts`. Its documented exception remains |
+| 6, stable source address | Did not recur in 9.9 million checks |
+| 7, renumbering after a short restart | Did not recur in six runs of `radio-small-restarts`. Its documented exception remains |
 
 The earlier audit on an unsaturated host had no finding without any fix, so these absences alone do not show that a fix works.
