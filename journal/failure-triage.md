@@ -68,3 +68,19 @@ These ran once at 1a55342, with the strict checks. That commit also has the chan
 | `move-timeouts` 5312659: the smaller part kept the prefix | Paused voters delayed the closure, and the successor began the hold again | Commit the end of the hold with the baseline |
 | `tests/campaign/open/neighbors-restart-with-detour.json`, `mixed` 5405114: a lasting detour | A node and all its neighbors restart together, so nobody knows that it had left the group, and it counts as a former member | Store the memberships with the restart hint |
 | Leipzig storm 207, and probably NYC 201 | Directory datagrams still fill a queue while they loop | Send them with a hop limit near the path length, instead of 255 |
+
+## Three further rounds
+
+Each round is 10,000 fresh `mixed` seeds, on their first run. Every failure was of `traffic_continuity`.
+
+| Commit | First seed | Failed | Fixed afterwards |
+|---|--:|--:|---|
+| 1d3b5fc | 8,000,001 | 7 | A join that stalled with an inherited locator; a clone that succeeded a running node |
+| 836fcd1 | 8,100,001 | 6 | 8101718: a carrier loss made a node a leaf. It asked for no exports, so its stale route over the failed link lasted 4 s. The outage is now 0.06 s |
+| ce6a469 | 8,200,001 | 6 | None |
+
+The other five of the second round are shrunk in `tests/campaign/open/mixed-*.json`. In 8102266 a node had no locator for 12.4 s, probably because the networks of many
+isolated leaves lengthened its join timeout. We did not trace the rest. Most are losses at a stable address while its locator is routed, over paths of eight or more hops.
+
+Our hypothesis is that a drain ends on a timer, while an update to a correspondent is still being lost or delayed. The design to try is to keep the old
+locator until every active correspondent has acknowledged the new one, bounded only by the lease, and to pace those datagrams.
