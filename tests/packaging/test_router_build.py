@@ -17,6 +17,9 @@ EMULATORS = {"mips": ["qemu-mips", "-cpu", "24Kc"], "aarch64": ["qemu-aarch64", 
 class MixedVentod(Ventod):
     """Emulates every third node: hubs and leaves of both islands of the demo, and both ends of its bridge."""
 
+    # qemu-user has no netfilter sockets, which stable addresses need.
+    has_stable_addresses = False
+
     def __init__(self, architecture):
         super().__init__([f"--group-sizes={DEMO_GROUP_SIZES}"])
         self.emulated_program = [*EMULATORS[architecture], DIST_DIRECTORY / architecture / "ventod"]
