@@ -17,8 +17,8 @@
 namespace vento {
 namespace {
 
-DaemonState get_next_state(DaemonState state, OperationKind kind) {
-  using enum DaemonState;
+ObservedState get_next_state(ObservedState state, OperationKind kind) {
+  using enum ObservedState;
   switch (kind) {
     case OperationKind::kStart:
       return state == kPaused ? state : kRunning;
@@ -173,7 +173,7 @@ class Checker::Components {
   }
 
   void apply_node_operation(OperationKind kind, NodeIndex node) {
-    const DaemonState state = get_next_state(mesh_.get_daemon_state(node), kind);
+    const ObservedState state = get_next_state(mesh_.get_daemon_state(node), kind);
     if (state == mesh_.get_daemon_state(node)) return;
     clock_.last_change = clock_.now;
     if (restarts_.has_run(node)) record_node_fault(node);
@@ -277,7 +277,7 @@ class Checker::Components {
 
   void apply_entry(const IdentitiesEntry& entry) {
     // A daemon may still log while it shuts down.
-    if (mesh_.get_daemon_state(entry.node) < DaemonState::kPaused) {
+    if (mesh_.get_daemon_state(entry.node) < ObservedState::kPaused) {
       detours_.add_final_identities(entry);
       return;
     }
@@ -343,7 +343,7 @@ class Checker::Components {
   void apply_entry(const EndEntry& /*entry*/) { has_ended_ = true; }
 
   [[nodiscard]] bool is_powered_off(NodeIndex node) const {
-    return mesh_.get_daemon_state(node) == DaemonState::kPoweredOff;
+    return mesh_.get_daemon_state(node) == ObservedState::kPoweredOff;
   }
   static std::uint64_t get_interface_key(NodeIndex node, InterfaceIndex index) {
     return std::uint64_t{node} << 32 | index;

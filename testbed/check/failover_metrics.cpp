@@ -10,7 +10,7 @@ FailoverMetrics::FailoverMetrics(const CheckContext& context)
 }
 
 void FailoverMetrics::update_node(NodeIndex node) {
-  if (context_.mesh.get_daemon_state(node) == DaemonState::kPoweredOff) {
+  if (context_.mesh.get_daemon_state(node) == ObservedState::kPoweredOff) {
     nodes_[node] = {context_.clock.now};
   } else if (!nodes_[node].locator_time && !context_.mesh.get_kernel(node).get_locators().empty()) {
     nodes_[node].locator_time = context_.clock.now;

@@ -31,15 +31,15 @@ MeshState::MeshState(const Scenario& scenario)
         relabeled_nodes_.push_back(node);
       }) {
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
-    if (scenario.nodes[node].up) set_daemon_state(node, DaemonState::kRunning, 0s);
+    if (scenario.nodes[node].up) set_daemon_state(node, ObservedState::kRunning, 0s);
   }
 }
 
-void MeshState::set_daemon_state(NodeIndex node, DaemonState state, Duration now) {
-  nodes_[node].is_restarting |= nodes_[node].state == DaemonState::kStopped;
+void MeshState::set_daemon_state(NodeIndex node, ObservedState state, Duration now) {
+  nodes_[node].is_restarting |= nodes_[node].state == ObservedState::kStopped;
   nodes_[node].state = state;
   nodes_[node].state_change_time = now;
-  if (state == DaemonState::kPoweredOff) nodes_[node].kernel = {};
+  if (state == ObservedState::kPoweredOff) nodes_[node].kernel = {};
   update_membership(node);
 }
 
@@ -66,7 +66,7 @@ void MeshState::propagate_fault_times() {
   for (const auto& [component, time] : fault_times) latest_time = std::max(latest_time, time);
   fault_times[kNoPart] = latest_time;
   for (NodeState& node : nodes_) {
-    if (node.state == DaemonState::kRunning) node.last_fault_time = fault_times.at(node.component);
+    if (node.state == ObservedState::kRunning) node.last_fault_time = fault_times.at(node.component);
   }
 }
 
@@ -75,7 +75,7 @@ std::vector<NodeIndex> MeshState::take_relabeled_nodes() { return std::exchange(
 std::optional<NodeIndex> MeshState::find_receiver(DirectedLink link) const {
   if (link.link == kNoLink || !graph_.can_send(link)) return std::nullopt;
   const NodeIndex receiver = scenario_.links[link.link].get_peer(link.sender);
-  if (nodes_[receiver].state == DaemonState::kPoweredOff) return std::nullopt;
+  if (nodes_[receiver].state == ObservedState::kPoweredOff) return std::nullopt;
   return receiver;
 }
 

@@ -8,7 +8,7 @@
 
 namespace vento {
 
-enum class DaemonState : std::uint8_t { kPoweredOff, kStopped, kPaused, kRunning };
+enum class ObservedState : std::uint8_t { kPoweredOff, kStopped, kPaused, kRunning };
 
 class MeshState {
  public:
@@ -16,7 +16,7 @@ class MeshState {
   MeshState(const MeshState&) = delete;
   MeshState& operator=(const MeshState&) = delete;
 
-  void set_daemon_state(NodeIndex node, DaemonState state, Duration now);
+  void set_daemon_state(NodeIndex node, ObservedState state, Duration now);
   /// Returns false if the link already had the state that `operation` sets.
   bool apply_link_operation(const Operation& operation, DirectedLink link);
   /// Must follow a change to the locators of `node`.
@@ -39,7 +39,7 @@ class MeshState {
   [[nodiscard]] std::int64_t get_id(NodeIndex node) const { return scenario_.nodes[node].id; }
   [[nodiscard]] KernelModel& get_kernel(NodeIndex node) { return nodes_[node].kernel; }
   [[nodiscard]] const KernelModel& get_kernel(NodeIndex node) const { return nodes_[node].kernel; }
-  [[nodiscard]] DaemonState get_daemon_state(NodeIndex node) const { return nodes_[node].state; }
+  [[nodiscard]] ObservedState get_daemon_state(NodeIndex node) const { return nodes_[node].state; }
   [[nodiscard]] Duration get_state_change_time(NodeIndex node) const {
     return nodes_[node].state_change_time;
   }
@@ -48,7 +48,9 @@ class MeshState {
   [[nodiscard]] Duration get_last_fault_time(NodeIndex first, NodeIndex second) const {
     return std::max(get_last_fault_time(first), get_last_fault_time(second));
   }
-  [[nodiscard]] bool is_running(NodeIndex node) const { return nodes_[node].state == DaemonState::kRunning; }
+  [[nodiscard]] bool is_running(NodeIndex node) const {
+    return nodes_[node].state == ObservedState::kRunning;
+  }
 
   /// Returns kNoPart for a node outside the true graph: it is not running, or `may_exhaust` lets it stay
   /// without a locator.
@@ -75,7 +77,7 @@ class MeshState {
  private:
   struct NodeState {
     KernelModel kernel;
-    DaemonState state = DaemonState::kPoweredOff;
+    ObservedState state = ObservedState::kPoweredOff;
     PartLabel component = kNoPart;
     Duration state_change_time{};
     Duration last_fault_time = kDistantPast;

@@ -44,7 +44,7 @@ void TrafficCheck::inspect_path(std::size_t flow) {
   if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].last_disconnected_time = context_.clock.now;
   // The walk to a stopped end has no failed hop once its route is withdrawn.
   for (const NodeIndex node : {ends.source, ends.target}) {
-    if (mesh.get_daemon_state(node) == DaemonState::kStopped)
+    if (mesh.get_daemon_state(node) == ObservedState::kStopped)
       flows_[flow].last_broken_time = context_.clock.now;
   }
   // Without kernel routes the path is unknown, so any fault in the component may have broken it.
