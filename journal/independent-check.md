@@ -517,3 +517,11 @@ only in the last two audits, and had dropped the acknowledgment in both of their
 | 7, renumbering after a short restart | Did not recur in six runs of `radio-small-restarts`. Its documented exception remains |
 
 The earlier audit on an unsaturated host had no finding without any fix, so these absences alone do not show that a fix works.
+
+## ce6a469 on an unsaturated host
+
+A concurrent test build had saturated the first audit of this commit. A second checker ran all seven radio profiles once, from seed 76001. It found no duplicate (1,208 checks),
+misdelivery, corrupt data or crash, and the longest outage was 4.4 s. **The audit still failed:** in 76003 a TCP connection stalled for over 32 s, as in finding 5. Its cause is unproven.
+
+Also open: in 2 of about 35 runs of the real-daemon test of a clone, the clone never took over the original's correspondent. We guess that only the firewalled original stored the
+list of correspondents. The test now has the clone contact the client. Recovery after a reboot uses the same list, so this should be traced.
