@@ -524,4 +524,5 @@ A concurrent test build had saturated the first audit of this commit. A second c
 misdelivery, corrupt data or crash, and the longest outage was 4.4 s. **The audit still failed:** in 76003 a TCP connection stalled for over 32 s, as in finding 5. Its cause is unproven.
 
 Also open: in 2 of about 35 runs of the real-daemon test of a clone, the clone never took over the original's correspondent. We guess that only the firewalled original stored the
-list of correspondents. The test now has the clone contact the client. Recovery after a reboot uses the same list, so this should be traced.
+list of correspondents. With an added lookup by the clone, the test passed 64 of 64 runs, but that only hid the cause, so it is unchanged and can still fail.
+Recovery after a reboot uses the same list, so this should be traced.

@@ -336,8 +336,6 @@ def test_clone_returns_the_correspondents_that_it_took_during_a_partition(networ
         original.add_firewall_rule(hook, "udp dport 26902-26903 drop")
     shutil.copy(original.state_directory / "state", clone.state_directory)
     clone.start_daemon()
-    # The replicas do not always tell the clone of the client.
-    wait_until(lambda: clone.get_report("resolve", get_stable_address(client))["locator"])
     wait_until(lambda: client.get_report("resolve", address)["locator"] == clone.get_locator())
     time.sleep(7)  # The replicas send their last hints after the repeated publication.
     original.run_command("nft delete table inet test")
