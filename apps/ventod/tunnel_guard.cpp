@@ -53,6 +53,8 @@ bool TunnelGuard::admit_packet(Instant now, const Datagram& packet) {
   const std::uint64_t down_count = link_layer_.get_counters().neighbor_down_count;
   if (std::exchange(neighbor_down_count_, down_count) != down_count) observe_neighbors(now, {});
   const PeerAddress address{packet.interface_index, packet.source};
+  // The link layer counts and drops an unauthenticated packet, which must not create or change an entry.
+  if (!link_layer_.is_authentic(address, packet.payload)) return true;
   if (peers_.size() >= kMaxGuardedPeerCount && !peers_.contains(address)) return false;
   Peer& peer = peers_[address];
   peer.arrival_time = packet.arrival_time;

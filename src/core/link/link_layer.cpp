@@ -147,6 +147,15 @@ void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
   }
 }
 
+bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const {
+  const link_detail::Authenticator& authenticator = state_->context.local.authenticator;
+  if (authenticator.verify_packet(sender.second, payload)) return true;
+  // The tag of a compact packet also covers the session ID.
+  const auto peer = state_->peers.find(sender);
+  return peer != state_->peers.end() &&
+         authenticator.verify_packet(sender.second, payload, peer->second.get_inbound_session_id());
+}
+
 void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->now = now;
   link_detail::PeerContext& context = state_->context;

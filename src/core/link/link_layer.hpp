@@ -42,6 +42,8 @@ class LinkLayer {
   /// one batch make the link look faster than it is.
   void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
                       Duration socket_delay = {});
+  /// Returns whether a mesh key authenticates `payload` from `sender`. It changes no state or counter.
+  [[nodiscard]] bool is_authentic(const PeerAddress& sender, ByteSpan payload) const;
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
   /// Returns a time in the past if poll has work to do at once.
