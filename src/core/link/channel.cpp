@@ -323,7 +323,8 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   fields.ack_delay = now - largest_received_at_;
   fields.busy_interval = fields.segments.empty() ? liveness_.get_advertised_interval(now) : 0s;
   fields.train = train_meter_.take_report();
-  if (!is_compact_ && !is_slow()) cost_.write_multicast_fields(policy_.next_hello_index, fields);
+  if (!is_compact_ && !is_slow())
+    cost_.write_multicast_fields(static_cast<std::uint8_t>(policy_.next_hello_index), fields);
   fields.continues_train = !flight_.empty() && flight_.back().sent_at == now;
   fields.is_probe = std::exchange(is_probe_due_, false);
   fields.has_hello_report = std::exchange(is_hello_report_due_, false);

@@ -25,7 +25,7 @@ struct ChannelPolicy {
   std::int64_t configured_capacity = 0;
   /// Each channel is paced for the capacity divided by this count.
   std::int64_t share_count = 1;
-  std::uint8_t next_hello_index = 0;
+  std::uint32_t next_hello_index = 0;
 };
 
 class Channel {

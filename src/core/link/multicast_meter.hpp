@@ -8,9 +8,14 @@ namespace vento::link_detail {
 
 class MulticastMeter {
  public:
+  /// The hello must be later than all that were recorded before.
   void record_hello(std::uint8_t index) {
     record_gap(index);
-    if (index != next_index_) return;
+    if (index != next_index_) {
+      // A unicast packet overtook it, so it was counted as lost.
+      loss_.record_change({0, 1});
+      return;
+    }
     loss_.record_change({1, 1});
     next_index_ = index + 1;
   }

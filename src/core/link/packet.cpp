@@ -258,7 +258,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         handshake.timestamp = reader.get_fixed32();
         break;
       case as_varint(kHelloIndex):
-        handshake.hello_index = static_cast<std::uint8_t>(reader.get_uint32());
+        handshake.hello_index = reader.get_uint32();
         break;
       case as_varint(kBeaconInterval):
         handshake.beacon_interval = 1ms * reader.get_uint32();

@@ -39,6 +39,7 @@ Peer::Session::Session(Instant now, const Tokens& session_tokens, const Neighbor
       tokens(session_tokens),
       info(neighbor_info),
       established_at(now),
+      hello_filter(now, get_timestamp(now) + tokens.timestamp_offset),
       channel(now, info.round_trip_time, id, tokens.local > tokens.remote, policy, context.listener,
               context.local.counters) {}
 
@@ -83,14 +84,17 @@ void Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& f
 }
 
 void Peer::receive_hello(Instant now, const HandshakeFields& hello) {
-  consecutive_hello_count_ = hello.hello_index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
-  next_hello_index_ = hello.hello_index + 1;
-  if (!session_ || hello.incarnation != session_->info.incarnation ||
-      hello.interface_generation != session_->interface_generation) {
+  const bool matches_session = session_ && hello.incarnation == session_->info.incarnation &&
+                               hello.interface_generation == session_->interface_generation;
+  if (matches_session && !session_->hello_filter.accept_hello(now, hello)) return;
+  const auto index = static_cast<std::uint8_t>(hello.hello_index);
+  consecutive_hello_count_ = index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
+  next_hello_index_ = index + 1;
+  if (!matches_session) {
     challenge_sender(now, hello);
     return;
   }
-  session_->channel.get_link_cost().record_hello(hello.hello_index);
+  session_->channel.get_link_cost().record_hello(index);
   receive_beacon(now, hello);
   if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
     consecutive_hello_count_ = 0;

@@ -8,6 +8,7 @@
 #include <unordered_map>
 
 #include "link/flap_damper.hpp"
+#include "link/hello_filter.hpp"
 #include "link/local_endpoint.hpp"
 #include "link/rejection_list.hpp"
 
@@ -99,6 +100,7 @@ class Peer {
     Tokens tokens;
     NeighborInfo info;
     Instant established_at;
+    HelloFilter hello_filter;
     Channel channel;
     /// Channel::get_queue_size at the latest update_deadline, which follows every change.
     std::size_t queue_size = 0;
