@@ -44,6 +44,10 @@ void check_interfaces(Findings& findings, const Json& status, const Json& interf
   int usable_count = 0;
   for (const Json& interface : interfaces) {
     if (interface.at("state") == "up") ++usable_count;
+    if (interface.value("send_error", Json()).is_string()) {
+      findings.add_failure("interfaces", fmt::format("cannot send on {}: {}", get_text(interface, "name"),
+                                                     get_text(interface, "send_error")));
+    }
     const auto explanation = explanations.find(get_text(interface, "state"));
     if (explanation == explanations.end()) continue;
     findings.add_warning("interfaces",

@@ -108,9 +108,16 @@ void LinkDriver::probe_firewall() {
     indexes_with_neighbors.insert(neighbor.info.interface_index);
   for (auto& [index, interface] : active_interfaces_) {
     interface.firewall_state = "open";
+    interface.send_error = 0;
     if (indexes_with_neighbors.contains(index)) continue;
     const int error = socket_.send_loopback_probe(index, interface.config.link_local_address);
-    interface.firewall_state = error == 0 ? "blocks_input" : "blocks_output";
+    // Netfilter refuses an outgoing packet with EPERM.
+    if (error == 0 || error == EPERM) {
+      interface.firewall_state = error == 0 ? "blocks_input" : "blocks_output";
+    } else {
+      interface.firewall_state = "untested";
+      interface.send_error = error;
+    }
     receive_packets();
   }
 }

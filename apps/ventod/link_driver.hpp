@@ -18,6 +18,8 @@ class LinkDriver {
     InterfaceConfig config;
     /// The result of the last probe_firewall: "untested", "open", "blocks_input" or "blocks_output".
     std::string_view firewall_state = "untested";
+    /// The errno value with which that probe failed for another reason than a firewall, or 0.
+    int send_error = 0;
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,

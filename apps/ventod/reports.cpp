@@ -109,7 +109,8 @@ Json describe_item(const KernelInterfaceTable::InterfaceMap::value_type& entry,
           {"mtu", interface.link.mtu},
           {"rate_kbit", active.config.rate_kbit == 0 ? Json() : Json(active.config.rate_kbit)},
           {"cost", active.config.cost == 0 ? Json() : Json(active.config.cost)},
-          {"firewall", active.firewall_state}};
+          {"firewall", active.firewall_state},
+          {"send_error", active.send_error == 0 ? Json() : Json(describe_error(active.send_error))}};
 }
 
 template <typename Items>

@@ -56,16 +56,11 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
       tunnel_driver_(tunnel_driver),
       route_table_(route_table),
       logger_(logger),
-      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),
+      socket_([] { return open_priority_socket(kSessionBufferSize); }, kSessionPort),
       clients_{Client{false, {false, draw_nonce()}}, Client{true, {true, draw_nonce()}}},
       lease_table_(node_key),
       epoch_seed_(draw_nonce()) {
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  set_control_priority(socket_);
-  set_buffer_sizes(socket_, kSessionBufferSize);
-  check_system_call(bind_socket(socket_, make_ipv6_address({}, kSessionPort)),
-                    "cannot bind UDP port " + std::to_string(kSessionPort));
-  event_loop.set_watch(socket_.get(), POLLIN, [this] { receive_messages(); });
+  event_loop.set_watch(socket_.get_descriptor().get(), POLLIN, [this] { receive_messages(); });
 }
 
 void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes) {
@@ -103,7 +98,7 @@ void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& rout
 void SessionDriver::receive_messages() {
   std::array<std::uint8_t, 256> buffer{};
   for (int count = 0; count < kMaxMessagesPerDispatch; ++count) {
-    const std::optional<Datagram> datagram = receive_datagram(socket_, buffer);
+    const std::optional<Datagram> datagram = receive_datagram(socket_.get_descriptor(), buffer);
     if (!datagram) return;
     const std::optional<StableId> id = parse_stable_id(datagram->source);
     const auto message = decode_message<SessionMessage>(datagram->payload);
@@ -143,11 +138,10 @@ void SessionDriver::answer_request(Instant now, StableId client_id, SessionMessa
 
 void SessionDriver::send_message(StableId id, const SessionMessage& message) {
   // A failed send is a lost packet.
-  send_datagram(socket_,
-                {.source = get_stable_address(tunnel_driver_.get_directory().get_id()),
-                 .destination = get_stable_address(id),
-                 .payload = encode_message(message)},
-                kSessionPort);
+  socket_.send_datagram({.source = get_stable_address(tunnel_driver_.get_directory().get_id()),
+                         .destination = get_stable_address(id),
+                         .payload = encode_message(message)},
+                        kSessionPort);
 }
 
 IpRoute SessionDriver::make_lease_route(const Ipv4Lease& lease) const {

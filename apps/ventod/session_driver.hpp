@@ -84,7 +84,7 @@ class SessionDriver {
   TunnelDriver& tunnel_driver_;
   GatewayRouteTable& route_table_;
   Logger& logger_;
-  FileDescriptor socket_;
+  DatagramSocket socket_;
   /// IPv6 and IPv4.
   std::array<Client, 2> clients_;
   std::array<Availability, 2> availability_{Availability::kUnknown, Availability::kUnknown};

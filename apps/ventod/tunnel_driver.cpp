@@ -26,13 +26,8 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
       kernel_(kernel),
       event_loop_(event_loop),
       logger_(logger),
-      socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  set_control_priority(socket_);
-  set_buffer_sizes(socket_, kSocketBufferSize);
-  check_system_call(bind_socket(socket_, make_ipv6_address({}, kDirectoryPort)),
-                    "cannot bind UDP port " + std::to_string(kDirectoryPort));
-  event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_datagrams(); });
+      socket_([] { return open_priority_socket(kSocketBufferSize); }, kDirectoryPort) {
+  event_loop_.set_watch(socket_.get_descriptor().get(), POLLIN, [this] { receive_datagrams(); });
   if (fragmenter_.get_descriptor() >= 0)
     event_loop_.set_watch(fragmenter_.get_descriptor(), POLLIN, [this] { receive_tunnel_errors(); });
 }
@@ -151,7 +146,7 @@ void TunnelDriver::receive_user_packets() {
 void TunnelDriver::receive_datagrams() {
   std::array<std::uint8_t, kTunnelMtu> buffer{};
   for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
-    const std::optional<Datagram> datagram = receive_datagram(socket_, buffer);
+    const std::optional<Datagram> datagram = receive_datagram(socket_.get_descriptor(), buffer);
     if (!datagram) return;
     if (is_active()) directory_.receive_datagram(read_clock(), datagram->payload);
   }
@@ -184,7 +179,7 @@ void TunnelDriver::apply_output(const DirectoryOutput& output) {
   }
   // A failed send is a lost packet, which the directory or the transport protocol repeats.
   for (const DirectDatagram& datagram : output.datagrams)
-    send_datagram(socket_, {.destination = datagram.locator, .payload = datagram.payload}, kDirectoryPort);
+    socket_.send_datagram({.destination = datagram.locator, .payload = datagram.payload}, kDirectoryPort);
   for (const Bytes& packet : output.packets)
     std::ignore = write(lookup_device_.get(), packet.data(), packet.size());
 }

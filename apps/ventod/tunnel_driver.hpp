@@ -9,6 +9,7 @@
 #include "directory/directory.hpp"
 #include "kernel/kernel.hpp"
 #include "logger.hpp"
+#include "os/datagram_socket.hpp"
 #include "tunnel/ingress_filter.hpp"
 #include "tunnel/router_advertiser.hpp"
 #include "tunnel/tunnel_table.hpp"
@@ -60,7 +61,7 @@ class TunnelDriver {
   Kernel& kernel_;
   EventLoop& event_loop_;
   Logger& logger_;
-  FileDescriptor socket_;
+  DatagramSocket socket_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
   Fragmenter fragmenter_;

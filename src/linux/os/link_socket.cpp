@@ -1,6 +1,5 @@
 #include "os/link_socket.hpp"
 
-#include <fmt/format.h>
 #include <linux/pkt_sched.h>
 #include <netinet/ip.h>
 
@@ -22,6 +21,14 @@ void set_multicast_loopback(const FileDescriptor& socket, bool is_enabled) {
   set_socket_option(socket, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, is_enabled ? 0 : 1);
 }
 
+FileDescriptor open_link_socket() {
+  FileDescriptor socket = open_priority_socket(kBufferSize);
+  set_socket_option(socket, SOL_SOCKET, SO_MARK, kLinkPacketMark);
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
+  set_multicast_loopback(socket, false);
+  return socket;
+}
+
 }  // namespace
 
 void set_control_priority(const FileDescriptor& socket) {
@@ -29,16 +36,15 @@ void set_control_priority(const FileDescriptor& socket) {
   set_socket_option(socket, SOL_SOCKET, SO_PRIORITY, int{TC_PRIO_INTERACTIVE});
 }
 
-LinkSocket::LinkSocket() : socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)) {
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_V6ONLY, 1);
-  set_control_priority(socket_);
-  set_socket_option(socket_, SOL_SOCKET, SO_MARK, kLinkPacketMark);
-  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
-  set_multicast_loopback(socket_, false);
-  set_buffer_sizes(socket_, kBufferSize);
-  const std::string context = fmt::format("cannot bind UDP port {} (is another ventod running?)", kLinkPort);
-  check_system_call(bind_socket(socket_, make_ipv6_address({}, kLinkPort)), context);
+FileDescriptor open_priority_socket(int buffer_size) {
+  FileDescriptor socket = open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK);
+  set_socket_option(socket, IPPROTO_IPV6, IPV6_V6ONLY, 1);
+  set_control_priority(socket);
+  set_buffer_sizes(socket, buffer_size);
+  return socket;
 }
+
+LinkSocket::LinkSocket() : socket_(open_link_socket, kLinkPort) {}
 
 int LinkSocket::join_group(InterfaceIndex index) {
   if (membership_socket_indexes_.contains(index)) return 0;
@@ -66,14 +72,14 @@ void LinkSocket::leave_group(InterfaceIndex index) {
 }
 
 int LinkSocket::send_packet(const Packet& packet, const Ipv6Address& source) {
-  return send_datagram(socket_, {packet.interface_index, source, packet.destination, packet.payload},
-                       kLinkPort);
+  return socket_.send_datagram({packet.interface_index, source, packet.destination, packet.payload},
+                               kLinkPort);
 }
 
 int LinkSocket::send_loopback_probe(InterfaceIndex index, const Ipv6Address& source) {
-  set_multicast_loopback(socket_, true);
+  set_multicast_loopback(socket_.get_descriptor(), true);
   const int error = send_packet({index, kLinkMulticastGroup, {}}, source);
-  set_multicast_loopback(socket_, false);
+  set_multicast_loopback(socket_.get_descriptor(), false);
   return error;
 }
 

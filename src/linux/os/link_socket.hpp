@@ -4,7 +4,7 @@
 #include <map>
 
 #include "link/link_types.hpp"
-#include "os/sockets.hpp"
+#include "os/datagram_socket.hpp"
 
 namespace vento {
 
@@ -14,13 +14,15 @@ inline constexpr std::uint32_t kLinkPacketMark = 0x76;
 
 /// Sets DSCP CS6 for other devices, and the socket priority for this host's queueing disciplines.
 void set_control_priority(const FileDescriptor& socket);
+/// Returns an unbound, non-blocking IPv6 UDP socket with control priority and buffers of `buffer_size` bytes.
+FileDescriptor open_priority_socket(int buffer_size);
 
 class LinkSocket {
  public:
   /// Binds kLinkPort exclusively, which also limits each network namespace to one daemon.
   LinkSocket();
 
-  [[nodiscard]] int get_descriptor() const { return socket_.get(); }
+  [[nodiscard]] int get_descriptor() const { return socket_.get_descriptor().get(); }
   /// Joins kLinkMulticastGroup. Returns 0 or an errno value.
   int join_group(InterfaceIndex index);
   void leave_group(InterfaceIndex index);
@@ -31,10 +33,10 @@ class LinkSocket {
   /// returns to this socket without reaching the wire. Returns 0 or an errno value.
   int send_loopback_probe(InterfaceIndex index, const Ipv6Address& source);
   /// The payload is valid until the next call.
-  std::optional<Datagram> receive_packet() { return receive_datagram(socket_, buffer_); }
+  std::optional<Datagram> receive_packet() { return receive_datagram(socket_.get_descriptor(), buffer_); }
 
  private:
-  FileDescriptor socket_;
+  DatagramSocket socket_;
   /// net.core.optmem_max limits the memberships of one socket, so unbound sockets hold them.
   std::vector<FileDescriptor> membership_sockets_;
   std::map<InterfaceIndex, std::size_t> membership_socket_indexes_;

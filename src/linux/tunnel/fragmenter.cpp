@@ -29,6 +29,13 @@ Ipv6Prefix parse_destination_prefix(ByteSpan packet) {
   return kStableSpace.contains(prefix) ? prefix : Ipv6Prefix{};
 }
 
+FileDescriptor open_data_socket() {
+  FileDescriptor socket = open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK);
+  // Nothing reads it.
+  set_socket_option(socket, SOL_SOCKET, SO_RCVBUF, 0);
+  return socket;
+}
+
 }  // namespace
 
 std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
@@ -41,10 +48,8 @@ std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
 }
 
 Fragmenter::Fragmenter()
-    : data_socket_(open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK)),
+    : data_socket_(open_data_socket),
       error_socket_(socket(AF_INET6, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMPV6)) {
-  // Nothing reads `data_socket_`.
-  set_socket_option(data_socket_, SOL_SOCKET, SO_RCVBUF, 0);
   icmp6_filter filter{};
   ICMP6_FILTER_SETBLOCKALL(&filter);
   ICMP6_FILTER_SETPASS(ICMP6_PACKET_TOO_BIG, &filter);
@@ -68,7 +73,7 @@ bool Fragmenter::send_packet(ByteSpan packet) {
   Bytes payload(kVxlanHeader.size() + packet.size());
   std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, payload.begin()).out);
   // A failed send is a lost packet.
-  send_datagram(data_socket_, {.destination = route->second.locator, .payload = payload}, kTunnelPort);
+  data_socket_.send_datagram({.destination = route->second.locator, .payload = payload}, kTunnelPort);
   return true;
 }
 

@@ -8,7 +8,7 @@
 #include <functional>
 #include <map>
 
-#include "os/sockets.hpp"
+#include "os/datagram_socket.hpp"
 
 namespace vento {
 
@@ -44,7 +44,7 @@ class Fragmenter {
 
   void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
-  FileDescriptor data_socket_;
+  DatagramSocket data_socket_;
   FileDescriptor error_socket_;
   std::map<Ipv6Prefix, Route> routes_;
 };
