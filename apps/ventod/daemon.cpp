@@ -48,7 +48,8 @@ Daemon::Daemon(CommandLine command_line, Config config)
       signals_(open_signal_descriptor()),
       control_server_(event_loop_, config_.socket_path,
                       [this](std::string_view command) { return handle_command(command); }),
-      logger_(config_.log_format, [this](std::string_view line) { control_server_.publish_line(line); }),
+      logger_(event_loop_, config_.log_format,
+              [this](std::string_view line) { control_server_.publish_line(line); }),
       state_store_(started_at_, config_.state_directory),
       node_(create_node()),
       link_driver_(node_.get_link_layer(), link_socket_, kernel_.get_interface_table(), tunnel_guard_,
@@ -200,6 +201,7 @@ void Daemon::poll_components() {
   poll_dns_server();
   const Instant now = read_clock();
   service_notifier_.poll(now);
+  logger_.poll();
   state_store_.poll(now);
   report_state_error();
 }
@@ -255,7 +257,8 @@ Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   mtu_prober_.get_next_deadline(), tunnel_guard_.get_next_deadline(), shutdown_deadline_});
+                   mtu_prober_.get_next_deadline(), tunnel_guard_.get_next_deadline(),
+                   dns_server_.get_next_deadline(), shutdown_deadline_});
 }
 
 }  // namespace vento

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <cstdio>
-
 #include "control/json.hpp"
 #include "os/clock.hpp"
 
@@ -11,11 +9,6 @@ namespace vento {
 namespace {
 
 constexpr Duration kWarningInterval = 60s;
-
-/// Standard error is unbuffered, so this is one write. A failed write must not stop routing.
-void write_line(const std::string& line) {
-  static_cast<void>(std::fwrite(line.data(), 1, line.size(), stderr));
-}
 
 }  // namespace
 
@@ -75,6 +68,17 @@ void Logger::write_text(Instant now, const std::string& text) {
   write_line(suppressed_count == 0
                  ? text + "\n"
                  : fmt::format("{} [{} earlier lines suppressed]\n", text, suppressed_count));
+}
+
+void Logger::write_line(const std::string& line) {
+  if (!writer_.write_line(line)) ++dropped_line_count_;
+}
+
+void Logger::poll() {
+  if (dropped_line_count_ == 0 || writer_.has_buffered_lines()) return;
+  const std::int64_t count = std::exchange(dropped_line_count_, 0);
+  log_event(
+      {"warning", fmt::format("log: dropped {} lines that standard error did not accept", count), count});
 }
 
 }  // namespace vento

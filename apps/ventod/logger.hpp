@@ -9,6 +9,7 @@
 #include "base/rate_limiter.hpp"
 #include "config/config.hpp"
 #include "node/status.hpp"
+#include "os/log_writer.hpp"
 
 namespace vento {
 
@@ -16,8 +17,8 @@ class Logger {
  public:
   using LineHandler = std::function<void(std::string_view json_line)>;
 
-  Logger(LogFormat format, LineHandler publish_line)
-      : publish_line_(std::move(publish_line)), format_(format) {}
+  Logger(EventLoop& event_loop, LogFormat format, LineHandler publish_line)
+      : writer_(event_loop), publish_line_(std::move(publish_line)), format_(format) {}
 
   void set_format(LogFormat format) { format_ = format; }
 
@@ -28,6 +29,8 @@ class Logger {
   void log_new_locators(const std::vector<Locator>& locators);
   /// Logs `identities` if their groups differ from the previous call.
   void log_identities(const std::vector<IdentityStatus>& identities, bool keeps_previous = false);
+  /// Reports the dropped lines once the reader of the log has caught up.
+  void poll();
 
   [[nodiscard]] const std::map<std::string_view, std::uint64_t>& get_event_counts() const {
     return event_counts_;
@@ -36,7 +39,9 @@ class Logger {
  private:
   void write_record(std::string_view type, const nlohmann::ordered_json& fields);
   void write_text(Instant now, const std::string& text);
+  void write_line(const std::string& line);
 
+  LogWriter writer_;
   LineHandler publish_line_;
   LogFormat format_;
   std::map<std::string_view, std::uint64_t> event_counts_;
@@ -46,6 +51,7 @@ class Logger {
   /// Peers cause events, so the text log has a rate limit. The JSON log is a complete record for programs.
   RateLimiter text_limiter_{100ms, 200};
   std::uint64_t suppressed_line_count_ = 0;
+  std::int64_t dropped_line_count_ = 0;
 };
 
 }  // namespace vento

@@ -6,13 +6,18 @@
 #include <algorithm>
 #include <cstring>
 
+#include "os/clock.hpp"
 #include "os/files.hpp"
 
 namespace vento {
 namespace {
 
+constexpr Duration kNextServerDelay = 1s;
+/// Counts from the query to the last server.
 constexpr Duration kForwardingTimeout = 4s;
+constexpr Duration kServerPreferenceLifetime = 30s;
 constexpr std::size_t kMaxExchangeCount = 128;
+constexpr std::size_t kMaxOpenAttemptCount = 3;
 constexpr std::size_t kMaxResolverFileSize = 1 << 16;
 
 std::vector<sockaddr_in6> read_name_servers() {
@@ -39,51 +44,111 @@ std::vector<sockaddr_in6> read_name_servers() {
   return servers;
 }
 
+/// Returns whether another server may have a better answer than `response`.
+bool is_server_failure(ByteSpan response) {
+  const int code = response[3] & 0xf;
+  return code == ns_r_servfail || code == ns_r_notimpl || code == ns_r_refused;
+}
+
 }  // namespace
 
 DnsForwarder::~DnsForwarder() {
-  while (!exchanges_.empty()) end_exchange(exchanges_.begin(), false);
+  while (!exchanges_.empty()) end_exchange(exchanges_.begin(), {});
 }
 
 bool DnsForwarder::forward_query(Instant now, ByteSpan query, DnsResponseHandler handler) {
-  if (exchanges_.size() == kMaxExchangeCount) end_exchange(exchanges_.begin(), false);
-  const std::vector<sockaddr_in6> servers = read_name_servers();
-  for (std::size_t count = 0; count < servers.size(); ++count, ++server_index_) {
+  // Under load, the queries of a silent server are displaced before they reach the next one.
+  if (exchanges_.size() == kMaxExchangeCount) {
+    const Exchange& oldest = exchanges_.front();
+    replace_preferred_server(now, oldest, oldest.first_server_index + 1);
+    end_exchange(exchanges_.begin(), oldest.failure_response);
+  }
+  std::vector<sockaddr_in6> servers = read_name_servers();
+  if (now >= preference_expiry_ || preferred_server_index_ >= servers.size()) preferred_server_index_ = 0;
+  const auto exchange = exchanges_.insert(
+      exchanges_.end(),
+      Exchange{
+          {query.begin(), query.end()}, std::move(handler), std::move(servers), preferred_server_index_});
+  if (start_attempt(now, exchange)) return true;
+  end_exchange(exchange, {});
+  return false;
+}
+
+bool DnsForwarder::start_attempt(Instant now, ExchangeList::iterator exchange) {
+  while (exchange->tried_server_count < exchange->servers.size()) {
+    const std::size_t index =
+        (exchange->first_server_index + exchange->tried_server_count++) % exchange->servers.size();
     FileDescriptor client(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     set_socket_option(client, IPPROTO_IPV6, IPV6_V6ONLY, 0);
-    if (connect_socket(client, servers[server_index_ % servers.size()]) < 0 ||
-        send(client.get(), query.data(), query.size(), 0) < 0)
+    if (connect_socket(client, exchange->servers[index]) < 0 ||
+        send(client.get(), exchange->query.data(), exchange->query.size(), 0) < 0)
       continue;
-    const auto exchange = exchanges_.insert(exchanges_.end(), {std::move(client),
-                                                               {query[0], query[1]},
-                                                               server_index_,
-                                                               now + kForwardingTimeout,
-                                                               std::move(handler)});
-    event_loop_.set_watch(exchange->socket.get(), POLLIN, [this, exchange] { receive_response(exchange); });
+    std::list<Attempt>& attempts = exchange->attempts;
+    if (attempts.size() == kMaxOpenAttemptCount) end_attempt(*exchange, attempts.begin());
+    const auto attempt = attempts.insert(attempts.end(), Attempt{std::move(client), index});
+    event_loop_.set_watch(attempt->socket.get(), POLLIN,
+                          [this, exchange, attempt] { receive_response(exchange, attempt); });
+    exchange->deadline = now + (exchange->tried_server_count < exchange->servers.size() ? kNextServerDelay
+                                                                                        : kForwardingTimeout);
     return true;
   }
   return false;
 }
 
-void DnsForwarder::receive_response(ExchangeList::iterator exchange) {
-  Bytes response(NS_MAXMSG);
-  const ssize_t size = recv(exchange->socket.get(), response.data(), response.size(), 0);
-  if (size < 0) {
-    if (errno != EAGAIN) end_exchange(exchange, true);
-  } else if (size >= NS_HFIXEDSZ && std::ranges::equal(exchange->query_id, ByteSpan(response).first(2))) {
-    exchange->handler(ByteSpan(response).first(size));
-    end_exchange(exchange, false);
+void DnsForwarder::receive_response(ExchangeList::iterator exchange, std::list<Attempt>::iterator attempt) {
+  Bytes buffer(NS_MAXMSG);
+  const ssize_t size = recv(attempt->socket.get(), buffer.data(), buffer.size(), 0);
+  if (size < 0 && errno == EAGAIN) return;
+  const Instant now = read_clock();
+  if (size >= 0) {
+    const ByteSpan response = ByteSpan(buffer).first(size);
+    if (size < NS_HFIXEDSZ || !std::ranges::equal(ByteSpan(exchange->query).first(2), response.first(2)))
+      return;
+    if (!is_server_failure(response)) {
+      replace_preferred_server(now, *exchange, attempt->server_index);
+      end_exchange(exchange, response);
+      return;
+    }
+    exchange->failure_response.assign(response.begin(), response.end());
   }
+  end_attempt(*exchange, attempt);
+  if (!start_attempt(now, exchange) && exchange->attempts.empty())
+    end_exchange(exchange, exchange->failure_response);
 }
 
-void DnsForwarder::end_exchange(ExchangeList::iterator exchange, bool has_failed) {
-  if (has_failed && exchange->server_index == server_index_) ++server_index_;
-  event_loop_.remove_watch(exchange->socket.get());
+void DnsForwarder::end_attempt(Exchange& exchange, std::list<Attempt>::iterator attempt) {
+  event_loop_.remove_watch(attempt->socket.get());
+  exchange.attempts.erase(attempt);
+}
+
+void DnsForwarder::end_exchange(ExchangeList::iterator exchange, ByteSpan response) {
+  if (!response.empty()) exchange->handler(response);
+  while (!exchange->attempts.empty()) end_attempt(*exchange, exchange->attempts.begin());
   exchanges_.erase(exchange);
 }
 
+void DnsForwarder::replace_preferred_server(Instant now, const Exchange& exchange, std::size_t server_index) {
+  if (exchange.first_server_index != preferred_server_index_ || server_index == preferred_server_index_)
+    return;
+  preferred_server_index_ = server_index;
+  preference_expiry_ = now + kServerPreferenceLifetime;
+}
+
 void DnsForwarder::poll(Instant now) {
-  while (!exchanges_.empty() && now >= exchanges_.front().deadline) end_exchange(exchanges_.begin(), true);
+  for (auto next = exchanges_.begin(); next != exchanges_.end();) {
+    const auto exchange = next++;
+    if (now < exchange->deadline) continue;
+    if (exchange->tried_server_count == exchange->servers.size()) {
+      end_exchange(exchange, exchange->failure_response);
+    } else if (!start_attempt(now, exchange)) {
+      exchange->deadline += kForwardingTimeout - kNextServerDelay;
+    }
+  }
+}
+
+Instant DnsForwarder::get_next_deadline() const {
+  return exchanges_.empty() ? kNever
+                            : std::ranges::min_element(exchanges_, {}, &Exchange::deadline)->deadline;
 }
 
 }  // namespace vento

@@ -1,5 +1,5 @@
 // Passes queries for names outside the mesh to the name servers of /etc/resolv.conf, over UDP and without a
-// cache.
+// cache. A query goes on to the next server if one is silent, refuses it or fails.
 #pragma once
 
 #include <functional>
@@ -21,28 +21,46 @@ class DnsForwarder {
 
   /// Returns false if no name server is configured and routed. `handler` is called at most once.
   bool forward_query(Instant now, ByteSpan query, DnsResponseHandler handler);
-  /// Ends the exchanges that have timed out. Their clients repeat the query.
+  /// Passes the queries of silent servers on, and ends those that have timed out. Their clients repeat them.
   void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const;
 
  private:
-  /// Its own socket gives each query a random source port.
-  struct Exchange {
+  /// A query to one server. Its own socket gives it a random source port.
+  struct Attempt {
     FileDescriptor socket;
-    std::array<std::uint8_t, 2> query_id{};
     std::size_t server_index = 0;
-    Instant deadline;
+  };
+  struct Exchange {
+    Bytes query;
     DnsResponseHandler handler;
+    std::vector<sockaddr_in6> servers;
+    std::size_t first_server_index = 0;
+    std::size_t tried_server_count = 0;
+    /// Those without a response, oldest first.
+    std::list<Attempt> attempts;
+    /// The latest response that reported a failure. The client gets it if no server has a better one.
+    Bytes failure_response;
+    /// Of the next attempt or, after the last, of the exchange.
+    Instant deadline;
   };
   using ExchangeList = std::list<Exchange>;
 
-  void receive_response(ExchangeList::iterator exchange);
-  void end_exchange(ExchangeList::iterator exchange, bool has_failed);
+  /// Returns false if no further server is routed.
+  bool start_attempt(Instant now, ExchangeList::iterator exchange);
+  void receive_response(ExchangeList::iterator exchange, std::list<Attempt>::iterator attempt);
+  void end_attempt(Exchange& exchange, std::list<Attempt>::iterator attempt);
+  /// Passes `response` to the client unless it is empty.
+  void end_exchange(ExchangeList::iterator exchange, ByteSpan response);
+  /// Makes new queries start at `server_index`, if they start at the first server of `exchange`.
+  void replace_preferred_server(Instant now, const Exchange& exchange, std::size_t server_index);
 
   EventLoop& event_loop_;
   /// Oldest first.
   ExchangeList exchanges_;
-  /// Selects the name server, modulo their number. It advances when that server fails.
-  std::size_t server_index_ = 0;
+  std::size_t preferred_server_index_ = 0;
+  /// From then on, queries start at the first server again.
+  Instant preference_expiry_{};
 };
 
 }  // namespace vento

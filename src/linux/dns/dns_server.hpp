@@ -20,6 +20,7 @@ class DnsServer {
   void set_lan_address(InterfaceIndex index, const Ipv6Address& address);
   /// Call after each poll of the node, and at least every few seconds.
   void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const { return forwarder_.get_next_deadline(); }
 
   /// Returns why a socket is not open, or an empty string.
   [[nodiscard]] const std::string& get_error() const { return error_; }

@@ -1,0 +1,74 @@
+"""The LAN resolver leaves a name server that does not answer."""
+
+import select
+import socket
+import struct
+import time
+
+import pytest
+from daemon_network import wait_for_tunnels, wait_until
+
+NOERROR, SERVFAIL, NXDOMAIN, NOTIMP, REFUSED = 0, 2, 3, 4, 5
+SILENT = None
+
+
+def open_udp_socket(host, family, address):
+    with host.namespace.enter():
+        udp_socket = host.network.resources.enter_context(socket.socket(family, socket.SOCK_DGRAM))
+    udp_socket.bind(address)
+    return udp_socket
+
+
+class Lan:
+    """A LAN host, and a router whose /etc/resolv.conf lists two mock servers."""
+
+    def __init__(self, network):
+        router, lan_host = network.add_host(), network.add_host()
+        for host in (router, lan_host):
+            host.run_command("sysctl net.ipv6.conf.default.accept_dad=0")
+        network.add_link(router, lan_host, "lan")
+        resolver_path = network.directory / "resolv.conf"
+        resolver_path.write_text("nameserver 127.0.0.2\nnameserver 127.0.0.3\n")
+        router.run_command(["mount", "--bind", resolver_path, "/etc/resolv.conf"])
+        router.start_daemon(f"--lan-interface=lan-{lan_host.name}")
+        wait_for_tunnels([router])
+        self.resolver = (router.get_report("status")["stable_address"], 53)
+        wait_until(lambda: lan_host.send_ping(self.resolver[0]))
+        self.servers = [open_udp_socket(router, socket.AF_INET, (f"127.0.0.{index}", 53)) for index in (2, 3)]
+        self.client = open_udp_socket(lan_host, socket.AF_INET6, ("::", 0))
+
+    def run_queries(self, server_codes, query_count=1, interval_s=0):
+        """Returns the response code for each query that has one 3 s after the last. No query is repeated."""
+        codes = {}
+        for query_id in range(query_count):
+            header = struct.pack("!6H", query_id, 0x100, 1, 0, 0, 0)
+            self.client.sendto(header + b"\7example\4test\0\0\x1c\0\1", self.resolver)
+            deadline = time.monotonic() + (interval_s if query_id + 1 < query_count else 3)
+            while len(codes) < query_count and (timeout_s := deadline - time.monotonic()) > 0:
+                for ready in select.select([*self.servers, self.client], [], [], timeout_s)[0]:
+                    message, source = ready.recvfrom(1500)
+                    if ready is self.client:
+                        codes[int.from_bytes(message[:2], "big")] = message[3] & 15
+                    elif (code := server_codes[self.servers.index(ready)]) is not SILENT:
+                        ready.sendto(message[:2] + bytes([0x81, 0x80 | code]) + message[4:], source)
+        return codes
+
+
+@pytest.mark.parametrize(
+    "server_codes, expected_code",
+    [
+        ([SILENT, NOERROR], NOERROR),
+        ([REFUSED, NOERROR], NOERROR),
+        ([SERVFAIL, NOERROR], NOERROR),
+        ([NOTIMP, NOERROR], NOERROR),
+        ([NXDOMAIN, NOERROR], NXDOMAIN),
+        ([REFUSED, SERVFAIL], SERVFAIL),
+    ],
+)
+def test_query_goes_to_the_next_server_only_after_a_failure(network, server_codes, expected_code):
+    assert Lan(network).run_queries(server_codes) == {0: expected_code}
+
+
+def test_silent_server_is_left_although_its_queries_are_displaced(network):
+    codes = Lan(network).run_queries([SILENT, NOERROR], 600, 0.002)
+    assert sum(codes.get(query_id) == NOERROR for query_id in range(300, 600)) >= 270

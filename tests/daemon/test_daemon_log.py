@@ -1,0 +1,92 @@
+"""The records of the log, and readers that stop."""
+
+import fcntl
+import json
+import os
+import select
+import signal
+import socket
+
+import pytest
+from daemon_network import VENTOD, wait_until, wait_until_settled
+
+
+def open_pipe():
+    read_end, write_end = os.pipe()
+    fcntl.fcntl(write_end, fcntl.F_SETPIPE_SZ, 4096)
+    return read_end, write_end
+
+
+def open_socket_pair():
+    reader, writer = socket.socketpair()
+    writer.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+    return reader.detach(), writer.detach()
+
+
+def start_with_log(host, open_channel):
+    """Returns the descriptor from which the log can be read."""
+    read_end, write_end = open_channel()
+    for descriptor in (read_end, write_end):
+        host.network.resources.callback(os.close, descriptor)
+    host.daemon = host.start_process(
+        [VENTOD, "--config", host.config_path, *host.files.list_ventod_options(), "mesh*"], stderr=write_end
+    )
+    wait_until(lambda: host.run_ventoctl("status").returncode == 0)
+    assert os.get_blocking(write_end), "other processes share the file status flags"
+    return read_end
+
+
+def log_reload_errors(host, error_count):
+    """Each error is a line of over 3,000 bytes."""
+    for index in range(error_count):
+        key = f"key{index}-{'x' * 3000}"
+        host.config_path.write_text(f"{key} = 1")
+        host.daemon.send_signal(signal.SIGHUP)
+        wait_until(lambda: key in (host.get_report("status")["reload_error"] or ""))
+
+
+def read_records(descriptor, end_marker):
+    text = b""
+    while end_marker not in text or not text.endswith(b"\n"):
+        assert select.select([descriptor], [], [], 10)[0], f"the log has no {end_marker}"
+        text += os.read(descriptor, 1 << 16)
+    return [json.loads(line) for line in text.splitlines()]
+
+
+@pytest.mark.parametrize("open_channel", [open_pipe, open_socket_pair, os.openpty])
+def test_daemon_routes_and_keeps_its_records_while_the_log_is_not_read(network, open_channel):
+    first, router, last = hosts = network.add_chain(3)
+    log_descriptor = start_with_log(router, open_channel)
+    log_reload_errors(router, 40)
+    for host in (first, last):
+        host.start_daemon()
+    wait_until_settled(hosts)
+    records = read_records(log_descriptor, b"key39-")
+    assert [record.get("kind") for record in records].count("reload_failed") == 40
+
+
+def test_lines_beyond_the_buffer_are_counted(network):
+    host = network.add_host()
+    log_descriptor = start_with_log(host, open_pipe)
+    log_reload_errors(host, 120)
+    records = read_records(log_descriptor, b"log: dropped")
+    written_count = [record.get("kind") for record in records].count("reload_failed")
+    [dropped_count] = [record["value"] for record in records if "log: dropped" in record.get("detail", "")]
+    assert 60 < written_count < 120 <= written_count + dropped_count
+
+
+def test_daemon_stops_while_the_log_is_not_read(network):
+    host = network.add_host()
+    start_with_log(host, open_pipe)
+    log_reload_errors(host, 4)
+    host.stop_daemon()
+
+
+def test_renumbering_is_logged_after_the_old_locator_has_expired(network):
+    *_, leaf = hosts = network.start_chain(4, "--lease-seconds=5")
+    old_locator = leaf.get_locator()
+    leaf.daemon.send_signal(signal.SIGSTOP)
+    wait_until(lambda: not leaf.get_kernel_locators())
+    hosts[2].run_command("ip link set mesh-3 down")
+    leaf.daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: any(event.startswith(f"{old_locator} to ") for event in leaf.get_events("renumbered")))
