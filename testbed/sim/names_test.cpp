@@ -20,14 +20,17 @@ std::string get_host_name(NodeIndex node) {
   return fmt::format("node{}", node < 2 * kPairCount ? node % kPairCount : node);
 }
 
-class NamedMesh : public testing::Test {
+class NameTest : public testing::Test {
  protected:
-  NamedMesh() {
+  explicit NameTest(RunInput run_input) : input(std::move(run_input)) {
     mesh.start_hosts();
     run_for(1s);
-    for (NodeIndex node = 0; node < kNodeCount; ++node)
-      mesh.get_host(node).run_command(
-          [node](Node& daemon) { daemon.get_name_service().set_host_name(get_host_name(node)); });
+    for (NodeIndex node = 0; node < input.scenario.nodes.size(); ++node)
+      set_host_name(node, get_host_name(node));
+  }
+
+  void set_host_name(NodeIndex node, const std::string& name) {
+    mesh.get_host(node).run_command([&](Node& daemon) { daemon.get_name_service().set_host_name(name); });
   }
 
   void run_for(Duration duration) { mesh.run_until(mesh.get_time() + duration); }
@@ -42,9 +45,15 @@ class NamedMesh : public testing::Test {
     }
   }
 
-  const RunInput input{generate_scenario("cold-start", {.graph = {.node_count = kNodeCount}}),
-                       {.group_sizes = {8, 4, 4, 4, 4, 4}}};
+  const RunInput input;
   Mesh mesh{input};
+};
+
+class NamedMesh : public NameTest {
+ protected:
+  NamedMesh()
+      : NameTest({generate_scenario("cold-start", {.graph = {.node_count = kNodeCount}}),
+                  {.group_sizes = {8, 4, 4, 4, 4, 4}}}) {}
 };
 
 TEST_F(NamedMesh, EveryNameResolvesToItsOwners) {
@@ -94,6 +103,167 @@ TEST_F(NamedMesh, OneMatchOfAnIncompleteSearchIsNoAnswerUnlessItIsKnown) {
   });
   EXPECT_EQ(resolve_name(client, get_host_name(0)).state, State::kIncomplete);
   EXPECT_EQ(resolve_name(client, get_host_name(client)).state, State::kResolved);
+}
+
+constexpr NodeIndex kChainLength = 10;
+constexpr NodeIndex kLastNode = kChainLength - 1;
+
+/// The parameter is the seed. Link n leads from node n to the next.
+class SmallMesh : public NameTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  SmallMesh(LinkIndex link_count, std::uint16_t group_size) : NameTest(build_input(link_count, group_size)) {
+    run_for(40s);
+  }
+
+  static RunInput build_input(LinkIndex link_count, std::uint16_t group_size) {
+    RunInput input{{}, {.seed = GetParam(), .group_sizes = {group_size, 4, 4, 4, 4, 4}}};
+    for (NodeIndex node = 0; node < kChainLength; ++node) input.scenario.nodes.push_back({node});
+    for (LinkIndex link = 0; link < link_count; ++link)
+      input.scenario.links.push_back({.source = link, .target = (link + 1) % kChainLength, .delay_ms = 2});
+    return input;
+  }
+
+  void apply_link_operation(OperationKind kind, LinkIndex link) {
+    mesh.apply_operation({kind, {}, {{link, link}}});
+  }
+
+  void start_node(NodeIndex node, const std::string& name) {
+    mesh.apply_operation({OperationKind::kStart, {node}});
+    run_for(1ms);
+    set_host_name(node, name);
+  }
+
+  testing::AssertionResult resolves_to_owner(NodeIndex client, const std::string& name, NodeIndex owner) {
+    const NameResolution result = resolve_name(client, name);
+    if (result.state == State::kResolved &&
+        result.nodes.at(0).id == mesh.get_host(owner).get_node()->get_directory().get_id())
+      return testing::AssertionSuccess();
+    return testing::AssertionFailure()
+           << fmt::format("{} has state {} at node {}", name, static_cast<int>(result.state), client);
+  }
+};
+
+/// One group, so that the replica is at a random position.
+class NamedChain : public SmallMesh {
+ protected:
+  NamedChain() : SmallMesh(kLastNode, 16) {}
+
+  /// Gives the last node the name of the first, until both know of that.
+  void create_conflict() {
+    set_host_name(kLastNode, "node0");
+    run_for(30s);
+    ASSERT_EQ(resolve_name(1, "node0").state, State::kAmbiguous);
+  }
+};
+class NamedGroupChain : public SmallMesh {
+ protected:
+  NamedGroupChain() : SmallMesh(kLastNode, 4) {}
+};
+class NamedRing : public SmallMesh {
+ protected:
+  NamedRing() : SmallMesh(kChainLength, 5) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, NamedChain, testing::Range<std::uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, NamedGroupChain, testing::Range<std::uint64_t>(1, 5));
+INSTANTIATE_TEST_SUITE_P(Seeds, NamedRing, testing::Range<std::uint64_t>(1, 5));
+
+TEST_P(NamedGroupChain, IncompleteSearchDoesNotReturnTheFormerOwner) {
+  ASSERT_TRUE(resolves_to_owner(0, "node1", 1));
+  set_host_name(1, "attic");
+  run_for(10s);
+  set_host_name(kLastNode, "node1");
+  run_for(30s);
+  mesh.apply_operation({OperationKind::kPause, {5}});
+  EXPECT_EQ(resolve_name(0, "node1").state, State::kIncomplete);
+}
+
+TEST_P(NamedChain, RenamingSurvivesTheRestartOfEachRelay) {
+  for (NodeIndex relay = 1; relay < kLastNode; ++relay) {
+    mesh.apply_operation({OperationKind::kKill, {relay}});
+    for (const NodeIndex node : {NodeIndex{0}, kLastNode})
+      set_host_name(node, fmt::format("n{}r{}", node, relay));
+    run_for(3s);
+    start_node(relay, get_host_name(relay));
+    run_for(15s);
+    for (const NodeIndex node : {NodeIndex{0}, kLastNode}) {
+      EXPECT_TRUE(resolves_to_owner(4, fmt::format("n{}r{}", node, relay), node));
+      EXPECT_EQ(resolve_name(4, fmt::format("n{}r{}", node, relay - 1)).state, State::kUnknown);
+    }
+  }
+}
+
+TEST_P(NamedChain, NameBehindARestartingDaemonIsNotUnknown) {
+  for (NodeIndex relay = 2; relay < kLastNode; ++relay) {
+    mesh.apply_operation({OperationKind::kStop, {relay}});
+    // The unacknowledged NeighborName ends the adjacency. A lookup before that would be cached.
+    set_host_name(relay - 1, fmt::format("renamed{}", relay));
+    run_for(2s);
+    for (int step = 0; step < 6; ++step) {
+      run_for(250ms);
+      Host& client = mesh.get_host(1);
+      client.run_command([&](Node& daemon) {
+        EXPECT_NE(daemon.get_name_service().resolve_name(client.get_local_time(), "node9").state,
+                  State::kUnknown)
+            << relay;
+      });
+    }
+    start_node(relay, get_host_name(relay));
+    EXPECT_NE(resolve_name(1, "node9").state, State::kUnknown) << relay;
+    run_for(20s);
+  }
+}
+
+TEST_P(NamedRing, NameInAnExportedPartIsNotUnknown) {
+  for (LinkIndex link = 0; link < kChainLength; ++link) {
+    apply_link_operation(OperationKind::kLinkDown, link);
+    run_for(2s);
+    for (const NodeIndex owner : {link, (link + 1) % kChainLength})
+      EXPECT_NE(resolve_name((link + 5) % kChainLength, get_host_name(owner)).state, State::kUnknown)
+          << owner;
+    apply_link_operation(OperationKind::kLinkUp, link);
+    run_for(60s);
+  }
+}
+
+TEST_P(NamedChain, NameOfARouterWithoutPowerIsUnknown) {
+  mesh.apply_operation({OperationKind::kPowerOff, {kLastNode}});
+  run_for(17s);
+  EXPECT_EQ(resolve_name(0, "node9").state, State::kUnknown);
+}
+
+// The router returns over its other link, while the silent one still has a route to the former daemon.
+TEST_P(NamedRing, NameDoesNotConflictWithTheFormerKeyOfItsRouter) {
+  for (NodeIndex node = 0; node < kChainLength; ++node) {
+    const NodeIndex client = (node + 2) % kChainLength;
+    apply_link_operation(OperationKind::kLinkCut, node);
+    mesh.apply_operation({OperationKind::kPowerOff, {node}});
+    mesh.apply_operation({OperationKind::kWipeState, {node}});
+    start_node(node, get_host_name(node));
+    run_for(500ms);
+    EXPECT_NE(resolve_name(client, get_host_name(node)).state, State::kAmbiguous);
+    apply_link_operation(OperationKind::kLinkUp, node);
+    run_for(60s);
+    ASSERT_TRUE(resolves_to_owner(client, get_host_name(node), node));
+  }
+}
+
+TEST_P(NamedChain, RenamingEndsAConflictWithoutALookup) {
+  create_conflict();
+  set_host_name(kLastNode, "spare");
+  run_for(5s);
+  mesh.apply_operation({OperationKind::kPowerOff, {kLastNode}});
+  run_for(30s);
+  EXPECT_TRUE(resolves_to_owner(1, "node0", 0));
+}
+
+TEST_P(NamedChain, RestartWithAnotherNameEndsAConflictWithoutALookup) {
+  create_conflict();
+  mesh.apply_operation({OperationKind::kKill, {kLastNode}});
+  start_node(kLastNode, "spare");
+  run_for(30s);
+  mesh.apply_operation({OperationKind::kPowerOff, {kLastNode}});
+  run_for(30s);
+  EXPECT_TRUE(resolves_to_owner(1, "node0", 0));
 }
 
 }  // namespace

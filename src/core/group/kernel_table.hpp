@@ -28,6 +28,13 @@ class KernelTable {
   void collect_changes(std::vector<KernelRoute>& replaced_routes, std::vector<Ipv6Prefix>& removed_routes);
   /// Returns the current routes, sorted by prefix, without the stale ones.
   [[nodiscard]] std::vector<Entry> compute_routes() const;
+  /// Returns whether the kernel forwards to locators by a route that was withdrawn or is only inherited.
+  [[nodiscard]] bool has_stale_routes() const {
+    return std::ranges::any_of(entries_, [](const ForwardingEntry& entry) {
+      return entry.expiry != kNever && entry.route.interface_index != 0 &&
+             kLocatorSpace.contains(entry.route.prefix);
+    });
+  }
 
  private:
   /// A prefix under which the children of a group are installed.

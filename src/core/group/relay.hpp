@@ -38,6 +38,7 @@ enum class MessageType : std::uint8_t {
   kTraceReply,
   kReportRequest,
   kNodeReport,
+  kNameAcknowledgment,
 };
 
 /// How a message travels, besides its path.

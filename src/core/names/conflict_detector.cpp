@@ -13,6 +13,7 @@ constexpr std::int64_t kDelayStepCount = 65536;
 }  // namespace
 
 Duration ConflictDetector::compute_search_delay() const {
+  if (is_renamed_) return backoff_.get_interval();
   Duration step = std::min(node_count_ * kSearchSpacingPerNode, kMaxSearchSpacing) / kDelayStepCount;
   if (publisher_.get_conflicting_owner() != 0) step *= kConflictSpacingFactor;
   return backoff_.get_interval() +
@@ -27,7 +28,9 @@ void ConflictDetector::poll() {
     for (const NameRecord& record : reply.records) {
       if (record.has_valid_signature()) publisher_.observe_name(record.get_owner(), record.host_name);
     }
-    if (reply.is_complete) start_time_ = kNever;
+    if (!reply.is_complete || (is_renamed_ && reply.has_unlisted_nodes)) continue;
+    start_time_ = kNever;
+    is_renamed_ = false;
   }
   if (host_name.empty() || groups_.get_own_addresses().empty()) {
     subject_ = {};

@@ -1,5 +1,6 @@
 // Searches the mesh for this node's own name after a change of the name or of the network, so that the owners
-// of a shared name know of each other before a partition separates them.
+// of a shared name know of each other before a partition separates them. After a renaming, the search
+// also ends the conflicts over the former name.
 #pragma once
 
 #include "base/backoff.hpp"
@@ -13,6 +14,8 @@ class ConflictDetector {
   ConflictDetector(Context& context, const GroupSet& groups, NamePublisher& publisher, NameSearcher& searcher)
       : context_(context), groups_(groups), publisher_(publisher), searcher_(searcher) {}
 
+  /// Makes the next search independent of the size of the network.
+  void handle_renaming() { is_renamed_ = true; }
   void poll();
 
  private:
@@ -28,6 +31,8 @@ class ConflictDetector {
   Instant start_time_ = kNever;
   /// The largest size that the network has had. The present count can be low during a move.
   std::int64_t node_count_ = 0;
+  /// No search has completed since the last renaming.
+  bool is_renamed_ = false;
   Backoff backoff_{3s, 1h, 4};
 };
 

@@ -19,8 +19,9 @@ bool NameRecord::has_valid_signature() const {
 }
 
 StableId ConflictNotice::select_conflicting_owner(const NameRecord& record) const {
-  if (record.host_name != host_name ||
-      (record.conflicting_owner != 0 && record.conflicting_owner != former_owner))
+  if (record.host_name != host_name)
+    return contains(owners, record.conflicting_owner) ? 0 : record.conflicting_owner;
+  if (record.conflicting_owner != 0 && record.conflicting_owner != former_owner)
     return record.conflicting_owner;
   const auto other = std::ranges::find_if(owners, [&](StableId id) { return id != record.get_owner(); });
   return other == owners.end() ? 0 : *other;

@@ -14,7 +14,7 @@ struct NameRecord {
 
   std::array<std::uint8_t, 32> public_key{};
   Incarnation incarnation = 0;
-  /// Orders the records of one incarnation.
+  /// Orders the records of one incarnation, from 1.
   std::uint32_t sequence = 0;
   /// Empty if the node has none.
   std::string host_name;
@@ -25,13 +25,25 @@ struct NameRecord {
   [[nodiscard]] StableId get_owner() const { return LocatorRecord{public_key}.get_owner(); }
   [[nodiscard]] Bytes encode_signed_content() const;
   [[nodiscard]] bool has_valid_signature() const;
+  /// A replica may have an earlier record of this incarnation, and would then not ask for this one.
+  [[nodiscard]] bool needs_acknowledgment() const { return sequence > 1; }
 
   bool operator==(const NameRecord&) const = default;
   [[nodiscard]] bool is_valid() const { return host_name.empty() || is_host_name(host_name); }
   VENTO_FIELDS(public_key, incarnation, sequence, host_name, signature, conflicting_owner)
 };
 
-/// Tells the owners of a name who else has it.
+struct NameAcknowledgment {
+  static constexpr MessageType kType = MessageType::kNameAcknowledgment;
+
+  Incarnation replica = 0;
+  /// Of the receiver's record that `replica` has stored.
+  std::uint32_t sequence = 0;
+
+  VENTO_FIELDS(replica, sequence)
+};
+
+/// Tells the owners of a name who else has it, and those of other names that they share none with `owners`.
 struct ConflictNotice {
   /// Each owner finds another among this many.
   static constexpr std::size_t kMaxOwnerCount = 2;
@@ -81,6 +93,7 @@ struct NameSearch {
   static constexpr std::uint8_t kAllNetworks = kTopLevel + 2;
 
   NameQuery query;
+  /// 0 selects what the receiver exports: its own group of `level`, or at level 0 itself.
   GroupId group = 0;
   /// Of `group`, or 0 if the receiver is the replica of that level 1 group. It falls with every step.
   std::uint8_t level = 0;
@@ -92,11 +105,14 @@ struct NameSearch {
   Path return_path;
   /// The replicas pass it to the members whose records it changes.
   std::optional<ConflictNotice> notice;
+  /// A replica lists only owners that answer it now. A route can outlive its node, which may have returned
+  /// with another key, so a stored record is no evidence of a conflict.
+  bool confirms_owners = false;
 
   [[nodiscard]] bool is_valid() const {
     return level <= kWholeNetwork && return_path.size() <= kMaxPathLength;
   }
-  VENTO_FIELDS(query, group, level, replica_rank, timeout, token, return_path, notice)
+  VENTO_FIELDS(query, group, level, replica_rank, timeout, token, return_path, notice, confirms_owners)
 };
 
 struct NameReply {
@@ -107,11 +123,14 @@ struct NameReply {
   std::vector<NameRecord> records;
   /// Every part of the searched group has replied.
   bool is_complete = false;
+  /// Packets may reach nodes that the routes of the searched group do not list, as behind a restarting
+  /// daemon.
+  bool has_unlisted_nodes = false;
 
   /// Skips `record` if its owner is listed or the list is full.
   void add_record(const NameRecord& record);
   [[nodiscard]] bool is_valid() const { return records.size() <= kMaxListedOwners; }
-  VENTO_FIELDS(token, records, is_complete)
+  VENTO_FIELDS(token, records, is_complete, has_unlisted_nodes)
 };
 
 /// A label for the operator, and the earliest sign of a conflict. The link authenticates it.

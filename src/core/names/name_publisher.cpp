@@ -5,8 +5,8 @@
 namespace vento {
 namespace {
 
-/// A publication waits until the group has been unchanged for this long, so it competes with no join or
-/// merge.
+/// The first record waits until the group has been unchanged for this long, so it competes with no join or
+/// merge. A later one follows a change of the replica within this time.
 constexpr Duration kNamePublicationDelay = 2s;
 
 }  // namespace
@@ -24,6 +24,14 @@ NamePublisher::NamePublisher(Context& context, const GroupSet& groups, Relay& re
     if (request.notice) apply_notice(*request.notice);
     relay_.send_message(request.return_path, record_, {.is_urgent = true});
   });
+  relay.set_handler<NameAcknowledgment>([this](const NameAcknowledgment& message, const Path&) {
+    if (message.replica == replica_ && message.sequence == record_.sequence) next_publication_ = kNever;
+  });
+}
+
+const NameRecord& NamePublisher::get_signed_record() {
+  update_signature();
+  return record_;
 }
 
 void NamePublisher::set_host_name(const std::string& host_name) {
@@ -42,11 +50,7 @@ void NamePublisher::apply_notice(const ConflictNotice& notice) {
   const StableId owner = notice.select_conflicting_owner(record_);
   if (record_.host_name.empty() || std::exchange(record_.conflicting_owner, owner) == owner) return;
   record_.public_key = {};
-  const bool was_published = replica_ != 0;
   update_signature();
-  const Membership* group = was_published ? find_own_group(groups_, 1) : nullptr;
-  if (const Route* replica = group == nullptr ? nullptr : select_name_replica(*group))
-    relay_.send_message(replica->path, record_);
 }
 
 void NamePublisher::update_signature() {
@@ -58,18 +62,30 @@ void NamePublisher::update_signature() {
   group_version_ = {};
 }
 
+void NamePublisher::update_replica(const Membership& group) {
+  next_replica_update_ = kNever;
+  const Route* replica = select_name_replica(group);
+  if (replica == nullptr || std::exchange(replica_, replica->value) == replica->value) return;
+  next_publication_ = context_.now;
+  publication_deadline_ = context_.now + kPublishedNameLifetime;
+  backoff_.reset();
+}
+
 void NamePublisher::poll() {
   const Membership* group = record_.sequence == 0 ? nullptr : find_own_group(groups_, 1);
   if (group == nullptr) return;
   update_signature();
   const std::pair version(group->handle, group->routes.get_forwarding_version());
-  if (std::exchange(group_version_, version) != version)
-    next_publication_ = context_.now + kNamePublicationDelay;
+  const bool needs_acknowledgment = record_.needs_acknowledgment();
+  if (std::exchange(group_version_, version) != version &&
+      (!needs_acknowledgment || next_replica_update_ == kNever))
+    next_replica_update_ = context_.now + kNamePublicationDelay;
+  if ((needs_acknowledgment && replica_ == 0) || context_.has_reached(next_replica_update_))
+    update_replica(*group);
   if (!context_.has_reached(next_publication_)) return;
-  next_publication_ = kNever;
-  const Route* replica = select_name_replica(*group);
-  if (replica != nullptr && std::exchange(replica_, replica->value) != replica->value)
-    relay_.send_message(replica->path, record_);
+  const bool is_repeated = needs_acknowledgment && context_.now < publication_deadline_;
+  next_publication_ = is_repeated ? context_.schedule_pass(backoff_.take_interval()) : kNever;
+  if (const Route* replica = select_name_replica(*group)) relay_.send_message(replica->path, record_);
 }
 
 }  // namespace vento

@@ -7,7 +7,8 @@ using State = NameResolution::State;
 
 /// Below the 5 s after which DNS clients time out.
 constexpr Duration kNameLookupTimeout = kNameSearchTimeout + 500ms;
-constexpr Duration kNameRetryInterval = 1200ms;
+/// The fourth attempt follows the expiry of the routes that were stale at the first.
+constexpr Duration kNameRetryInterval = 1400ms;
 /// Only a later attempt asks another replica, which has to request the record of every member.
 constexpr int kAttemptsPerReplica = 2;
 constexpr Duration kFailureLifetime = 2s;
@@ -31,7 +32,8 @@ NameResolution NameResolver::resolve_query(const NameQuery& query) {
   return entry.resolution;
 }
 
-void NameResolver::apply_result(const NameQuery& query, Entry& entry, const NameReply& reply) {
+void NameResolver::apply_result(const NameSearch& search, Entry& entry, const NameReply& reply) {
+  const NameQuery& query = search.query;
   std::vector<NamedNode> nodes;
   for (const NameRecord& record : reply.records) {
     if (!query.matches_record(record) || !record.has_valid_signature()) return;
@@ -44,9 +46,16 @@ void NameResolver::apply_result(const NameQuery& query, Entry& entry, const Name
       entry.next_attempt = {};
     return;
   }
-  if (nodes.size() > 1 && std::ranges::count(reply.records, 0U, &NameRecord::conflicting_owner) != 0)
+  if (nodes.size() > 1 && std::ranges::count(reply.records, 0U, &NameRecord::conflicting_owner) != 0) {
+    if (!search.confirms_owners) {
+      if (!std::exchange(entry.confirms_owners, true)) entry.next_attempt = {};
+      return;
+    }
     searcher_.send_notice({query.host_name, {nodes[0].id, nodes[1].id}});
-  if (nodes.size() > 1 || reply.is_complete) finish_lookup(entry, std::move(nodes));
+  }
+  entry.has_match |= !nodes.empty();
+  if (nodes.size() > 1 || (reply.is_complete && !(nodes.empty() && reply.has_unlisted_nodes)))
+    finish_lookup(entry, std::move(nodes));
 }
 
 void NameResolver::apply_owner_result(Entry& entry, const NameRecord& match, const NameReply& reply) {
@@ -73,23 +82,24 @@ void NameResolver::finish_lookup(Entry& entry, std::vector<NamedNode> nodes) con
 
 void NameResolver::poll_lookup(const NameQuery& query, Entry& entry) {
   if (context_.has_reached(entry.deadline)) {
-    entry.resolution = entry.unique_node ? NameResolution{State::kResolved, {*entry.unique_node}}
-                                         : NameResolution{State::kIncomplete};
-    entry.deadline = context_.now + (entry.unique_node ? kCacheLifetime : kFailureLifetime);
+    entry.resolution = {State::kIncomplete};
+    entry.deadline = context_.now + kFailureLifetime;
+    if (entry.unique_node && entry.has_match) finish_lookup(entry, {*entry.unique_node});
   } else if (context_.has_reached(std::max(entry.next_attempt, search_limiter_.get_next_token_time()))) {
     search_limiter_.take_token(context_.now);
     entry.next_attempt = context_.schedule_pass(kNameRetryInterval);
     searcher_.start_search(
         entry.conflicted_record ? NameQuery{.owner = entry.conflicted_record->conflicting_owner} : query,
-        entry.attempt_count++ / kAttemptsPerReplica);
+        entry.attempt_count++ / kAttemptsPerReplica, entry.confirms_owners);
     context_.request_pass();
   }
 }
 
 void NameResolver::poll() {
-  for (const auto& [query, reply] : searcher_.take_results()) {
+  for (const auto& [search, reply] : searcher_.take_results()) {
+    const NameQuery& query = search.query;
     if (const auto entry = entries_.find(query); entry != entries_.end())
-      apply_result(query, entry->second, reply);
+      apply_result(search, entry->second, reply);
     for (auto& [entry_query, entry] : entries_) {
       if (entry.conflicted_record && entry.conflicted_record->conflicting_owner == query.owner)
         apply_owner_result(entry, *entry.conflicted_record, reply);

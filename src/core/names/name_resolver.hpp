@@ -1,7 +1,8 @@
 // Repeats searches, judges their results and caches them.
 //
 // One match resolves a name only if the search was complete, or if the last complete search found the same
-// node. A match that names a conflicting owner resolves it only if that node is found under another name.
+// node. A match that names a conflicting owner resolves it only if that node is found under another name. A
+// name is unknown only if the search has covered every node that packets may reach.
 #pragma once
 
 #include "names/name_searcher.hpp"
@@ -47,11 +48,15 @@ class NameResolver {
     std::uint8_t attempt_count = 0;
     /// The only match of the latest complete search, unless another has been seen since.
     std::optional<NamedNode> unique_node;
+    /// A search of this lookup has found `unique_node` under the name.
+    bool has_match = false;
+    /// This lookup has found owners that do not know of their conflict. See NameSearch::confirms_owners.
+    bool confirms_owners = false;
     /// The only match, while the lookup searches for its conflicting owner.
     std::optional<NameRecord> conflicted_record;
   };
 
-  void apply_result(const NameQuery& query, Entry& entry, const NameReply& reply);
+  void apply_result(const NameSearch& search, Entry& entry, const NameReply& reply);
   void apply_owner_result(Entry& entry, const NameRecord& match, const NameReply& reply);
   void finish_lookup(Entry& entry, std::vector<NamedNode> nodes) const;
   void poll_lookup(const NameQuery& query, Entry& entry);

@@ -1,6 +1,6 @@
 #include "names/name_searcher.hpp"
 
-#include "names/name_publisher.hpp"
+#include "group/export_route.hpp"
 
 namespace vento {
 namespace {
@@ -11,21 +11,32 @@ constexpr std::size_t kMaxStepCount = 256;
 
 }  // namespace
 
-NameSearcher::NameSearcher(Context& context, const GroupSet& groups, Relay& relay)
-    : context_(context), groups_(groups), relay_(relay) {
+NameSearcher::NameSearcher(Context& context, const LinkLayer& links, const GroupSet& groups,
+                           const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher)
+    : context_(context),
+      links_(links),
+      groups_(groups),
+      kernel_table_(kernel_table),
+      relay_(relay),
+      publisher_(publisher) {
   relay.set_handler<NameSearch>([this](const NameSearch& search, const Path&) { start_step(search); });
   relay.set_handler<NameReply>([this](const NameReply& reply, const Path&) { handle_reply(reply); });
 }
 
-void NameSearcher::start_search(const NameQuery& query, std::uint8_t replica_rank) {
-  start_step({query, 0, NameSearch::kAllNetworks, replica_rank, kNameSearchTimeout});
+void NameSearcher::start_search(const NameQuery& query, std::uint8_t replica_rank, bool confirms_owners) {
+  start_step({.query = query,
+              .level = NameSearch::kAllNetworks,
+              .replica_rank = replica_rank,
+              .timeout = kNameSearchTimeout,
+              .confirms_owners = confirms_owners});
 }
 
 void NameSearcher::send_notice(const ConflictNotice& notice) {
   start_step({.query = {notice.host_name},
               .level = NameSearch::kAllNetworks,
               .timeout = kNameSearchTimeout,
-              .notice = notice});
+              .notice = notice,
+              .confirms_owners = true});
   context_.request_pass();
 }
 
@@ -38,6 +49,8 @@ const Membership* NameSearcher::find_searched_group(const NameSearch& search) co
       });
       if (is_in_network && (found == nullptr || group.level > found->level)) found = &group;
     }
+  } else if (search.group == 0) {
+    if (is_group_level(search.level)) found = find_own_group(groups_, search.level);
   } else if (const Membership* group = groups_.find_group(search.group);
              group != nullptr && group->level == std::max<int>(search.level, 1)) {
     found = group;
@@ -46,22 +59,40 @@ const Membership* NameSearcher::find_searched_group(const NameSearch& search) co
   return found != nullptr && found->is_ready && !found->is_failed() ? found : nullptr;
 }
 
-std::map<GroupId, Path> NameSearcher::list_parts(const NameSearch& search, std::uint8_t& level) const {
-  std::map<GroupId, Path> parts;
-  if (search.level == NameSearch::kAllNetworks) {
-    level = NameSearch::kWholeNetwork;
-    if (groups_.get_own_addresses().empty()) return parts;
-    parts[groups_.get_own_addresses().front().prefix.network_id] = {};
-    for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork))
-      parts.emplace(route->destination.id, route->path);
-  } else if (const Membership* group = find_searched_group(search)) {
-    level = static_cast<std::uint8_t>(group->level - 1);
-    if (level > 0) {
-      for (const Route* route : group->routes.list_routes(DestinationKind::kChild))
-        parts.emplace(route->value, route->path);
-    } else if (const Route* replica = select_name_replica(*group, search.replica_rank)) {
-      parts[group->id] = replica->path;
+std::vector<NameSearcher::Part> NameSearcher::list_networks() const {
+  if (groups_.get_own_addresses().empty()) return {};
+  const NetworkId own_network = groups_.get_own_addresses().front().prefix.network_id;
+  std::vector<Part> parts{{own_network, NameSearch::kWholeNetwork}};
+  // A leaf gets no exports, so its neighbor searches for it.
+  if (const auto& summaries = groups_.get_summaries();
+      summaries.size() == 1 && summaries.begin()->second.network.id == own_network)
+    parts.front().path = {links_.get_neighbor(summaries.begin()->first).incarnation};
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
+    if (route->destination.id != own_network)
+      parts.push_back({route->destination.id, NameSearch::kWholeNetwork, route->path});
+  }
+  return parts;
+}
+
+std::vector<NameSearcher::Part> NameSearcher::list_parts(const NameSearch& search,
+                                                         const Membership& group) const {
+  std::vector<Part> parts;
+  if (group.level > 1) {
+    for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
+      if (std::ranges::count(parts, route->value, &Part::group) == 0)
+        parts.push_back({route->value, group.level - 1, route->path});
     }
+  } else if (const Route* replica = select_name_replica(group, search.replica_rank)) {
+    parts.push_back({group.id, 0, replica->path});
+  }
+  const auto add_export = [&](const Route& route, const std::optional<Prefix>& prefix) {
+    if (prefix && prefix->level < group.level) parts.push_back({0, prefix->level, route.path});
+  };
+  for (const Route* route : group.routes.list_routes(DestinationKind::kExport))
+    add_export(*route, parse_export_route(*route, Prefix{.level = static_cast<std::uint8_t>(group.level)}));
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kExport)) {
+    if (search.level == NameSearch::kWholeNetwork && route->value == search.group)
+      add_export(*route, parse_global_export_route(*route));
   }
   return parts;
 }
@@ -71,24 +102,31 @@ void NameSearcher::start_step(const NameSearch& search) {
   if (steps_.size() >= kMaxStepCount) return;
   const Duration timeout = std::min(search.timeout, kNameSearchTimeout);
   const std::uint64_t token = context_.random.draw_id();
-  Step& step = steps_[token] = {search, {.token = search.token}, context_.now + timeout};
+  Step& step = steps_[token] = {search, {.token = search.token}, context_.now, context_.now + timeout};
+  const Membership* group = find_searched_group(search);
+  step.reply.has_unlisted_nodes = has_unlisted_nodes(group);
   if (search.level == 0) {
-    if (const Membership* group = find_searched_group(search); group != nullptr && search.notice)
-      store_.forward_notice(*group, *search.notice);
+    if (group != nullptr && search.notice) store_.forward_notice(*group, *search.notice);
     return;
   }
-  NameSearch next{.query = search.query,
-                  .replica_rank = search.replica_rank,
-                  .timeout = timeout - kStepTimeoutMargin,
-                  .token = token,
-                  .notice = search.notice};
-  for (const auto& [group, path] : list_parts(search, next.level)) {
-    next.group = group;
-    next.return_path = reverse_path(context_.self, path);
-    relay_.send_message(path, next, {.is_urgent = true});
-    ++step.pending_count;
+  std::vector<Part> parts;
+  if (search.level == NameSearch::kAllNetworks) parts = list_networks();
+  if (group != nullptr) parts = list_parts(search, *group);
+  NameSearch next = search;
+  next.timeout = timeout - kStepTimeoutMargin;
+  next.token = token;
+  for (const Part& part : parts) {
+    next.group = part.group;
+    next.level = static_cast<std::uint8_t>(part.level);
+    next.return_path = reverse_path(context_.self, part.path);
+    relay_.send_message(part.path, next, {.is_urgent = true});
   }
-  step.reply.is_complete = step.pending_count > 0;
+  step.pending_count = parts.size();
+  step.reply.is_complete = !parts.empty();
+}
+
+bool NameSearcher::has_unlisted_nodes(const Membership* group) const {
+  return kernel_table_.has_stale_routes() || (group != nullptr && !group->routes.has_quorum());
 }
 
 void NameSearcher::handle_reply(const NameReply& reply) {
@@ -97,17 +135,25 @@ void NameSearcher::handle_reply(const NameReply& reply) {
   Step& step = entry->second;
   --step.pending_count;
   step.reply.is_complete &= reply.is_complete;
+  step.reply.has_unlisted_nodes |= reply.has_unlisted_nodes;
   for (const NameRecord& record : reply.records) step.reply.add_record(record);
 }
 
 bool NameSearcher::poll_step(Step& step) {
   bool is_waiting = step.pending_count > 0;
-  if (step.search.level == 0) {
+  if (step.search.level == 0 && step.search.group == 0) {
+    if (step.search.notice) publisher_.apply_notice(*step.search.notice);
+    const NameRecord& record = publisher_.get_signed_record();
+    if (step.search.query.matches_record(record)) step.reply.add_record(record);
+    // The other members of its group are listed or exported elsewhere.
+    step.reply.has_unlisted_nodes = false;
+    step.reply.is_complete = true;
+  } else if (step.search.level == 0) {
     const Membership* group = find_searched_group(step.search);
     if (group == nullptr) return true;
-    step.reply.is_complete = store_.refresh_records(*group);
+    store_.collect_records(*group, step.search, step.start_time, step.reply);
+    step.reply.has_unlisted_nodes = has_unlisted_nodes(group);
     is_waiting = !step.reply.is_complete;
-    store_.collect_records(*group, step.search.query, step.reply);
   }
   // An ID has one owner, so the first match ends its search.
   const bool has_owner = step.search.query.host_name.empty() && !step.reply.records.empty();
@@ -117,6 +163,7 @@ bool NameSearcher::poll_step(Step& step) {
 }
 
 void NameSearcher::poll() {
+  store_.poll();
   for (auto entry = steps_.begin(); entry != steps_.end();) {
     Step& step = entry->second;
     if (!poll_step(step)) {
@@ -128,7 +175,7 @@ void NameSearcher::poll() {
     if (step.search.level == NameSearch::kAllNetworks && step.search.notice) {
       notice_results_.emplace_back(*step.search.notice, std::move(step.reply));
     } else if (step.search.level == NameSearch::kAllNetworks) {
-      results_.emplace_back(step.search.query, std::move(step.reply));
+      results_.emplace_back(step.search, std::move(step.reply));
     } else {
       relay_.send_message(step.search.return_path, step.reply, {.is_urgent = true});
     }

@@ -1,8 +1,10 @@
 // Sends a search down the hierarchy to the replica of every level 1 group, and merges the replies on their
 // way back. The origin thus learns whether it has heard every group, without which one match does not show
-// that a name is unique.
+// that a name is unique. The exported parts of a split group are searched over their exports.
 #pragma once
 
+#include "group/kernel_table.hpp"
+#include "names/name_publisher.hpp"
 #include "names/name_store.hpp"
 
 namespace vento {
@@ -11,14 +13,15 @@ inline constexpr Duration kNameSearchTimeout = 4s;
 
 class NameSearcher {
  public:
-  NameSearcher(Context& context, const GroupSet& groups, Relay& relay);
+  NameSearcher(Context& context, const LinkLayer& links, const GroupSet& groups,
+               const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher);
 
-  void start_search(const NameQuery& query, std::uint8_t replica_rank);
+  void start_search(const NameQuery& query, std::uint8_t replica_rank, bool confirms_owners);
   /// Starts a search that carries `notice`. Its result is not among those of take_results.
   void send_notice(const ConflictNotice& notice);
   void poll();
   /// Returns the ended searches of this node. Their signatures are not verified yet.
-  std::vector<std::pair<NameQuery, NameReply>> take_results() { return std::exchange(results_, {}); }
+  std::vector<std::pair<NameSearch, NameReply>> take_results() { return std::exchange(results_, {}); }
   /// The same for the searches of send_notice.
   std::vector<std::pair<ConflictNotice, NameReply>> take_notice_results() {
     return std::exchange(notice_results_, {});
@@ -29,26 +32,40 @@ class NameSearcher {
   struct Step {
     NameSearch search;
     NameReply reply;
+    Instant start_time;
     Instant deadline;
     /// The searches that this step has sent and that have no reply.
     std::size_t pending_count = 0;
   };
 
+  /// The receiver of a search, with the values for its NameSearch.
+  struct Part {
+    GroupId group = 0;
+    int level = 0;
+    Path path;
+  };
+
   void start_step(const NameSearch& search);
-  /// Returns the routes to the parts of the searched group by their IDs, and sets `level` to theirs.
-  std::map<GroupId, Path> list_parts(const NameSearch& search, std::uint8_t& level) const;
+  [[nodiscard]] std::vector<Part> list_networks() const;
+  /// Returns the children of `group` and the exports inside them, or the replica of a level 1 group.
+  [[nodiscard]] std::vector<Part> list_parts(const NameSearch& search, const Membership& group) const;
   [[nodiscard]] const Membership* find_searched_group(const NameSearch& search) const;
+  /// See NameReply::has_unlisted_nodes. `group` is null in a search of all networks.
+  [[nodiscard]] bool has_unlisted_nodes(const Membership* group) const;
   void handle_reply(const NameReply& reply);
   /// Returns true if `step` can reply.
   bool poll_step(Step& step);
 
   Context& context_;
+  const LinkLayer& links_;
   const GroupSet& groups_;
+  const KernelTable& kernel_table_;
   Relay& relay_;
-  NameStore store_{context_, relay_};
+  NamePublisher& publisher_;
+  NameStore store_{context_, groups_, relay_};
   /// By token.
   std::map<std::uint64_t, Step> steps_;
-  std::vector<std::pair<NameQuery, NameReply>> results_;
+  std::vector<std::pair<NameSearch, NameReply>> results_;
   std::vector<std::pair<ConflictNotice, NameReply>> notice_results_;
 };
 

@@ -2,13 +2,13 @@
 
 namespace vento {
 
-NameService::NameService(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-                         const RecordSigner& signer)
+NameService::NameService(Context& context, const LinkLayer& links, const GroupSet& groups,
+                         const KernelTable& kernel_table, Relay& relay, const RecordSigner& signer)
     : context_(context),
       links_(links),
       relay_(relay),
       publisher_(context, groups, relay, signer),
-      searcher_(context, groups, relay),
+      searcher_(context, links, groups, kernel_table, relay, publisher_),
       conflict_detector_(context, groups, publisher_, searcher_) {
   relay.set_handler<NeighborName>([this](const NeighborName& message, const Path&) {
     publisher_.observe_name(message.owner, message.host_name);
@@ -20,6 +20,7 @@ NameService::NameService(Context& context, const LinkLayer& links, const GroupSe
 
 void NameService::set_host_name(const std::string& host_name) {
   if (host_name == get_host_name()) return;
+  if (!get_host_name().empty()) conflict_detector_.handle_renaming();
   publisher_.set_host_name(host_name);
   for (const auto& [neighbor, name] : neighbor_names_) uninformed_neighbors_.push_back(neighbor);
   context_.request_pass();
@@ -40,7 +41,11 @@ NameResolution NameService::resolve_owner(Instant now, StableId owner) {
 }
 
 void NameService::add_neighbor(NeighborId neighbor) {
-  neighbor_names_[neighbor] = {};
+  // The NeighborName for a parallel link may take the older link, and arrive before this call.
+  const auto parallel =
+      std::ranges::find(neighbor_names_, links_.get_neighbor(neighbor).incarnation,
+                        [this](const auto& entry) { return links_.get_neighbor(entry.first).incarnation; });
+  neighbor_names_[neighbor] = parallel == neighbor_names_.end() ? std::string() : parallel->second;
   if (!get_host_name().empty()) uninformed_neighbors_.push_back(neighbor);
 }
 

@@ -8,8 +8,8 @@ namespace vento {
 
 class NameService {
  public:
-  NameService(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-              const RecordSigner& signer);
+  NameService(Context& context, const LinkLayer& links, const GroupSet& groups,
+              const KernelTable& kernel_table, Relay& relay, const RecordSigner& signer);
 
   // Inputs from the host, which polls the node afterwards.
   /// `host_name` is empty or satisfies is_host_name.

@@ -5,17 +5,19 @@
 namespace vento {
 namespace {
 
-/// These bound the effect of a lost publication. Any other replica than the first gets none.
-constexpr Duration kPublishedNameLifetime = 30min;
-constexpr Duration kRequestedNameLifetime = 30s;
+/// Of a record whose changes this node does not get. Concurrent searches share one request.
+constexpr Duration kRequestedNameLifetime = 2s;
 /// A member that is silent for longer is paused.
 constexpr Duration kNameRequestTimeout = 2s;
 /// Twice the largest group, since a node that moves can be a replica in two.
 constexpr std::size_t kMaxStoredNames = 512;
+/// Bounds the requests for a name that a whole group has. One of these owners may be silent.
+constexpr std::size_t kMaxConfirmedOwners = ConflictNotice::kMaxOwnerCount + 1;
 
 }  // namespace
 
-NameStore::NameStore(Context& context, Relay& relay) : context_(context), relay_(relay) {
+NameStore::NameStore(Context& context, const GroupSet& groups, Relay& relay)
+    : context_(context), groups_(groups), relay_(relay) {
   relay.set_handler<NameRecord>([this](const NameRecord& record, const Path&) { store_record(record); });
 }
 
@@ -28,31 +30,35 @@ NameStore::Entry& NameStore::find_or_add_entry(Incarnation member) {
   return entry;
 }
 
-void NameStore::store_record(const NameRecord& record) {
-  if (!record.has_valid_signature()) return;
-  Entry& entry = find_or_add_entry(record.incarnation);
-  if (!entry.record || entry.record->sequence <= record.sequence)
-    entry = {.record = record, .stored_at = context_.now, .used_at = context_.now};
+std::vector<const Route*> NameStore::list_publishers() const {
+  const Membership* group = find_own_group(groups_, 1);
+  const Route* replica = group == nullptr ? nullptr : select_name_replica(*group);
+  if (replica == nullptr || !replica->path.empty()) return {};
+  return group->routes.list_routes(DestinationKind::kChild);
 }
 
-bool NameStore::refresh_records(const Membership& group) {
-  const Route* replica = select_name_replica(group);
-  const Duration lifetime =
-      replica != nullptr && replica->path.empty() ? kPublishedNameLifetime : kRequestedNameLifetime;
-  bool is_complete = true;
-  for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
-    Entry& entry = find_or_add_entry(route->value);
-    if (context_.now < entry.stored_at + lifetime) continue;
-    if (context_.now >= entry.last_request + kNameRequestTimeout) {
-      entry.last_request = context_.now;
-      entry.first_request = std::min(entry.first_request, context_.now);
-      relay_.send_message(route->path, NameRequest{reverse_path(context_.self, route->path)},
-                          {.is_urgent = true});
-    }
-    is_complete &=
-        context_.has_reached(entry.first_request + kNameRequestTimeout) && entry.record.has_value();
+void NameStore::store_record(const NameRecord& record) {
+  const auto stored = entries_.find(record.incarnation);
+  if ((stored == entries_.end() || stored->second.record != record) && !record.has_valid_signature()) return;
+  Entry& entry = find_or_add_entry(record.incarnation);
+  if (entry.record && entry.record->sequence > record.sequence) return;
+  const std::vector<const Route*> publishers = list_publishers();
+  const auto publisher = std::ranges::find(publishers, record.incarnation, &Route::value);
+  entry = {.record = record,
+           .stored_at = context_.now,
+           .is_published = publisher != publishers.end(),
+           .used_at = context_.now};
+  if (entry.is_published && record.needs_acknowledgment())
+    relay_.send_message((*publisher)->path, NameAcknowledgment{context_.self, record.sequence});
+}
+
+bool NameStore::request_record(const Path& path, Entry& entry) {
+  if (context_.has_reached(entry.last_request + kNameRequestTimeout)) {
+    entry.last_request = context_.now;
+    entry.first_request = std::min(entry.first_request, context_.now);
+    relay_.send_message(path, NameRequest{reverse_path(context_.self, path)}, {.is_urgent = true});
   }
-  return is_complete;
+  return context_.has_reached(entry.first_request + kNameRequestTimeout);
 }
 
 void NameStore::forward_notice(const Membership& group, const ConflictNotice& notice) {
@@ -63,13 +69,36 @@ void NameStore::forward_notice(const Membership& group, const ConflictNotice& no
   }
 }
 
-void NameStore::collect_records(const Membership& group, const NameQuery& query, NameReply& reply) const {
+void NameStore::collect_records(const Membership& group, const NameSearch& search, Instant start_time,
+                                NameReply& reply) {
+  reply.records.clear();
+  reply.is_complete = true;
+  std::size_t match_count = 0;
   for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
-    const auto entry = entries_.find(route->value);
-    if (entry == entries_.end()) continue;
-    const std::optional<NameRecord>& record = entry->second.record;
-    if (record && query.matches_record(*record)) reply.add_record(*record);
+    Entry& entry = find_or_add_entry(route->value);
+    const bool is_match = entry.record && search.query.matches_record(*entry.record);
+    const bool needs_answer = is_match && search.confirms_owners;
+    // The origin repeats a notice until each member has applied it.
+    if (entry.record && search.notice)
+      reply.is_complete &=
+          search.notice->select_conflicting_owner(*entry.record) == entry.record->conflicting_owner;
+    if (needs_answer && ++match_count > kMaxConfirmedOwners) continue;
+    const Duration lifetime = entry.is_published ? kPublishedNameLifetime : kRequestedNameLifetime;
+    bool is_current = entry.stored_at + (needs_answer ? Duration{} : lifetime) >= start_time;
+    if (!is_current) is_current = request_record(route->path, entry) && entry.is_published && !needs_answer;
+    reply.is_complete &= is_current;
+    if (entry.record && is_current && is_match) reply.add_record(*entry.record);
   }
+}
+
+void NameStore::poll() {
+  const Membership* group = entries_.empty() ? nullptr : find_own_group(groups_, 1);
+  decltype(group_version_) version;
+  if (group != nullptr) version = {group->handle, group->routes.get_forwarding_version()};
+  if (std::exchange(group_version_, version) == version) return;
+  const std::vector<const Route*> publishers = list_publishers();
+  for (auto& [member, entry] : entries_)
+    entry.is_published = entry.is_published && std::ranges::count(publishers, member, &Route::value) != 0;
 }
 
 }  // namespace vento

@@ -43,7 +43,8 @@ class Node::Components final : public LinkListener {
     if (config.node_key) {
       directory = std::make_unique<Directory>(context, links, groups, kernel_table, relay, *config.node_key,
                                               config.is_node_key_stored);
-      names = std::make_unique<NameService>(context, links, groups, relay, directory->get_signer());
+      names =
+          std::make_unique<NameService>(context, links, groups, kernel_table, relay, directory->get_signer());
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);
       node_reporter = std::make_unique<NodeReporter>(context, links, groups, relay, *names, node_id);
       topology_collector = std::make_unique<TopologyCollector>(context, relay, *node_reporter);
@@ -162,9 +163,11 @@ class Node::Components final : public LinkListener {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);
     }
-    if (!locators.empty() && !current.empty() && locators.front().address != current.front().address)
+    if (!locators.empty()) last_preferred_locator = locators.front();
+    if (last_preferred_locator && !current.empty() &&
+        last_preferred_locator->address != current.front().address)
       context.log_event("renumbered",
-                        describe_renumbering(locators.front(), current.front(), holder.state, groups));
+                        describe_renumbering(*last_preferred_locator, current.front(), holder.state, groups));
     if (current == locators) return;
     output.locators = current;
     held_locators.set_installed(std::move(current));
@@ -191,6 +194,8 @@ class Node::Components final : public LinkListener {
   std::optional<RestartHint> stored_hint;
   Bootstrap bootstrap;
   KernelTable kernel_table;
+  /// Stays set after that locator has expired.
+  std::optional<Locator> last_preferred_locator;
   std::unique_ptr<Directory> directory;
   std::unique_ptr<NameService> names;
   std::unique_ptr<PathTracer> path_tracer;

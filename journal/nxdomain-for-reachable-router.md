@@ -1,0 +1,17 @@
+# NXDOMAIN for a reachable router
+
+**Found by** the model testers of the directory and of request histories.
+
+**Symptom.** For 10 s after one link failure, and during a daemon restart, routers that answered every ping had no name.
+
+**Cause.** A search covered the children that have a route in their group, and then called itself complete. Packets also follow exports and stale routes.
+
+**Fix.** A search follows the exports too. A leaf has none, so its neighbor searches for it. No control message can follow a stale route, so a router that
+has one, or that reaches no quorum, marks its reply. A marked search without a match is repeated, and ends in `SERVFAIL`.
+
+Treating a marked search as incomplete was rejected by reasoning: each router that is switched off would delay every lookup in the mesh for 4 s.
+
+**Cost.** An absent name takes up to 4.2 s, or gives `SERVFAIL`, for 4 s after a route is withdrawn. Lookups are repeated after 1.4 s instead of 1.2 s, so that the
+last attempt follows that time. While a router of 0.2.0 exports a prefix, searches are incomplete.
+
+**Tests.** `NamedChain.NameBehindARestartingDaemonIsNotUnknown` and `NamedRing.NameInAnExportedPartIsNotUnknown` (simulated).
