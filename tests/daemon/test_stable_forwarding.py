@@ -186,6 +186,14 @@ def test_sender_finds_a_rebooted_node_that_recovers_no_correspondent(network):
     assert "counter packets 0 " not in server.run_command("nft list table inet test").stdout
 
 
+def test_directory_receives_the_datagrams_that_a_node_sends_to_itself(pair):
+    """A node that is a replica of its own record sends itself its correspondents and the clone hints."""
+    host = pair[0]
+    assert host.get_counter("directory_refused_messages") == 0
+    host.run_command(["bash", "-c", f"echo > /dev/udp/{host.get_locator()}/26902"])
+    wait_until(lambda: host.get_counter("directory_refused_messages") == 1, timeout_s=10)
+
+
 def test_clone_does_not_keep_the_correspondents_of_the_original(network):
     original, client, clone = network.add_chain(3)
     start_mesh([original, client])

@@ -67,11 +67,16 @@ void IngressFilter::set_locator_deadline(Instant now, Instant deadline) {
 
 void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook, bool accepts_ipv4) {
   table_.queue_base_chain(name, hook);
-  if (hook == NF_INET_LOCAL_IN)
+  if (hook == NF_INET_LOCAL_IN) {
     table_.queue_rule(name)
         .match_metadata(NFT_META_MARK, kForwardingProbeMark)
         .match_metadata(NFT_META_IIF, kLoopbackIndex)
         .accept_packet();
+    table_.queue_rule(name)
+        .match_udp_ports(kDirectoryPort, kDirectoryPort)
+        .match_metadata(NFT_META_IIF, kLoopbackIndex)
+        .accept_packet();
+  }
   RuleWriter port_rule = table_.queue_rule(name);
   port_rule.match_udp_ports(kDirectoryPort, kTunnelPort);
   if (hook == NF_INET_FORWARD) port_rule.match_prefix(AddressField::kDestination, kLocatorSpace);

@@ -4,6 +4,7 @@
 //     set mesh { type iface_index }
 //     set addressed { type nf_proto; flags timeout }
 //     chain input   { meta mark 0x77 iif lo accept }  # See kForwardingProbeMark.
+//     chain input   { udp dport 26902 iif lo accept }  # A node can be a replica of its own record.
 //     chain input   { udp dport 26902-26903 iif != @mesh drop }
 //     chain input   { meta nfproto ipv6 udp dport 26904 iifname != "vento-stable" drop }
 //     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
