@@ -162,6 +162,7 @@ void MtuProber::receive_replies() {
     icmp6_hdr header{};
     std::memcpy(&header, buffer.data(), sizeof(header));
     if (header.icmp6_data32[0] != probe_->token) continue;
+    link_layer_.report_stall(read_clock(), probe_->peer, true);
     probe_->deadline = std::min(probe_->deadline, read_clock() + kReorderingTime);
     if (reply->payload.size() > sizeof(header)) {
       probe_->outcome = MtuSearch::Outcome::kDelivered;

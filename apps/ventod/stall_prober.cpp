@@ -12,7 +12,8 @@ namespace {
 
 constexpr Duration kIdleSocketTimeout = 2s;
 constexpr int kMaxAnswersPerPoll = 256;
-constexpr std::size_t kMaxExitedNeighbors = 4096;
+constexpr Duration kIdleSamplerTimeout = 1min;
+constexpr Duration kTrafficSampleInterval = 50ms;
 constexpr std::array<std::uint8_t, sizeof(icmp6_hdr)> kEchoRequest{ICMP6_ECHO_REQUEST};
 
 /// An ICMPv6 message. An error quotes the headers of the packet that caused it.
@@ -27,39 +28,50 @@ struct Answer {
   }
 };
 
+FileDescriptor open_probe_socket() {
+  FileDescriptor socket = open_icmp_socket({ICMP6_ECHO_REPLY, ICMP6_DST_UNREACH});
+  set_control_priority(socket);
+  return socket;
+}
+
 }  // namespace
 
 void StallProber::send_probes(Instant now) {
   for (const auto& [index, address] : link_layer_.take_silent_neighbors()) {
-    if (!socket_.is_open()) {
-      socket_ = open_icmp_socket({ICMP6_ECHO_REPLY, ICMP6_DST_UNREACH});
-      set_control_priority(socket_);
-    }
-    close_at_ = now + kIdleSocketTimeout;
+    if (!socket_) socket_.emplace(open_probe_socket);
+    active_at_ = now;
     // After any error, such as a missing CAP_NET_RAW, the neighbor has the ordinary failure timeout.
-    send_datagram(socket_, {index, {}, address, kEchoRequest}, 0);
+    socket_->send_datagram({index, {}, address, kEchoRequest}, 0);
   }
-  if (socket_.is_open() && now >= close_at_) {
-    socket_ = FileDescriptor();
-    exited_neighbors_.clear();
-  }
+  if (now >= active_at_ + kIdleSocketTimeout) socket_.reset();
+  if (now >= active_at_ + kIdleSamplerTimeout) frame_sampler_ = FrameSampler();
 }
 
 void StallProber::receive_answers(Instant now) {
-  if (!socket_.is_open()) return;
+  if (!socket_) return;
   for (int count = 0; count < kMaxAnswersPerPoll; ++count) {
     Answer answer{};
-    const auto datagram =
-        receive_datagram(socket_, {reinterpret_cast<std::uint8_t*>(&answer), sizeof(answer)});
-    if (!datagram) return;
-    const PeerAddress peer{datagram->interface_index, datagram->source};
-    if (answer.is_link_port_unreachable()) {
-      if (exited_neighbors_.size() < kMaxExitedNeighbors) exited_neighbors_.insert(peer);
-      link_layer_.report_stall(now, peer, false);
-    } else if (answer.header.icmp6_type == ICMP6_ECHO_REPLY && !exited_neighbors_.contains(peer)) {
-      link_layer_.report_stall(now, peer, true);
-    }
+    const auto datagram = receive_datagram(socket_->get_descriptor(),
+                                           {reinterpret_cast<std::uint8_t*>(&answer), sizeof(answer)});
+    if (!datagram) break;
+    const bool is_reply = answer.header.icmp6_type == ICMP6_ECHO_REPLY;
+    if (is_reply || answer.is_link_port_unreachable())
+      link_layer_.report_stall(now, {datagram->interface_index, datagram->source}, is_reply);
   }
+  if (now >= sample_at_) sample_traffic(now);
+}
+
+void StallProber::sample_traffic(Instant now) {
+  sample_at_ = now + kTrafficSampleInterval;
+  for (const auto& [peer, kind] : frame_sampler_.receive_samples())
+    link_layer_.report_inbound_traffic(now, peer, kind);
+  FrameSampler::SenderMap senders;
+  for (const NeighborInfo& neighbor : link_layer_.list_unresponsive_neighbors(now)) {
+    active_at_ = now;
+    if (senders.size() < FrameSampler::kMaxSenderCount)
+      senders[{neighbor.interface_index, neighbor.address}] = neighbor.mac_address;
+  }
+  frame_sampler_.set_senders(std::move(senders));
 }
 
 }  // namespace vento

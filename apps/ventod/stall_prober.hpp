@@ -1,15 +1,14 @@
-// Distinguishes a stalled neighbor from a failed link.
+// Distinguishes a stalled neighbor, and a long queue, from a failed link.
 //
 // A daemon can wait seconds for a CPU or for the RTNL lock, while its kernel forwards as before. That kernel
 // still answers an ICMPv6 echo request. If the daemon has exited, it also reports the link port as
-// unreachable. Neither message is authenticated, so they can only delay suspicion and failure, up to
-// LinkConfig::max_stall_time.
+// unreachable. Behind a long queue no answer arrives, but the frames in front of it do. None of this is
+// authenticated, so it can only delay suspicion and failure, by a bounded time.
 #pragma once
 
-#include <set>
-
 #include "link/link_layer.hpp"
-#include "os/file_descriptor.hpp"
+#include "os/datagram_socket.hpp"
+#include "os/frame_sampler.hpp"
 
 namespace vento {
 
@@ -17,18 +16,22 @@ class StallProber {
  public:
   explicit StallProber(LinkLayer& link_layer) : link_layer_(link_layer) {}
 
-  /// Reports the kernels' answers. Call before each poll of the link layer, whose own probes set the pace.
+  /// Reports the kernels' answers and traffic. Call before each poll of the link layer, whose own probes set
+  /// the pace.
   void receive_answers(Instant now);
   /// Probes the neighbors that the link layer finds silent. Call after sending the packets of its poll.
   void send_probes(Instant now);
 
  private:
+  void sample_traffic(Instant now);
+
   LinkLayer& link_layer_;
   /// Open only while a neighbor is silent, since it gets a copy of every echo reply to this host.
-  FileDescriptor socket_;
-  Instant close_at_{};
-  /// The probed neighbors that have no daemon.
-  std::set<PeerAddress> exited_neighbors_;
+  std::optional<DatagramSocket> socket_;
+  FrameSampler frame_sampler_;
+  /// When a neighbor was last silent or unresponsive.
+  Instant active_at_{};
+  Instant sample_at_{};
 };
 
 }  // namespace vento

@@ -127,7 +127,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0,
                              change.sent_count > 1);
   quality_.record_inbound(change);
-  liveness_.record_reception(now, fields.busy_interval);
+  liveness_.record_reception(now, fields);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields);
   cost_.record_inbound(change);
@@ -322,6 +322,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   }
   fields.ack_delay = now - largest_received_at_;
   fields.busy_interval = fields.segments.empty() ? liveness_.get_advertised_interval(now) : 0s;
+  fields.has_traffic_report = fields.segments.empty() && liveness_.has_inbound_traffic(now);
   fields.train = train_meter_.take_report();
   if (!is_compact_ && !is_slow())
     cost_.write_multicast_fields(static_cast<std::uint8_t>(policy_.next_hello_index), fields);

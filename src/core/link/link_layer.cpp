@@ -227,11 +227,26 @@ void LinkLayer::report_stall(Instant now, const PeerAddress& address, bool is_st
   if (peer == state_->peers.end() || !peer->second.has_session()) return;
   link_detail::Liveness& liveness = peer->second.get_channel().get_liveness();
   if (is_stalled) {
-    liveness.record_kernel_answer(now, state_->context.max_stall_time);
+    liveness.record_kernel_answer(now);
   } else {
     liveness.record_exit();
   }
   peer->second.refresh_state(now);
+}
+
+std::vector<NeighborInfo> LinkLayer::list_unresponsive_neighbors(Instant now) const {
+  std::vector<NeighborInfo> neighbors;
+  for (const auto& [id, peer] : state_->context.neighbors) {
+    if (peer->get_channel().get_liveness().is_unresponsive(now)) neighbors.push_back(peer->get_info());
+  }
+  return neighbors;
+}
+
+void LinkLayer::report_inbound_traffic(Instant now, const PeerAddress& address, TrafficKind kind) {
+  state_->now = now;
+  const auto peer = state_->peers.find(address);
+  if (peer != state_->peers.end() && peer->second.has_session())
+    peer->second.get_channel().get_liveness().record_inbound_traffic(now, kind);
 }
 
 void LinkLayer::set_leaf_link(NeighborId neighbor, bool is_leaf_link) {

@@ -65,6 +65,12 @@ class LinkLayer {
   /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the link does not
   /// become suspect and the adjacency stays up, for a few more probes.
   void report_stall(Instant now, const PeerAddress& address, bool is_stalled);
+  /// Returns the neighbors whose acknowledgment is overdue, so that the host reports their traffic. It omits
+  /// those with a recent report, whose frames would otherwise displace the samples of the others.
+  [[nodiscard]] std::vector<NeighborInfo> list_unresponsive_neighbors(Instant now) const;
+  /// Reports that a frame of an unresponsive neighbor has arrived. Its acknowledgment may be queued behind
+  /// such frames, so the adjacency stays up at both ends.
+  void report_inbound_traffic(Instant now, const PeerAddress& address, TrafficKind kind);
   /// Sets whether an end of the link has no other. Rapid probes would then find no other path, and only load
   /// the hub.
   void set_leaf_link(NeighborId neighbor, bool is_leaf_link);

@@ -54,6 +54,12 @@ constexpr Duration get_max_stall_time(Duration lease_duration) {
 /// An interface, and the link-local address of a peer on it.
 using PeerAddress = std::pair<InterfaceIndex, Ipv6Address>;
 
+/// A unicast frame from a neighbor, other than a link packet or link-local ICMPv6.
+enum class TrafficKind : std::uint8_t {
+  kMesh,   ///< Its source or destination is a mesh address, so such frames stop with the neighbor's routes.
+  kOther,  ///< It may continue although the neighbor no longer uses the link.
+};
+
 struct InterfaceConfig {
   InterfaceIndex index = 0;
   /// The host must send from this address: the authentication tag covers it.

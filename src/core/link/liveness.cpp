@@ -35,14 +35,53 @@ constexpr Duration kVerificationTime = 1s;
 constexpr Duration kMaxBeaconTimeout = 14s;
 constexpr Duration kBeaconMargin = 1s;
 constexpr int kMaxMissedBeaconCount = 3;
+constexpr Duration kMinUnresponsiveTime = 200ms;
+constexpr Duration kInboundTrafficInterval = 400ms;
+/// How long one inbound frame postpones the failure, in addition to the congestion delay.
+constexpr Duration kInboundTrafficLifetime = 2s;
+/// Exceeds the longest interval between the probes that carry a traffic report.
+constexpr Duration kTrafficReportLifetime = kMaxCongestedProbeInterval + 1s;
+/// A queue is tolerated for this multiple of `max_stall_time_`: 57 s, or 1,200 full packets at 256 kbit/s.
+constexpr int kQueueTimeFactor = 6;
+/// Echo replies share the queue of acknowledgments. So many without one show that the daemon does not run.
+constexpr std::uint32_t kStallAnswerCount = 6;
+/// Two probes within this time show that the neighbor probes at the interval of a busy link.
+constexpr Duration kBusyProbeWindow = 1500ms;
 
 }  // namespace
 
-void Liveness::record_reception(Instant now, Duration busy_interval) {
+void Liveness::record_reception(Instant now, const ChannelFields& fields) {
   ++reception_count_;
-  if (busy_interval == 0s) return;
-  remote_interval_ = busy_interval;
+  if (fields.is_probe && retry_count_ == 0)
+    previous_probe_arrival_ = std::exchange(latest_probe_arrival_, now);
+  if (fields.has_traffic_report && is_waiting()) {
+    outbound_queue_deadline_ =
+        std::min(now + kTrafficReportLifetime, waiting_since_ + kQueueTimeFactor * max_stall_time_);
+  }
+  if (fields.busy_interval == 0s) return;
+  remote_interval_ = fields.busy_interval;
   remote_busy_until_ = now + kRemoteBusyDuration;
+}
+
+void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
+  if (!is_waiting()) return;
+  inbound_traffic_at_ = now;
+  const bool is_daemon_running =
+      kind == TrafficKind::kMesh && has_kernel_answered_ && kernel_answer_count_ < kStallAnswerCount;
+  const Instant limit = waiting_since_ + (is_daemon_running ? kQueueTimeFactor : 1) * max_stall_time_;
+  inbound_queue_deadline_ =
+      std::max(inbound_queue_deadline_,
+               std::min(now + kInboundTrafficLifetime + quality_.get_congestion_delay(), limit));
+}
+
+bool Liveness::is_unresponsive(Instant now) const {
+  return retry_count_ > 0 && now - waiting_since_ >= kMinUnresponsiveTime &&
+         now >= inbound_traffic_at_ + kInboundTrafficInterval && !has_exited_ && !is_on_standby_;
+}
+
+bool Liveness::is_failure_postponed(Instant now) const {
+  return !has_exited_ && ((is_kernel_answering() && now < stall_deadline_) ||
+                          now < std::max(inbound_queue_deadline_, outbound_queue_deadline_));
 }
 
 void Liveness::record_beacon(Instant now, Duration interval) {
@@ -77,7 +116,8 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   starts_next_exchange_ = !is_waiting();
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
-  retry_count_ = stall_retry_limit_ = 0;
+  retry_count_ = stall_retry_limit_ = kernel_answer_count_ = 0;
+  has_exited_ = false;
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
@@ -101,7 +141,7 @@ void Liveness::record_probe(Instant now) {
   is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0);
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
-  const Duration limit = is_stalled(now)
+  const Duration limit = is_failure_postponed(now)
                              ? kMaxRetryInterval
                              : std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
@@ -118,12 +158,15 @@ void Liveness::record_probe(Instant now) {
                      std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
 }
 
-void Liveness::record_kernel_answer(Instant now, Duration max_stall_time) {
+void Liveness::record_kernel_answer(Instant now) {
+  has_kernel_answered_ = true;
+  if (has_exited_) return;
+  if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);
   // Earlier, the probes were more likely lost.
   if (retry_count_ < kFirstStallRetry) return;
   stall_retry_limit_ = retry_count_ + 3 * kRetriesPerKernelProbe;
-  stall_deadline_ = get_alive_time() + max_stall_time;
+  stall_deadline_ = waiting_since_ + max_stall_time_;
 }
 
 Instant Liveness::get_deadline() const {
@@ -156,7 +199,8 @@ Duration Liveness::get_advertised_interval(Instant now) const {
 }
 
 bool Liveness::has_failed(Instant now) const {
-  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout() && !is_stalled(now);
+  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout() &&
+         !is_failure_postponed(now);
 }
 
 Duration Liveness::get_max_first_retry_delay() const {
@@ -167,8 +211,12 @@ Duration Liveness::get_failure_timeout() const {
   // While the neighbor is still heard, the link is either one-way or its outbound queue has just filled.
   const bool is_silent = reception_count_ < kMinHeardPacketCount;
   Duration timeout = kIdleFailureTimeout;
-  if (is_silent && waiting_since_ >= policy_.busy_until) {
-    // No traffic is at risk, so a stalled neighbor gets the whole detection time of an idle link.
+  const bool is_busy = waiting_since_ < policy_.busy_until;
+  // A neighbor that probes at the idle interval reports a queue only that late.
+  const bool awaits_traffic_report =
+      max_stall_time_ > 0s && waiting_since_ > previous_probe_arrival_ + kBusyProbeWindow;
+  if (awaits_traffic_report || (is_silent && !is_busy)) {
+    // Without traffic at risk, a stalled neighbor also gets the whole detection time of an idle link.
     timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - get_alive_time()));
   } else if (is_silent && quality_.has_loss_estimate()) {
     timeout = kBusyFailureTimeout;

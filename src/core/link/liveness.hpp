@@ -5,6 +5,9 @@
 // probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
 // answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send.
 //
+// A burst of user traffic can put seconds of queue in front of the next link packet. The receiving end then
+// gets that traffic but no acknowledgment, and says so in its probes. Both ends wait while that lasts.
+//
 // On a shared segment, multicast beacons replace the probes of an idle link. They prove one direction; if the
 // other fails, the neighbor probes, and its unacknowledged probes make this end do the same.
 #pragma once
@@ -40,8 +43,12 @@ class Liveness {
 
   /// Records a packet that the neighbor must acknowledge.
   void record_transmission(Instant now);
-  /// Records any fresh packet from the neighbor, with its ChannelFields::busy_interval.
-  void record_reception(Instant now, Duration busy_interval);
+  /// Records any fresh packet from the neighbor, before its acknowledgment is applied.
+  void record_reception(Instant now, const ChannelFields& fields);
+  /// See LinkLayer::report_inbound_traffic.
+  void record_inbound_traffic(Instant now, TrafficKind kind);
+  /// See LinkConfig::max_stall_time.
+  void set_max_stall_time(Duration max_stall_time) { max_stall_time_ = max_stall_time; }
   /// Records a fresh beacon, which announces the next within `interval`.
   void record_beacon(Instant now, Duration interval);
   void record_round_trip(Instant now, Duration sample) { suspicion_.record_round_trip(now, sample); }
@@ -61,15 +68,19 @@ class Liveness {
   /// Returns whether the host should probe the neighbor's kernel now.
   bool take_kernel_probe() { return std::exchange(is_kernel_probe_due_, false); }
   /// Postpones the suspicion, and the failure until after the next kernel probes, but not beyond
-  /// `max_stall_time` without progress.
-  void record_kernel_answer(Instant now, Duration max_stall_time);
-  /// Records that the neighbor has no daemon.
-  void record_exit() { stall_deadline_ = Instant::min(); }
+  /// `max_stall_time_` after the first unanswered packet.
+  void record_kernel_answer(Instant now);
+  /// Records that the neighbor has no daemon. That holds until the next progress.
+  void record_exit() { has_exited_ = true; }
 
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
   /// Returns whether the neighbor's kernel has answered the latest of the probes that its daemon has not.
   [[nodiscard]] bool is_kernel_answering() const { return retry_count_ < stall_retry_limit_; }
+  /// See LinkLayer::list_unresponsive_neighbors.
+  [[nodiscard]] bool is_unresponsive(Instant now) const;
+  /// Returns the value of ChannelFields::has_traffic_report.
+  [[nodiscard]] bool has_inbound_traffic(Instant now) const { return now < inbound_queue_deadline_; }
   [[nodiscard]] bool is_suspect() const { return suspicion_.is_suspect(); }
   /// Returns whether the neighbor's beacons arrive, apart from random loss.
   [[nodiscard]] bool has_beacons(Instant now) const;
@@ -90,7 +101,8 @@ class Liveness {
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
-  [[nodiscard]] bool is_stalled(Instant now) const { return is_kernel_answering() && now < stall_deadline_; }
+  /// Returns whether a stalled daemon or a queue explains the lack of progress.
+  [[nodiscard]] bool is_failure_postponed(Instant now) const;
 
   const ProbePolicy& policy_;
   const LinkQuality& quality_;
@@ -113,6 +125,19 @@ class Liveness {
   /// The neighbor counts as stalled until `retry_count_` or the time reaches its limit.
   std::uint32_t stall_retry_limit_ = 0;
   Instant stall_deadline_ = Instant::min();
+  Duration max_stall_time_{};
+  /// Counts from `waiting_since_`.
+  std::uint32_t kernel_answer_count_ = 0;
+  /// Until these times, a queue towards this end, or towards the neighbor, explains the lack of progress.
+  Instant inbound_queue_deadline_ = Instant::min();
+  Instant outbound_queue_deadline_ = Instant::min();
+  Instant inbound_traffic_at_ = Instant::min();
+  /// The arrivals of the neighbor's latest two probes, other than during retries.
+  Instant latest_probe_arrival_ = Instant::min();
+  Instant previous_probe_arrival_ = Instant::min();
+  /// The neighbor's kernel has answered at least once, so no firewall hides a stall or an exit.
+  bool has_kernel_answered_ = false;
+  bool has_exited_ = false;
   bool is_kernel_probe_due_ = false;
   bool is_on_standby_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.

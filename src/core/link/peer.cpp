@@ -219,6 +219,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .mac_address = handshake.mac_address,
                           .accepts_standby = handshake.accepts_standby};
   session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
+  session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
   session_->info.cost = get_cost();

@@ -102,9 +102,11 @@ TEST_P(SuspicionTest, AStalledNeighborIsSuspectOnlyOnceItsKernelStopsAnswering) 
 
 TEST_P(SuspicionTest, RepeatedStallsAreNoFlaps) {
   LinkLayer& link = *network.left.link;
+  // Exceeds max_stall_time after the first unanswered probe.
+  constexpr Duration kStallTime = 12500ms;
   for (int stall_count = 0; stall_count < 10; ++stall_count) {
-    network.right.stalled_until = network.now + 11s;
-    network.run_until(11s, [&] {
+    network.right.stalled_until = network.now + kStallTime;
+    network.run_until(kStallTime, [&] {
       for (const PeerAddress& address : link.take_silent_neighbors())
         link.report_stall(network.now, address, true);
       return false;

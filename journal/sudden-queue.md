@@ -1,0 +1,22 @@
+# Uploads ended an adjacency and renumbered a stable mesh
+
+**Found by** the model tester of links. 32 TCP uploads across a loss-free bridge with 512 kbit/s and a FIFO queue of 1,000 packets ended
+the adjacency within about 2 s, and a router renumbered, in 7 of 7 runs.
+
+**Cause.** The failure timeout follows the round trips measured so far, and the uploads put over 10 s of queue in front of the next
+acknowledgment at once. The timer stood in for the fact that the link delivers nothing, while it delivered at its full rate.
+
+**Fix.** While an acknowledgment is overdue, the daemon samples the frames from that neighbor's MAC address. They postpone the failure, and
+a flag in the receiver's probes postpones it at the sender, which may get no user traffic back. A receiver that was idle notices only with
+its next idle probe, so the sender uses the 1 s timeout only if its neighbor probes at the busy interval too.
+
+A stalled or exited daemon also forwards traffic without acknowledging. Its kernel's ICMPv6 messages tell it from a queue, in which they
+would wait too, so its limits are unchanged.
+
+**Alternatives.** The interface's receive counter needs no packet socket, but does not say who sent the traffic: on a shared segment, or with
+management traffic, a dead neighbor would stay. Resuming a closed session would come after addressing had seen the failure.
+
+**Cost.** A silent cut of a link on which only one end probes at the busy interval ends the adjacency after up to 5.7 s instead of 1.1 s. Routes
+leave it as early as before. The systemd unit allows `AF_PACKET`. Both ends need the fix; version 0.2.0 ignores the flag.
+
+**Tests.** `test_burst_of_user_traffic_does_not_end_the_adjacency` and `QueueToleranceTest`.
