@@ -183,7 +183,9 @@ constexpr auto kCommands = std::to_array<Command>({
      }},
     {"neighbors", "List the adjacencies",
      [](const Invocation& invocation) {
-       return print_table(invocation, fetch_report(invocation, "neighbors"), "No neighbors.");
+       Json rows = fetch_report(invocation, "neighbors");
+       for (Json& row : rows) row.erase("incarnation");
+       return print_table(invocation, rows, "No neighbors.");
      }},
     {"routes", "List the selected routes",
      [](const Invocation& invocation) {

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <map>
+
+#include "topology.hpp"
 
 namespace vento {
 namespace {
@@ -128,11 +130,16 @@ Json build_network_graph(const Json& status, const Json& neighbors) {
   Json nodes = Json::array(
       {{{"id", node_id}, {"label", get_label(status)}, {"local_addresses", status.at("locators")}}});
   Json links = Json::array();
-  std::set<std::string> listed_ids{node_id.get<std::string>()};
+  GraphIdAllocator id_allocator;
+  id_allocator.allocate_id(node_id);
+  std::map<Json, Json> graph_ids;
   for (Json neighbor : neighbors) {
-    const auto neighbor_id = neighbor.at("node_id").get<std::string>();
-    if (listed_ids.insert(neighbor_id).second)
+    Json& neighbor_id = graph_ids[neighbor.at("incarnation")];
+    if (neighbor_id.is_null()) {
+      neighbor_id = id_allocator.allocate_id(neighbor.at("node_id"));
       nodes.push_back({{"id", neighbor_id}, {"label", get_label(neighbor)}});
+    }
+    neighbor.erase("incarnation");
     links.push_back({{"source", node_id}, {"target", neighbor_id}, {"cost", neighbor.at("cost")}});
     neighbor.erase("node_id");
     neighbor.erase("cost");

@@ -14,14 +14,22 @@ namespace vento {
 namespace {
 
 constexpr Duration kProgressInterval = 1s;
+constexpr int kMaxRestartCount = 64;
 
 Json fetch_node_reports(const std::string& socket_path) {
   Json reports = Json::array();
-  const Json collection_id = ControlClient(socket_path, "start-topology").read_reply().at("collection_id");
+  Json collection_id = ControlClient(socket_path, "start-topology").read_reply().at("collection_id");
+  int restart_count = 0;
   for (Instant next_progress = read_clock() + kProgressInterval;;) {
     Json page = ControlClient(socket_path, fmt::format("topology {}", reports.size())).read_reply();
-    if (page.at("collection_id") != collection_id)
-      throw std::runtime_error("another client has restarted the collection");
+    if (page.at("collection_id") != collection_id) {
+      // Another client has started a collection before this one has read the last pages of the previous.
+      if (++restart_count > kMaxRestartCount)
+        throw std::runtime_error("other clients keep restarting the collection");
+      collection_id = page.at("collection_id");
+      reports.clear();
+      continue;
+    }
     for (Json& report : page.at("nodes")) reports.push_back(std::move(report));
     const bool is_complete = page.at("state") != "pending";
     if (is_complete || read_clock() >= next_progress) {
@@ -36,7 +44,45 @@ Json fetch_node_reports(const std::string& socket_path) {
   }
 }
 
+bool has_link_to(const Json& report, const Json& incarnation) {
+  const Json& links = report.at("links");
+  return std::any_of(links.begin(), links.end(),
+                     [&](const Json& link) { return link.at("incarnation") == incarnation; });
+}
+
+/// Returns the ID in the graph for each incarnation. A daemon that has just restarted may have two.
+std::map<Json, Json> assign_graph_ids(const Json& reports) {
+  std::map<Json, Json> graph_ids;
+  GraphIdAllocator id_allocator;
+  std::map<Json, std::vector<const Json*>> reports_by_node_id;
+  const auto assign_id = [&](const Json& node, const auto& is_same_router) {
+    const auto [entry, is_new] = graph_ids.try_emplace(node.at("incarnation"));
+    if (!is_new) return;
+    const auto& candidates = reports_by_node_id[node.at("node_id")];
+    if (const auto same = std::ranges::find_if(candidates, is_same_router); same != candidates.end()) {
+      entry->second = graph_ids.at((*same)->at("incarnation"));
+    } else {
+      entry->second = id_allocator.allocate_id(node.at("node_id"));
+    }
+  };
+  for (const Json& report : reports) {
+    const Json& locators = report.at("locators");
+    assign_id(report,
+              [&](const Json* other) { return !locators.empty() && other->at("locators") == locators; });
+    reports_by_node_id[report.at("node_id")].push_back(&report);
+  }
+  for (const Json& report : reports) {
+    for (const Json& link : report.at("links"))
+      assign_id(link, [&](const Json* other) {
+        return has_link_to(*other, report.at("incarnation")) &&
+               !has_link_to(report, other->at("incarnation"));
+      });
+  }
+  return graph_ids;
+}
+
 Json build_topology_graph(const Json& reports, const Json& version) {
+  const std::map<Json, Json> graph_ids = assign_graph_ids(reports);
   Json nodes = Json::array();
   Json links = Json::array();
   std::set<Json> listed_ids;
@@ -47,10 +93,10 @@ Json build_topology_graph(const Json& reports, const Json& version) {
       group_paths[report.at("group_ids").front()] = report.at("group_ids");
   }
   for (const Json& report : reports) {
-    const Json& id = report.at("node_id");
+    const Json& id = graph_ids.at(report.at("incarnation"));
     for (const Json& link : report.at("links")) {
       links.push_back({{"source", id},
-                       {"target", link.at("node_id")},
+                       {"target", graph_ids.at(link.at("incarnation"))},
                        {"cost", link.at("cost")},
                        {"properties", {{"loss_percent", link.at("loss_percent")}}}});
     }
@@ -94,6 +140,11 @@ void add_locator(HtmlReport& page, NodeIndex index, const Json& node) {
 }
 
 }  // namespace
+
+Json GraphIdAllocator::allocate_id(const Json& node_id) {
+  const int count = ++router_counts_[node_id];
+  return count == 1 ? node_id : Json(fmt::format("{}-{}", format_value(node_id), count));
+}
 
 Json collect_topology(const std::string& socket_path) {
   const Json version = ControlClient(socket_path, "status").read_reply().at("version");

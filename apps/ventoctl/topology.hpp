@@ -5,6 +5,16 @@
 
 namespace vento {
 
+/// Routers that started from one state file share a node ID until they restart.
+class GraphIdAllocator {
+ public:
+  /// Returns `node_id`, with a suffix if an earlier call had it too.
+  Json allocate_id(const Json& node_id);
+
+ private:
+  std::map<Json, int> router_counts_;
+};
+
 /// Waits for the daemon's collection, with progress on standard error. Returns a NetJSON NetworkGraph with
 /// one link per direction. A node that did not reply has the property "has_replied": false.
 Json collect_topology(const std::string& socket_path);

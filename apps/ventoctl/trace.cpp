@@ -29,7 +29,7 @@ struct HopReply {
   Duration round_trip_time{};
 };
 
-HopReply read_icmp_error(const FileDescriptor& socket) {
+HopReply read_icmp_error(const FileDescriptor& socket, const Ipv6Address& destination) {
   struct {
     sock_extended_err error;
     sockaddr_in6 sender;
@@ -40,7 +40,8 @@ HopReply read_icmp_error(const FileDescriptor& socket) {
   if (cmsghdr* header = CMSG_FIRSTHDR(&message)) std::memcpy(&report, CMSG_DATA(header), sizeof(report));
   HopReply reply{"unreachable", std::bit_cast<Ipv6Address>(report.sender.sin6_addr)};
   if (report.error.ee_type == ICMP6_TIME_EXCEEDED) reply.result = "forwarded";
-  if (report.error.ee_errno == ECONNREFUSED) reply.result = "reached";
+  // A firewall on the path rejects with the same error.
+  if (report.error.ee_errno == ECONNREFUSED && reply.sender == destination) reply.result = "reached";
   return reply;
 }
 
@@ -57,7 +58,7 @@ HopReply probe_hop(const Ipv6Address& destination, int hop_limit) {
     }
     pollfd entry{.fd = socket.get()};
     if (poll(&entry, 1, kReplyTimeoutMs) <= 0) continue;
-    HopReply reply = read_icmp_error(socket);
+    HopReply reply = read_icmp_error(socket, destination);
     reply.round_trip_time = read_clock() - sent_at;
     return reply;
   }

@@ -22,7 +22,10 @@ Json describe_name(std::string_view name, NameService& names) {
 }
 
 Json describe_link(const LinkReport& link) {
-  return {{"node_id", format_id(link.neighbor_id)}, {"cost", link.cost}, {"loss_percent", link.loss_percent}};
+  return {{"node_id", format_id(link.neighbor_id)},
+          {"incarnation", format_id(link.neighbor)},
+          {"cost", link.cost},
+          {"loss_percent", link.loss_percent}};
 }
 
 Json describe_trace(const std::map<std::uint8_t, TraceReply>& replies) {
@@ -42,6 +45,7 @@ Json describe_node(const NodeReport& report) {
   Json links = Json::array();
   for (const LinkReport& link : report.links) links.push_back(describe_link(link));
   return {{"node_id", format_id(report.node_id)},
+          {"incarnation", format_id(report.incarnation)},
           {"name", report.host_name.empty() ? Json() : Json(report.host_name)},
           {"locators", report.locator ? Json::array({format_address(*report.locator)}) : Json::array()},
           {"group_ids", format_ids(report.group_ids)},

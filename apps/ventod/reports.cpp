@@ -85,7 +85,8 @@ Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources)
           {"queued_bytes", neighbor.queued_byte_count},
           {"is_busy", neighbor.is_busy},
           {"is_suspect", neighbor.info.is_suspect},
-          {"uptime_s", (read_clock() - neighbor.established_at) / 1s}};
+          {"uptime_s", (read_clock() - neighbor.established_at) / 1s},
+          {"incarnation", format_id(neighbor.info.incarnation)}};
 }
 
 Json describe_item(const RouteStatus& status, const ReportSources& sources) {

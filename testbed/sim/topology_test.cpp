@@ -57,6 +57,19 @@ TEST_F(CollectedMesh, ListsALeafThatDoesNotReply) {
   EXPECT_EQ(graph.get_reports().size(), kNodeCount - 1);
 }
 
+TEST(MeshGraphTest, PathsAvoidRelaysThatMayHaveStopped) {
+  MeshGraph graph;
+  graph.add_report({.incarnation = 1, .links = {{.neighbor = 2, .cost = 1}, {.neighbor = 3, .cost = 50}}});
+  graph.add_report({.incarnation = 3, .links = {{.neighbor = 4, .cost = 50}}});
+  graph.add_report({.incarnation = 4, .links = {{.neighbor = 2, .cost = 1}, {.neighbor = 5, .cost = 1}}});
+  const auto get_last_path = [&] { return graph.get_path(graph.list_unreported_vertices().back()); };
+  EXPECT_EQ(get_last_path(), (Path{3, 4, 5}));
+  graph.add_report({.incarnation = 2, .links = {{.neighbor = 4, .cost = 1}}});
+  ASSERT_EQ(get_last_path(), (Path{2, 4, 5}));
+  graph.record_failure(get_last_path());
+  EXPECT_EQ(get_last_path(), (Path{3, 4, 5}));
+}
+
 TEST_F(CollectedMesh, IsDiscardedWithoutAReader) {
   collect_graph();
   mesh.run_until(mesh.get_time() + 11s);

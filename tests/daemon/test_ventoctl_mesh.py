@@ -1,9 +1,12 @@
 """The commands that ask other nodes."""
 
 import json
+import shutil
 import signal
+import subprocess
+import time
 
-from daemon_network import wait_for_tunnels, wait_until, wait_until_settled
+from daemon_network import start_mesh, wait_for_tunnels, wait_until, wait_until_settled
 
 
 def start_numbered_hosts(hosts):
@@ -65,3 +68,55 @@ def test_topology_has_every_node_and_link(network):
     hosts[6].daemon.send_signal(signal.SIGSTOP)
     nodes = hosts[0].get_report("topology")["nodes"]
     assert [node["id"] for node in nodes if not node["properties"]["has_replied"]] == [statuses[6]["node_id"]]
+
+
+def test_trace_does_not_take_a_rejection_on_the_path_for_the_destination(chain):
+    first, router, last = chain
+    router.add_firewall_rule("prerouting", "udp dport 33434 reject")
+    result = first.run_ventoctl("trace", last.get_locator(), "--json")
+    assert (result.returncode, json.loads(result.stdout)[-1]["result"]) == (1, "unreachable")
+
+
+def test_topology_has_each_router_that_started_from_one_state_file(network):
+    original, *clones = hosts = network.add_chain(3)
+    original.start_daemon()
+    original.get_locator()
+    for clone in clones:
+        shutil.copy(original.state_directory / "state", clone.state_directory)
+        clone.start_daemon()
+    wait_until_settled(hosts)
+    graph = original.get_report("topology")
+    locators = {node["id"]: node["local_addresses"][0] for node in graph["nodes"]}
+    first, second, third = (host.get_locator() for host in hosts)
+    assert sorted((locators[link["source"]], locators[link["target"]]) for link in graph["links"]) == sorted(
+        [(first, second), (second, first), (second, third), (third, second)]
+    )
+
+
+def test_topology_reaches_the_nodes_around_a_paused_daemon(network):
+    first, paused, junction, *_ = hosts = network.add_chain(5)
+    bypass = network.add_chain(2)
+    network.add_link(first, bypass[0])
+    network.add_link(bypass[1], junction)
+    start_mesh(hosts + bypass)
+    paused_id = paused.get_report("status")["node_id"]
+    paused.daemon.send_signal(signal.SIGSTOP)
+    nodes = first.get_report("topology")["nodes"]
+    assert len(nodes) == 7
+    assert [node["id"] for node in nodes if not node["properties"]["has_replied"]] == [paused_id]
+
+
+def test_overlapping_topology_clients_get_the_whole_mesh(chain):
+    command = [*chain[0].files.get_ventoctl_command(), "topology"]
+    clients = []
+    for _ in range(40):
+        clients.append(chain[0].start_process(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL))
+        time.sleep(0.02)
+    for client in clients:
+        output = client.communicate(timeout=60)[0]
+        assert client.returncode == 0 and len(json.loads(output)["nodes"]) == 3
+
+
+def test_watch_fails_if_the_daemon_does_not_answer(pair):
+    pair[0].daemon.send_signal(signal.SIGSTOP)
+    assert pair[0].start_process([*pair[0].files.get_ventoctl_command(), "watch"]).wait(15) == 1

@@ -3,6 +3,13 @@
 #include <queue>
 
 namespace vento {
+namespace {
+
+/// Each exceeds the cost of any path without it.
+constexpr std::uint64_t kRelayFailureCost = std::uint64_t{1} << 32;
+constexpr std::uint64_t kUnreportedRelayCost = std::uint64_t{1} << 48;
+
+}  // namespace
 
 std::uint32_t MeshGraph::find_or_add_vertex(Incarnation incarnation) {
   const auto [entry, is_new] = indexes_.try_emplace(incarnation, vertices_.size());
@@ -27,6 +34,10 @@ void MeshGraph::add_report(NodeReport report) {
   reports_.push_back(std::move(report));
 }
 
+void MeshGraph::record_failure(const Path& path) {
+  for (std::size_t hop = 0; hop + 1 < path.size(); ++hop) ++vertices_[indexes_.at(path[hop])].failure_count;
+}
+
 std::vector<std::uint32_t> MeshGraph::list_unreported_vertices() {
   using Candidate = std::pair<std::uint64_t, std::uint32_t>;
   std::vector<std::uint64_t> costs(vertices_.size(), UINT64_MAX);
@@ -37,10 +48,12 @@ std::vector<std::uint32_t> MeshGraph::list_unreported_vertices() {
     queue.pop();
     if (cost > costs[index]) continue;
     if (!vertices_[index].is_reported) unreported.push_back(index);
+    const std::uint64_t relay_cost = cost + (vertices_[index].is_reported ? 0 : kUnreportedRelayCost) +
+                                     vertices_[index].failure_count * kRelayFailureCost;
     for (const auto& [neighbor, link_cost] : vertices_[index].edges) {
-      if (cost + link_cost >= costs[neighbor]) continue;
+      if (relay_cost + link_cost >= costs[neighbor]) continue;
       vertices_[neighbor].parent = index;
-      queue.emplace(costs[neighbor] = cost + link_cost, neighbor);
+      queue.emplace(costs[neighbor] = relay_cost + link_cost, neighbor);
     }
   }
   return unreported;

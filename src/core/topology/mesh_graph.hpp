@@ -20,12 +20,16 @@ class MeshGraph {
     bool is_reported = false;
     /// The index and cost of each neighbor.
     std::vector<std::pair<std::uint32_t, std::uint32_t>> edges;
+    /// The number of unanswered requests that this vertex had to relay.
+    std::uint32_t failure_count = 0;
     /// The previous vertex on the cheapest path from vertex 0.
     std::uint32_t parent = 0;
   };
 
   /// The first report is that of the local node. One that repeats a node or exceeds the limits is dropped.
   void add_report(NodeReport report);
+  /// Makes later paths avoid the relays of `path`, since any of them may have stopped.
+  void record_failure(const Path& path);
   /// Computes the paths, and returns the indexes of the reachable vertices without a report, nearest first.
   std::vector<std::uint32_t> list_unreported_vertices();
   /// Requires an `index` from the latest list_unreported_vertices.

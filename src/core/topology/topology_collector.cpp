@@ -73,9 +73,10 @@ void TopologyCollector::send_requests(Collection& collection) {
     ++collection.attempt_counts[index];
     const bool includes_group = group != 0 && collection.requested_groups.insert(group).second;
     const std::uint64_t token = collection.first_token + collection.request_count++;
-    count_request(collection.requests[token] = {index, includes_group ? group : 0,
-                                                includes_group ? kEstimatedGroupSize : 1, 0, context_.now});
     const Path path = collection.graph.get_path(index);
+    count_request(collection.requests[token] = {index, includes_group ? group : 0,
+                                                includes_group ? kEstimatedGroupSize : 1, 0, context_.now,
+                                                path});
     relay_.send_message(path, ReportRequest{token, includes_group, 0, reverse_path(context_.self, path)});
   }
 }
@@ -86,9 +87,12 @@ void TopologyCollector::poll() {
   Collection& collection = *collection_;
   collection.next_round = context_.schedule_pass(kRoundInterval);
   std::erase_if(collection.requests, [&](const auto& entry) {
-    const Instant active_at = entry.second.active_at;
-    return context_.now >= std::min(std::max(active_at, collection.last_report) + kReportSilenceTimeout,
-                                    active_at + kReportRequestTimeout);
+    const Request& request = entry.second;
+    if (context_.now < std::min(std::max(request.active_at, collection.last_report) + kReportSilenceTimeout,
+                                request.active_at + kReportRequestTimeout))
+      return false;
+    if (request.received_count == 0) collection.graph.record_failure(request.path);
+    return true;
   });
   if (!collection.graph.is_truncated()) send_requests(collection);
   collection.is_complete = collection.requests.empty();

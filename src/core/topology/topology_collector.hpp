@@ -37,6 +37,7 @@ class TopologyCollector {
     int received_count = 0;
     /// When it was sent, or last answered.
     Instant active_at;
+    Path path;
   };
 
   struct Collection {

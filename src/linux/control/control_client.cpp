@@ -8,7 +8,7 @@ ControlClient::ControlClient(const std::string& socket_path, const std::string& 
     : socket_(open_socket(AF_UNIX, SOCK_STREAM)) {
   constexpr timeval kTimeout{.tv_sec = 5};
   set_socket_option(socket_, SOL_SOCKET, SO_SNDTIMEO, kTimeout);
-  if (command != "watch") set_socket_option(socket_, SOL_SOCKET, SO_RCVTIMEO, kTimeout);
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVTIMEO, kTimeout);
   const std::string context = "cannot reach ventod at " + socket_path;
   check_system_call(connect_socket(socket_, make_unix_address(socket_path)), context);
   const std::string request = command + "\n";
@@ -24,6 +24,7 @@ Json ControlClient::read_reply() {
     if (size <= 0) throw std::runtime_error("ventod closed the connection");
     input_.append(block.data(), size);
   }
+  set_socket_option(socket_, SOL_SOCKET, SO_RCVTIMEO, timeval{});
   const std::size_t line_size = input_.find('\n') + 1;
   Json reply = Json::parse(input_.substr(0, line_size));
   input_.erase(0, line_size);

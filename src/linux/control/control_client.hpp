@@ -12,7 +12,7 @@ class ControlClient {
   /// Connects and sends `command`.
   ControlClient(const std::string& socket_path, const std::string& command);
 
-  /// Returns the next line. Except after "watch", it fails if the daemon is silent for 5 s.
+  /// Returns the next line. It fails if the daemon is silent for 5 s before the first.
   Json read_reply();
 
  private:
