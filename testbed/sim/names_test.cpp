@@ -197,7 +197,8 @@ TEST_P(NamedChain, NameBehindARestartingDaemonIsNotUnknown) {
     mesh.apply_operation({OperationKind::kStop, {relay}});
     // The unacknowledged NeighborName ends the adjacency. A lookup before that would be cached.
     set_host_name(relay - 1, fmt::format("renamed{}", relay));
-    run_for(2s);
+    const LinkLayer& links = mesh.get_host(relay - 1).get_node()->get_link_layer();
+    for (int step = 0; step < 120 && links.get_neighbors().size() == 2; ++step) run_for(100ms);
     for (int step = 0; step < 6; ++step) {
       run_for(250ms);
       Host& client = mesh.get_host(1);
@@ -264,6 +265,29 @@ TEST_P(NamedChain, RestartWithAnotherNameEndsAConflictWithoutALookup) {
   mesh.apply_operation({OperationKind::kPowerOff, {kLastNode}});
   run_for(30s);
   EXPECT_TRUE(resolves_to_owner(1, "node0", 0));
+}
+
+class ParallelLinks : public NameTest {
+ protected:
+  ParallelLinks()
+      : NameTest(
+            {{.nodes = {{0}, {1}}, .links = {{.target = 1, .delay_ms = 1}, {.target = 1, .delay_ms = 15}}},
+             {}}) {}
+};
+
+TEST_F(ParallelLinks, EachHasTheNameOfTheNeighbor) {
+  for (int round = 0; round < 5; ++round) {
+    for (const OperationKind kind : {OperationKind::kLinkCut, OperationKind::kLinkUp}) {
+      mesh.apply_operation({kind, {}, {{1, 0}}});
+      run_for(30s);
+    }
+    for (const NodeIndex node : {0, 1}) {
+      Node& daemon = *mesh.get_host(node).get_node();
+      ASSERT_EQ(daemon.get_link_layer().get_neighbors().size(), 2U);
+      for (const NeighborStatus& neighbor : daemon.get_link_layer().get_neighbors())
+        EXPECT_EQ(daemon.get_name_service().get_neighbor_name(neighbor.id), get_host_name(1 - node));
+    }
+  }
 }
 
 }  // namespace

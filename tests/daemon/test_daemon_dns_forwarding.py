@@ -1,8 +1,10 @@
 """The LAN resolver leaves a name server that does not answer."""
 
 import select
+import signal
 import socket
 import struct
+import threading
 import time
 
 import pytest
@@ -32,6 +34,7 @@ class Lan:
         router.run_command(["mount", "--bind", resolver_path, "/etc/resolv.conf"])
         router.start_daemon(f"--lan-interface=lan-{lan_host.name}")
         wait_for_tunnels([router])
+        self.router = router
         self.resolver = (router.get_report("status")["stable_address"], 53)
         wait_until(lambda: lan_host.send_ping(self.resolver[0]))
         self.servers = [open_udp_socket(router, socket.AF_INET, (f"127.0.0.{index}", 53)) for index in (2, 3)]
@@ -72,3 +75,10 @@ def test_query_goes_to_the_next_server_only_after_a_failure(network, server_code
 def test_silent_server_is_left_although_its_queries_are_displaced(network):
     codes = Lan(network).run_queries([SILENT, NOERROR], 600, 0.002)
     assert sum(codes.get(query_id) == NOERROR for query_id in range(300, 600)) >= 270
+
+
+def test_queued_queries_survive_the_check_for_another_server(network):
+    lan = Lan(network)
+    lan.router.daemon.send_signal(signal.SIGSTOP)
+    threading.Timer(2.5, lan.router.daemon.send_signal, [signal.SIGCONT]).start()
+    assert len(lan.run_queries([NOERROR, NOERROR], 120, 0.02)) == 120

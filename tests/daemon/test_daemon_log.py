@@ -6,6 +6,7 @@ import os
 import select
 import signal
 import socket
+import time
 
 import pytest
 from daemon_network import VENTOD, wait_until, wait_until_settled
@@ -83,10 +84,9 @@ def test_daemon_stops_while_the_log_is_not_read(network):
 
 
 def test_renumbering_is_logged_after_the_old_locator_has_expired(network):
-    *_, leaf = hosts = network.start_chain(4, "--lease-seconds=5")
+    *_, leaf = network.start_chain(4, "--lease-seconds=20")
     old_locator = leaf.get_locator()
     leaf.daemon.send_signal(signal.SIGSTOP)
-    wait_until(lambda: not leaf.get_kernel_locators())
-    hosts[2].run_command("ip link set mesh-3 down")
+    time.sleep(24)
     leaf.daemon.send_signal(signal.SIGCONT)
     wait_until(lambda: any(event.startswith(f"{old_locator} to ") for event in leaf.get_events("renumbered")))

@@ -167,15 +167,6 @@ def test_reports_and_the_log_name_a_neighbor(network):
     assert wait_until(lambda: first.get_events("neighbor_lost"))[0].endswith(f"node {node_id} (roof-top)")
 
 
-def test_each_parallel_link_has_the_name_of_its_neighbor(network):
-    hosts = network.add_chain(2)
-    start_named_hosts(hosts, ["first", "second"])
-    for index in range(3):
-        network.add_link(*hosts, f"mesh{index}")
-    for host, name in zip(hosts, ["second", "first"]):
-        wait_until(lambda: [neighbor["name"] for neighbor in host.get_report("neighbors")] == [name] * 4)
-
-
 @pytest.mark.parametrize("name", ["a.b", "a b", "-a", "a" * 49, "a-0123456789abcd"])
 def test_invalid_host_name_is_rejected(name):
     command = [VENTOD, "--open", f"--host-name={name}", "--check-config", "mesh0"]

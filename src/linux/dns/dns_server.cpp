@@ -5,6 +5,7 @@
 #include <bit>
 
 #include "os/clock.hpp"
+#include "os/procfs.hpp"
 
 namespace vento {
 namespace {
@@ -33,7 +34,9 @@ DnsServer::DnsServer(EventLoop& event_loop, NameService& names)
       }) {}
 
 void DnsServer::set_lan_address(InterfaceIndex index, const Ipv6Address& address) {
-  if (std::exchange(lan_address_, {index, address}) != std::pair(index, address)) next_socket_check_ = {};
+  if (std::exchange(lan_address_, {index, address}) == std::pair(index, address)) return;
+  next_socket_check_ = {};
+  dns_socket_count_ = 0;
 }
 
 void DnsServer::poll(Instant now) {
@@ -41,7 +44,11 @@ void DnsServer::poll(Instant now) {
     next_socket_check_ = now + kSocketCheckInterval;
     error_.clear();
     open_local_sockets();
-    reopen_lan_socket();
+    try {
+      reopen_lan_socket();
+    } catch (const std::system_error& error) {
+      error_ = error.what();
+    }
   }
   pending_queries_.remove_if([&](const auto& entry) { return answer_query(now, entry.first, entry.second); });
   forwarder_.poll(now);
@@ -56,11 +63,14 @@ void DnsServer::open_local_sockets() {
 }
 
 // The bind is exclusive, so it fails if another server has the port. SO_REUSEADDR then lets one start later.
+// Closing the socket discards its queued queries, so it stays open while no other server comes or goes.
 void DnsServer::reopen_lan_socket() {
+  if (lan_socket_.is_open() && count_udp_sockets(NS_DEFAULTPORT) == dns_socket_count_) return;
   if (lan_socket_.is_open()) receive_queries(lan_socket_);
   event_loop_.remove_watch(lan_socket_.get());
   lan_socket_ = FileDescriptor();
   if (lan_address_.first == 0) return;
+  dns_socket_count_ = count_udp_sockets(NS_DEFAULTPORT) + 1;
   lan_socket_ = bind_dns_socket(lan_address_.second, NS_DEFAULTPORT, lan_address_.first);
   if (!lan_socket_.is_open() && errno != EADDRINUSE)
     error_ =

@@ -43,6 +43,8 @@ class DnsServer {
   std::pair<InterfaceIndex, Ipv6Address> lan_address_;
   std::list<std::pair<DnsQuery, DnsResponseHandler>> pending_queries_;
   Instant next_socket_check_;
+  /// The sockets on port 53 when `lan_socket_` was bound, including that one.
+  int dns_socket_count_ = 0;
   std::string error_;
 };
 

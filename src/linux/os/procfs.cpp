@@ -1,6 +1,7 @@
 #include "os/procfs.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 
 #include <cstdlib>
 
@@ -58,6 +59,16 @@ std::map<std::string, std::uint64_t> read_transmit_counters() {
     }
   }
   return counters;
+}
+
+int count_udp_sockets(std::uint16_t port) {
+  const std::string table = read_file("/proc/self/net/udp6", kMaxFileSize);
+  // Each row is "INDEX: ADDRESS:PORT ADDRESS:PORT ...", and the remote address of a server is zero.
+  const std::string pattern = fmt::format(":{:04X} {:032}", port, 0);
+  int count = 0;
+  for (auto match = table.find(pattern); match != std::string::npos; match = table.find(pattern, match + 1))
+    ++count;
+  return count;
 }
 
 }  // namespace vento

@@ -16,5 +16,7 @@ void write_ipv4_setting(const std::string& interface_name, const std::string& se
 
 /// Returns the transmitted packets by interface name. Unlike a netlink dump, it takes no host-wide lock.
 std::map<std::string, std::uint64_t> read_transmit_counters();
+/// Returns the number of IPv6 UDP sockets that are bound to `port`.
+int count_udp_sockets(std::uint16_t port);
 
 }  // namespace vento
