@@ -9,6 +9,7 @@
 #include <csignal>
 
 #include "config/loader.hpp"
+#include "control/json.hpp"
 #include "mesh_reports.hpp"
 #include "os/clock.hpp"
 
@@ -100,7 +101,7 @@ void Daemon::apply_config(Instant now, Config config) {
 void Daemon::reload_config(Instant now) {
   try {
     Config config = load_config(command_line_);
-    check_reloadable(config_, config);
+    check_reloadable(list_restart_settings(config_), config);
     apply_config(now, std::move(config));
     // The reconciliation reports every interface as changed, which applies the new rates and costs.
     kernel_.set_interfaces(now, config_.interface_globs, config_.lan_interface);
@@ -125,6 +126,7 @@ void Daemon::handle_signals() {
 }
 
 std::optional<std::string> Daemon::handle_command(std::string_view command) {
+  if (command == "restart-settings") return serialize_json(list_restart_settings(config_));
   if (command == "host") link_driver_.probe_firewall();
   if (auto report = build_mesh_report(command, node_)) return report;
   return build_report(command, {.config = config_,

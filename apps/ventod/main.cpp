@@ -3,6 +3,7 @@
 #include <sodium.h>
 
 #include "config/loader.hpp"
+#include "control/control_client.hpp"
 #include "daemon.hpp"
 
 int main(int argument_count, char** arguments) {
@@ -14,7 +15,11 @@ int main(int argument_count, char** arguments) {
       return 0;
     }
     auto config = vento::load_config(command_line);
-    if (command_line.only_checks_config) {
+    if (command_line.only_checks_reload) {
+      const auto settings = vento::ControlClient(config.socket_path, "restart-settings").read_reply();
+      vento::check_reloadable(settings.get<vento::RestartSettings>(), config);
+    }
+    if (command_line.only_checks_config || command_line.only_checks_reload) {
       fmt::print("The configuration is valid.\n");
       return 0;
     }

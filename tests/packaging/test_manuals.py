@@ -28,7 +28,7 @@ def test_manual_page_names_every_option_and_command(path):
 def test_sample_configuration_has_a_valid_value_for_every_key(tmp_path):
     text = re.sub(r"^#(?=[a-z])", "", (PACKAGING_DIRECTORY / "ventod.toml").read_text(), flags=re.MULTILINE)
     keys = set(re.findall(r"^([a-z-]+) =", text, re.MULTILINE))
-    assert keys == list_help_entries("ventod") - {"config", "check-config"}
+    assert keys == list_help_entries("ventod") - {"config", "check-config", "check-reload"}
 
     (tmp_path / "ventod.toml").write_text(text)
     (tmp_path / "mesh.key").write_text(generate_key())

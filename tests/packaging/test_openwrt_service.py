@@ -1,12 +1,14 @@
 """Runs the OpenWrt init script in BusyBox's shell, with the real ventod and mocks of UCI and procd."""
 
+import re
 import shutil
 import subprocess
 import tomllib
+from contextlib import closing
 from pathlib import Path
 
 import pytest
-from daemon_network import VENTOD, generate_key
+from daemon_network import VENTOD, Network, generate_key
 
 FILES_DIRECTORY = Path(__file__).parents[2] / "packaging/openwrt/vento/files"
 VALID_OPTIONS = "list interfaces 'mesh*'\nlist interfaces 'a\"b\\c$(d)'\noption lease_seconds '60'\n"
@@ -18,8 +20,9 @@ def call_service(tmp_path):
     (tmp_path / "mesh.key").write_text(generate_key())
     default_config = (FILES_DIRECTORY / "vento.config").read_text().replace("/etc/vento", str(tmp_path))
 
-    def call_function(name, options, enabled=1):
+    def call_function(name, options, enabled=1, state_directory=tmp_path):
         config = default_config.replace("enabled '0'", f"enabled '{enabled}'")
+        config = re.sub("state_dir .*", f"state_dir '{state_directory}'", config)
         (tmp_path / "vento.config").write_text(config + options)
         command = ["busybox", "ash", Path(__file__).with_name("openwrt_mock.sh"), VENTOD, name]
         return subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
@@ -67,3 +70,17 @@ def test_system_follows_only_a_valid_configuration(call_service, tmp_path):
     call_service("start", VALID_OPTIONS + "option open 'maybe'\n")
     call_service("start", VALID_OPTIONS, enabled=0)
     assert (tmp_path / "system_actions").read_text().split() == ["apply", "remove"]
+
+
+def test_system_does_not_follow_a_change_that_needs_a_restart(call_service, tmp_path):
+    with closing(Network()) as network:
+        host = network.add_host()
+        host.start_daemon("--lease-seconds=60")
+        options = VALID_OPTIONS + f"option socket '{host.socket_path}'\n"
+        directory = host.state_directory
+        call_service("start", options, state_directory=directory)
+        assert "logger" not in call_service("reload_service", options, state_directory=directory)
+        output = call_service("reload_service", options.replace("'60'", "'90'"), state_directory=directory)
+    assert "lease-seconds: a change needs a restart" in output
+    assert (tmp_path / "system_actions").read_text().split() == ["apply", "apply"]
+    assert tomllib.loads((tmp_path / "generated/ventod.toml").read_text())["lease_seconds"] == "60"

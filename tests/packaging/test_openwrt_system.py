@@ -109,3 +109,30 @@ def test_removed_options_close_the_firewall(router):
 def test_removal_restores_the_initial_values(router):
     router.run_script("remove")
     assert router.read_values() == INITIAL_VALUES
+
+
+def test_commas_separate_the_elements_of_a_list(router):
+    for key in ("vento.main.interfaces", "vento.main.announce", "vento.main.expose"):
+        router.set_value(key, INITIAL_VALUES[key].replace(" ", ","))
+    assert router.run_script("apply") == []
+
+
+def test_prefix_classes_are_a_list(router, tmp_path):
+    assert "add_list network.home.ip6class=wan_6" in (tmp_path / "uci_calls").read_text().splitlines()
+
+
+def test_removal_keeps_a_prefix_class_that_the_operator_has_added(tmp_path):
+    router = Router(tmp_path)
+    router.set_value("network.home.ip6class", "local wan")
+    router.run_script("apply")
+    router.set_value("network.home.ip6class", "wan wanb")
+    router.run_script("remove")
+    assert router.read_values()["network.home.ip6class"] == "local wan wanb"
+
+
+def test_staged_changes_of_the_operator_are_not_committed(router, tmp_path):
+    path = tmp_path / "staged/network"
+    path.parent.mkdir()
+    path.write_text("network.wan.proto='pppoe'\n")
+    assert "commit network" in router.run_script("remove")
+    assert path.read_text() == "network.wan.proto='pppoe'\n"

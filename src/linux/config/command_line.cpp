@@ -14,6 +14,8 @@ CommandLine parse_command_line(std::span<const char* const> arguments, const std
                   "TOML file whose keys are the names of the flags below")
       ->type_name("FILE");
   parser.add_flag("--check-config", command_line.only_checks_config, "Validate the configuration and exit");
+  parser.add_flag("--check-reload", command_line.only_checks_reload,
+                  "Like --check-config, and fail if the running daemon needs a restart for it");
   for (const Option& option : get_options()) {
     const auto store_values = [&command_line, &option](const OptionValues& values) {
       command_line.values_by_option[option.name] = values;
@@ -21,8 +23,10 @@ CommandLine parse_command_line(std::span<const char* const> arguments, const std
     };
     const std::string name = (option.name == "interfaces" ? "" : "--") + std::string(option.name);
     if (option.kind == Option::Kind::kSwitch) {
-      parser.add_flag_callback(
-          name, [store_values] { store_values({"true"}); }, std::string(option.help));
+      // The count is negative for --NAME=false.
+      parser.add_flag_function(
+          name, [store_values](std::int64_t count) { store_values({count > 0 ? "true" : "false"}); },
+          std::string(option.help));
       continue;
     }
     CLI::Option* flag = parser.add_option(name, CLI::callback_t(store_values), std::string(option.help));

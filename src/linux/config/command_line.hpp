@@ -11,6 +11,7 @@ struct CommandLine {
   /// If not empty, the program prints this help or version text and exits.
   std::string message;
   bool only_checks_config = false;
+  bool only_checks_reload = false;
   std::string config_path;
   std::map<std::string_view, OptionValues> values_by_option;
 };

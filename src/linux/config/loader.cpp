@@ -28,17 +28,23 @@ std::string read_input_file(std::string_view field, const std::string& path) {
   }
 }
 
-OptionValues split_at_commas(const OptionValues& values) {
+/// No element can contain a space, so spaces separate elements as commas do. UCI options are written that
+/// way.
+OptionValues split_list(const OptionValues& values) {
   OptionValues elements;
   for (const std::string& value : values) {
-    for (const std::string_view element : split_and_trim(value, ',')) elements.emplace_back(element);
+    for (const std::string_view part : split_and_trim(value, ',')) {
+      for (const std::string_view word : split_and_trim(part, ' ')) {
+        if (!word.empty() || part.empty()) elements.emplace_back(word);
+      }
+    }
   }
   return elements;
 }
 
 void apply_option(Config& config, const Option& option, OptionValues values, const std::string& field) {
   try {
-    if (option.kind == Option::Kind::kList) values = split_at_commas(values);
+    if (option.kind == Option::Kind::kList) values = split_list(values);
     for (const std::string& value : values) {
       if (value.empty() || value.find('\0') != std::string::npos)
         throw ConfigError("a value is empty or contains NUL");
@@ -138,15 +144,18 @@ std::vector<std::string> list_config_warnings(const Config& config) {
   return warnings;
 }
 
-void check_reloadable(const Config& current, const Config& next) {
-  const auto require_unchanged = [&](std::string_view name, auto field) {
-    if (current.*field != next.*field) throw ConfigError(fmt::format("{}: a change needs a restart", name));
-  };
-  require_unchanged("open", &Config::is_open);
-  require_unchanged("state-dir", &Config::state_directory);
-  require_unchanged("socket", &Config::socket_path);
-  require_unchanged("group-sizes", &Config::group_sizes);
-  require_unchanged("lease-seconds", &Config::lease_duration);
+RestartSettings list_restart_settings(const Config& config) {
+  return {{"open", fmt::to_string(config.is_open)},
+          {"state-dir", config.state_directory},
+          {"socket", config.socket_path},
+          {"group-sizes", fmt::format("{}", fmt::join(config.group_sizes, ","))},
+          {"lease-seconds", fmt::to_string(config.lease_duration / 1s)}};
+}
+
+void check_reloadable(const RestartSettings& current, const Config& next) {
+  for (const auto& [name, value] : list_restart_settings(next)) {
+    if (current.at(name) != value) throw ConfigError(fmt::format("{}: a change needs a restart", name));
+  }
 }
 
 }  // namespace vento

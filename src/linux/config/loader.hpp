@@ -9,7 +9,11 @@ namespace vento {
 Config load_config(const CommandLine& command_line);
 /// Describes the settings that are valid but probably mistakes.
 std::vector<std::string> list_config_warnings(const Config& config);
+/// By the name of the option.
+using RestartSettings = std::map<std::string, std::string>;
+/// Returns the values of the settings that only a restart can change.
+RestartSettings list_restart_settings(const Config& config);
 /// Throws ConfigError if `next` changes a setting that needs a restart.
-void check_reloadable(const Config& current, const Config& next);
+void check_reloadable(const RestartSettings& current, const Config& next);
 
 }  // namespace vento

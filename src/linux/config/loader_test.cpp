@@ -121,5 +121,24 @@ TEST(MeshKey, IgnoresCommentsAndWhiteSpace) {
   }
 }
 
+TEST_F(ConfigTest, EmptyGroupSizesAreTheDefault) {
+  EXPECT_EQ(load_input("group-sizes = []", {"--open", "eth0"}).group_sizes, kDefaultGroupSizes);
+}
+
+TEST_F(ConfigTest, SpacesSeparateTheElementsOfAList) {
+  const Config config = load_input("interfaces = 'a  b, c'\ninterface-rate = 'a=128 b=64'", {"--open"});
+  EXPECT_EQ(config.interface_globs, (std::vector<std::string>{"a", "b", "c"}));
+  EXPECT_EQ(config.interface_rates_kbit.size(), 2U);
+  for (const char* text :
+       {"interface-rate = 'a =256'", "lan-interface = 'br-lan '", "interface-cost = 'a\tb=1'"})
+    EXPECT_THROW(load_input(text, {"--open", "eth0"}), ConfigError) << text;
+}
+
+TEST_F(ConfigTest, SwitchWithTheValueFalseReplacesThatOfTheFile) {
+  EXPECT_TRUE(load_input("no-stable-address = true", {"--no-stable-address=false", "--open", "eth0"})
+                  .has_stable_address);
+  EXPECT_THROW(load_input("open = true", {"--open=false", "eth0"}), ConfigError);
+}
+
 }  // namespace
 }  // namespace vento

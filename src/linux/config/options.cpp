@@ -87,17 +87,25 @@ Ipv6Prefix parse_announced_prefix(const std::string& text) {
   return prefix;
 }
 
+std::string parse_interface_name(const std::string& text) {
+  if (text.find_first_of(" \t\r\n") != std::string::npos)
+    throw ConfigError(fmt::format("'{}' contains white space, which no interface name can", text));
+  return text;
+}
+
 template <std::uint32_t kMaximum>
 InterfaceSetting parse_interface_setting(const std::string& text) {
   const std::size_t separator = text.rfind('=');
   if (separator == std::string::npos || separator == 0)
     throw ConfigError(fmt::format("expected GLOB=NUMBER, got '{}'", text));
-  return {text.substr(0, separator), parse_integer(text.substr(separator + 1), 1, kMaximum)};
+  return {parse_interface_name(text.substr(0, separator)),
+          parse_integer(text.substr(separator + 1), 1, kMaximum)};
 }
 
 GroupSizes parse_group_sizes(const OptionValues& values) {
+  if (values.empty()) return kDefaultGroupSizes;
   GroupSizes sizes{};
-  if (values.empty() || values.size() > sizes.size()) {
+  if (values.size() > sizes.size()) {
     throw ConfigError(fmt::format("expected 1 to {} sizes, got {}", sizes.size(), values.size()));
   }
   sizes.fill(1);
@@ -122,7 +130,7 @@ using Kind = Option::Kind;
 
 constexpr auto kOptions = std::to_array<Option>({
     {"interfaces", Kind::kList, "GLOB", "Mesh interfaces, as names or globs. They may appear later",
-     [](Config& config, const OptionValues& values) { config.interface_globs = values; }},
+     apply_list<&Config::interface_globs, parse_interface_name>},
     {"key-file", Kind::kScalar, "FILE", "Mesh keys from 'ventoctl keygen', one per line. The first signs",
      [](Config& config, const OptionValues& values) { config.key_file = values[0]; }},
     {"open", Kind::kSwitch, "", "Run without a mesh key: anyone on a link can join and change routes",
@@ -176,7 +184,7 @@ constexpr auto kOptions = std::to_array<Option>({
      [](Config& config, const OptionValues& values) {
        if (values[0].size() > kMaxInterfaceNameSize)
          throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxInterfaceNameSize));
-       config.lan_interface = values[0];
+       config.lan_interface = parse_interface_name(values[0]);
      }},
     {"expose", Kind::kList, "HOST",
      "Let the mesh connect to HOST: ::5 or ::/64 in the stable /64, or any address or prefix",
