@@ -7,6 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
+from daemon_network import VENTOD
 from vento_lab.namespaces import is_host_root
 
 REPOSITORY = Path(__file__).parents[2]
@@ -80,3 +81,23 @@ def test_service_unit_is_valid_and_hardened(package_root):
     assert run_command(*analyze, "verify", "--man=no", "ventod.service") == ""
     # The exposure score ranges from 0 to 100.
     run_command(*analyze, "security", "--offline=yes", "--threshold=25", "ventod.service")
+
+
+@pytest.mark.parametrize("setting, is_restarted", [("host-name", True), ("hostname", False)])
+def test_upgrade_restarts_the_daemon_only_with_a_valid_configuration(tmp_path, setting, is_restarted):
+    (tmp_path / "ventod.toml").write_text(f'open = true\ninterfaces = "mesh0"\n{setting} = "roof"')
+    commands = dict.fromkeys(["systemd-sysusers", "systemd-tmpfiles", "systemctl"], ":")
+    commands |= {"deb-systemd-invoke": 'echo "$@"', "runuser": 'shift 3; "$@"', "ventod": f'"{VENTOD}" "$@"'}
+    for name, command in commands.items():
+        (tmp_path / name).write_text(f"#!/bin/sh\n{command}\n")
+        (tmp_path / name).chmod(0o755)
+    script = (REPOSITORY / "packaging/debian/postinst").read_text()
+    script = script.replace("/run/systemd/system", str(tmp_path)).replace("/etc/vento", str(tmp_path))
+    output = run_command("env", f"PATH={tmp_path}", "/bin/sh", "-c", script, "postinst", "configure")
+    assert ("try-restart" in output, "hostname: unknown key" in output) == (is_restarted, not is_restarted)
+
+
+def test_service_unit_shares_the_host_name_and_reports_a_refused_reload(package_root):
+    lines = (package_root / "usr/lib/systemd/system/ventod.service").read_text().splitlines()
+    assert not [line for line in lines if line.startswith("ProtectHostname")]
+    assert next(line for line in lines if line.startswith("ExecReload")).endswith("--check-reload")
