@@ -134,6 +134,12 @@ TEST_F(ConfigTest, SpacesSeparateTheElementsOfAList) {
     EXPECT_THROW(load_input(text, {"--open", "eth0"}), ConfigError) << text;
 }
 
+TEST_F(ConfigTest, RefusesALanInterfaceThatNoDeviceCanHave) {
+  for (const char* name : {"all", "default", ".", "..", "lo/../all", "eth0:1"})
+    EXPECT_THROW(load_input("", {"--lan-interface", name, "--open", "eth0"}), ConfigError) << name;
+  EXPECT_EQ(load_input("lan-interface = 'eth1.2'", {"--open", "eth0"}).lan_interface, "eth1.2");
+}
+
 TEST_F(ConfigTest, SwitchWithTheValueFalseReplacesThatOfTheFile) {
   EXPECT_TRUE(load_input("no-stable-address = true", {"--no-stable-address=false", "--open", "eth0"})
                   .has_stable_address);

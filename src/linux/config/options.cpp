@@ -184,6 +184,11 @@ constexpr auto kOptions = std::to_array<Option>({
      [](Config& config, const OptionValues& values) {
        if (values[0].size() > kMaxInterfaceNameSize)
          throw ConfigError(fmt::format("'{}' exceeds {} bytes", values[0], kMaxInterfaceNameSize));
+       // The name becomes part of a path in /proc/sys, where "all" and "default" apply to other interfaces.
+       constexpr std::array kReservedNames{"all", "default", ".", ".."};
+       if (std::ranges::count(kReservedNames, values[0]) != 0 ||
+           values[0].find_first_of("/:") != std::string::npos)
+         throw ConfigError(fmt::format("'{}' is not a valid interface name", values[0]));
        config.lan_interface = parse_interface_name(values[0]);
      }},
     {"expose", Kind::kList, "HOST",
