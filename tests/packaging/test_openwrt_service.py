@@ -25,6 +25,7 @@ def call_service(tmp_path):
         config = re.sub("state_dir .*", f"state_dir '{state_directory}'", config)
         (tmp_path / "vento.config").write_text(config + options)
         command = ["busybox", "ash", Path(__file__).with_name("openwrt_mock.sh"), VENTOD, name]
+        command = ["env", "SAVED_CONFIG_FILE=last-valid.toml", *command]
         return subprocess.run(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True).stdout
 
     return call_function
@@ -52,6 +53,18 @@ def test_invalid_reload_keeps_the_previous_configuration(call_service, tmp_path)
     output = call_service("reload_service", VALID_OPTIONS + "option misspelled_key '1'\n")
     assert "misspelled_key" in output and "command" in output
     assert (tmp_path / "generated/ventod.toml").read_text() == previous_text
+
+
+def test_previous_configuration_outlasts_a_reboot(call_service, tmp_path):
+    call_service("start", VALID_OPTIONS)
+    previous_text = (tmp_path / "generated/ventod.toml").read_text()
+    shutil.rmtree(tmp_path / "generated")
+    output = call_service("start", VALID_OPTIONS + "option misspelled_key '1'\n")
+    assert "misspelled_key" in output and f"command {VENTOD}" in output
+    assert (tmp_path / "generated/ventod.toml").read_text() == previous_text
+    saved_inode = (tmp_path / "last-valid.toml").stat().st_ino
+    call_service("start", VALID_OPTIONS)
+    assert (tmp_path / "last-valid.toml").stat().st_ino == saved_inode
 
 
 @pytest.mark.parametrize(
