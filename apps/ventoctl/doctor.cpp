@@ -101,6 +101,11 @@ void check_firewall(Findings& findings, const Json& host, const Json& interfaces
                                                  state == "blocks_input" ? "incoming" : "outgoing", kLinkPort,
                                                  get_text(interface, "name")));
   }
+  for (const Json& entry : host.value("blocked_ports", Json::array())) {
+    findings.add_failure("firewall",
+                         fmt::format("{} UDP port {} is blocked on {}", get_text(entry, "direction"),
+                                     get_text(entry, "port"), get_text(entry, "interface")));
+  }
   for (const Json& chain : host.at("dropping_forward_chains")) {
     findings.add_warning("firewall", fmt::format("nftables chain '{}' drops forwarded packets by default; it "
                                                  "must accept them between mesh interfaces",

@@ -269,10 +269,24 @@ Json describe_resolution(const std::string& address, const TunnelDriver& tunnel)
 }
 
 /// The daemon reads these itself, because ventoctl may run in another network namespace.
-Json describe_host() {
+Json list_blocked_ports(const ReportSources& sources) {
+  Json blocked_ports = Json::array();
+  for (const auto& [index, interface] : sources.interface_table.get_interfaces()) {
+    for (const std::uint16_t port : {kDirectoryPort, kTunnelPort}) {
+      if (!interface.is_usable() || (port == kTunnelPort && !sources.tunnel_driver.is_active())) continue;
+      if (const auto direction = find_blocked_direction(index, kLinkMulticastGroup, port))
+        blocked_ports.push_back(
+            {{"interface", interface.link.name}, {"port", port}, {"direction", *direction}});
+    }
+  }
+  return blocked_ports;
+}
+
+Json describe_host(const ReportSources& sources) {
   try {
     return {{"is_forwarding", read_ipv6_setting("all", "forwarding") != 0},
-            {"dropping_forward_chains", find_dropping_forward_chains()}};
+            {"dropping_forward_chains", find_dropping_forward_chains()},
+            {"blocked_ports", list_blocked_ports(sources)}};
   } catch (const std::system_error& error) {
     return {{"error", error.what()}};
   }
@@ -288,7 +302,7 @@ std::optional<std::string> build_report(std::string_view name, const ReportSourc
   if (const std::string_view prefix = "resolve "; name.starts_with(prefix))
     return serialize_json(
         describe_resolution(std::string(name.substr(prefix.size())), sources.tunnel_driver));
-  if (name == "host") return serialize_json(describe_host());
+  if (name == "host") return serialize_json(describe_host(sources));
   return std::nullopt;
 }
 

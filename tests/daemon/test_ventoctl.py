@@ -159,6 +159,17 @@ def test_doctor_finds_a_firewall_and_a_one_way_link(network, hook, direction):
     assert get_problems(second, "firewall") == ""
 
 
+def test_doctor_finds_blocked_stable_address_ports(pair):
+    host = pair[0]
+    for hook, direction in [("input", "incoming"), ("output", "outgoing")]:
+        for port in (LINK_PORT + 1, LINK_PORT + 2):
+            host.add_firewall_rule(hook, f"iif lo accept; udp dport {port} drop")
+            assert get_problems(host, "firewall") == f"{direction} UDP port {port} is blocked on mesh-1"
+            assert host.run_ventoctl("doctor").returncode == 1
+            host.run_command("nft delete table inet test")
+            assert get_problems(host, "firewall") == ""
+
+
 @pytest.mark.parametrize(
     "flags, expected_result",
     [(["wlna0"], "failed"), (["wlna*"], "warning"), (["--lan-interface", "br-lna"], "failed")],

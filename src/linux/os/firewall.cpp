@@ -4,8 +4,10 @@
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <poll.h>
 
 #include "os/netlink_socket.hpp"
+#include "os/sockets.hpp"
 
 namespace vento {
 
@@ -29,6 +31,22 @@ std::vector<std::string> find_dropping_forward_chains() {
     if (error.code().value() != EPROTONOSUPPORT) throw;  // A kernel without netfilter has no chains.
   }
   return chains;
+}
+
+std::optional<std::string_view> find_blocked_direction(InterfaceIndex index, const Ipv6Address& group,
+                                                       std::uint16_t port) {
+  // The kernel normally delivers the probe inside sendmsg.
+  constexpr int kTimeoutMs = 1;
+  // A raw socket gets a copy of each datagram that passes the input hook, whichever socket owns `port`.
+  const FileDescriptor receiver(socket(AF_INET6, SOCK_RAW | SOCK_CLOEXEC, IPPROTO_UDP));
+  if (bind_socket(receiver, make_ipv6_address(group, 0, index)) != 0) return std::nullopt;
+  const FileDescriptor sender = open_socket(AF_INET6, SOCK_DGRAM);
+  set_socket_option(sender, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, 0);
+  const int error = send_datagram(sender, {.interface_index = index, .destination = group}, port);
+  if (error == EPERM) return "outgoing";
+  pollfd request{.fd = receiver.get(), .events = POLLIN};
+  if (error == 0 && poll(&request, 1, kTimeoutMs) == 0) return "incoming";
+  return std::nullopt;
 }
 
 }  // namespace vento
