@@ -1,6 +1,7 @@
 #include "session_driver.hpp"
 
 #include <fmt/format.h>
+#include <netinet/icmp6.h>
 #include <sodium.h>
 
 #include <boost/container_hash/hash.hpp>
@@ -56,6 +57,7 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
       tunnel_driver_(tunnel_driver),
       route_table_(route_table),
       logger_(logger),
+      echo_socket_(event_loop, ICMP6_ECHO_REPLY, [this](const Datagram& reply) { handle_echo_reply(reply); }),
       socket_([] { return open_priority_socket(kSessionBufferSize); }, kSessionPort),
       clients_{Client{false, {false, draw_nonce()}}, Client{true, {true, draw_nonce()}}},
       lease_table_(node_key),
@@ -186,14 +188,33 @@ void SessionDriver::poll(Instant now, EdgeFirewall* firewall) {
   if (now < next_poll_) return;
   next_poll_ = now + kSelectorPollInterval;
   for (Client& client : clients_) poll_client(now, client, firewall);
+  send_echo_requests(now);
+}
+
+void SessionDriver::send_echo_requests(Instant now) {
+  std::set<GatewayId> ids;
+  for (const Client& client : clients_) {
+    if (client.selector.needs_echo_request(now)) ids.insert(client.selector.get_gateway());
+  }
+  echo_socket_.set_open(!ids.empty());
+  constexpr std::array<std::uint8_t, sizeof(icmp6_hdr)> kRequest{ICMP6_ECHO_REQUEST};
+  const Ipv6Address source = get_stable_address(tunnel_driver_.get_directory().get_id());
+  for (const GatewayId id : ids) echo_socket_.send_message({0, source, get_stable_address(id), kRequest});
+}
+
+void SessionDriver::handle_echo_reply(const Datagram& reply) {
+  const std::optional<StableId> id = parse_stable_id(reply.source);
+  if (!id) return;
+  for (Client& client : clients_) client.selector.handle_echo_reply(read_clock(), *id);
 }
 
 void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firewall) {
   const GatewayPolicy& policy = config_.gateway_policy;
   const bool is_enabled = tunnel_driver_.is_active() && policy.accepts_prefix(kDefaultPrefix) &&
                           (!client.is_ipv4 || (!config_.lan_interface.empty() && firewall != nullptr));
-  if (!is_enabled || !policy.accepts_gateway(client.selector.get_gateway())) client.selector.forget_gateway();
+  if (!is_enabled) client.selector.forget_gateway();
   if (is_enabled) {
+    client.selector.apply_policy(now, policy);
     GatewayView view = node_.find_gateways(client.is_ipv4);
     std::erase_if(view.candidates, [&](GatewayId id) { return !policy.accepts_gateway(id); });
     // The routes to other gateways may hide a listed one.

@@ -6,6 +6,7 @@
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/gateway_selector.hpp"
+#include "gateway/icmp_socket.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "node/node.hpp"
 #include "tunnel_driver.hpp"
@@ -67,6 +68,8 @@ class SessionDriver {
   };
 
   void receive_messages();
+  void send_echo_requests(Instant now);
+  void handle_echo_reply(const Datagram& reply);
   void answer_request(Instant now, StableId client_id, SessionMessage message);
   void send_message(StableId id, const SessionMessage& message);
   void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
@@ -84,6 +87,7 @@ class SessionDriver {
   TunnelDriver& tunnel_driver_;
   GatewayRouteTable& route_table_;
   Logger& logger_;
+  IcmpSocket echo_socket_;
   DatagramSocket socket_;
   /// IPv6 and IPv4.
   std::array<Client, 2> clients_;

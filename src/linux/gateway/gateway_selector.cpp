@@ -16,12 +16,11 @@ constexpr Duration kBusyRenewalInterval = 5s;
 /// While packets leave, the nearest other gateway is probed at this interval, so that a failover needs no
 /// directory lookup.
 constexpr Duration kStandbyProbeInterval = 60s;
-/// The tunnel route to a silent gateway stays this long if there is no other.
-constexpr Duration kRouteRetentionTime = 15s;
+/// A silent gateway keeps its connections for this long: an outage of 30 s, and the time in which the mesh
+/// reconnects, merges and finds the new locators.
+constexpr Duration kRouteRetentionTime = 50s;
 /// For a gateway whose offer is hidden by that of another, so that the client does not see its epoch.
 constexpr Duration kUnlistedRenewalInterval = 40s;
-/// Outlasts the hold and the repair of a split.
-constexpr Duration kFormerGatewayTimeout = 30s;
 constexpr Duration kFormerGatewayRetryInterval = 1s;
 constexpr Duration kFormerGatewayProbeInterval = 20s;
 /// After the timeout, the interval between probes is this fraction of the time since.
@@ -48,16 +47,34 @@ void GatewaySelector::adopt_gateway(Instant now, GatewayId id, std::uint32_t slo
   last_traffic_time_ = now;
 }
 
-void GatewaySelector::forget_gateway() {
-  // The connections are still marked with the slot if the same gateway returns.
-  slot_ = std::exchange(*this, GatewaySelector(is_ipv4_, nonce_)).slot_;
+void GatewaySelector::forget_gateway() { *this = GatewaySelector(is_ipv4_, nonce_); }
+
+void GatewaySelector::apply_policy(Instant now, const GatewayPolicy& policy) {
+  if (!policy.accepts_gateway(former_gateway_.id)) former_gateway_ = {};
+  if (!policy.accepts_gateway(gateway_) && !restore_former_gateway(now)) forget_gateway();
+}
+
+bool GatewaySelector::restore_former_gateway(Instant now) {
+  const FormerGateway former = former_gateway_;
+  if (former.id == 0) return false;
+  select_gateway(now, former.id, State::kConfirmed);
+  former_gateway_ = {};
+  ipv4_address_ = former.ipv4_address;
+  // If it is still silent, the search for another gateway starts at once.
+  if (former.failure_time != kNever) failure_time_ = former.failure_time - kRouteRetentionTime;
+  return true;
+}
+
+void GatewaySelector::end_session(Instant now) {
+  if (restore_former_gateway(now)) return;
+  state_ = State::kProvisional;
+  // The connections that start on the hop-by-hop route have no mark.
+  slot_ = 0;
 }
 
 void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
-  if (is_confirmed() || id == former_gateway_.id) {
-    former_gateway_ = is_confirmed()
-                          ? FormerGateway{gateway_, ipv4_address_, now, now + kFormerGatewayTimeout}
-                          : FormerGateway{};
+  if (is_confirmed()) {
+    former_gateway_ = {gateway_, ipv4_address_, now, now + kRouteRetentionTime};
     slot_ ^= 1;
   }
   gateway_ = id;
@@ -68,7 +85,7 @@ void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
 }
 
 void GatewaySelector::clear_suspicion() {
-  failure_time_ = kNever;
+  failure_time_ = silence_start_ = kNever;
   next_probe_ = {};
   has_refused_ = false;
   alternatives_.clear();
@@ -92,6 +109,7 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (!is_confirmed()) update_provisional_gateway(now, input);
   if (is_idle()) return {};
   observe_traffic(now, input);
+  if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
   if (now >= failure_time_) handle_failure(now, input);
   std::vector<GatewayId> targets = list_probe_targets(now);
   const auto standby = std::ranges::find_if(candidates_, [this](GatewayId id) { return id != gateway_; });
@@ -110,7 +128,7 @@ bool GatewaySelector::poll_former_gateway(Instant now, bool has_traffic, bool is
   if (former_gateway_.id == 0 || (!is_renewal_due && (!is_active || now < former_gateway_.next_probe)))
     return false;
   former_gateway_.next_probe = now + kFormerGatewayRetryInterval;
-  former_gateway_.failure_time = std::min(former_gateway_.failure_time, now + kFormerGatewayTimeout);
+  former_gateway_.failure_time = std::min(former_gateway_.failure_time, now + kRouteRetentionTime);
   return true;
 }
 
@@ -146,8 +164,9 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     ipv4_address_ = ipv4_address;
     return;
   }
-  if (now >= failure_time_ + kRouteRetentionTime || is_routed_without_session(input))
-    state_ = State::kProvisional;
+  if (now < failure_time_ + kRouteRetentionTime && !is_routed_without_session(input)) return;
+  if (former_gateway_.failure_time != kNever) former_gateway_ = {};
+  end_session(now);
 }
 
 std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
@@ -173,6 +192,15 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
   }
   targets.push_back(gateway_);
   return targets;
+}
+
+bool GatewaySelector::needs_echo_request(Instant now) const {
+  return is_confirmed() && silence_start_ < now && now < silence_start_ + kIdleTimeout;
+}
+
+void GatewaySelector::handle_echo_reply(Instant now, GatewayId sender) {
+  if (sender == gateway_ && needs_echo_request(now))
+    failure_time_ = std::max(failure_time_, now + get_timeout());
 }
 
 SessionMessage GatewaySelector::make_request(Instant now) const {
@@ -202,7 +230,8 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   const std::optional<Duration> previous_sample = std::exchange(last_sample_, sample);
   round_trip_ = std::min(sample, previous_sample.value_or(sample));
   if (!is_accepted) {
-    state_ = State::kProvisional;
+    end_session(now);
+    if (is_confirmed()) return true;
     failure_time_ = std::min(failure_time_, now);
     return !std::exchange(has_refused_, true);
   }

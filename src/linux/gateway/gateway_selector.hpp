@@ -8,7 +8,8 @@
 //
 // The gateway is probed while packets leave and none return. If it stays silent, other gateways are probed
 // too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route. The silent
-// one stays as the former gateway, for its TCP connections, unless its silence lasts.
+// one stays as the former gateway, for its TCP connections, unless its silence lasts. It takes over again
+// when the other session ends.
 #pragma once
 
 #include <map>
@@ -52,11 +53,17 @@ class GatewaySelector {
   void adopt_gateway(Instant now, GatewayId id, std::uint32_t slot);
   void adopt_former_gateway(GatewayId id) { former_gateway_ = {id}; }
   void forget_gateway();
+  /// Leaves the gateways that `policy` does not accept.
+  void apply_policy(Instant now, const GatewayPolicy& policy);
   /// Returns the gateways to send make_request to.
   std::vector<GatewayId> poll(Instant now, const Input& input);
   [[nodiscard]] SessionMessage make_request(Instant now) const;
   /// Returns true if a poll is due at once.
   bool handle_reply(Instant now, GatewayId sender, const SessionMessage& reply);
+  /// Returns whether the gateway's daemon has missed a probe, and may be restarting. Its kernel then forwards
+  /// alone, and answers ICMPv6 echo requests.
+  [[nodiscard]] bool needs_echo_request(Instant now) const;
+  void handle_echo_reply(Instant now, GatewayId sender);
 
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
   /// Returns 0 if the selector is idle.
@@ -79,6 +86,10 @@ class GatewaySelector {
   };
 
   void select_gateway(Instant now, GatewayId id, State state);
+  /// Replaces the gateway with the former one, whose connections need a confirmed session. Returns false if
+  /// there is none.
+  bool restore_former_gateway(Instant now);
+  void end_session(Instant now);
   void update_provisional_gateway(Instant now, const Input& input);
   void observe_traffic(Instant now, const Input& input);
   void handle_failure(Instant now, const Input& input);
@@ -108,6 +119,8 @@ class GatewaySelector {
   Instant next_standby_probe_{};
   /// When the gateway counts as failed unless it answers. kNever while it is not suspected.
   Instant failure_time_ = kNever;
+  /// When the current suspicion began, or kNever.
+  Instant silence_start_ = kNever;
   bool has_refused_ = false;
   std::map<GatewayId, Alternative> alternatives_;
   std::size_t search_count_ = 0;

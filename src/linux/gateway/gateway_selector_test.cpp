@@ -60,8 +60,74 @@ TEST_F(GatewaySelectorTest, KeepsAFormerGatewayWhileItAnswers) {
   run_for(20s);
   EXPECT_EQ(selector.get_former_gateway().id, 2U);
   EXPECT_EQ(selector.get_slot(), 0U);
-  run_for(20s);
+  run_for(30s);
+  EXPECT_EQ(selector.get_former_gateway().id, 2U);
+  run_for(2s);
   EXPECT_EQ(selector.get_former_gateway().id, 0U);
+}
+
+TEST_F(GatewaySelectorTest, KeepsItsGatewayThroughAnOutageAndTheReconnection) {
+  accepting = {};
+  input = {.has_sent = true};
+  run_for(45s);
+  accepting = {1, 2};
+  input = {.candidates = {2, 1}, .routed_gateway = 2, .has_sent = true};
+  run_for(5s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
+TEST_F(GatewaySelectorTest, RefusalRestoresTheFormerGatewayWithItsLease) {
+  accepting = {2};
+  run_for(3s);
+  SessionMessage reply = selector.make_request(now);
+  reply.kind = SessionMessageKind::kAcceptance;
+  reply.ipv4_address = 9;
+  selector.handle_reply(now, 1, reply);
+  reply.kind = SessionMessageKind::kRefusal;
+  selector.handle_reply(now, 2, reply);
+  selector.poll(now, input);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+  EXPECT_EQ(selector.get_ipv4_address(), 9U);
+  EXPECT_EQ(selector.get_slot(), 0U);
+}
+
+TEST_F(GatewaySelectorTest, NewSessionHasTheSlotOfUnmarkedConnections) {
+  accepting = {2};
+  run_for(3s);
+  ASSERT_EQ(selector.get_slot(), 1U);
+  input.has_sent = false;
+  run_for(3h);
+  accepting = {1, 2};
+  input.has_sent = true;
+  run_for(1s);
+  EXPECT_TRUE(selector.is_confirmed());
+  EXPECT_EQ(selector.get_slot(), 0U);
+}
+
+TEST_F(GatewaySelectorTest, PolicyAppliesToBothGateways) {
+  accepting = {2};
+  run_for(3s);
+  for (const GatewayId id : {1, 2}) {
+    GatewaySelector copy = selector;
+    copy.apply_policy(now, {.gateway_ids = {id}});
+    EXPECT_EQ(copy.get_gateway(), id);
+    EXPECT_TRUE(copy.is_confirmed());
+    EXPECT_EQ(copy.get_former_gateway().id, 0U);
+  }
+}
+
+TEST_F(GatewaySelectorTest, EchoRepliesPostponeTheFailoverForARestart) {
+  accepting = {2};
+  const auto answer_echo_requests = [&](Duration duration) {
+    for (const Instant end = now + duration; now < end;) {
+      run_for(kSelectorPollInterval);
+      selector.handle_echo_reply(now, 1);
+    }
+  };
+  answer_echo_requests(9s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+  answer_echo_requests(3s);
+  EXPECT_EQ(selector.get_gateway(), 2U);
 }
 
 TEST_F(GatewaySelectorTest, SlowFirstReplyDoesNotDelayTheFailover) {

@@ -1,0 +1,25 @@
+#include "gateway/icmp_socket.hpp"
+
+namespace vento {
+
+void IcmpSocket::set_open(bool is_open) {
+  if (is_open == socket_.is_open()) return;
+  event_loop_.remove_watch(socket_.get());
+  socket_ = is_open ? open_icmp_socket({type_}) : FileDescriptor();
+  if (!socket_.is_open()) return;
+  // Neighbor discovery requires this value.
+  set_socket_option(socket_, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, 255);
+  event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_messages(); });
+}
+
+void IcmpSocket::receive_messages() {
+  constexpr int kMaxMessagesPerDispatch = 64;
+  std::array<std::uint8_t, 1500> buffer{};
+  for (int count = 0; count < kMaxMessagesPerDispatch; ++count) {
+    const std::optional<Datagram> datagram = receive_datagram(socket_, buffer);
+    if (!datagram) return;
+    handler_(*datagram);
+  }
+}
+
+}  // namespace vento
