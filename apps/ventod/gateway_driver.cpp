@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/edge_routes.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
@@ -12,6 +13,7 @@ constexpr Duration kEdgeCheckInterval = 500ms;
 constexpr Duration kRouteRepairDelay = 100ms;
 constexpr std::uint32_t kUplinkMetric = 1024;
 constexpr std::size_t kMaxUncountedPrefixes = 64;
+constexpr std::size_t kMaxTranslatedPrefixes = 128;
 
 }  // namespace
 
@@ -23,8 +25,12 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
       tunnel_driver_(tunnel_driver),
       logger_(logger),
       monitor_(event_loop, uplink_table_, [this] { return get_mesh_address(); }),
+      advertisement_listener_(event_loop),
       session_driver_(node, config, node_key, tunnel_driver, route_table_, event_loop, logger) {
-  session_driver_.adopt_routes(read_clock(), route_table_.load_routes());
+  const std::vector<IpRoute> routes = route_table_.load_routes();
+  session_driver_.adopt_routes(read_clock(), routes);
+  advertisement_listener_.adopt_routes(read_clock(), routes);
+  monitor_.adopt_prefixes(list_announced_prefixes(routes));
   kernel_.set_observer([this](const nlmsghdr& message) {
     if (has_edge_) uplink_table_.apply_notification(message);
     route_table_.apply_notification(message);
@@ -38,7 +44,10 @@ void GatewayDriver::apply_config(Instant now, const Config& next_config) {
 }
 
 Ipv6Address GatewayDriver::get_mesh_address() const {
-  if (tunnel_driver_.is_active()) return get_stable_address(get_id());
+  return tunnel_driver_.is_active() ? get_stable_address(get_id()) : get_locator();
+}
+
+Ipv6Address GatewayDriver::get_locator() const {
   const std::vector<Locator> locators = node_.get_status().locators;
   return locators.empty() ? Ipv6Address{} : locators.front().address;
 }
@@ -51,6 +60,7 @@ void GatewayDriver::poll_firewall(Instant now) {
   needs_firewall_ |= needs_tables_ || previous.link_change_count != kernel_counters_.link_change_count ||
                      uplink_version_ != uplink_table_.get_version();
   if (std::exchange(id_, get_id()) != get_id()) needs_firewall_ = needs_announcement_ = true;
+  needs_firewall_ |= advertisement_listener_.poll(now);
   const bool is_check_due = now >= next_check_;
   if (is_check_due) next_check_ = now + kEdgeCheckInterval;
   if (!firewall_error_.empty() && !is_check_due) return;
@@ -59,8 +69,10 @@ void GatewayDriver::poll_firewall(Instant now) {
     if (is_check_due || needs_firewall_) poll_inputs();
     if (is_check_due && firewall_ && !firewall_->check_table()) needs_firewall_ = true;
     if (needs_firewall_) update_firewall();
+    if (is_check_due && firewall_) firewall_->remove_stale_translations();
     firewall_error_.clear();
   } catch (const std::system_error& error) {
+    ipv4_forwarding_.set_interfaces({});
     needs_firewall_ = has_edge_ || has_counters_;
     firewall_error_ = needs_firewall_ ? error.what() : "";
     if (needs_firewall_) logger_.log_warning(firewall_error_);
@@ -77,12 +89,25 @@ void GatewayDriver::poll_inputs() {
   const bool is_router = config_.forwards_ipv4() && is_ipv4_router();
   needs_firewall_ |= std::exchange(is_ipv4_router_, is_router) != is_router;
   needs_forwarding_ = true;
+  poll_gateway_prefixes();
   if (!has_counters_) return;
   // The traffic of a fixed prefix says nothing about the default gateway.
   std::vector<Ipv6Prefix> prefixes = kernel_.get_route_table().list_external_prefixes();
   std::erase_if(prefixes, [](const Ipv6Prefix& prefix) { return !kGlobalSpace.contains(prefix); });
   prefixes.resize(std::min(prefixes.size(), kMaxUncountedPrefixes));
   needs_firewall_ |= std::exchange(learned_prefixes_, prefixes) != prefixes;
+}
+
+void GatewayDriver::poll_gateway_prefixes() {
+  std::vector<GatewayPrefix> prefixes;
+  if (config_.has_stable_address) prefixes = node_.find_gateways(false).prefixes;
+  std::erase_if(prefixes, [](const GatewayPrefix& entry) { return is_ipv4_prefix(entry.prefix); });
+  if (prefixes.size() > kMaxTranslatedPrefixes)
+    prefixes.erase(prefixes.begin(), prefixes.end() - kMaxTranslatedPrefixes);
+  const Ipv6Address locator = prefixes.empty() ? Ipv6Address{} : get_locator();
+  if (locator == Ipv6Address{}) prefixes.clear();
+  needs_firewall_ |= std::exchange(gateway_prefixes_, prefixes) != prefixes;
+  needs_firewall_ |= std::exchange(locator_, locator) != locator;
 }
 
 void GatewayDriver::update_firewall() {
@@ -95,18 +120,35 @@ void GatewayDriver::update_firewall() {
   uplink_version_ = uplink_table_.get_version();
   needs_tables_ = false;
   needs_routes_ = true;
-  if (!firewall_) firewall_.emplace();
+  if (!firewall_) {
+    EdgeFirewall firewall;
+    ipv4_forwarding_.adopt_interfaces(firewall.read_forwarding_interfaces());
+    firewall_ = std::move(firewall);
+  }
+  uplink_table_.set_advertised_prefixes(advertisement_listener_.list_site_prefixes());
   EdgePolicy policy = make_edge_policy(config_, links, kernel_.get_interface_table(), uplink_table_,
                                        get_stable_prefix(id_), is_ipv4_router_);
   policy.has_counters = has_counters_;
   policy.uncounted_prefixes = learned_prefixes_;
-  ipv4_interfaces_.clear();
-  firewall_->set_policy(has_edge_ || has_counters_ ? std::optional(policy) : std::nullopt);
-  ipv4_interfaces_ = policy.ipv4.uplinks;
-  if (config_.forwards_ipv4()) ipv4_interfaces_.insert(kTunnelDeviceName);
-  if (!config_.lan_interface.empty()) ipv4_interfaces_.insert(config_.lan_interface);
+  policy.gateway_prefixes = gateway_prefixes_;
+  policy.locator = locator_;
+  policy.ipv4.forwarding_interfaces = ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces);
+  firewall_->set_policy(has_edge_ || has_counters_ || policy.has_translations() ? std::optional(policy)
+                                                                                : std::nullopt);
+  update_listener(policy);
   for (ForwardingProbe& probe : probes_) probe.restart_probes();
   needs_firewall_ = false;
+}
+
+void GatewayDriver::update_listener(const EdgePolicy& policy) {
+  std::set<InterfaceIndex> uplink_indexes;
+  InterfaceIndex lan_index = 0;
+  for (const auto& [index, link] : kernel_.get_links()) {
+    if (!link.has_carrier) continue;
+    if (policy.is_default_gateway && policy.uplinks.contains(link.name)) uplink_indexes.insert(index);
+    if (link.name == policy.lan_interface) lan_index = index;
+  }
+  advertisement_listener_.set_interfaces(uplink_indexes, lan_index);
 }
 
 void GatewayDriver::poll(Instant now) {
@@ -115,8 +157,11 @@ void GatewayDriver::poll(Instant now) {
     needs_routes_ = needs_announcement_ = true;
   session_driver_.poll(now, firewall_ && firewall_error_.empty() ? &*firewall_ : nullptr);
   apply_routes(now);
-  needs_announcement_ |= monitor_.poll(
-      now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)});
+  if (monitor_.poll(now,
+                    {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)})) {
+    needs_routes_ = needs_announcement_ = true;
+    apply_routes(now);
+  }
   update_availability(now);
   if (!config_.announced_prefixes.empty()) {
     const std::uint32_t epoch = session_driver_.compute_epoch(now);
@@ -147,6 +192,10 @@ void GatewayDriver::apply_routes(Instant now) {
   needs_routes_ |= session_driver_.take_change();
   // Before its first poll, the tunnel driver has not adopted the devices that the inherited routes use.
   if (now < route_retry_time_ || !has_polled_) return;
+  std::vector<IpRoute> routes;
+  if (has_edge_) routes = list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links());
+  needs_routes_ |= routes != fixed_prefix_routes_;
+  fixed_prefix_routes_ = std::move(routes);
   if (needs_routes_ || needs_forwarding_) update_pins();
   try {
     if (route_table_.is_stale() && repair_time_ == kNever) repair_time_ = now + kRouteRepairDelay;
@@ -154,7 +203,7 @@ void GatewayDriver::apply_routes(Instant now) {
       repair_time_ = kNever;
       update_routes();
     }
-    if (std::exchange(needs_forwarding_, false)) ipv4_forwarding_.set_interfaces(ipv4_interfaces_);
+    if (std::exchange(needs_forwarding_, false)) ipv4_forwarding_.enable_forwarding();
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
     repair_time_ = route_retry_time_ = now + kEdgeCheckInterval;
@@ -185,19 +234,21 @@ void GatewayDriver::update_routes() {
                         .metric = kUplinkMetric,
                         .interface_index = tunnel_driver_.get_table().get_tunnel_index()});
     }
-    const IpRoute* uplink = uplink_table_.find_route(prefix);
-    if (uplink == nullptr || applies_to_mesh(*uplink)) continue;
-    for (const Ipv6Prefix& space : kMeshSpaces) {
-      routes.push_back({.prefix = prefix,
-                        .source = space,
-                        .metric = kUplinkMetric,
-                        .interface_index = uplink->interface_index,
-                        .next_hop = uplink->next_hop});
-    }
+    if (prefix == kDefaultPrefix) advertisement_listener_.append_site_routes(routes);
+    append_uplink_routes(prefix, monitor_.is_announced(prefix), uplink_table_, routes);
   }
+  append_transit_routes(fixed_prefix_routes_, config_, routes);
+  std::vector<RuleEntry> rules;
+  if (!fixed_prefix_routes_.empty()) {
+    for (const auto& [index, interface] : kernel_.get_interface_table().get_interfaces())
+      rules.push_back(make_edge_rule(interface.link.name, kFixedPrefixTable));
+  }
+  if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
+    rules.push_back(make_edge_rule(config_.lan_interface, kLanRouterTable));
   update_ipv4_address();
   if (route_table_.is_stale()) route_table_.load_routes();
   route_table_.set_routes(routes);
+  route_table_.set_rules(rules);
   needs_routes_ = false;
 }
 
@@ -221,15 +272,14 @@ void GatewayDriver::update_availability(Instant now) {
         std::ranges::find(announcements, is_ipv4 ? kIpv4Space : kDefaultPrefix, &Announcement::prefix);
     Availability availability = Availability::kUnavailable;
     if (found != announcements.end() && found->is_announced()) availability = Availability::kAvailable;
-    if (found != announcements.end() && (found->state == "no_reply" || found->state == "no_forwarding") &&
-        monitor_.is_starting(now))
+    if (found != announcements.end() && found->lacks_probe_result() && monitor_.is_starting(now))
       availability = Availability::kUnknown;
     session_driver_.set_availability(is_ipv4, availability);
   }
 }
 
 void GatewayDriver::update_announcements() {
-  GatewayAnnouncements announcements{.gateway_id = id_, .epoch = epoch_};
+  GatewayAnnouncements announcements{.gateway_id = id_, .epoch = epoch_, .needs_locator = !has_tunnel_};
   for (const Announcement& announcement : monitor_.get_announcements()) {
     const bool is_ipv4 = announcement.prefix == kIpv4Space;
     logger_.log_event(
@@ -249,8 +299,9 @@ Instant GatewayDriver::get_next_deadline() const {
       kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   if (firewall_error_.empty() && needs_counters()) return {};
-  return std::min({monitor_.get_next_deadline(), session_driver_.get_next_deadline(), repair_time_,
-                   probes_[0].get_next_deadline(), probes_[1].get_next_deadline()});
+  const Instant check_time = firewall_ && firewall_->has_translations() ? next_check_ : kNever;
+  return std::min({check_time, monitor_.get_next_deadline(), session_driver_.get_next_deadline(),
+                   repair_time_, probes_[0].get_next_deadline(), probes_[1].get_next_deadline()});
 }
 
 }  // namespace vento

@@ -4,6 +4,7 @@
 // While the firewall cannot be installed, the node announces nothing and gives its LAN no addresses.
 #pragma once
 
+#include "gateway/advertisement_listener.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
@@ -37,7 +38,9 @@ class GatewayDriver {
  private:
   /// Reads the inputs of the firewall for which no notification exists.
   void poll_inputs();
+  void poll_gateway_prefixes();
   void update_firewall();
+  void update_listener(const EdgePolicy& policy);
   /// Logs a failure, which is repeated after a delay.
   void apply_routes(Instant now);
   /// Logs a failure, which the next check repeats.
@@ -51,6 +54,8 @@ class GatewayDriver {
   [[nodiscard]] bool needs_counters() const;
   [[nodiscard]] StableId get_id() const { return tunnel_driver_.get_directory().get_id(); }
   [[nodiscard]] Ipv6Address get_mesh_address() const;
+  /// Returns all zero if the node has none.
+  [[nodiscard]] Ipv6Address get_locator() const;
 
   Node& node_;
   const Config& config_;
@@ -58,13 +63,13 @@ class GatewayDriver {
   TunnelDriver& tunnel_driver_;
   Logger& logger_;
   NetlinkClient client_{NETLINK_ROUTE};
-  UplinkTable uplink_table_{kernel_.get_links()};
+  UplinkTable uplink_table_{kernel_.get_links(), kernel_.get_interface_table()};
   GatewayRouteTable route_table_;
   GatewayMonitor monitor_;
+  AdvertisementListener advertisement_listener_;
   SessionDriver session_driver_;
   std::array<ForwardingProbe, 2> probes_{ForwardingProbe(false), ForwardingProbe(true)};
-  Ipv4Forwarding ipv4_forwarding_;
-  std::set<std::string> ipv4_interfaces_;
+  Ipv4Forwarding ipv4_forwarding_{kernel_.get_links()};
   /// The installed lease, or 0. No value until it is known.
   std::optional<std::uint32_t> ipv4_address_;
   /// No value until netfilter has been opened.
@@ -81,6 +86,9 @@ class GatewayDriver {
   bool has_counters_ = false;
   bool is_ipv4_router_ = false;
   std::vector<Ipv6Prefix> learned_prefixes_;
+  std::vector<GatewayPrefix> gateway_prefixes_;
+  Ipv6Address locator_{};
+  std::vector<IpRoute> fixed_prefix_routes_;
   /// Without an edge, `uplink_table_` is not maintained.
   bool has_edge_ = false;
   bool needs_tables_ = true;
@@ -91,8 +99,8 @@ class GatewayDriver {
   bool needs_announcement_ = false;
   Instant route_retry_time_{};
   Instant repair_time_ = kNever;
-  /// When the firewall is checked and failures are retried. It is no deadline: the kernel's poll causes
-  /// wakeups.
+  /// When the firewall is checked and failures are retried. Without translations it is no deadline: the
+  /// kernel's poll causes wakeups.
   Instant next_check_{};
 };
 

@@ -7,6 +7,8 @@ namespace {
 
 /// For each IP version.
 constexpr std::uint64_t kOfferDestinationCount = 32;
+/// In the `value` of the route to a prefix, above the GatewayId.
+constexpr std::uint64_t kNeedsLocatorBit = std::uint64_t{1} << 56;
 
 bool is_offer(const Route& route) {
   return route.destination.id < 2 * kOfferDestinationCount && route.value != 0 && route.value >> 56 == 0 &&
@@ -28,6 +30,21 @@ Route make_offer(const RouteScope& scope, const GatewayAnnouncements& announceme
   Bytes detail(sizeof(announcements.epoch));
   boost::endian::store_big_u32(detail.data(), announcements.epoch);
   return {.destination = selected.value_or(get_destination(0)), .value = gateway_id, .detail = detail};
+}
+
+/// Returns GatewayView::prefixes.
+std::vector<GatewayPrefix> select_locator_prefixes(std::vector<GatewayPrefix> prefixes) {
+  // In ascending order, a prefix directly precedes those inside it.
+  std::ranges::sort(prefixes, {}, &GatewayPrefix::prefix);
+  std::vector<GatewayPrefix> selected;
+  std::optional<Ipv6Prefix> enclosing;
+  for (const GatewayPrefix& entry : prefixes) {
+    if (!enclosing || !enclosing->contains(entry.prefix))
+      enclosing = entry.needs_locator ? std::optional(entry.prefix) : std::nullopt;
+    if (enclosing) selected.push_back(entry);
+  }
+  std::ranges::reverse(selected);
+  return selected;
 }
 
 }  // namespace
@@ -57,7 +74,8 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
   std::vector<Route> routes;
   routes.reserve(announcements.prefixes.size() + 2);
   for (const Ipv6Prefix& prefix : announcements.prefixes)
-    routes.push_back(make_gateway_route(prefix, announcements.gateway_id));
+    routes.push_back(make_gateway_route(
+        prefix, announcements.gateway_id | (announcements.needs_locator ? kNeedsLocatorBit : 0)));
   if (announcements.offers_ipv6) routes.push_back(make_offer(scope, announcements, false));
   if (announcements.offers_ipv4) routes.push_back(make_offer(scope, announcements, true));
   scope.set_origins(DestinationKind::kGateway, routes);
@@ -67,15 +85,20 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
   std::vector<const Route*> routes = scope.list_routes(DestinationKind::kGateway);
   std::ranges::stable_sort(routes, {}, &Route::cost);
   GatewayView view;
+  std::vector<GatewayPrefix> prefixes;
   for (const Route* route : routes) {
     if (route->next_hop == 0) continue;
     if (!is_offer(*route)) {
-      if (!is_ipv4 && parse_gateway_route(*route) == Ipv6Prefix{}) view.routed_gateway = route->value;
+      const std::optional<Ipv6Prefix> prefix = parse_gateway_route(*route);
+      if (is_ipv4 || !prefix) continue;
+      if (prefix->length == 0) view.routed_gateway = route->value & ~kNeedsLocatorBit;
+      prefixes.push_back({*prefix, (route->value & kNeedsLocatorBit) != 0});
     } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4) {
       view.candidates.push_back(route->value);
       view.epochs[route->value] = boost::endian::load_big_u32(route->detail.data());
     }
   }
+  view.prefixes = select_locator_prefixes(std::move(prefixes));
   return view;
 }
 
@@ -83,7 +106,7 @@ bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) 
   // A session needs no route but that to the gateway's locator, so every offer is passed on.
   if (is_offer(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
-  return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value);
+  return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value & ~kNeedsLocatorBit);
 }
 
 }  // namespace vento

@@ -1,7 +1,8 @@
 // The routes of DestinationKind::kGateway.
 //
 // The route to an announced prefix has the prefix in `detail`, a hash of it as its `id`, and the GatewayId of
-// its origin as its `value`. All gateways to one prefix thus originate the same destination.
+// its origin as its `value`. All gateways to one prefix thus originate the same destination. Bit 56 of
+// `value` is GatewayPrefix::needs_locator.
 //
 // A default gateway also originates an offer for each IP version: a route with its epoch in `detail`, whose
 // `id` is one of a fixed number. A node thus knows the nearest gateway and some alternatives, however many

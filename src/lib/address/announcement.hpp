@@ -30,6 +30,17 @@ struct GatewayAnnouncements {
   bool offers_ipv4 = false;
   /// Changes when the gateway moves or restarts, which its idle clients would not notice otherwise.
   std::uint32_t epoch = 0;
+  /// See GatewayPrefix.
+  bool needs_locator = false;
+};
+
+/// A prefix that another node announces.
+struct GatewayPrefix {
+  Ipv6Prefix prefix;
+  /// The gateway has no route to stable addresses.
+  bool needs_locator = false;
+
+  bool operator==(const GatewayPrefix&) const = default;
 };
 
 /// The other default gateways for one IP version.
@@ -40,6 +51,8 @@ struct GatewayView {
   std::optional<GatewayId> routed_gateway;
   /// Of the candidates.
   std::map<GatewayId, std::uint32_t> epochs;
+  /// For IPv6, the learned prefixes that need a locator, and the others inside those. An inner one precedes.
+  std::vector<GatewayPrefix> prefixes;
 };
 
 /// An empty list accepts everything.

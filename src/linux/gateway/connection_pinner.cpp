@@ -15,14 +15,21 @@ constexpr std::uint32_t kHandshakeBit = 1U << 25;
 constexpr std::uint32_t kIpv4Bit = 1U << 26;
 /// Directly before the transit rules.
 constexpr std::uint32_t kSlotRulePriority = 32763;
-/// After connection tracking.
-constexpr int kMarkingPriority = -150;
 /// Before the masquerading of the edge firewall, whose connections end with the leased address.
 constexpr int kPinnedTranslationPriority = 109;
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
 
 }  // namespace
+
+void remove_marked_connections(std::uint32_t mask, std::uint32_t value) {
+  NetlinkClient client(NETLINK_NETFILTER);
+  nlmsghdr& message = client.queue_request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE, 0, nfgenmsg{});
+  put_attribute(message, CTA_MARK, htonl(value));
+  put_attribute(message, CTA_MARK_MASK, htonl(mask));
+  // Without CONFIG_NF_CT_NETLINK, the connections time out instead.
+  client.send_requests();
+}
 
 ConnectionPinner::ConnectionPinner()
     : table_("vento_pins",
@@ -134,20 +141,14 @@ void ConnectionPinner::set_rules(bool is_ipv4, bool are_present) {
 }
 
 void ConnectionPinner::remove_stale_connections(const GatewaySlots& slots) const {
-  NetlinkClient client(NETLINK_NETFILTER);
   for (const std::uint32_t slot : {0, 1}) {
     const std::uint32_t previous_address = state_[1].ipv4_addresses.at(slot);
     const bool is_address_kept = previous_address == slots.ipv4_addresses.at(slot);
     if (previous_address == 0 || (is_address_kept && slot == slots.slot)) continue;
     // The next SYN of an unanswered handshake must get the translation of the present gateway.
     const std::uint32_t required_bits = kIpv4Bit | (is_address_kept ? kHandshakeBit : 0);
-    nlmsghdr& message =
-        client.queue_request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE, 0, nfgenmsg{});
-    put_attribute(message, CTA_MARK, htonl(required_bits | slot * kSlotBit));
-    put_attribute(message, CTA_MARK_MASK, htonl(required_bits | kSlotBit));
+    remove_marked_connections(required_bits | kSlotBit, required_bits | slot * kSlotBit);
   }
-  // Without CONFIG_NF_CT_NETLINK, the connections time out instead.
-  client.send_requests();
 }
 
 }  // namespace vento

@@ -15,6 +15,9 @@ inline constexpr std::uint32_t kFormerGatewayMark = 1U << 26;
 
 constexpr std::uint32_t get_slot_table(std::uint32_t slot) { return 121 + slot; }
 
+/// Deletes the tracked connections whose mark has `value` in the bits of `mask`.
+void remove_marked_connections(std::uint32_t mask, std::uint32_t value);
+
 /// The state of one IP version.
 struct GatewaySlots {
   /// That of the present gateway: 0 or 1.

@@ -1,10 +1,10 @@
 #include "gateway/edge_firewall.hpp"
 
-#include <linux/netfilter/nf_conntrack_common.h>
 #include <netinet/icmp6.h>
 
 #include "gateway/connection_pinner.hpp"
 #include "gateway/ipv4_lease_table.hpp"
+#include "gateway/source_translation.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
 
@@ -13,22 +13,23 @@ namespace {
 
 using enum AddressField;
 
-constexpr const char* kMeshSet = "mesh";
+/// No rule refers to this set. It is the record for the next daemon.
+constexpr const char* kForwardingSet = "ipv4_forwarding";
 constexpr const char* kForwardChain = "forward";
+constexpr const char* kEstablishedChain = "from_known_connection";
+constexpr const char* kOutsideChain = "from_outside";
 constexpr const char* kMeshChain = "from_mesh";
 constexpr const char* kIpv4Chain = "from_ipv4_client";
+constexpr const char* kLanChain = "to_lan";
 constexpr const char* kInternetChain = "to_internet";
 /// For IPv6 and IPv4.
 constexpr std::array kSentCounters{"sent_ipv6", "sent_ipv4"};
 constexpr std::array kReceivedCounters{"received_ipv6", "received_ipv4"};
 constexpr std::array kProbeCounters{"probes_ipv6", "probes_ipv4"};
-constexpr const char* kTranslationChain = "translate";
-/// How nft(8) displays the keys of the set: as interface names.
+/// How nft(8) displays the keys of the sets.
+constexpr std::uint32_t kMacAddressType = 9;
+constexpr std::uint32_t kInterfaceIndexType = 20;
 constexpr std::uint32_t kInterfaceNameType = 41;
-/// After the source translation of other tables, so that an operator's own takes precedence.
-constexpr int kTranslationPriority = 110;
-constexpr std::uint32_t kNewState = NF_CT_STATE_BIT(IP_CT_NEW);
-constexpr std::uint32_t kReplyStates = NF_CT_STATE_BIT(IP_CT_ESTABLISHED) | NF_CT_STATE_BIT(IP_CT_RELATED);
 /// An encapsulated segment fits the smallest IPv6 MTU, so no connection depends on path MTU discovery.
 constexpr std::uint16_t kMaxSegmentSize = 1280 - kTunnelOverhead - 60;
 /// The IPv4 prefixes that are not part of the Internet.
@@ -37,12 +38,9 @@ constexpr std::array kPrivateIpv4Prefixes{
     make_ipv4_prefix({127}, 8),        make_ipv4_prefix({169, 254}, 16), make_ipv4_prefix({172, 16}, 12),
     make_ipv4_prefix({192, 0, 0}, 24), make_ipv4_prefix({192, 168}, 16), make_ipv4_prefix({224}, 3)};
 
-RuleWriter match_ipv4_interface(RuleWriter rule, std::uint32_t key, std::string_view name) {
-  return rule.match_family(NFPROTO_IPV4).match_metadata(key, pad_name(name));
-}
-
-RuleWriter match_mesh_interface(RuleWriter rule, std::uint32_t key) {
-  return rule.load_metadata(key).compare_set(NFT_CMP_EQ, kMeshSet);
+RuleWriter match_lan_host(RuleWriter rule, const EdgePolicy& policy) {
+  return rule.match_metadata(NFT_META_OIFNAME, pad_name(policy.lan_interface))
+      .match_prefix(kDestination, kStableSpace);
 }
 
 }  // namespace
@@ -68,6 +66,7 @@ void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
     if (policy) queue_table(*policy);
     table_.commit_transaction();
     table_.record_content(kMeshSet);
+    stale_packet_count_ = 0;
   }
   policy_ = policy;
   is_installed_ = true;
@@ -85,16 +84,44 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   names.insert({kTunnelDeviceName, kLookupDeviceName});
   for (const std::string& name : names) table_.queue_element(NFT_MSG_NEWSETELEM, kMeshSet, pad_name(name));
   if (policy.has_counters) queue_counter_chains(policy);
-  if (!policy.has_edge) return;
-  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
+  if (!policy.has_edge && !policy.has_translations()) return;
   queue_tracking_chains(policy);
+  if (!policy.mesh_bridges.empty())
+    table_.queue_set(kBridgeAddressSet, kMacAddressType, sizeof(MacAddress), false);
+  for (const MacAddress& address : policy.bridge_addresses)
+    table_.queue_element(NFT_MSG_NEWSETELEM, kBridgeAddressSet, address);
+  if (policy.has_translations()) queue_translation_chains(table_, policy);
+  if (!policy.has_edge) return;
+  table_.queue_set(kForwardingSet, kInterfaceIndexType, sizeof(InterfaceIndex), true);
+  for (const InterfaceIndex index : policy.ipv4.forwarding_interfaces)
+    table_.queue_element(NFT_MSG_NEWSETELEM, kForwardingSet, index);
+  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
+  queue_connection_chains();
   queue_mesh_chain(policy);
+  queue_outside_chain(policy);
   queue_forward_chain(policy);
-  if (policy.is_gateway || !policy.lan_interface.empty()) queue_translation_chain(policy);
   table_.queue_base_chain("input", NF_INET_LOCAL_IN);
   match_ipv4_interface(table_.queue_rule("input"), NFT_META_IIFNAME, kTunnelDeviceName)
       .match_connection_states(~kReplyStates)
       .drop_packet();
+}
+
+std::set<InterfaceIndex> EdgeFirewall::read_forwarding_interfaces() {
+  std::set<InterfaceIndex> indexes;
+  if (!table_.is_present()) return indexes;
+  for (const Bytes& key : table_.read_elements(kForwardingSet)) {
+    InterfaceIndex index = 0;
+    std::memcpy(&index, key.data(), std::min(key.size(), sizeof(index)));
+    indexes.insert(index);
+  }
+  return indexes;
+}
+
+void EdgeFirewall::remove_stale_translations() {
+  if (!has_translations()) return;
+  const std::uint64_t count = table_.read_packet_count(kStalePacketCounter);
+  if (std::exchange(stale_packet_count_, count) != count)
+    remove_marked_connections(kStaleTranslationBit, kStaleTranslationBit);
 }
 
 TrafficCounts EdgeFirewall::read_traffic_counts(bool is_ipv4) {
@@ -156,7 +183,8 @@ void EdgeFirewall::queue_internet_chain(const EdgePolicy& policy) {
   const auto add_rule = [this] { return table_.queue_rule(kInternetChain); };
   table_.queue_chain(kInternetChain);
   // A packet of any other state would leave without translation.
-  add_rule().match_connection_states(~kNewState).drop_packet();
+  add_rule().match_connection_states(~(kNewState | kReplyStates)).drop_packet();
+  match_external_address(add_rule(), kSource).drop_packet();
   add_rule().match_prefix(kDestination, kGlobalSpace, NFT_CMP_NEQ).drop_packet();
   for (const Ipv6Prefix& prefix : policy.site_prefixes)
     add_rule().match_prefix(kDestination, prefix).drop_packet();
@@ -184,51 +212,118 @@ void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
       .skip_tracking();
 }
 
+void EdgeFirewall::queue_connection_chains() {
+  // The packets of the lookup device have passed this chain before.
+  table_.queue_base_chain("mark_origin", NF_INET_PRE_ROUTING, kMarkingPriority);
+  match_mesh_interface(table_.queue_rule("mark_origin").match_connection_status(IPS_CONFIRMED, 0),
+                       NFT_META_IIFNAME)
+      .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName), NFT_CMP_NEQ)
+      .set_connection_mark(kMeshOriginBit, kMeshOriginBit);
+
+  // Any other packet from the mesh is checked like the first of its connection, which may have had a forged
+  // source or another route.
+  const auto add_rule = [this] { return table_.queue_rule(kEstablishedChain); };
+  table_.queue_chain(kEstablishedChain);
+  match_mesh_interface(add_rule(), NFT_META_IIFNAME, NFT_CMP_NEQ).accept_packet();
+  add_rule()
+      .match_connection_direction(IP_CT_DIR_REPLY)
+      .match_connection_mark(kMeshOriginBit, 0)
+      .accept_packet();
+  for (const std::uint32_t status : {IPS_SRC_NAT, IPS_EXPECTED})
+    add_rule().match_connection_status(status, status).accept_packet();
+}
+
 void EdgeFirewall::queue_forward_chain(const EdgePolicy& policy) {
   const auto add_rule = [this] { return table_.queue_rule(kForwardChain); };
   table_.queue_base_chain(kForwardChain, NF_INET_FORWARD);
+  for (const std::string& name : policy.mesh_bridges) match_bridged_frame(add_rule(), name).accept_packet();
+  for (const std::string& name : policy.outside_bridges) {
+    match_both_interfaces(add_rule(), name)
+        .match_connection_status(IPS_CONFIRMED, 0)
+        .set_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit);
+    match_both_interfaces(add_rule(), name).accept_packet();
+  }
   for (const auto& [key, field] : {std::pair{NFT_META_IIFNAME, kDestination}, {NFT_META_OIFNAME, kSource}}) {
     if (!policy.is_gateway) break;
     // Between mesh addresses, path MTU discovery works.
-    match_mesh_interface(add_rule(), key)
-        .match_prefix(field, kStableSpace, NFT_CMP_NEQ)
-        .match_prefix(field, kLocatorSpace, NFT_CMP_NEQ)
-        .clamp_mss(kMaxSegmentSize);
+    match_external_address(match_mesh_interface(add_rule(), key), field).clamp_mss(kMaxSegmentSize);
     match_ipv4_interface(add_rule(), key, kTunnelDeviceName).clamp_mss(kMaxSegmentSize);
   }
-  add_rule().match_connection_states(kReplyStates).accept_packet();
+  add_rule()
+      .match_connection_states(kReplyStates)
+      .match_connection_mark(kUncheckedOriginBit, 0)
+      .set_verdict(NFT_JUMP, kEstablishedChain);
   // These packets have passed this chain before.
   add_rule()
       .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName))
       .match_prefix(kDestination, kStableSpace)
       .accept_packet();
-  for (const Ipv6Prefix& prefix : policy.exposed_prefixes)
-    add_rule().match_prefix(kDestination, prefix).accept_packet();
+  // The replies to such a forged source would reach the LAN from an uplink.
+  match_mesh_interface(add_rule().match_connection_status(IPS_CONFIRMED, 0), NFT_META_IIFNAME)
+      .match_prefix(kSource, policy.stable_prefix)
+      .match_prefix(kSource, get_probe_source(false, policy.stable_prefix), NFT_CMP_NEQ)
+      .drop_packet();
   if (!policy.lan_interface.empty()) {
-    const auto add_lan_rule = [&] {
-      return RuleWriter(add_rule()
-                            .match_metadata(NFT_META_OIFNAME, pad_name(policy.lan_interface))
-                            .match_prefix(kDestination, kStableSpace));
-    };
-    // RFC 4890, section 4.3.1.
-    add_lan_rule()
-        .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
-        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
-        .compare_value(NFT_CMP_EQ, std::uint8_t{ICMP6_ECHO_REQUEST})
-        .accept_packet();
-    add_lan_rule()
-        .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ)
-        .drop_packet();
+    queue_lan_chain(policy);
+    add_rule().match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface)).accept_packet();
+    match_lan_host(add_rule(), policy).set_verdict(NFT_JUMP, kLanChain);
   }
   // Only the LAN uses the node's IPv4 lease, and an uplink forwards only replies.
-  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName)
-      .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ)
-      .drop_packet();
-  for (const std::string& name : policy.ipv4.uplinks) {
-    if (!policy.ipv4.is_router && name != policy.lan_interface)
-      match_ipv4_interface(add_rule(), NFT_META_IIFNAME, name).drop_packet();
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).drop_packet();
+  for (const InterfaceIndex index : policy.ipv4.forwarding_interfaces) {
+    if (policy.ipv4.is_router) break;
+    add_rule()
+        .match_family(NFPROTO_IPV4)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+        .match_metadata(NFT_META_IIF, index)
+        .drop_packet();
   }
   match_mesh_interface(add_rule(), NFT_META_IIFNAME).set_verdict(NFT_GOTO, kMeshChain);
+  add_rule().match_family(NFPROTO_IPV6).set_verdict(NFT_GOTO, kOutsideChain);
+}
+
+void EdgeFirewall::queue_outside_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kOutsideChain); };
+  const auto add_external_rule = [&] { return match_external_address(add_rule(), kSource); };
+  table_.queue_chain(kOutsideChain);
+  for (const Ipv6Prefix& prefix : policy.admitted_prefixes)
+    add_external_rule().match_prefix(kSource, prefix).match_reverse_path().accept_packet();
+  for (const std::string& name : policy.admitted_uplinks)
+    add_external_rule().match_metadata(NFT_META_IIFNAME, pad_name(name)).accept_packet();
+  if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).drop_packet();
+  for (const char* name : {kTunnelDeviceName, kLookupDeviceName})
+    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).drop_packet();
+  for (const Ipv6Prefix& space : kMeshSpaces) {
+    for (const AddressField field : {kSource, kDestination})
+      match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(field, space).drop_packet();
+    add_rule()
+        .match_prefix(kSource, space)
+        .match_connection_status(IPS_CONFIRMED, 0)
+        .set_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit);
+  }
+  // Another protocol may use the same next hops as the daemon.
+  for (const auto& [name, prefix] : policy.shared_routes) {
+    if (!is_ipv4_prefix(prefix))
+      add_rule()
+          .match_metadata(NFT_META_OIFNAME, pad_name(name))
+          .match_prefix(kDestination, prefix)
+          .accept_packet();
+  }
+  match_mesh_next_hop(add_rule(), policy).drop_packet();
+}
+
+void EdgeFirewall::queue_lan_chain(const EdgePolicy& policy) {
+  const auto add_rule = [this] { return table_.queue_rule(kLanChain); };
+  table_.queue_chain(kLanChain);
+  for (const Ipv6Prefix& prefix : policy.exposed_prefixes)
+    add_rule().match_prefix(kDestination, prefix).set_verdict(NFT_RETURN);
+  // RFC 4890, section 4.3.1.
+  add_rule()
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_EQ, std::uint8_t{ICMP6_ECHO_REQUEST})
+      .set_verdict(NFT_RETURN);
+  add_rule().drop_packet();
 }
 
 void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
@@ -238,23 +333,32 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   table_.queue_chain(kMeshChain);
   for (const Ipv6Prefix& space : kMeshSpaces)
     match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(kDestination, space).accept_packet();
-  for (const Ipv6Prefix& prefix : policy.announced_prefixes)
-    add_rule().match_prefix(kDestination, prefix).accept_packet();
-
-  for (const std::string& name : policy.shared_interfaces) {
-    add_rule()
-        .match_metadata(NFT_META_IIFNAME, pad_name(name))
-        .match_prefix(kSource, kStableSpace, NFT_CMP_NEQ)
-        .match_prefix(kSource, kLocatorSpace, NFT_CMP_NEQ)
-        .accept_packet();
+  match_mesh_next_hop(add_rule(), policy).accept_packet();
+  // kLanChain has returned these packets.
+  if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).accept_packet();
+  for (const auto* prefixes : {&policy.exposed_prefixes, &policy.announced_prefixes}) {
+    for (const Ipv6Prefix& prefix : *prefixes) add_rule().match_prefix(kDestination, prefix).accept_packet();
   }
-  // Only another routing protocol has IPv4 routes through mesh interfaces.
-  add_rule()
-      .match_family(NFPROTO_IPV4)
-      .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
-      .load_route_interface(kSource)
-      .compare_value(NFT_CMP_NEQ, pad_name(kTunnelDeviceName))
-      .compare_set(NFT_CMP_EQ, kMeshSet)
+
+  const auto add_ipv4_source_rule = [&] {
+    return add_rule()
+        .match_family(NFPROTO_IPV4)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+        .load_route_interface(kSource);
+  };
+  for (const auto& [name, prefix] : policy.shared_routes) {
+    (is_ipv4_prefix(prefix) ? add_rule() : match_external_address(add_rule(), kSource))
+        .match_metadata(NFT_META_IIFNAME, pad_name(name))
+        .match_prefix(kSource, prefix)
+        .accept_packet();
+    // The protocol's paths need not be symmetric.
+    if (prefix == kIpv4Space)
+      add_ipv4_source_rule().compare_value(NFT_CMP_EQ, pad_name(name)).accept_packet();
+  }
+  match_mesh_interface(add_ipv4_source_rule()
+                           .compare_value(NFT_CMP_NEQ, pad_name(kTunnelDeviceName))
+                           .compare_set(NFT_CMP_EQ, kMeshSet),
+                       NFT_META_OIFNAME)
       .accept_packet();
 
   for (const Ipv6Prefix& prefix : policy.local_prefixes)
@@ -273,34 +377,6 @@ void EdgeFirewall::queue_mesh_chain(const EdgePolicy& policy) {
   }
   match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_family(NFPROTO_IPV6).accept_packet();
   add_rule().drop_packet();
-}
-
-void EdgeFirewall::queue_translation_chain(const EdgePolicy& policy) {
-  const auto add_rule = [this] { return table_.queue_rule(kTranslationChain); };
-  table_.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
-  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).masquerade_source();
-  match_ipv4_interface(add_rule(), NFT_META_IIFNAME, kTunnelDeviceName).masquerade_source();
-  for (const std::string& name : policy.ipv4.uplinks) {
-    if (policy.lan_interface.empty() || (policy.ipv4.is_router && !policy.ipv4.is_gateway)) break;
-    match_ipv4_interface(add_rule(), NFT_META_IIFNAME, policy.lan_interface)
-        .match_metadata(NFT_META_OIFNAME, pad_name(name))
-        .masquerade_source();
-  }
-  for (const Ipv6Prefix& space : kMeshSpaces) add_rule().match_prefix(kDestination, space).accept_packet();
-  add_rule()
-      .match_prefix(kSource, kStableSpace, NFT_CMP_NEQ)
-      .match_prefix(kSource, kLocatorSpace, NFT_CMP_NEQ)
-      .accept_packet();
-  for (const Translation& translation : policy.translations) {
-    RuleWriter rule = add_rule();
-    rule.match_metadata(NFT_META_OIFNAME, pad_name(translation.interface_name))
-        .match_prefix(kDestination, translation.prefix);
-    if (translation.address) {
-      rule.translate_source(*translation.address);
-    } else {
-      rule.masquerade_source();
-    }
-  }
 }
 
 }  // namespace vento

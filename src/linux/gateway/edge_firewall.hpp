@@ -2,6 +2,7 @@
 //
 // A packet from the mesh may leave it only as a reply, towards an announced or exposed prefix, or through the
 // uplink of a default gateway towards a public address. It then gets the router's address as its source.
+// A packet enters the mesh only as a reply, from the LAN, or from a network that the configuration admits.
 #pragma once
 
 #include "gateway/edge_policy.hpp"
@@ -26,6 +27,11 @@ class EdgeFirewall {
   void set_policy(const std::optional<EdgePolicy>& policy);
   /// Returns false if another program has changed the table, which the next set_policy then replaces.
   bool check_table();
+  /// Returns Ipv4Policy::forwarding_interfaces of the kernel's table, which may be a previous daemon's.
+  std::set<InterfaceIndex> read_forwarding_interfaces();
+  [[nodiscard]] bool has_translations() const { return policy_ && policy_->has_translations(); }
+  /// Call periodically. See source_translation.hpp.
+  void remove_stale_translations();
   /// Returns the packets of this node and its LAN through the mesh to the Internet and back. A change of the
   /// policy resets them.
   TrafficCounts read_traffic_counts(bool is_ipv4);
@@ -41,11 +47,14 @@ class EdgeFirewall {
   void queue_tracking_chains(const EdgePolicy& policy);
   void queue_forward_chain(const EdgePolicy& policy);
   void queue_mesh_chain(const EdgePolicy& policy);
-  void queue_translation_chain(const EdgePolicy& policy);
+  void queue_outside_chain(const EdgePolicy& policy);
+  void queue_lan_chain(const EdgePolicy& policy);
+  void queue_connection_chains();
 
   NftablesTable table_;
   std::optional<EdgePolicy> policy_;
   bool is_installed_ = false;
+  std::uint64_t stale_packet_count_ = 0;
 };
 
 }  // namespace vento

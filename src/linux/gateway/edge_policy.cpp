@@ -4,6 +4,8 @@ namespace vento {
 namespace {
 
 constexpr Ipv6Prefix kInterfaceIdentifiers{{}, 64};
+/// One rule compares them all, and has to fit a netlink request.
+constexpr std::size_t kMaxAddressesPerRule = 4;
 
 void add_uplinks(EdgePolicy& policy, const Config& config, const LinkMap& links,
                  const UplinkTable& uplink_table) {
@@ -18,32 +20,59 @@ void add_uplinks(EdgePolicy& policy, const Config& config, const LinkMap& links,
     if (route.next_hop == Ipv6Address{} || is_ipv4_prefix(next_hops) != is_ipv4)
       next_hops = is_ipv4 ? kIpv4Space : kDefaultPrefix;
     policy.uplink_routers.insert({name, next_hops});
-    // The interface also carries transit traffic to the prefixes of other gateways.
-    if (!is_ipv4 && policy.mesh_interfaces.contains(name))
-      policy.uplink_routers.insert({name, kDaemonLinkLocalSpace});
   }
   if (!policy.uplink_routers.empty()) policy.site_prefixes = uplink_table.list_site_prefixes();
 }
 
+void add_bridges(EdgePolicy& policy, const LinkMap& links) {
+  for (const auto& [index, port] : links) {
+    const auto master = links.find(port.master_index);
+    if (master == links.end() || master->second.name == policy.lan_interface) continue;
+    const LinkEntry& bridge = master->second;
+    const bool is_mesh = policy.mesh_interfaces.contains(bridge.name);
+    (is_mesh ? policy.mesh_bridges : policy.outside_bridges).insert(bridge.name);
+    if (is_mesh) policy.bridge_addresses.insert({bridge.mac_address, port.mac_address});
+  }
+}
+
+Translation make_masquerading(const LinkEntry& link, const Ipv6Prefix& prefix,
+                              const UplinkTable& uplink_table) {
+  std::vector<Ipv6Address> addresses =
+      uplink_table.list_preferred_addresses(link.index, is_ipv4_prefix(prefix) ? kIpv4Space : kGlobalSpace);
+  if (addresses.size() > kMaxAddressesPerRule) addresses.clear();
+  return {.interface_name = link.name, .prefix = prefix, .preferred_addresses = std::move(addresses)};
+}
+
+void add_ipv4_interfaces(EdgePolicy& policy, const LinkMap& links, const UplinkTable& uplink_table) {
+  for (const auto& [index, link] : links) {
+    const bool is_uplink = policy.ipv4.uplinks.contains(link.name);
+    if (is_uplink) policy.ipv4.translations.push_back(make_masquerading(link, kIpv4Space, uplink_table));
+    if (is_uplink || link.name == policy.lan_interface || link.name == kTunnelDeviceName)
+      policy.ipv4.forwarding_interfaces.insert(index);
+  }
+}
+
 void add_translations(EdgePolicy& policy, const Config& config, const LinkMap& links,
                       const UplinkTable& uplink_table) {
+  bool translates_uplinks = policy.is_default_gateway || !policy.lan_interface.empty();
   for (const Ipv6Prefix& prefix : config.announced_prefixes) {
     const IpRoute* route = uplink_table.find_route(prefix);
     if (route == nullptr || prefix == kIpv4Space) continue;
     // Without an address, only a return route can deliver the replies.
     if (!uplink_table.has_source_address(*route)) {
-      if (prefix == kDefaultPrefix) return;
+      translates_uplinks &= prefix != kDefaultPrefix;
       continue;
     }
-    policy.translations.push_back(
-        {links.at(route->interface_index).name, prefix,
-         applies_to_mesh(*route) ? std::nullopt : uplink_table.find_source_address(*route)});
+    policy.translations.push_back(make_masquerading(links.at(route->interface_index), prefix, uplink_table));
+    if (!applies_to_mesh(*route))
+      policy.translations.back().address = uplink_table.find_source_address(*route);
   }
-  if (!policy.is_default_gateway && policy.lan_interface.empty()) return;
+  if (!translates_uplinks) return;
   // Policy routing may select any uplink, and the LAN uses the node's own.
-  for (const std::string& name : policy.uplinks) {
-    if (policy.is_default_gateway || !policy.mesh_interfaces.contains(name))
-      policy.translations.push_back({name, kDefaultPrefix});
+  for (const auto& [index, link] : links) {
+    if (policy.uplinks.contains(link.name) &&
+        (policy.is_default_gateway || !policy.mesh_interfaces.contains(link.name)))
+      policy.translations.push_back(make_masquerading(link, kDefaultPrefix, uplink_table));
   }
 }
 
@@ -68,9 +97,16 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                     .is_gateway = !config.announced_prefixes.empty()};
   for (const auto& [index, interface] : interface_table.get_interfaces()) {
     policy.mesh_interfaces.insert(interface.link.name);
-    if (uplink_table.get_shared_interfaces().contains(index))
-      policy.shared_interfaces.insert(interface.link.name);
+    for (const Ipv6Prefix& prefix : uplink_table.list_shared_prefixes(index))
+      policy.shared_routes.emplace(interface.link.name, prefix);
   }
+  for (const IpRoute& route : uplink_table.get_uplink_routes()) {
+    if (kDaemonLinkLocalSpace.contains({route.next_hop, 128}) &&
+        interface_table.find_interface(route.interface_index) != nullptr &&
+        policy.neighbor_routers.size() < kMaxAddressesPerRule)
+      policy.neighbor_routers.insert(route.next_hop);
+  }
+  add_bridges(policy, links);
   for (const Ipv6Prefix& prefix : config.announced_prefixes) {
     if (prefix == kDefaultPrefix) {
       policy.is_default_gateway = true;
@@ -83,13 +119,21 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
       std::copy_n(stable_prefix.address.begin(), stable_prefix.length / 8, prefix.address.begin());
     policy.exposed_prefixes.push_back(prefix);
   }
-  if (config.forwards_ipv4()) policy.ipv4 = {{}, config.is_ipv4_gateway(), is_ipv4_router};
+  if (config.forwards_ipv4())
+    policy.ipv4 = {.is_gateway = config.is_ipv4_gateway(), .is_router = is_ipv4_router};
   add_uplinks(policy, config, links, uplink_table);
   // The LAN's own default route, or that of another routing protocol, is no uplink.
   std::erase_if(policy.ipv4.uplinks, [&](const std::string& name) {
     return !policy.ipv4.is_gateway && (name == policy.lan_interface || policy.mesh_interfaces.contains(name));
   });
-  if (config.is_masquerading) add_translations(policy, config, links, uplink_table);
+  if (config.forwards_ipv4()) add_ipv4_interfaces(policy, links, uplink_table);
+  std::ranges::copy_if(policy.exposed_prefixes, back_inserter(policy.admitted_prefixes), is_external_prefix);
+  if (config.is_masquerading) {
+    add_translations(policy, config, links, uplink_table);
+  } else {
+    std::ranges::copy(policy.announced_prefixes, back_inserter(policy.admitted_prefixes));
+    if (policy.is_default_gateway) policy.admitted_uplinks = policy.uplinks;
+  }
   return policy;
 }
 

@@ -11,8 +11,12 @@ namespace vento {
 struct Translation {
   std::string interface_name;
   Ipv6Prefix prefix;
+  /// Restricts the translation to these source addresses.
+  std::optional<Ipv6Prefix> source;
   /// Without a value, the kernel selects the address.
   std::optional<Ipv6Address> address;
+  /// For a public destination, it selects one of these. Empty if that is unknown.
+  std::vector<Ipv6Address> preferred_addresses;
 
   bool operator==(const Translation&) const = default;
 };
@@ -29,6 +33,9 @@ struct UplinkRouters {
 struct Ipv4Policy {
   /// Those on which the node forwards IPv4.
   std::set<std::string> uplinks;
+  std::vector<Translation> translations;
+  /// The daemon enables forwarding on these, and so has to filter them.
+  std::set<InterfaceIndex> forwarding_interfaces;
   bool is_gateway = false;
   /// Another program has enabled forwarding, and so decides what passes between the uplinks and the LAN.
   bool is_router = false;
@@ -44,8 +51,14 @@ struct EdgePolicy {
   std::vector<Ipv6Prefix> uncounted_prefixes;
   Ipv6Prefix stable_prefix;
   std::set<std::string> mesh_interfaces;
-  /// The mesh interfaces that also carry another routing protocol, whose packets are not filtered.
-  std::set<std::string> shared_interfaces;
+  /// The prefixes that another routing protocol may route through a mesh interface. Their packets are not
+  /// filtered.
+  std::set<std::pair<std::string, Ipv6Prefix>> shared_routes;
+  /// The frames that a bridge passes between its ports are not filtered either.
+  std::set<std::string> mesh_bridges;
+  std::set<std::string> outside_bridges;
+  /// Those of `mesh_bridges` and their ports.
+  std::set<MacAddress> bridge_addresses;
   std::set<std::string> uplinks;
   std::string lan_interface;
   /// Both accept connections from the mesh. An announced prefix that encloses the LAN's does not expose it.
@@ -56,11 +69,23 @@ struct EdgePolicy {
   /// A default gateway forwards only through `uplink_routers`, and not to `site_prefixes`.
   std::set<UplinkRouters> uplink_routers;
   std::set<Ipv6Prefix> site_prefixes;
+  /// The addresses of other daemons that are the routers of this node's uplinks.
+  std::set<Ipv6Address> neighbor_routers;
+  /// Their hosts may open connections to the mesh, like those of the LAN.
+  std::vector<Ipv6Prefix> admitted_prefixes;
+  std::set<std::string> admitted_uplinks;
   std::vector<Translation> translations;
+  /// Learned prefixes, inner ones first. The node translates its stable prefix to `locator` for those that
+  /// need it.
+  std::vector<GatewayPrefix> gateway_prefixes;
+  Ipv6Address locator{};
   Ipv4Policy ipv4;
   bool is_gateway = false;
   bool is_default_gateway = false;
 
+  [[nodiscard]] bool has_translations() const {
+    return is_gateway || !lan_interface.empty() || !gateway_prefixes.empty();
+  }
   bool operator==(const EdgePolicy&) const = default;
 };
 

@@ -43,35 +43,54 @@ void GatewayMonitor::set_targets(Instant now, const Config& config) {
     set_socket_option(echo_socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
     event_loop_.set_watch(echo_socket_.get(), POLLIN, [this] { receive_replies(); });
   }
-  if (start_end_ == kNever) {
+  if (request_.type == 0) {
     request_.type = ICMP6_ECHO_REQUEST;
     randombytes_buf(request_.nonce.data(), request_.nonce.size());
   }
-  start_end_ = now + kReplyTimeout;
+  start_end_ = kNever;
+  for (const Announcement& announcement : announcements_) {
+    if (announcement.is_announced()) adopted_prefixes_.insert(announcement.prefix);
+  }
   prefixes_ = {config.announced_prefixes.begin(), config.announced_prefixes.end()};
   is_masquerading_ = config.is_masquerading;
-  auto previous_deadlines = std::exchange(reply_deadlines_, {});
-  for (const Ipv6Address& address : addresses) reply_deadlines_[address] = previous_deadlines[address];
+  const std::vector<Target> previous_targets = std::exchange(targets_, {});
+  for (const Ipv6Address& address : std::set(addresses.begin(), addresses.end())) {
+    // In descending order, the first match is the longest.
+    const auto prefix = std::find_if(prefixes_.rbegin(), prefixes_.rend(), [&](const Ipv6Prefix& candidate) {
+      return covers_prefix(candidate, {address, 128});
+    });
+    const auto previous = std::ranges::find(previous_targets, address, &Target::address);
+    if (prefix != prefixes_.rend())
+      targets_.push_back(
+          {address, *prefix, previous == previous_targets.end() ? Instant{} : previous->reply_deadline});
+  }
   probe_at_ = addresses.empty() ? kNever : now;
 }
 
 bool GatewayMonitor::poll(Instant now, const HostState& host) {
   if (now >= probe_at_) {
     // The time for which this process did not run says nothing about the uplink.
-    for (auto& [address, deadline] : reply_deadlines_) {
-      if (deadline > probe_at_) deadline += now - probe_at_;
-    }
+    const auto extend_deadline = [&](Instant& deadline) {
+      if (deadline > probe_at_ && deadline != kNever) deadline += now - probe_at_;
+    };
+    for (Target& target : targets_) extend_deadline(target.reply_deadline);
+    extend_deadline(start_end_);
     probe_at_ = now + kCheckInterval;
     send_probes();
   }
+  if (start_end_ == kNever) start_end_ = now + kReplyTimeout;
+  if (!is_starting(now)) adopted_prefixes_.clear();
   std::vector<Announcement> announcements;
   announcements.reserve(prefixes_.size());
   for (const Ipv6Prefix& prefix : prefixes_) {
-    announcements.push_back({prefix, host.has_firewall ? evaluate_prefix(now, prefix) : "no_firewall"});
-    if (prefix == kIpv4Space && !host.has_tunnel) announcements.back().state = "no_tunnel";
+    Announcement announcement{prefix, host.has_firewall ? evaluate_prefix(now, prefix) : "no_firewall"};
+    if (prefix == kIpv4Space && !host.has_tunnel) announcement.state = "no_tunnel";
     const bool is_blocked =
         (prefix == kDefaultPrefix && host.blocks_ipv6) || (prefix == kIpv4Space && host.blocks_ipv4);
-    if (is_blocked && announcements.back().is_announced()) announcements.back().state = "no_forwarding";
+    if (is_blocked && announcement.is_announced()) announcement.state = "no_forwarding";
+    if (announcement.lacks_probe_result() && adopted_prefixes_.contains(prefix))
+      announcement.state = "announced";
+    announcements.push_back(announcement);
   }
   return std::exchange(announcements_, announcements) != announcements;
 }
@@ -80,20 +99,16 @@ void GatewayMonitor::send_probes() {
   const Ipv6Address source = get_source_();
   ++request_.identifier;
   const ByteSpan payload(reinterpret_cast<const std::uint8_t*>(&request_), sizeof(request_));
-  for (const Ipv6Prefix& prefix : prefixes_) {
-    const IpRoute* route = uplink_table_.find_route(prefix);
+  for (const Target& target : targets_) {
+    const IpRoute* route = uplink_table_.find_route(target.prefix);
     if (route == nullptr) continue;
-    const FileDescriptor& socket = prefix == kIpv4Space ? ipv4_echo_socket_ : echo_socket_;
-    if (!socket.is_open()) continue;
+    const FileDescriptor& socket = target.prefix == kIpv4Space ? ipv4_echo_socket_ : echo_socket_;
     // With a given source address, only this binding keeps the kernel from using another gateway.
     set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, route->interface_index);
-    for (const auto& [address, deadline] : reply_deadlines_) {
-      if (!covers_prefix(prefix, {address, 128})) continue;
-      if (prefix == kIpv4Space) {
-        send_ipv4_probe(address);
-      } else if (source != Ipv6Address{}) {
-        send_datagram(socket, {route->interface_index, source, address, payload}, 0);
-      }
+    if (target.prefix == kIpv4Space) {
+      send_ipv4_probe(target.address);
+    } else if (source != Ipv6Address{}) {
+      send_datagram(socket, {route->interface_index, source, target.address, payload}, 0);
     }
     set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, 0);
   }
@@ -135,32 +150,44 @@ void GatewayMonitor::receive_ipv4_replies() {
 }
 
 void GatewayMonitor::record_reply(const Ipv6Address& source, const EchoMessage& reply) {
-  const auto entry = reply_deadlines_.find(source);
-  if (entry != reply_deadlines_.end() && reply.nonce == request_.nonce)
-    entry->second = read_clock() + kReplyTimeout;
+  const auto target = std::ranges::find(targets_, source, &Target::address);
+  if (target != targets_.end() && reply.nonce == request_.nonce)
+    target->reply_deadline = read_clock() + kReplyTimeout;
+}
+
+std::optional<bool> GatewayMonitor::evaluate_replies(Instant now, const Ipv6Prefix& prefix) const {
+  const IpRoute* route = uplink_table_.find_selected_route(prefix);
+  std::optional<bool> own_result;
+  std::optional<bool> inner_result;
+  for (const Target& target : targets_) {
+    if (!covers_prefix(prefix, target.prefix)) continue;
+    const bool has_reply = now < target.reply_deadline;
+    if (target.prefix == prefix) {
+      own_result = own_result == true || has_reply;
+    } else if (const IpRoute* inner_route = uplink_table_.find_selected_route(target.prefix);
+               route != nullptr && inner_route != nullptr &&
+               route->interface_index == inner_route->interface_index &&
+               route->next_hop == inner_route->next_hop) {
+      inner_result = inner_result == true || has_reply;
+    }
+  }
+  return own_result ? own_result : inner_result;
 }
 
 std::string_view GatewayMonitor::evaluate_prefix(Instant now, const Ipv6Prefix& prefix) const {
   const IpRoute* route = uplink_table_.find_route(prefix);
   if (route == nullptr) return "no_route";
   // A reply proves that the upstream routes mesh addresses back.
-  std::string_view state =
-      (!is_masquerading_ && prefix != kIpv4Space) || uplink_table_.has_source_address(*route) ? "announced"
-                                                                                              : "no_address";
-  // Without addresses of its own, IPv4 follows the IPv6 check of the same uplink.
-  const IpRoute* ipv6_route = uplink_table_.find_route(kDefaultPrefix);
-  const bool follows_ipv6 = prefix == kIpv4Space && state == "announced" &&
-                            prefixes_.contains(kDefaultPrefix) && ipv6_route != nullptr &&
-                            ipv6_route->interface_index == route->interface_index &&
-                            std::ranges::none_of(reply_deadlines_, [](const auto& entry) {
-                              return is_ipv4_prefix({entry.first, 128});
-                            });
-  for (const auto& [address, deadline] : reply_deadlines_) {
-    if (!covers_prefix(follows_ipv6 ? kDefaultPrefix : prefix, {address, 128})) continue;
-    if (now < deadline) return "announced";
-    state = "no_reply";
-  }
-  return state;
+  if (const std::optional<bool> has_reply = evaluate_replies(now, prefix))
+    return *has_reply ? "announced" : "no_reply";
+  if ((is_masquerading_ || prefix == kIpv4Space) && !uplink_table_.has_source_address(*route))
+    return "no_address";
+  if (prefix != kIpv4Space || !prefixes_.contains(kDefaultPrefix)) return "announced";
+  // Without addresses of its own, IPv4 follows the IPv6 check, unless that has another uplink. A home router
+  // withdraws its IPv6 default route when its upstream fails.
+  const IpRoute* ipv6_route = uplink_table_.find_selected_route(kDefaultPrefix);
+  const bool follows_ipv6 = ipv6_route == nullptr || ipv6_route->interface_index == route->interface_index;
+  return follows_ipv6 && evaluate_replies(now, kDefaultPrefix) == false ? "no_reply" : "announced";
 }
 
 }  // namespace vento

@@ -17,6 +17,7 @@ struct Announcement {
   std::string_view state;
 
   [[nodiscard]] bool is_announced() const { return state == "announced"; }
+  [[nodiscard]] bool lacks_probe_result() const { return state == "no_reply" || state == "no_forwarding"; }
   bool operator==(const Announcement&) const = default;
 };
 
@@ -35,12 +36,20 @@ class GatewayMonitor {
                  std::function<Ipv6Address()> get_source)
       : event_loop_(event_loop), uplink_table_(uplink_table), get_source_(std::move(get_source)) {}
 
+  /// Sets the prefixes that the previous daemon announced.
+  void adopt_prefixes(std::set<Ipv6Prefix> prefixes) { adopted_prefixes_ = std::move(prefixes); }
   /// Throws std::system_error, and changes nothing, if it cannot open its ICMP sockets.
   void set_targets(Instant now, const Config& config);
   /// Returns true if get_announcements has changed.
   bool poll(Instant now, const HostState& host);
   /// Returns whether the first probes may still be answered.
   [[nodiscard]] bool is_starting(Instant now) const { return now < start_end_; }
+  /// Before the first poll, it returns whether the previous daemon announced `prefix`.
+  [[nodiscard]] bool is_announced(const Ipv6Prefix& prefix) const {
+    return announcements_.empty()
+               ? adopted_prefixes_.contains(prefix)
+               : std::ranges::count(announcements_, Announcement{prefix, "announced"}) != 0;
+  }
   [[nodiscard]] Instant get_next_deadline() const { return probe_at_; }
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const { return announcements_; }
 
@@ -55,11 +64,22 @@ class GatewayMonitor {
     std::array<std::uint8_t, 10> nonce{};
   };
 
+  struct Target {
+    Ipv6Address address{};
+    /// The longest announced prefix that contains `address`. The requests follow its route.
+    Ipv6Prefix prefix;
+    /// When the last reply stops counting.
+    Instant reply_deadline{};
+  };
+
   void send_probes();
   void send_ipv4_probe(const Ipv6Address& address);
   void receive_replies();
   void receive_ipv4_replies();
   void record_reply(const Ipv6Address& source, const EchoMessage& reply);
+  /// Returns whether a target of `prefix` answers, or no value if it has none. A prefix without its own uses
+  /// those of the longer prefixes that have the same next hop.
+  [[nodiscard]] std::optional<bool> evaluate_replies(Instant now, const Ipv6Prefix& prefix) const;
   [[nodiscard]] std::string_view evaluate_prefix(Instant now, const Ipv6Prefix& prefix) const;
 
   EventLoop& event_loop_;
@@ -71,10 +91,12 @@ class GatewayMonitor {
   EchoMessage request_;
   std::set<Ipv6Prefix> prefixes_;
   bool is_masquerading_ = true;
-  /// For each health check address, when its last reply stops counting.
-  std::map<Ipv6Address, Instant> reply_deadlines_;
+  std::vector<Target> targets_;
+  /// Those that were announced before the restart or reload. They stay announced while is_starting.
+  std::set<Ipv6Prefix> adopted_prefixes_;
   std::vector<Announcement> announcements_;
   Instant probe_at_ = kNever;
+  /// kNever until the first probes of a configuration are sent.
   Instant start_end_ = kNever;
 };
 

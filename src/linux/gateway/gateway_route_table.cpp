@@ -1,5 +1,6 @@
 #include "gateway/gateway_route_table.hpp"
 
+#include "kernel/transit_rules.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -35,6 +36,19 @@ void GatewayRouteTable::replace_route(const IpRoute& route) {
   commit_changes();
 }
 
+void GatewayRouteTable::set_rules(const std::vector<RuleEntry>& rules) {
+  if (rules_ == rules) return;
+  rules_.reset();
+  Rtnetlink rtnetlink;
+  if (const auto installed = rtnetlink.dump_entries<RuleEntry>()) {
+    replace_rules(rtnetlink, *installed, rules, [](const RuleEntry& rule) {
+      return rule.protocol == kGatewayRouteProtocol && rule.priority == kEdgeRulePriority;
+    });
+  }
+  if (const auto failure = rtnetlink.take_failure()) throw std::system_error(*failure);
+  rules_ = rules;
+}
+
 void GatewayRouteTable::commit_changes() {
   const bool was_stale = std::exchange(is_stale_, true);
   execute_requests(client_, "cannot set a gateway route", ESRCH);
@@ -43,6 +57,7 @@ void GatewayRouteTable::commit_changes() {
 
 void GatewayRouteTable::apply_notification(const nlmsghdr& message) {
   if (routes_.empty() || message.nlmsg_pid == port_id_) return;
+  if (message.nlmsg_type == RTM_DELRULE) mark_stale();
   // The kernel removes IPv4 routes silently with their interface, or with its last address.
   if (message.nlmsg_type == RTM_DELLINK) is_stale_ = true;
   if (message.nlmsg_type == RTM_DELADDR && get_header<ifaddrmsg>(message).ifa_family == AF_INET)

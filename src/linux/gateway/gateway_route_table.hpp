@@ -1,4 +1,5 @@
-// Keeps the kernel's routes of kGatewayRouteProtocol equal to the desired ones.
+// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of kEdgeRulePriority, equal to the
+// desired ones.
 #pragma once
 
 #include <map>
@@ -6,6 +7,9 @@
 #include "gateway/route_message.hpp"
 
 namespace vento {
+
+/// Before the rules of ConnectionPinner and the transit rules.
+inline constexpr std::uint32_t kEdgeRulePriority = 32762;
 
 /// Every member throws std::system_error.
 class GatewayRouteTable {
@@ -17,8 +21,13 @@ class GatewayRouteTable {
   /// Of several routes with one key, the first counts.
   void set_routes(const std::vector<IpRoute>& routes);
   void replace_route(const IpRoute& route);
+  /// Also corrects the changes of other programs, so call it periodically.
+  void set_rules(const std::vector<RuleEntry>& rules);
   void apply_notification(const nlmsghdr& message);
-  void mark_stale() { is_stale_ |= !routes_.empty(); }
+  void mark_stale() {
+    is_stale_ |= !routes_.empty();
+    if (rules_ && !rules_->empty()) rules_.reset();
+  }
   /// The installed routes may differ from the last ones that were loaded or set.
   [[nodiscard]] bool is_stale() const { return is_stale_; }
 
@@ -30,6 +39,8 @@ class GatewayRouteTable {
   NetlinkClient client_{NETLINK_ROUTE};
   const std::uint32_t port_id_ = client_.get_port_id();
   RouteMap routes_;
+  /// No value if the installed rules are unknown.
+  std::optional<std::vector<RuleEntry>> rules_;
   bool is_stale_ = true;
 };
 

@@ -6,29 +6,38 @@
 namespace vento {
 namespace {
 
-/// Returns true if it changed the setting.
-bool set_ipv4_forwarding(const std::string& interface_name, int value) {
+void set_ipv4_forwarding(const LinkMap& links, InterfaceIndex index, int value) {
+  const auto link = links.find(index);
   try {
-    if (read_ipv4_setting(interface_name, "forwarding") == value) return false;
-    write_ipv4_setting(interface_name, "forwarding", value);
-    return true;
+    if (link != links.end() && read_ipv4_setting(link->second.name, "forwarding") != value)
+      write_ipv4_setting(link->second.name, "forwarding", value);
   } catch (const std::system_error& error) {
-    if (error.code().value() != ENOENT) throw;  // The interface does not exist.
-    return false;
+    // ENOENT: the interface was removed or renamed, and a notification follows.
+    if (error.code().value() != ENOENT || value == 0) throw;
   }
 }
 
 }  // namespace
 
-void Ipv4Forwarding::set_interfaces(const std::set<std::string>& interface_names) {
-  std::erase_if(enabled_names_, [&](const std::string& name) {
-    if (interface_names.contains(name)) return false;
-    if (!is_ipv4_router()) set_ipv4_forwarding(name, 0);
+const std::set<InterfaceIndex>& Ipv4Forwarding::set_interfaces(const std::set<InterfaceIndex>& indexes) {
+  required_indexes_ = indexes;
+  std::erase_if(owned_indexes_,
+                [&](InterfaceIndex index) { return !indexes.contains(index) && disable_forwarding(index); });
+  adopt_interfaces(indexes);
+  return owned_indexes_;
+}
+
+bool Ipv4Forwarding::disable_forwarding(InterfaceIndex index) const {
+  try {
+    if (!is_ipv4_router()) set_ipv4_forwarding(links_, index, 0);
     return true;
-  });
-  for (const std::string& name : interface_names) {
-    if (set_ipv4_forwarding(name, 1)) enabled_names_.insert(name);
+  } catch (const std::system_error&) {
+    return false;
   }
+}
+
+void Ipv4Forwarding::enable_forwarding() const {
+  for (const InterfaceIndex index : required_indexes_) set_ipv4_forwarding(links_, index, 1);
 }
 
 bool is_ipv4_router() { return read_ipv4_setting("all", "forwarding") != 0; }

@@ -4,19 +4,34 @@
 
 #include <set>
 
-#include "gateway/route_message.hpp"
+#include "gateway/uplink_table.hpp"
 
 namespace vento {
 
 /// Enables forwarding only on the interfaces that need it, because net.ipv4.ip_forward would connect all.
+/// The edge firewall filters the owned interfaces, so a change has three steps: set_interfaces, the
+/// replacement of the firewall, and enable_forwarding.
 class Ipv4Forwarding {
  public:
-  /// Call periodically. Disables forwarding again on the interfaces that are no longer in `interface_names`.
-  void set_interfaces(const std::set<std::string>& interface_names);
+  explicit Ipv4Forwarding(const LinkMap& links) : links_(links) {}
+
+  /// Takes over the interfaces that a previous daemon owned.
+  void adopt_interfaces(const std::set<InterfaceIndex>& indexes) {
+    owned_indexes_.insert(indexes.begin(), indexes.end());
+  }
+  /// Disables forwarding on the owned interfaces that are not in `indexes`. Returns the owned interfaces,
+  /// which include those on which that has failed.
+  const std::set<InterfaceIndex>& set_interfaces(const std::set<InterfaceIndex>& indexes);
+  /// Call periodically.
+  void enable_forwarding() const;
 
  private:
-  /// The interfaces on which this object has enabled forwarding.
-  std::set<std::string> enabled_names_;
+  /// Returns false after a failure.
+  [[nodiscard]] bool disable_forwarding(InterfaceIndex index) const;
+
+  const LinkMap& links_;
+  std::set<InterfaceIndex> required_indexes_;
+  std::set<InterfaceIndex> owned_indexes_;
 };
 
 /// Returns whether another program has enabled IPv4 forwarding for the whole host.

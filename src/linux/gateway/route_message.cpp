@@ -10,6 +10,7 @@ namespace vento {
 namespace {
 
 constexpr int kMaxIpDumpAttempts = 16;
+constexpr std::uint8_t kNextHopFlags = RTNH_F_ONLINK | RTNH_F_DEAD;
 /// The VXLAN network identifier, as a big-endian 64-bit tunnel ID.
 constexpr std::array<std::uint8_t, 8> kGatewayTunnelId{0, 0, 0, 0, 0, 0, 0, kVxlanNetworkId};
 
@@ -51,7 +52,8 @@ std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
       .mtu =
           NetlinkAttributes(attributes.get_bytes(RTA_METRICS)).get_value<std::uint32_t>(RTAX_MTU).value_or(0),
       .protocol = header.rtm_protocol,
-      .type = header.rtm_type};
+      .type = header.rtm_type,
+      .flags = static_cast<std::uint8_t>(header.rtm_flags & kNextHopFlags)};
   if (!is_ipv4 && is_ipv4_prefix(route.prefix)) return {};
   if (is_ipv4 && route.prefix.length == 0) route.prefix.address = kIpv4Space.address;
   if (is_ipv4) route.prefix.length += kIpv4Space.length;
@@ -62,6 +64,7 @@ std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
     std::memcpy(&hop, rest.data(), sizeof(hop));
     if (hop.rtnh_len < sizeof(hop) || hop.rtnh_len > rest.size()) break;
     route.interface_index = hop.rtnh_ifindex;
+    route.flags = hop.rtnh_flags & kNextHopFlags;
     route.next_hop = parse_next_hop(NetlinkAttributes(rest.first(hop.rtnh_len).subspan(sizeof(hop))));
     routes.push_back(route);
     rest = rest.subspan(hop.rtnh_len);
@@ -92,13 +95,14 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
             .rtm_src_len = route.source.length,
             .rtm_protocol = route.protocol,
             .rtm_scope = static_cast<std::uint8_t>(type == RTM_NEWROUTE ? scope : RT_SCOPE_NOWHERE),
-            .rtm_type = route.type});
+            .rtm_type = route.type,
+            .rtm_flags = route.flags});
   put_ip_address(message, RTA_DST, route.prefix.address);
   if (route.source.length != 0) put_ip_address(message, RTA_SRC, route.source.address);
   put_attribute(message, RTA_TABLE, route.table);
   put_attribute(message, RTA_PRIORITY, route.metric);
   if (type == RTM_DELROUTE) return;
-  put_attribute(message, RTA_OIF, route.interface_index);
+  if (route.interface_index != 0) put_attribute(message, RTA_OIF, route.interface_index);
   if (route.next_hop != Ipv6Address{}) put_ip_address(message, RTA_GATEWAY, route.next_hop);
   if (route.mtu != 0) {
     nlattr* metrics = mnl_attr_nest_start(&message, RTA_METRICS);

@@ -21,6 +21,8 @@ struct IpRoute {
   std::uint32_t mtu = 0;
   std::uint8_t protocol = kGatewayRouteProtocol;
   std::uint8_t type = RTN_UNICAST;
+  /// RTNH_F_ONLINK, and RTNH_F_DEAD if the kernel skips the next hop.
+  std::uint8_t flags = 0;
 
   /// A new route replaces those with the same key.
   [[nodiscard]] auto get_key() const { return std::tuple(prefix, source, table, metric); }

@@ -3,11 +3,14 @@
 #include <algorithm>
 
 #include "address/announcement.hpp"
+#include "kernel/transit_rules.hpp"
 
 namespace vento {
 namespace {
 
 constexpr std::size_t kMaxRoutesPerKind = 128;
+/// For each interface and IP version. More static routes count as those of a routing daemon.
+constexpr std::size_t kMaxSharedRoutes = 32;
 /// The lengths of the largest and of the usual IPv6 prefix of a site (RFC 6177), and of a subnet.
 constexpr std::uint8_t kMinSiteLength = 48;
 constexpr std::uint8_t kUsualSiteLength = 56;
@@ -16,7 +19,7 @@ constexpr std::uint8_t kSubnetLength = 64;
 /// VPNs override a default route with its halves, or with 2000::/3.
 bool leads_to_internet(const Ipv6Prefix& prefix) {
   if (is_ipv4_prefix(prefix)) return prefix.length <= kIpv4Space.length + 1;
-  return prefix.length <= kGlobalSpace.length + 1 &&
+  return prefix.length <= kMaxDefaultRouteLength &&
          (prefix.contains(kGlobalSpace) || kGlobalSpace.contains(prefix));
 }
 
@@ -24,9 +27,23 @@ bool is_reject_route(const IpRoute& route) {
   return route.type == RTN_UNREACHABLE || route.type == RTN_BLACKHOLE || route.type == RTN_PROHIBIT;
 }
 
+bool is_static_route(const IpRoute& route) {
+  return route.protocol == RTPROT_BOOT || route.protocol == RTPROT_STATIC;
+}
+
+bool is_automatic_route(const IpRoute& route) {
+  return route.protocol == RTPROT_KERNEL || route.protocol == RTPROT_RA || route.protocol == RTPROT_DHCP;
+}
+
+/// The routes with which a VPN overrides a default route take the packets for the default prefix.
+bool delivers_prefix(const IpRoute& route, const Ipv6Prefix& prefix) {
+  return covers_prefix(route.prefix, prefix) ||
+         (covers_prefix(prefix, route.prefix) && leads_to_internet(route.prefix));
+}
+
 bool is_subnet_route(const IpRoute& route) {
-  return (route.protocol == RTPROT_BOOT || route.protocol == RTPROT_STATIC) &&
-         route.prefix.length >= kMinSiteLength && route.prefix.length <= kSubnetLength;
+  return is_static_route(route) && route.prefix.length >= kMinSiteLength &&
+         route.prefix.length <= kSubnetLength;
 }
 
 }  // namespace
@@ -43,7 +60,8 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
 
 void UplinkTable::clear_routes() {
   for (auto* routes : list_route_sets()) routes->clear();
-  shared_interfaces_.clear();
+  shared_routes_.clear();
+  skipped_interfaces_.clear();
 }
 
 void UplinkTable::clear_tables() {
@@ -61,22 +79,63 @@ void UplinkTable::apply_notification(const nlmsghdr& message) {
   if (!link) return;
   ++version_;
   const auto previous = links_.find(link->index);
-  is_stale_ |= previous != links_.end() && previous->second.is_up && (type == RTM_DELLINK || !link->is_up);
+  if (previous == links_.end()) return;
+  is_stale_ |= previous->second.is_up && (type == RTM_DELLINK || !link->is_up);
+  // Only a dump shows whether the kernel skips a route without carrier.
+  is_stale_ |= previous->second.has_carrier && !link->has_carrier &&
+               std::ranges::count(uplink_routes_, link->index, &IpRoute::interface_index) != 0;
 }
 
 void UplinkTable::apply_route_message(const nlmsghdr& message) {
-  const std::vector<IpRoute> routes = parse_routes(message);
+  std::vector<IpRoute> routes = parse_routes(message);
   if (routes.empty()) return;
-  for (auto* known_routes : list_route_sets()) {
+  for (IpRoute& route : routes) {
+    if ((route.flags & RTNH_F_DEAD) != 0)
+      skipped_interfaces_.emplace(route.interface_index, is_ipv4_prefix(route.prefix));
+    route.flags &= ~RTNH_F_DEAD;
+  }
+  const auto erase_routes = [&](std::set<IpRoute>& known_routes) {
     if (message.nlmsg_type == RTM_DELROUTE) {
-      for (const IpRoute& route : routes) version_ += known_routes->erase(route);
+      for (const IpRoute& route : routes) version_ += known_routes.erase(route);
     } else if ((message.nlmsg_flags & NLM_F_REPLACE) != 0) {
-      version_ += std::erase_if(*known_routes,
+      version_ += std::erase_if(known_routes,
                                 [&](const IpRoute& known) { return known.get_key() == routes[0].get_key(); });
     }
+  };
+  for (auto* known_routes : list_route_sets()) erase_routes(*known_routes);
+  for (auto& [key, sample] : shared_routes_) {
+    erase_routes(sample.routes);
+    is_stale_ |= sample.is_partial && sample.routes.empty();
   }
   if (message.nlmsg_type == RTM_DELROUTE) return;
   for (const IpRoute& route : routes) add_route(route);
+}
+
+void UplinkTable::add_shared_route(const IpRoute& route) {
+  if (interface_table_.find_interface(route.interface_index) == nullptr || is_automatic_route(route) ||
+      route.next_hop == Ipv6Address{})
+    return;
+  // Such a default route makes the interface an uplink.
+  if (leads_to_internet(route.prefix) && (is_static_route(route) || !is_ipv4_prefix(route.prefix))) return;
+  RouteSample& sample = shared_routes_[{route.interface_index, is_ipv4_prefix(route.prefix)}];
+  if (sample.routes.size() < kMaxSharedRoutes ? sample.routes.insert(route).second
+                                              : !std::exchange(sample.is_partial, true))
+    ++version_;
+}
+
+std::vector<Ipv6Prefix> UplinkTable::list_shared_prefixes(InterfaceIndex index) const {
+  std::vector<Ipv6Prefix> prefixes;
+  for (const bool is_ipv4 : {false, true}) {
+    const auto found = shared_routes_.find({index, is_ipv4});
+    if (found == shared_routes_.end()) continue;
+    const auto& [routes, is_partial] = found->second;
+    if (is_partial || !std::ranges::all_of(routes, is_static_route)) {
+      prefixes.push_back(is_ipv4 ? kIpv4Space : kDefaultPrefix);
+    } else {
+      std::ranges::transform(routes, back_inserter(prefixes), &IpRoute::prefix);
+    }
+  }
+  return prefixes;
 }
 
 void UplinkTable::add_route(const IpRoute& route) {
@@ -93,14 +152,15 @@ void UplinkTable::add_route(const IpRoute& route) {
   };
   if (leads_to_internet(route.prefix) || std::ranges::any_of(announced_prefixes_, covers_announcement))
     insert_route(uplink_routes_);
+  add_shared_route(route);
   if (leads_to_internet(route.prefix)) return;
-  if (route.protocol == RTPROT_KERNEL || route.protocol == RTPROT_RA || route.protocol == RTPROT_DHCP) {
-    insert_route(automatic_local_routes_);
+  if (is_automatic_route(route)) {
+    // A DHCP client adds host routes through the router to its DNS and NTP servers, which may be public.
+    if (route.prefix.length < 128 || route.next_hop == Ipv6Address{}) insert_route(automatic_local_routes_);
   } else if (route.next_hop == Ipv6Address{}) {
     insert_route(static_local_routes_);
-  } else if (!is_ipv4_prefix(route.prefix)) {
-    if (is_subnet_route(route)) insert_route(subnet_routes_);
-    if (shared_interfaces_.insert(route.interface_index).second) ++version_;
+  } else if (is_subnet_route(route)) {
+    insert_route(subnet_routes_);
   }
 }
 
@@ -124,18 +184,33 @@ void UplinkTable::apply_address_message(const nlmsghdr& message) {
 }
 
 const IpRoute* UplinkTable::find_route(const Ipv6Prefix& prefix) const {
-  const auto get_rank = [](const IpRoute& route) {
-    return std::tuple(-route.prefix.length, !applies_to_mesh(route), route.metric);
+  const IpRoute* route = find_selected_route(prefix);
+  return route != nullptr && links_.at(route->interface_index).has_carrier ? route : nullptr;
+}
+
+const IpRoute* UplinkTable::find_selected_route(const Ipv6Prefix& prefix) const {
+  const auto get_rank = [this](const IpRoute& route) {
+    return std::tuple(-route.prefix.length, !applies_to_mesh(route), route.metric,
+                      !links_.at(route.interface_index).has_carrier);
   };
   const IpRoute* best = nullptr;
   for (const IpRoute& route : uplink_routes_) {
     const auto link = links_.find(route.interface_index);
-    if (route.table != RT_TABLE_MAIN || !covers_prefix(route.prefix, prefix)) continue;
-    if (link == links_.end() || !link->second.has_carrier) continue;
-    if (!applies_to_mesh(route) && !find_source_address(route)) continue;
+    if (route.table != RT_TABLE_MAIN || !delivers_prefix(route, prefix) || link == links_.end()) continue;
+    const bool has_carrier = link->second.has_carrier;
+    if (!has_carrier && skipped_interfaces_.contains({route.interface_index, is_ipv4_prefix(prefix)}))
+      continue;
+    if (!applies_to_mesh(route) && (!has_carrier || !find_source_address(route))) continue;
     if (best == nullptr || get_rank(route) < get_rank(*best)) best = &route;
   }
   return best;
+}
+
+bool UplinkTable::is_rejected(const Ipv6Prefix& prefix, const IpRoute& route) const {
+  return std::ranges::any_of(reject_routes_, [&](const IpRoute& reject_route) {
+    return reject_route.table == RT_TABLE_MAIN && covers_prefix(reject_route.prefix, prefix) &&
+           reject_route.prefix.length > route.prefix.length;
+  });
 }
 
 std::optional<Ipv6Address> UplinkTable::find_source_address(const IpRoute& route) const {
@@ -143,6 +218,16 @@ std::optional<Ipv6Address> UplinkTable::find_source_address(const IpRoute& route
     if (is_preferred && covers_prefix(route.source, {entry.address, 128})) return entry.address;
   }
   return std::nullopt;
+}
+
+std::vector<Ipv6Address> UplinkTable::list_preferred_addresses(InterfaceIndex index,
+                                                               const Ipv6Prefix& space) const {
+  std::vector<Ipv6Address> addresses;
+  for (const auto& [entry, is_preferred] : addresses_) {
+    if (is_preferred && entry.interface_index == index && space.contains({entry.address, 128}))
+      addresses.push_back(entry.address);
+  }
+  return addresses;
 }
 
 bool UplinkTable::has_source_address(const IpRoute& route) const {
@@ -172,12 +257,13 @@ std::vector<IpRoute> UplinkTable::list_default_routes() const {
 }
 
 std::set<Ipv6Prefix> UplinkTable::list_site_prefixes() const {
-  std::set<Ipv6Prefix> prefixes;
+  std::set<Ipv6Prefix> prefixes = advertised_prefixes_;
   const auto add_site = [&](const Ipv6Prefix& prefix) {
     if (kGlobalSpace.contains(prefix) && prefix.length <= kSubnetLength)
       prefixes.insert(make_prefix(prefix.address, std::min(prefix.length, kUsualSiteLength)));
   };
   for (const Ipv6Prefix& prefix : list_local_prefixes()) add_site(prefix);
+  for (const Ipv6Prefix& prefix : advertised_prefixes_) add_site(prefix);
   for (const IpRoute& route : subnet_routes_) add_site(route.prefix);
   for (const IpRoute& route : reject_routes_) prefixes.insert(route.prefix);
   return prefixes;

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "gateway/route_message.hpp"
+#include "kernel/interface_table.hpp"
 
 namespace vento {
 
@@ -15,20 +16,29 @@ using LinkMap = std::map<InterfaceIndex, LinkEntry>;
 
 class UplinkTable {
  public:
-  explicit UplinkTable(const LinkMap& links) : links_(links) {}
+  UplinkTable(const LinkMap& links, const KernelInterfaceTable& interface_table)
+      : links_(links), interface_table_(interface_table) {}
 
   /// Replaces the content with dumps. Throws std::system_error.
   void load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> announced_prefixes);
   void clear_tables();
   void apply_notification(const nlmsghdr& message);
+  /// Sets the site prefixes that only router advertisements name.
+  void set_advertised_prefixes(std::set<Ipv6Prefix> prefixes) { advertised_prefixes_ = std::move(prefixes); }
   /// The kernel may have removed routes without a notification.
   [[nodiscard]] bool is_stale() const { return is_stale_; }
   /// Changes with the content.
   [[nodiscard]] std::uint64_t get_version() const { return version_; }
 
-  /// Returns the best route of the main table that covers `prefix` and has carrier, or null. A
+  /// Returns the route of the main table by which the kernel forwards to `prefix`, or null. A
   /// source-specific route counts if its source covers the mesh or an address of this node.
+  [[nodiscard]] const IpRoute* find_selected_route(const Ipv6Prefix& prefix) const;
+  /// Returns that route if it has carrier, and otherwise null.
   [[nodiscard]] const IpRoute* find_route(const Ipv6Prefix& prefix) const;
+  /// Returns whether a route such as `unreachable` overrides `route` for all of `prefix`.
+  [[nodiscard]] bool is_rejected(const Ipv6Prefix& prefix, const IpRoute& route) const;
+  [[nodiscard]] std::vector<Ipv6Address> list_preferred_addresses(InterfaceIndex index,
+                                                                  const Ipv6Prefix& space) const;
   /// Returns the address of this node that the source-specific `route` applies to.
   [[nodiscard]] std::optional<Ipv6Address> find_source_address(const IpRoute& route) const;
   /// Returns whether this node has an address to which the replies to masqueraded packets can return.
@@ -41,10 +51,21 @@ class UplinkTable {
   [[nodiscard]] std::set<Ipv6Prefix> list_local_prefixes() const;
   /// Returns the further prefixes that may belong to this site although a default route leads to them.
   [[nodiscard]] std::set<Ipv6Prefix> list_site_prefixes() const;
-  /// Returns the interfaces through which another routing protocol has IPv6 routes.
-  [[nodiscard]] const std::set<InterfaceIndex>& get_shared_interfaces() const { return shared_interfaces_; }
+  /// Returns the prefixes that static routes lead to through the mesh interface `index`. For the routes of
+  /// a routing daemon, it returns the default prefix of their IP version.
+  [[nodiscard]] std::vector<Ipv6Prefix> list_shared_prefixes(InterfaceIndex index) const;
+  [[nodiscard]] const std::set<IpRoute>& get_uplink_routes() const { return uplink_routes_; }
 
  private:
+  /// An interface, and whether the IP version is 4.
+  using InterfaceFamily = std::pair<InterfaceIndex, bool>;
+
+  struct RouteSample {
+    std::set<IpRoute> routes;
+    /// The kernel may have further routes.
+    bool is_partial = false;
+  };
+
   void apply_route_message(const nlmsghdr& message);
   void apply_address_message(const nlmsghdr& message);
   void clear_routes();
@@ -53,9 +74,12 @@ class UplinkTable {
                       &subnet_routes_};
   }
   void add_route(const IpRoute& route);
+  void add_shared_route(const IpRoute& route);
 
   const LinkMap& links_;
+  const KernelInterfaceTable& interface_table_;
   std::vector<Ipv6Prefix> announced_prefixes_;
+  std::set<Ipv6Prefix> advertised_prefixes_;
   /// The routes to the Internet, and those that cover an announced prefix.
   std::set<IpRoute> uplink_routes_;
   /// The routes to local prefixes. A table full of static ones cannot displace those of the kernel.
@@ -65,7 +89,10 @@ class UplinkTable {
   std::set<IpRoute> reject_routes_;
   /// Static routes through a router to a prefix of the size of a site or a subnet.
   std::set<IpRoute> subnet_routes_;
-  std::set<InterfaceIndex> shared_interfaces_;
+  /// The routes of other programs through routers on mesh interfaces.
+  std::map<InterfaceFamily, RouteSample> shared_routes_;
+  /// Those with ignore_routes_with_linkdown. Other routes stay in use without carrier.
+  std::set<InterfaceFamily> skipped_interfaces_;
   /// With whether the address is preferred as a source.
   std::map<IpAddress, bool> addresses_;
   std::uint64_t version_ = 0;

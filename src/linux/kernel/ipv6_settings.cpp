@@ -10,15 +10,34 @@ namespace {
 
 constexpr int kAcceptUnlessForwarding = 1;
 constexpr int kAcceptAlways = 2;
+/// The kernel only tests this setting for zero. kIntendedValue tells the next daemon that accept_ra is not
+/// left over from a time when the interface was neither a mesh nor a LAN interface.
+constexpr const char* kIntentSetting = "accept_ra_defrtr";
+constexpr int kIntendedValue = 2;
 
-bool has_advertised_route(const LinkEntry& link, const std::vector<RouteEntry>& routes) {
-  return std::ranges::any_of(routes, [&](const RouteEntry& route) {
-    return route.interface_index == link.index && route.protocol == RTPROT_RA &&
-           route.prefix == kDefaultPrefix;
-  });
+bool is_accept_ra_intended(const std::string& interface_name) {
+  try {
+    return read_ipv6_setting(interface_name, kIntentSetting) == kIntendedValue;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+bool is_advertised_default_route(const LinkEntry& link, const RouteEntry& route) {
+  return route.interface_index == link.index && route.protocol == RTPROT_RA && route.prefix == kDefaultPrefix;
 }
 
 }  // namespace
+
+bool KernelIpv6Settings::has_advertised_route(const LinkEntry& link,
+                                              const std::vector<RouteEntry>& routes) const {
+  return std::ranges::any_of(routes, [&](const RouteEntry& route) {
+    // Two mesh routers on one LAN would be each other's uplink.
+    const bool is_mesh_router =
+        link.name == lan_interface_ && route.has_low_preference && route.hop_limit == UINT8_MAX;
+    return is_advertised_default_route(link, route) && !is_mesh_router;
+  });
+}
 
 bool KernelIpv6Settings::is_routed(const LinkEntry& link) const {
   return link.name == lan_interface_ || interface_table_.matches_link(link);
@@ -50,6 +69,7 @@ void KernelIpv6Settings::reconcile_settings(const std::vector<LinkEntry>& links,
                                             const std::vector<RouteEntry>& routes) {
   const bool is_forwarding =
       rtnetlink_.is_forwarding_enabled() || read_ipv6_setting("all", "forwarding") != 0;
+  const bool is_restart = is_forwarding && !owns_forwarding_.has_value();
   if (!is_forwarding) {
     // The kernel does not use this value. It tells the next daemon who enabled forwarding.
     replace_setting("all", "accept_ra", kAcceptUnlessForwarding, kAcceptAlways);
@@ -63,8 +83,18 @@ void KernelIpv6Settings::reconcile_settings(const std::vector<LinkEntry>& links,
   const auto previous_uplinks = std::exchange(uplinks_, {});
   for (const LinkEntry& link : links) {
     if (update_link(link)) non_forwarding_names.push_back(link.name);
-    if (previous_uplinks.contains(link.index) && is_managed(link) && !has_advertised_route(link, routes))
+    if (!link.ipv6 || link.is_port || !is_routed(link) || link.ipv6->accept_ra != kAcceptAlways) continue;
+    const bool was_raised = previous_uplinks.contains(link.index) ||
+                            (is_restart && owns_forwarding_ == true && !is_accept_ra_intended(link.name));
+    if (was_raised && !has_advertised_route(link, routes)) {
       replace_setting(link.name, "accept_ra", kAcceptAlways, kAcceptUnlessForwarding);
+      for (const RouteEntry& route : routes) {
+        if (is_advertised_default_route(link, route)) rtnetlink_.queue_change(Change::kRemove, route);
+      }
+      rtnetlink_.commit_changes();
+    } else if (owns_forwarding_ == true) {
+      replace_setting(link.name, kIntentSetting, 1, kIntendedValue);
+    }
   }
   if (!is_forwarding) non_forwarding_names = {"all"};
   if (non_forwarding_names.empty()) return;
@@ -83,7 +113,9 @@ void KernelIpv6Settings::restore_accept_ra() {
 }
 
 void KernelIpv6Settings::raise_accept_ra(const LinkEntry& link) {
-  if (!is_managed(link)) uplinks_[link.index] = link;
+  if (!is_managed(link) && uplinks_.insert_or_assign(link.index, link).second)
+    replace_setting(link.name, kIntentSetting, kIntendedValue, 1);
+  if (is_routed(link)) replace_setting(link.name, kIntentSetting, 1, kIntendedValue);
   if (link.ipv6 && link.ipv6->accept_ra == kAcceptUnlessForwarding)
     replace_setting(link.name, "accept_ra", kAcceptUnlessForwarding, kAcceptAlways);
 }

@@ -35,6 +35,8 @@ class KernelIpv6Settings {
   [[nodiscard]] bool is_routed(const LinkEntry& link) const;
   /// Returns true if the daemon puts addresses or routes on `link`.
   [[nodiscard]] bool is_managed(const LinkEntry& link) const;
+  /// Returns true if `link` has the advertised default route of an uplink.
+  [[nodiscard]] bool has_advertised_route(const LinkEntry& link, const std::vector<RouteEntry>& routes) const;
   void raise_accept_ra(const LinkEntry& link);
   /// Writes `value` only if the setting equals `expected_value`.
   void replace_setting(const std::string& interface_name, const char* setting, int expected_value, int value);

@@ -29,6 +29,7 @@ class KernelRouteTable {
   /// Returns 0 if there is no limit.
   [[nodiscard]] std::uint32_t get_next_hop_mtu(const PeerAddress& next_hop) const;
   [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
+  [[nodiscard]] const std::map<Ipv6Prefix, KernelRoute>& get_routes() const { return routes_; }
   /// Returns the learned prefixes outside the unique local space.
   [[nodiscard]] std::vector<Ipv6Prefix> list_external_prefixes() const;
 

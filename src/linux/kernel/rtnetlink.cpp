@@ -13,6 +13,7 @@ namespace vento {
 namespace {
 
 constexpr int kMaxDumpAttempts = 16;
+constexpr std::uint8_t kLowRouterPreference = 3;
 
 std::uint16_t get_flags(Change change) {
   return change == Change::kReplace ? NLM_F_CREATE | NLM_F_REPLACE : 0;
@@ -93,6 +94,7 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
       .protocol = header.rtm_protocol,
       .type = header.rtm_type,
       .has_carrier = (header.rtm_flags & (RTNH_F_LINKDOWN | RTNH_F_DEAD)) == 0,
+      .has_low_preference = attributes.get_value<std::uint8_t>(RTA_PREF) == kLowRouterPreference,
       .hop_limit = metrics.get_value<std::uint32_t>(RTAX_HOPLIMIT).value_or(0),
       .mtu = metrics.get_value<std::uint32_t>(RTAX_MTU).value_or(0)};
 }
@@ -106,7 +108,7 @@ std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
       .source = {attributes.get_value<Ipv6Address>(FRA_SRC).value_or(Ipv6Address{}), header.src_len},
       .input_interface = attributes.get_string(FRA_IIFNAME),
       .table = header.table,
-      .ignores_default_route = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN) == 0U,
+      .max_ignored_length = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN).value_or(UINT32_MAX),
       .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL).value_or(RTPROT_UNSPEC)};
 }
 
@@ -163,7 +165,8 @@ void Rtnetlink::queue_change(Change change, const RouteEntry& entry) {
   put_attribute(message, RTA_DST, entry.prefix.address);
   if (entry.source.length != 0) put_attribute(message, RTA_SRC, entry.source.address);
   put_attribute(message, RTA_PRIORITY, entry.metric);
-  if (change == Change::kRemove || entry.type == RTN_UNREACHABLE) return;
+  // Only the next hop tells the advertised routes of several routers apart.
+  if ((change == Change::kRemove && entry.protocol != RTPROT_RA) || entry.type == RTN_UNREACHABLE) return;
   put_attribute(message, RTA_OIF, entry.interface_index);
   if (entry.gateway == Ipv6Address{}) return;
   put_attribute(message, RTA_GATEWAY, entry.gateway);
@@ -186,7 +189,7 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
   put_attribute(message, FRA_PROTOCOL, entry.protocol);
   put_attribute(message, FRA_SRC, entry.source.address);
   if (!entry.input_interface.empty()) mnl_attr_put_strz(&message, FRA_IIFNAME, entry.input_interface.c_str());
-  if (entry.ignores_default_route) put_attribute(message, FRA_SUPPRESS_PREFIXLEN, std::uint32_t{0});
+  put_attribute(message, FRA_SUPPRESS_PREFIXLEN, entry.max_ignored_length);
 }
 
 void Rtnetlink::queue_change(Change change, const NeighborEntry& entry) {

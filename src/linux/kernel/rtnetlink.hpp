@@ -84,6 +84,8 @@ struct RouteEntry {
   std::uint8_t protocol = kRouteProtocol;
   std::uint8_t type = RTN_UNICAST;
   bool has_carrier = true;
+  /// The router preference of RFC 4191.
+  bool has_low_preference = false;
   /// 0 for the default of the interface.
   std::uint32_t hop_limit = 0;
   /// 0 for that of the interface. It is locked, since older kernels otherwise ignore it when they forward.
@@ -99,7 +101,8 @@ struct RuleEntry {
   /// Empty for any interface.
   std::string input_interface;
   std::uint8_t table = RT_TABLE_MAIN;
-  bool ignores_default_route = false;
+  /// The rule ignores routes up to this prefix length. UINT32_MAX ignores none.
+  std::uint32_t max_ignored_length = UINT32_MAX;
   std::uint8_t protocol = kRouteProtocol;
 
   bool operator==(const RuleEntry&) const = default;

@@ -17,6 +17,18 @@ constexpr std::array<std::pair<std::uint32_t, std::uint8_t>, 2> kInitialRules{
 
 }  // namespace
 
+void replace_rules(Rtnetlink& rtnetlink, const std::vector<RuleEntry>& installed,
+                   std::vector<RuleEntry> rules, const std::function<bool(const RuleEntry&)>& is_owned) {
+  for (const RuleEntry& rule : rules) {
+    if (std::ranges::count(installed, rule) == 0) rtnetlink.queue_change(Change::kReplace, rule);
+  }
+  // In reverse order, so that no transit rule is ever in force without the rule for specific routes.
+  for (auto rule = installed.rbegin(); rule != installed.rend(); ++rule) {
+    if (is_owned(*rule) && std::erase(rules, *rule) == 0) rtnetlink.queue_change(Change::kRemove, *rule);
+  }
+  rtnetlink.commit_changes();
+}
+
 void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names) {
   const auto installed = rtnetlink.dump_entries<RuleEntry>();
   if (!installed) return;
@@ -30,19 +42,15 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
     if (!is_installed) missing.push_back(initial);
   }
   if (!interface_names.empty()) {
-    missing.push_back(
-        {.priority = kSpecificRoutePriority, .source = kUniqueLocalSpace, .ignores_default_route = true});
+    missing.push_back({.priority = kSpecificRoutePriority,
+                       .source = kUniqueLocalSpace,
+                       .max_ignored_length = kMaxDefaultRouteLength});
   }
   for (const std::string& name : interface_names) {
     missing.push_back({kTransitPriority, kUniqueLocalSpace, name, kTransitTable});
   }
-  // In reverse order, so that no transit rule is ever in force without the rule for specific routes.
-  for (auto rule = installed->rbegin(); rule != installed->rend(); ++rule) {
-    if (rule->protocol == kRouteProtocol && std::erase(missing, *rule) == 0)
-      rtnetlink.queue_change(Change::kRemove, *rule);
-  }
-  for (const RuleEntry& rule : missing) rtnetlink.queue_change(Change::kReplace, rule);
-  rtnetlink.commit_changes();
+  replace_rules(rtnetlink, *installed, missing,
+                [](const RuleEntry& rule) { return rule.protocol == kRouteProtocol; });
 }
 
 }  // namespace vento

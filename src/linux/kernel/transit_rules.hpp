@@ -9,9 +9,16 @@
 
 namespace vento {
 
+/// VPNs override a default route with its halves, with 2000::/3, or with the halves of that.
+inline constexpr std::uint8_t kMaxDefaultRouteLength = 4;
+
+/// Adds the `rules` that `installed` lacks, and removes its other rules for which `is_owned` returns true.
+void replace_rules(Rtnetlink& rtnetlink, const std::vector<RuleEntry>& installed,
+                   std::vector<RuleEntry> rules, const std::function<bool(const RuleEntry&)>& is_owned);
+
 /// Makes packets from mesh addresses that arrive on `interface_names` use the learned default route, unless
-/// the main table has a longer match. An empty list removes the rules. Also restores the kernel's rules for
-/// the local and main tables, if no other rule refers to those.
+/// the main table has a match longer than kMaxDefaultRouteLength. An empty list removes the rules. Also
+/// restores the kernel's rules for the local and main tables, if no other rule refers to those.
 void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names);
 
 }  // namespace vento

@@ -87,14 +87,14 @@ RuleWriter& RuleWriter::match_prefix(AddressField field, const Ipv6Prefix& prefi
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), compared_size);
 }
 
-RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix) {
+RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix, std::uint32_t operation) {
   const bool is_ipv4 = is_ipv4_prefix(prefix);
   match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
   const std::uint32_t start = is_ipv4 ? kIpv4Space.length / 8 : 0;
   if (prefix.length == 8 * start) return *this;
   start_expression("rt",
                    {{NFTA_RT_KEY, is_ipv4 ? NFT_RT_NEXTHOP4 : NFT_RT_NEXTHOP6}, {NFTA_RT_DREG, NFT_REG_1}});
-  start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}});
+  start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), prefix.length / 8 - start);
 }
 
@@ -130,16 +130,33 @@ RuleWriter& RuleWriter::match_connection_mark(std::uint32_t mask, std::uint32_t 
   return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
 }
 
+RuleWriter& RuleWriter::match_connection_status(std::uint32_t mask, std::uint32_t value) {
+  start_expression("ct", {{NFTA_CT_KEY, NFT_CT_STATUS}, {NFTA_CT_DREG, NFT_REG_1}});
+  return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
+}
+
+RuleWriter& RuleWriter::match_connection_direction(std::uint8_t direction) {
+  return start_expression("ct", {{NFTA_CT_KEY, NFT_CT_DIRECTION}, {NFTA_CT_DREG, NFT_REG_1}})
+      .compare_value(NFT_CMP_EQ, direction);
+}
+
+RuleWriter& RuleWriter::match_reverse_path() {
+  start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
+                           {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIF},
+                           {NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR | NFTA_FIB_F_IIF}});
+  return compare_value(NFT_CMP_NEQ, std::uint32_t{0});
+}
+
 RuleWriter& RuleWriter::match_tcp_syn() {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP});
   return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).match_any_bit(std::uint8_t{TH_SYN});
 }
 
-void RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t value) {
+RuleWriter& RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t value) {
   const std::uint32_t kept_bits = ~mask;
   start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_DREG, NFT_REG_1}});
   apply_mask(&kept_bits, sizeof(kept_bits), &value);
-  start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_SREG, NFT_REG_1}});
+  return start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_SREG, NFT_REG_1}});
 }
 
 void RuleWriter::set_packet_mark_bits(std::uint32_t bits) {

@@ -12,6 +12,8 @@ namespace vento {
 
 /// The priority of a chain that precedes connection tracking.
 inline constexpr int kRawPriority = -300;
+/// The priority of a chain that follows it, and precedes the destination translation.
+inline constexpr int kMarkingPriority = -150;
 
 enum class AddressField : std::uint8_t { kSource, kDestination };
 
@@ -50,16 +52,22 @@ class RuleWriter {
                            std::uint32_t operation = NFT_CMP_EQ);
   /// Matches the next hop of the packet's route, which is its destination if that is on the link. The length
   /// of `prefix` must be a multiple of 8.
-  RuleWriter& match_next_hop(const Ipv6Prefix& prefix);
+  RuleWriter& match_next_hop(const Ipv6Prefix& prefix, std::uint32_t operation = NFT_CMP_EQ);
   RuleWriter& match_sizes(std::uint32_t min_size, std::uint32_t max_size);
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
   RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
+  /// `mask` and `value` are unions of IPS_ values.
+  RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
+  /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
+  RuleWriter& match_connection_direction(std::uint8_t direction);
+  /// Matches if a route to the source address leads through the input interface.
+  RuleWriter& match_reverse_path();
   RuleWriter& match_tcp_syn();
 
   /// These two keep the other bits of the mark.
-  void set_connection_mark(std::uint32_t mask, std::uint32_t value);
+  RuleWriter& set_connection_mark(std::uint32_t mask, std::uint32_t value);
   void set_packet_mark_bits(std::uint32_t bits);
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);

@@ -1,0 +1,10 @@
+# The health check took another route than the packets of clients
+
+Found by the model tester of gateways. A gateway with a backup uplink stayed announced and delivered nothing after a carrier loss.
+A VPN with `::/1` hid its failure in the same way.
+
+**Cause.** The daemon skipped routes that the kernel uses.
+
+**Fix.** It selects as the kernel does, which skips a route without carrier only with `ignore_routes_with_linkdown`.
+
+**Tests.** `test_backup_uplink_counts_only_if_the_kernel_uses_it[0]`, `test_health_check_follows_the_routes_of_a_vpn`.

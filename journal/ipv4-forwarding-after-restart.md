@@ -1,0 +1,13 @@
+# IPv4 forwarding outlived its filter
+
+Found by the model tester of gateways and that of the operator's tools. After any restart, an uplink that lost its default route
+kept forwarding, and its hosts connected to the LAN.
+
+**Cause.** A daemon disabled only what its own process had enabled, and filtered only the present uplinks.
+
+**Fix.** The daemon owns forwarding on every interface that needs it, by index, so a renaming changes nothing. The set
+`ipv4_forwarding` of the edge table records that for the next daemon. Forwarding is disabled before the filter goes, and an
+interface on which that fails stays filtered. Cost: an operator's own per-interface setting ends with the interface's role. What
+an earlier version has already left behind is unknown, and ends with a reboot.
+
+**Tests.** `test_ipv4_forwarding_ends_with_its_filter_after_a_restart`.

@@ -1,0 +1,153 @@
+#include "gateway/advertisement_listener.hpp"
+
+#include <netinet/icmp6.h>
+
+#include "address/announcement.hpp"
+#include "os/clock.hpp"
+
+namespace vento {
+namespace {
+
+/// No rule refers to this table.
+constexpr std::uint32_t kSitePrefixTable = 125;
+constexpr std::uint32_t kAdvertisedRouteMetric = 1024;
+constexpr std::size_t kMaxAdvertisedPrefixes = 128;
+constexpr std::uint8_t kRouteInformationOption = 24;
+constexpr Ipv6Address kAllRouters{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
+/// The values of RFC 4861. The last is the longest router lifetime.
+constexpr int kMaxSolicitationCount = 3;
+constexpr Duration kSolicitationInterval = 4s;
+constexpr Duration kAdoptedPrefixLifetime = 9000s;
+
+/// A Prefix Information or Route Information option.
+struct PrefixOption {
+  Ipv6Prefix prefix;
+  Duration lifetime;
+};
+
+std::vector<PrefixOption> parse_prefix_options(ByteSpan advertisement) {
+  std::vector<PrefixOption> options;
+  ByteSpan rest = advertisement.subspan(std::min(advertisement.size(), sizeof(nd_router_advert)));
+  while (rest.size() >= sizeof(nd_opt_hdr)) {
+    const std::size_t size = std::size_t{8} * rest[1];
+    if (size == 0 || size > rest.size()) break;
+    const ByteSpan option = std::exchange(rest, rest.subspan(size)).first(size);
+    const bool is_prefix = option[0] == ND_OPT_PREFIX_INFORMATION && size == sizeof(nd_opt_prefix_info);
+    if ((!is_prefix && option[0] != kRouteInformationOption) || option[2] > 128) continue;
+    // Both options have the prefix length and the lifetime at the same offsets, and end with the prefix.
+    const ByteSpan bytes = option.subspan(is_prefix ? 16 : 8);
+    Ipv6Address address{};
+    std::copy_n(bytes.begin(), std::min(bytes.size(), address.size()), address.begin());
+    options.push_back(
+        {make_prefix(address, option[2]), std::chrono::seconds(boost::endian::load_big_u32(&option[4]))});
+  }
+  return options;
+}
+
+}  // namespace
+
+AdvertisementListener::AdvertisementListener(EventLoop& event_loop)
+    : socket_(event_loop, ND_ROUTER_ADVERT,
+              [this](const Datagram& datagram) { apply_advertisement(read_clock(), datagram); }) {}
+
+void AdvertisementListener::adopt_routes(Instant now, const std::vector<IpRoute>& routes) {
+  for (IpRoute route : routes) {
+    route.flags = 0;
+    if (route.table == kSitePrefixTable)
+      set_entry(now, site_prefixes_, route.prefix, route, kAdoptedPrefixLifetime);
+    if (route.table == kLanRouterTable && route.type == RTN_UNICAST)
+      set_entry(now, lan_routers_, route.source, route, kAdoptedPrefixLifetime);
+  }
+}
+
+void AdvertisementListener::set_interfaces(const std::set<InterfaceIndex>& uplink_indexes,
+                                           InterfaceIndex lan_index) {
+  for (const InterfaceIndex index : uplink_indexes) {
+    if (!uplink_indexes_.contains(index)) solicitations_[index] = {};
+  }
+  if (std::exchange(lan_index_, lan_index) != lan_index && lan_index != 0) solicitations_[lan_index] = {};
+  uplink_indexes_ = uplink_indexes;
+  std::erase_if(solicitations_, [&](const auto& item) {
+    return item.first != lan_index && !uplink_indexes.contains(item.first);
+  });
+  socket_.set_open(!solicitations_.empty());
+}
+
+bool AdvertisementListener::poll(Instant now) {
+  constexpr std::array<std::uint8_t, sizeof(nd_router_solicit)> kSolicitation{ND_ROUTER_SOLICIT};
+  for (auto& [index, solicitation] : solicitations_) {
+    if (solicitation.sent_count == kMaxSolicitationCount || now < solicitation.next_time) continue;
+    // The send fails while the interface has no link-local address.
+    if (socket_.send_message({index, {}, kAllRouters, kSolicitation})) ++solicitation.sent_count;
+    solicitation.next_time = now + kSolicitationInterval;
+  }
+  for (EntryMap* entries : {&site_prefixes_, &lan_routers_})
+    has_changed_ |= std::erase_if(*entries, [&](const auto& item) { return item.second.expiry <= now; }) != 0;
+  return std::exchange(has_changed_, false);
+}
+
+void AdvertisementListener::apply_advertisement(Instant now, const Datagram& datagram) {
+  // No router forwards a packet with a link-local source.
+  if (!kLinkLocalSpace.contains({datagram.source, 128})) return;
+  const std::vector<PrefixOption> options = parse_prefix_options(datagram.payload);
+  const bool is_mesh_router = std::ranges::count(options, kStableSpace, &PrefixOption::prefix) != 0;
+  for (const auto& [prefix, lifetime] : options) {
+    if (uplink_indexes_.contains(datagram.interface_index) && kGlobalSpace.contains(prefix) &&
+        !is_too_short_to_announce(prefix)) {
+      const IpRoute route{.prefix = prefix,
+                          .table = kSitePrefixTable,
+                          .metric = kAdvertisedRouteMetric,
+                          .interface_index = kLoopbackIndex,
+                          .type = RTN_UNREACHABLE};
+      set_entry(now, site_prefixes_, prefix, route, lifetime);
+    }
+    if (datagram.interface_index == lan_index_ && is_mesh_router && kStableSpace.contains(prefix) &&
+        prefix.length == 64) {
+      const IpRoute route{.source = prefix,
+                          .table = kLanRouterTable,
+                          .metric = kAdvertisedRouteMetric,
+                          .interface_index = lan_index_,
+                          .next_hop = datagram.source};
+      set_entry(now, lan_routers_, prefix, route, lifetime);
+    }
+  }
+}
+
+void AdvertisementListener::set_entry(Instant now, EntryMap& entries, const Ipv6Prefix& prefix,
+                                      const IpRoute& route, Duration lifetime) {
+  if (lifetime == Duration::zero()) {
+    has_changed_ |= entries.erase(prefix) != 0;
+  } else if (entries.size() < kMaxAdvertisedPrefixes || entries.contains(prefix)) {
+    has_changed_ |= std::exchange(entries[prefix], {route, now + lifetime}).route != route;
+  }
+}
+
+std::set<Ipv6Prefix> AdvertisementListener::list_site_prefixes() const {
+  std::set<Ipv6Prefix> prefixes;
+  for (const auto& [prefix, entry] : site_prefixes_) prefixes.insert(prefix);
+  return prefixes;
+}
+
+void AdvertisementListener::append_site_routes(std::vector<IpRoute>& routes) const {
+  for (const auto& [prefix, entry] : site_prefixes_) routes.push_back(entry.route);
+}
+
+bool AdvertisementListener::append_lan_routes(const Ipv6Prefix& own_prefix,
+                                              std::vector<IpRoute>& routes) const {
+  const std::size_t previous_count = routes.size();
+  for (const auto& [prefix, entry] : lan_routers_) {
+    if (prefix == own_prefix || entry.route.interface_index != lan_index_) continue;
+    routes.push_back(entry.route);
+    // If that router uses this node as its uplink, it masquerades the packets and sends them back.
+    Ipv6Prefix router_address{prefix.address, 128};
+    router_address.address.back() = 1;
+    routes.push_back({.source = router_address,
+                      .table = kLanRouterTable,
+                      .metric = kAdvertisedRouteMetric,
+                      .interface_index = kLoopbackIndex,
+                      .type = RTN_THROW});
+  }
+  return routes.size() != previous_count;
+}
+
+}  // namespace vento

@@ -1,0 +1,62 @@
+// Reads from router advertisements what the kernel does not turn into routes.
+//
+// A home router advertises the prefix of its site in a Route Information option (RFC 7084), which Linux
+// ignores by default. A second mesh router on the LAN advertises its stable prefix. Hosts may send from that
+// prefix through this node, and the packets have to pass that router, whose firewall gets the replies.
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "gateway/icmp_socket.hpp"
+#include "gateway/route_message.hpp"
+
+namespace vento {
+
+/// Has a source-specific default route for each other mesh router on the LAN.
+inline constexpr std::uint8_t kLanRouterTable = 124;
+
+class AdvertisementListener {
+ public:
+  explicit AdvertisementListener(EventLoop& event_loop);
+
+  /// Continues with what a previous daemon has left in `routes`.
+  void adopt_routes(Instant now, const std::vector<IpRoute>& routes);
+  /// `lan_index` may be 0. The routers of each new interface are solicited.
+  void set_interfaces(const std::set<InterfaceIndex>& uplink_indexes, InterfaceIndex lan_index);
+  /// Returns true if the result of another method has changed.
+  bool poll(Instant now);
+
+  [[nodiscard]] std::set<Ipv6Prefix> list_site_prefixes() const;
+  /// Appends the routes that store the site prefixes for the next daemon.
+  void append_site_routes(std::vector<IpRoute>& routes) const;
+  /// Appends the routes of kLanRouterTable, and returns whether there are any.
+  bool append_lan_routes(const Ipv6Prefix& own_prefix, std::vector<IpRoute>& routes) const;
+
+ private:
+  struct Entry {
+    IpRoute route;
+    Instant expiry;
+  };
+  using EntryMap = std::map<Ipv6Prefix, Entry>;
+
+  struct Solicitation {
+    int sent_count = 0;
+    Instant next_time{};
+  };
+
+  void apply_advertisement(Instant now, const Datagram& datagram);
+  /// A `lifetime` of zero removes the entry.
+  void set_entry(Instant now, EntryMap& entries, const Ipv6Prefix& prefix, const IpRoute& route,
+                 Duration lifetime);
+
+  IcmpSocket socket_;
+  std::set<InterfaceIndex> uplink_indexes_;
+  InterfaceIndex lan_index_ = 0;
+  std::map<InterfaceIndex, Solicitation> solicitations_;
+  EntryMap site_prefixes_;
+  EntryMap lan_routers_;
+  bool has_changed_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,67 @@
+// The sets, marks and matches that the chains of `inet vento_edge` share.
+#pragma once
+
+#include <linux/netfilter/nf_conntrack_common.h>
+
+#include "gateway/edge_policy.hpp"
+#include "os/nftables.hpp"
+
+// It needs the socket headers first.
+#include <linux/netfilter/nf_conntrack_tuple_common.h>
+
+namespace vento {
+
+/// The names of the mesh interfaces and the tunnel devices.
+inline constexpr const char* kMeshSet = "mesh";
+inline constexpr const char* kBridgeAddressSet = "bridge_addresses";
+
+/// The bits of a connection's mark. ConnectionPinner has bits 24 to 26.
+/// The first packet came from the mesh, so its source address proves nothing.
+inline constexpr std::uint32_t kMeshOriginBit = 1U << 27;
+/// The first packet passed between other networks without a check of its source address.
+inline constexpr std::uint32_t kUncheckedOriginBit = 1U << 28;
+/// The source translation is that of this table.
+inline constexpr std::uint32_t kTranslatedBit = 1U << 29;
+/// The source translation does not fit the connection's present route.
+inline constexpr std::uint32_t kStaleTranslationBit = 1U << 30;
+
+inline constexpr std::uint32_t kNewState = NF_CT_STATE_BIT(IP_CT_NEW);
+inline constexpr std::uint32_t kEstablishedState = NF_CT_STATE_BIT(IP_CT_ESTABLISHED);
+inline constexpr std::uint32_t kReplyStates = kEstablishedState | NF_CT_STATE_BIT(IP_CT_RELATED);
+
+inline RuleWriter match_ipv4_interface(RuleWriter rule, std::uint32_t key, std::string_view name) {
+  return rule.match_family(NFPROTO_IPV4).match_metadata(key, pad_name(name));
+}
+
+inline RuleWriter match_mesh_interface(RuleWriter rule, std::uint32_t key,
+                                       std::uint32_t operation = NFT_CMP_EQ) {
+  return rule.load_metadata(key).compare_set(operation, kMeshSet);
+}
+
+/// Matches an IPv6 address that is neither a stable address nor a locator.
+inline RuleWriter match_external_address(RuleWriter rule, AddressField field) {
+  return rule.match_prefix(field, kStableSpace, NFT_CMP_NEQ).match_prefix(field, kLocatorSpace, NFT_CMP_NEQ);
+}
+
+/// Matches a packet that follows a route of the daemon to a neighbor, and so stays in the mesh.
+inline RuleWriter match_mesh_next_hop(RuleWriter rule, const EdgePolicy& policy) {
+  rule.match_next_hop(kDaemonLinkLocalSpace);
+  for (const Ipv6Address& address : policy.neighbor_routers) rule.match_next_hop({address, 128}, NFT_CMP_NEQ);
+  return match_mesh_interface(rule, NFT_META_OIFNAME);
+}
+
+/// With br_netfilter, a frame between two ports of a bridge passes the hooks with the bridge as both
+/// interfaces.
+inline RuleWriter match_both_interfaces(RuleWriter rule, std::string_view name) {
+  return rule.match_metadata(NFT_META_IIFNAME, pad_name(name))
+      .match_metadata(NFT_META_OIFNAME, pad_name(name));
+}
+
+/// Unlike a routed packet, a frame that the mesh interface `name` bridges is not addressed to this node.
+inline RuleWriter match_bridged_frame(const RuleWriter& rule, std::string_view name) {
+  return match_both_interfaces(rule, name)
+      .load_payload(NFT_PAYLOAD_LL_HEADER, 0, sizeof(MacAddress))
+      .compare_set(NFT_CMP_NEQ, kBridgeAddressSet);
+}
+
+}  // namespace vento

@@ -1,0 +1,93 @@
+#include "gateway/edge_routes.hpp"
+
+#include "gateway/gateway_route_table.hpp"
+
+namespace vento {
+namespace {
+
+constexpr std::uint32_t kEdgeRouteMetric = 1024;
+/// Identifies the `throw` routes of announced prefixes.
+constexpr std::uint32_t kAnnouncementMetric = 1;
+
+IpRoute make_throw_route(const Ipv6Prefix& prefix, std::uint32_t metric) {
+  return {.prefix = prefix,
+          .table = kFixedPrefixTable,
+          .metric = metric,
+          .interface_index = is_ipv4_prefix(prefix) ? 0 : kLoopbackIndex,
+          .type = RTN_THROW};
+}
+
+}  // namespace
+
+std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_table, const LinkMap& links) {
+  constexpr Ipv6Prefix kLocatorSpaceEnd{{kLocatorSpace.address[0], kLocatorSpace.address[1] + 1}, 0};
+  const auto& learned_routes = route_table.get_routes();
+  std::vector<IpRoute> routes;
+  const auto add_route = [&](const auto& entry) {
+    const KernelRoute& route = entry.second;
+    const auto link = links.find(route.interface_index);
+    if (route.prefix == kDefaultPrefix || link == links.end() || !link->second.is_up) return;
+    routes.push_back({.prefix = route.prefix,
+                      .table = kFixedPrefixTable,
+                      .metric = kEdgeRouteMetric,
+                      .interface_index = route.interface_index,
+                      .next_hop = route.gateway,
+                      .mtu = route_table.get_next_hop_mtu({route.interface_index, route.gateway})});
+  };
+  std::for_each(learned_routes.begin(), learned_routes.lower_bound(kLocatorSpace), add_route);
+  std::for_each(learned_routes.lower_bound(kLocatorSpaceEnd), learned_routes.end(), add_route);
+  return routes;
+}
+
+void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
+                          std::vector<IpRoute>& routes) {
+  const IpRoute* uplink = uplink_table.find_route(prefix);
+  if (uplink == nullptr) return;
+  if (is_announced) routes.push_back(make_throw_route(prefix, kAnnouncementMetric));
+  // A learned route that encloses the prefix would win over a shorter own one, and lead back into the mesh.
+  const bool is_too_short =
+      is_announced && uplink->prefix.length < prefix.length && !uplink_table.is_rejected(prefix, *uplink);
+  if (applies_to_mesh(*uplink) && !is_too_short) return;
+  for (const Ipv6Prefix& space : kMeshSpaces) {
+    routes.push_back({.prefix = prefix,
+                      .source = space,
+                      .metric = kEdgeRouteMetric,
+                      .interface_index = uplink->interface_index,
+                      .next_hop = uplink->next_hop,
+                      .mtu = uplink->mtu,
+                      .flags = uplink->flags});
+  }
+}
+
+void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, const Config& config,
+                           std::vector<IpRoute>& routes) {
+  const auto exclude_prefix = [&](const Ipv6Prefix& prefix) {
+    const auto encloses_prefix = [&](const IpRoute& route) {
+      return route.prefix != prefix && route.prefix.contains(prefix);
+    };
+    if (std::ranges::any_of(fixed_prefix_routes, encloses_prefix))
+      routes.push_back(make_throw_route(prefix, kEdgeRouteMetric));
+  };
+  std::ranges::for_each(kMeshSpaces, exclude_prefix);
+  std::ranges::for_each(config.exposed_prefixes, exclude_prefix);
+  std::ranges::copy(fixed_prefix_routes, back_inserter(routes));
+}
+
+std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes) {
+  std::set<Ipv6Prefix> prefixes;
+  for (const IpRoute& route : routes) {
+    if (route.table == kFixedPrefixTable && route.metric == kAnnouncementMetric)
+      prefixes.insert(route.prefix);
+  }
+  return prefixes;
+}
+
+RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table) {
+  return {.priority = kEdgeRulePriority,
+          .source = kUniqueLocalSpace,
+          .input_interface = interface_name,
+          .table = table,
+          .protocol = kGatewayRouteProtocol};
+}
+
+}  // namespace vento

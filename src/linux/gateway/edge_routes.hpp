@@ -1,0 +1,27 @@
+// The routes and rules that keep transit traffic apart from the node's own networks.
+#pragma once
+
+#include "config/config.hpp"
+#include "gateway/uplink_table.hpp"
+#include "kernel/route_table.hpp"
+
+namespace vento {
+
+/// Packets from the mesh use this table first. It has the learned fixed prefixes, which an own route
+/// overrides in the main table, and a `throw` route for each prefix that the node announces.
+inline constexpr std::uint8_t kFixedPrefixTable = 123;
+
+/// Returns the learned fixed prefixes as routes of kFixedPrefixTable.
+std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_table, const LinkMap& links);
+/// Appends the routes that lead packets from mesh addresses to the uplink of `prefix`.
+void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
+                          std::vector<IpRoute>& routes);
+/// Appends `fixed_prefix_routes`, without the mesh spaces and the exposed prefixes inside them.
+void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, const Config& config,
+                           std::vector<IpRoute>& routes);
+/// Returns the prefixes that the daemon which installed `routes` announced.
+std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes);
+/// Returns the rule that selects `table` for packets from mesh addresses that arrive on `interface_name`.
+RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table);
+
+}  // namespace vento

@@ -1,0 +1,182 @@
+#include "gateway/source_translation.hpp"
+
+#include "gateway/ipv4_lease_table.hpp"
+
+namespace vento {
+namespace {
+
+constexpr const char* kTranslationChain = "translate";
+constexpr const char* kTranslatedChain = "after_translation";
+constexpr const char* kCheckChain = "check_translation";
+constexpr const char* kStaleChain = "mark_stale";
+/// After the source translation of other tables, so that an operator's own takes precedence.
+constexpr int kTranslationPriority = 110;
+
+/// The first case that matches a packet applies.
+struct TranslationCase {
+  std::function<RuleWriter(RuleWriter)> match_packet;
+  /// No value if the packet keeps its source.
+  std::optional<Translation> translation;
+};
+
+void append_ipv4_cases(const EdgePolicy& policy, std::vector<TranslationCase>& cases) {
+  const auto add_tunnel_case = [&](std::uint32_t key) {
+    cases.push_back(
+        {[=](const RuleWriter& rule) { return match_ipv4_interface(rule, key, kTunnelDeviceName); },
+         Translation{}});
+  };
+  add_tunnel_case(NFT_META_OIFNAME);
+  std::vector<std::string> input_names{kTunnelDeviceName};
+  if (!policy.lan_interface.empty() && (!policy.ipv4.is_router || policy.ipv4.is_gateway))
+    input_names.push_back(policy.lan_interface);
+  for (const Translation& translation : policy.ipv4.translations) {
+    for (const std::string& name : input_names) {
+      cases.push_back({[&translation, name](const RuleWriter& rule) {
+                         return match_ipv4_interface(rule, NFT_META_IIFNAME, name)
+                             .match_metadata(NFT_META_OIFNAME, pad_name(translation.interface_name));
+                       },
+                       translation});
+    }
+  }
+  add_tunnel_case(NFT_META_IIFNAME);
+}
+
+void append_ipv6_cases(const EdgePolicy& policy, std::vector<TranslationCase>& cases) {
+  using enum AddressField;
+  for (const Ipv6Prefix& space : kMeshSpaces)
+    cases.push_back({[=](RuleWriter rule) { return rule.match_prefix(kDestination, space); }});
+  for (const GatewayPrefix& entry : policy.gateway_prefixes) {
+    cases.push_back({[&](RuleWriter rule) {
+      return match_mesh_next_hop(rule.match_prefix(kDestination, entry.prefix), policy);
+    }});
+    if (entry.needs_locator)
+      cases.back().translation = {.source = policy.stable_prefix, .address = policy.locator};
+  }
+  cases.push_back({[&](const RuleWriter& rule) { return match_mesh_next_hop(rule, policy); }});
+  // The packets that go to another mesh router on a LAN that is also an uplink.
+  if (policy.uplinks.contains(policy.lan_interface)) {
+    cases.push_back({[&](const RuleWriter& rule) {
+      return match_both_interfaces(rule, policy.lan_interface)
+          .match_connection_mark(kTranslatedBit, 0)
+          .match_prefix(kSource, policy.stable_prefix, NFT_CMP_NEQ);
+    }});
+  }
+  for (const Translation& translation : policy.translations) {
+    cases.push_back({[&](RuleWriter rule) {
+                       return rule.match_metadata(NFT_META_OIFNAME, pad_name(translation.interface_name))
+                           .match_prefix(kDestination, translation.prefix);
+                     },
+                     translation});
+  }
+  cases.push_back({[](RuleWriter rule) { return rule.match_family(NFPROTO_IPV6); }});
+}
+
+/// Matches the packets to which the translation of `entry` applies, by their untranslated source.
+RuleWriter match_untranslated_packet(RuleWriter rule, const TranslationCase& entry) {
+  if (entry.translation && entry.translation->source)
+    rule.match_prefix(AddressField::kSource, *entry.translation->source);
+  return entry.match_packet(rule);
+}
+
+/// Accepts the packets that belong neither to the mesh nor to the LAN.
+void queue_exemptions(NftablesTable& table, const char* chain, const EdgePolicy& policy) {
+  table.queue_rule(chain).match_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit).accept_packet();
+  for (const std::string& name : policy.mesh_bridges)
+    match_bridged_frame(table.queue_rule(chain), name).accept_packet();
+  match_external_address(table.queue_rule(chain), AddressField::kSource)
+      .match_connection_mark(kTranslatedBit, 0)
+      .accept_packet();
+}
+
+void queue_nat_chain(NftablesTable& table, const EdgePolicy& policy,
+                     const std::vector<TranslationCase>& cases) {
+  table.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
+  queue_exemptions(table, kTranslationChain, policy);
+  for (const TranslationCase& entry : cases) {
+    RuleWriter rule = match_untranslated_packet(table.queue_rule(kTranslationChain), entry);
+    if (!entry.translation) {
+      rule.accept_packet();
+    } else if (const auto& address = entry.translation->address) {
+      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).translate_source(*address);
+    } else {
+      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).masquerade_source();
+    }
+  }
+}
+
+void queue_stale_chain(NftablesTable& table) {
+  const auto add_rule = [&] { return table.queue_rule(kStaleChain); };
+  table.queue_counter(kStalePacketCounter);
+  table.queue_chain(kStaleChain);
+  // Another source would reset the connection, whose address may be only deprecated, or may return.
+  add_rule()
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+      .match_connection_status(IPS_SRC_NAT | IPS_SEEN_REPLY, IPS_SRC_NAT | IPS_SEEN_REPLY)
+      .accept_packet();
+  add_rule()
+      .set_connection_mark(kStaleTranslationBit, kStaleTranslationBit)
+      .count_packet(kStalePacketCounter);
+  add_rule().match_connection_mark(kTranslatedBit, 0).drop_packet();
+}
+
+void queue_check_rules(NftablesTable& table, const TranslationCase& entry) {
+  const auto add_rule = [&] { return table.queue_rule(kCheckChain); };
+  std::vector<Ipv6Address> valid_sources;
+  if (const auto& translation = entry.translation) {
+    match_untranslated_packet(add_rule().match_connection_mark(kTranslatedBit, 0), entry)
+        .match_connection_status(IPS_SRC_NAT, 0)
+        .set_verdict(NFT_GOTO, kStaleChain);
+    valid_sources =
+        translation->address ? std::vector{*translation->address} : translation->preferred_addresses;
+  }
+  if (!entry.translation || !valid_sources.empty()) {
+    RuleWriter rule = entry.match_packet(add_rule().match_connection_mark(kTranslatedBit, kTranslatedBit));
+    for (const Ipv6Address& address : valid_sources)
+      rule.match_prefix(AddressField::kSource, {address, 128}, NFT_CMP_NEQ);
+    // For a unique local destination, the kernel prefers a unique local source.
+    if (entry.translation && !entry.translation->address && !is_ipv4_prefix(entry.translation->prefix))
+      rule.match_prefix(AddressField::kDestination, kGlobalSpace);
+    rule.set_verdict(NFT_GOTO, kStaleChain);
+  }
+  entry.match_packet(add_rule()).accept_packet();
+}
+
+void queue_check_chains(NftablesTable& table, const EdgePolicy& policy,
+                        const std::vector<TranslationCase>& cases) {
+  using enum AddressField;
+  const auto add_rule = [&] { return table.queue_rule(kCheckChain); };
+  queue_stale_chain(table);
+  table.queue_chain(kCheckChain);
+  queue_exemptions(table, kCheckChain, policy);
+  // A gateway accepts only a lease, whichever table has translated the packet.
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName)
+      .match_prefix(kSource, kIpv4LeaseSpace, NFT_CMP_NEQ)
+      .set_verdict(NFT_GOTO, kStaleChain);
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).accept_packet();
+  // An uplink may have an address in the stable space, which another table's masquerading leaves unchanged.
+  add_rule()
+      .match_metadata(NFT_META_IIF, InterfaceIndex{0})
+      .match_prefix(kSource, kStableSpace)
+      .match_prefix(kSource, policy.stable_prefix, NFT_CMP_NEQ)
+      .accept_packet();
+  for (const TranslationCase& entry : cases) queue_check_rules(table, entry);
+
+  table.queue_base_chain(kTranslatedChain, NF_INET_POST_ROUTING, kTranslationPriority + 1);
+  table.queue_rule(kTranslatedChain)
+      .match_connection_direction(IP_CT_DIR_ORIGINAL)
+      .match_connection_states(kNewState | kEstablishedState)
+      .match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED)
+      .set_verdict(NFT_GOTO, kCheckChain);
+}
+
+}  // namespace
+
+void queue_translation_chains(NftablesTable& table, const EdgePolicy& policy) {
+  std::vector<TranslationCase> cases;
+  append_ipv4_cases(policy, cases);
+  append_ipv6_cases(policy, cases);
+  queue_nat_chain(table, policy, cases);
+  queue_check_chains(table, policy, cases);
+}
+
+}  // namespace vento

@@ -1,0 +1,337 @@
+"""The edge firewall checks input interfaces and sources, and its state does not depend on restarts."""
+
+import socket
+import time
+
+import pytest
+from daemon_network import start_mesh, wait_until
+from edge_network import (
+    IPV4_SERVER,
+    SERVER,
+    add_lan,
+    get_lan_address,
+    get_stable_address,
+    list_sources,
+    run_script,
+    send_datagram,
+    start_server,
+    transfer_bytes,
+)
+from edge_traffic import SERVERS, UdpFlow, Uplink, open_socket, send_advertisement, start_announcing
+from known_issues import expect_known_issue, mark_known_issue
+from transport_peer import PORT
+
+LAN_HOST = "192.168.1.5"
+SITE_HOST = "2001:db8:101:100::7"
+IPV6_FREEBIND = 78
+
+
+def add_lan_server(network, router, other_settings=""):
+    host, setting = add_lan(network, router)
+    assert router.reload_daemon(setting + other_settings) is None
+    start_server(host)
+    wait_until(lambda: router.send_ping(get_lan_address(router)))
+    return host, setting
+
+
+def send_forged_datagram(host, source, destination, source_port=PORT):
+    sender = open_socket(host, source)
+    sender.setsockopt(socket.IPPROTO_IPV6, IPV6_FREEBIND, 1)
+    sender.bind((source, source_port))
+    sender.sendto(b"x", destination)
+
+
+def read_sysctl(host, name):
+    return int(host.run_command(f"sysctl -n net.{name}").stdout)
+
+
+@pytest.mark.parametrize("target", ["lan", "uplink"])
+def test_forged_source_opens_no_connection(network, chain, target):
+    forger, router, peer = chain
+    if target == "lan":
+        host, address = add_lan_server(network, router)[0], get_lan_address(router)
+    else:
+        host, address = Uplink(router, 1).upstream, "2001:db8:101::1"
+        wait_until(lambda: "2001:db8:101::/64" in router.run_command("nft list ruleset").stdout)
+    next_hop = peer.get_report("neighbors")[0]["address"]
+    peer.run_command(f"ip route add {address} via {next_hop} dev mesh-{router.name}")
+    flow = UdpFlow(peer, address, peer.get_locator())
+    send_forged_datagram(forger, address, flow.socket.getsockname())
+    time.sleep(0.3)
+    flow.query_source(1)
+    assert list_sources(host) == []
+
+
+def test_forged_source_gets_no_reply_from_the_internet_to_the_lan(network, pair):
+    gateway, peer = pair
+    Uplink(gateway, 1)
+    host, _ = add_lan_server(network, gateway, 'announce = "default"')
+    wait_until(lambda: send_datagram(peer, SERVER))
+    send_forged_datagram(peer, get_lan_address(gateway), (SERVER, PORT))
+    time.sleep(1)
+    assert list_sources(host) == []
+
+
+def test_flow_ends_with_the_exposure_of_its_host(network, pair):
+    router, peer = pair
+    _, setting = add_lan_server(network, router, 'expose = "::5"')
+    flow = UdpFlow(peer, get_lan_address(router))
+    wait_until(flow.query_source)
+    router.reload_daemon(setting)
+    wait_until(lambda: not flow.query_source(1), 5)
+
+
+def test_icmp_errors_reach_a_lan_host(network, pair):
+    router, gateway = pair
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    host, _ = add_lan_server(network, router)
+    for address in (*SERVERS, get_stable_address(gateway), gateway.get_locator()):
+        wait_until(lambda: host.send_ping(address))
+        sender = open_socket(host, address)
+        sender.settimeout(10)
+        sender.connect((address, PORT + 1))
+        sender.send(b"x")
+        with pytest.raises(ConnectionRefusedError):
+            sender.recv(1)
+
+
+@pytest.mark.parametrize(
+    "change", ["route", "route_while_stopped", "reload", "config_while_stopped", "rename"]
+)
+def test_ipv4_forwarding_ends_with_its_filter_after_a_restart(network, change):
+    [router] = network.start_chain(1)
+    uplink = Uplink(router, 1)
+    host, _ = add_lan_server(network, router)
+    uplink.upstream.run_command(f"ip route add 192.168.1.0/24 via {uplink.addresses[IPV4_SERVER]}")
+    wait_until(lambda: send_datagram(host, IPV4_SERVER))
+    router.stop_daemon()
+    if change == "route_while_stopped":
+        uplink.change_routes("delete")
+    if change == "config_while_stopped":
+        router.config_path.write_text("")
+    if change == "rename":
+        run_script(router, "ip link set wan1 down", "ip link set wan1 name wan2", "ip link set wan2 up")
+    router.start_daemon()
+    if change == "route":
+        uplink.change_routes("delete")
+    if change == "reload":
+        router.reload_daemon()
+    wait_until(
+        lambda: read_sysctl(router, f"ipv4.conf.wan{2 if change == 'rename' else 1}.forwarding") == 0, 5
+    )
+    send_datagram(uplink.upstream, LAN_HOST)
+    assert list_sources(host) == []
+
+
+def test_only_a_routing_protocol_reaches_the_lan_from_a_mesh_link(network, pair):
+    router, peer = pair
+    device = f"dev mesh-{peer.name}"
+    run_script(
+        router,
+        "sysctl net.ipv4.ip_forward=1",
+        f"ip address add 10.9.0.1/24 {device}",
+        f"ip route add default via 10.9.0.2 {device} proto dhcp",
+        f"ip route add 10.8.0.0/24 via 10.9.0.2 {device}",
+    )
+    run_script(
+        peer,
+        f"ip address add 10.9.0.2/24 dev mesh-{router.name}",
+        *(f"ip address add 10.{index}.0.2 dev lo" for index in (7, 8)),
+        "ip route add 192.168.1.0/24 via 10.9.0.1",
+    )
+    host, _ = add_lan_server(network, router)
+    wait_until(lambda: send_datagram(peer, LAN_HOST, source="10.8.0.2"))
+    for source in ("10.9.0.2", "10.7.0.2"):
+        send_datagram(peer, LAN_HOST, source=source)
+    assert set(list_sources(host)) == {"10.8.0.2"}
+    router.run_command("ip route add 10.7.0.0/24 via 10.9.0.2 proto babel")
+    wait_until(lambda: send_datagram(peer, LAN_HOST, source="10.7.0.2"))
+    router.run_command("ip route flush proto babel")
+    wait_until(lambda: not send_datagram(peer, LAN_HOST, 1, "10.9.0.2"), 5)
+
+
+def test_other_protocol_crosses_a_router_with_an_edge(network, chain):
+    first, router, second = chain
+    Uplink(router, 1)
+    router.run_command("sysctl net.ipv4.ip_forward=1")
+    add_lan_server(network, router, 'announce = "default"')
+    addresses = {first: ["2001:db8:a::1", "10.1.0.1"], second: ["2001:db8:b::1", "10.2.0.1"]}
+    for host, peer in ((first, second), (second, first)):
+        router.run_command(f"ip address add fe80::1/64 dev mesh-{host.name} nodad")
+        host.run_command(f"ip address add fe80::2/64 dev mesh-{router.name} nodad")
+        for address, peer_address in zip(addresses[host], addresses[peer]):
+            host.run_command(f"ip address add {address} dev lo")
+            host.run_command(
+                f"ip route add {peer_address} via inet6 fe80::1 dev mesh-{router.name} proto babel"
+            )
+            router.run_command(f"ip route add {address} via inet6 fe80::2 dev mesh-{host.name} proto babel")
+    start_server(second)
+    for source, destination in zip(addresses[first], addresses[second]):
+        wait_until(lambda: send_datagram(first, destination, source=source) == source)
+
+
+@pytest.fixture
+def site_uplink(pair):
+    gateway, client = pair
+    uplink = Uplink(gateway, 1, servers=[*SERVERS, SITE_HOST])
+    uplink.upstream.run_command("sysctl net.ipv6.conf.all.forwarding=1")
+    start_announcing(gateway)
+    wait_until(lambda: send_datagram(client, SERVER))
+    return uplink
+
+
+def test_advertised_site_prefix_is_closed_to_the_mesh(pair, site_uplink):
+    gateway, client = pair
+
+    def is_site_open(lifetime_s):
+        send_advertisement(site_uplink.upstream, "wan1", "2001:db8:101::/48", lifetime_s)
+        return send_datagram(client, SITE_HOST, 1)
+
+    wait_until(lambda: not is_site_open(1800), 5)
+    gateway.stop_daemon()
+    gateway.start_daemon()
+    wait_until(lambda: send_datagram(client, SERVER))
+    assert not send_datagram(client, SITE_HOST, 1)
+    wait_until(lambda: is_site_open(0))
+
+
+@mark_known_issue("a subnet of the gateway's site that nothing names looks like the Internet")
+def test_unadvertised_site_prefix_is_closed_to_the_mesh(pair, site_uplink):
+    with expect_known_issue():
+        assert not transfer_bytes(pair[1], SITE_HOST, timeout_s=10)
+
+
+@pytest.mark.parametrize("setting", ['interfaces = ["mesh*", "wan1"]', 'lan-interface = "wan1"'])
+def test_interface_added_with_a_restart_ignores_advertisements(network, setting):
+    router = network.add_host()
+    router.run_command("sysctl net.ipv6.conf.all.forwarding=0")
+    uplink = Uplink(router, 1, [])
+    router.start_daemon()
+    assert read_sysctl(router, "ipv6.conf.wan1.accept_ra") == 2
+    router.stop_daemon()
+    router.config_path.write_text(setting)
+    router.start_daemon()
+    send_advertisement(uplink.upstream, "wan1")
+    wait_until(lambda: router.send_ping("2001:db8:101::1"))
+    assert router.query_ip("route show default") == []
+
+
+def test_operators_accept_ra_on_a_mesh_interface_survives_restarts(network):
+    router, peer = network.add_chain(2)
+    setting = f"ipv6.conf.mesh-{peer.name}.accept_ra"
+    router.run_command(f"sysctl net.ipv6.conf.all.forwarding=0 net.{setting}=2")
+    for _ in range(2):
+        router.start_daemon()
+        router.stop_daemon()
+        assert read_sysctl(router, setting) == 2
+
+
+def test_uplink_host_enters_the_mesh_only_if_it_is_admitted(network, pair):
+    gateway, peer = pair
+    uplink = Uplink(gateway, 1)
+    host, setting = add_lan_server(network, gateway)
+    uplink.upstream.run_command(f"ip route add fc00::/7 via {uplink.addresses[SERVER]}")
+    start_server(peer)
+    destinations = [get_stable_address(peer), peer.get_locator()]
+    for config_text in (
+        "",
+        setting + 'expose = "::5"',
+        'announce = "2001:db8:101::/64"',
+        'announce = "default"',
+    ):
+        assert gateway.reload_daemon(config_text) is None
+        for address in (*destinations, get_lan_address(gateway)):
+            send_forged_datagram(uplink.upstream, "fc01::5", (address, PORT), 0)
+            send_datagram(uplink.upstream, address, 0.2)
+    assert list_sources(peer) == list_sources(host) == []
+    for config_text in (
+        'announce = "default"\nno-masquerade = true',
+        'announce = "2001:db8:101::/64"\nno-masquerade = true',
+        'announce = "2001:db8:101::/64"\nexpose = "2001:db8:101::/64"',
+    ):
+        assert gateway.reload_daemon(config_text) is None
+        wait_until(
+            lambda: all(transfer_bytes(uplink.upstream, address, timeout_s=2) for address in destinations)
+        )
+
+
+@pytest.mark.parametrize("bridge", ["br-wan", "mesh-bridge"])
+def test_bridged_frames_are_not_filtered(network, bridge):
+    gateway, home_router, desktop = (network.add_host() for _ in range(3))
+    gateway.run_command(
+        f"ip link add {bridge} up type bridge nf_call_iptables 1 nf_call_ip6tables 1 mcast_snooping 0"
+    )
+    for host in (home_router, desktop):
+        network.add_link(gateway, host, "eth")
+        gateway.run_command(f"ip link set eth-{host.name} master {bridge}")
+    for suffix, host in enumerate((home_router, desktop, gateway), 1):
+        device = bridge if host is gateway else f"eth-{gateway.name}"
+        host.run_command(f"ip address add 192.168.0.{suffix}/24 dev {device}")
+        host.run_command(f"ip address add 2001:db8::{suffix}/64 dev {device} nodad")
+    run_script(gateway, "ip route add default via 192.168.0.1", "ip route add default via 2001:db8::1")
+    start_mesh([gateway])
+    start_announcing(gateway, 'announce = "default"')
+    wait_until(lambda: desktop.send_ping("192.168.0.1") and desktop.send_ping("2001:db8::1"), 10)
+
+
+def test_transit_to_a_fixed_prefix_crosses_an_uplink_that_is_a_mesh_interface(network):
+    client, gateway, fixed_gateway, upstream = (network.add_host() for _ in range(4))
+    network.add_link(client, gateway)
+    switch = network.add_segment([gateway, fixed_gateway, upstream])
+    start_mesh([client, gateway, fixed_gateway])
+    for address in (SERVER, "2001:db8:2::1"):
+        upstream.run_command(f"ip address add {address}/64 dev mesh2-{switch.name} nodad")
+    start_server(upstream)
+    gateway.run_command(f"ip address add 2001:db8:2::2/64 dev mesh0-{switch.name} nodad")
+    gateway.run_command("ip route add default via 2001:db8:2::1")
+    servers = {"2001:db8:7::/48": "2001:db8:7::1", "fd12::/48": "fd12::1"}
+    uplink = Uplink(fixed_gateway, 1, list(servers), servers.values())
+    start_announcing(gateway, 'announce = "::/0"')
+    start_announcing(fixed_gateway, f"announce = {list(servers)}")
+    wait_until(lambda: send_datagram(client, SERVER) == "2001:db8:2::2")
+    for address in servers.values():
+        wait_until(lambda: send_datagram(client, address) == uplink.addresses[SERVER], 10)
+    assert not send_datagram(client, "2001:db8:2::1")
+
+
+def test_dhcp_host_route_blocks_no_public_address(network, pair):
+    router, gateway = pair
+    uplink = Uplink(gateway, 1)
+    gateway.run_command(f"ip route add {IPV4_SERVER} via {uplink.ipv4_router} proto dhcp")
+    start_announcing(gateway)
+    host, _ = add_lan_server(network, router)
+    wait_until(lambda: send_datagram(host, IPV4_SERVER), 15)
+
+
+@pytest.mark.parametrize("is_peer_uplink", [False, True])
+def test_host_uses_either_prefix_through_either_of_two_routers(network, is_peer_uplink):
+    first, gateway, second = nodes = network.add_chain(3)
+    host = network.add_host()
+    host.run_command("ip link add lan up type bridge mcast_snooping 0")
+    run_script(host, "sysctl net.ipv6.conf.lan.accept_ra=0 net.ipv6.conf.lan.accept_redirects=0")
+    for suffix, router in enumerate((first, second), 1):
+        router.run_command("sysctl net.ipv6.conf.default.accept_dad=0")
+        network.add_link(router, host, "lan")
+        host.run_command(f"ip link set lan-{router.name} master lan")
+        router.run_command(f"ip address add fe80::{suffix}/64 dev lan-{host.name} nodad")
+        # Without the setting, each router accepts the other's advertisement like a host.
+        router.run_command("sysctl net.ipv6.conf.all.forwarding=0")
+        router.run_command(
+            f"ip route add default via fe80::{3 - suffix} dev lan-{host.name} proto ra hoplimit 255 pref low"
+        )
+    start_mesh(nodes)
+    for router in (first, second):
+        router.reload_daemon(f'lan-interface = "lan-{host.name}"')
+    if is_peer_uplink:
+        second.run_command(f"ip route add default via fe80::1 dev lan-{host.name} metric 1")
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    start_server(gateway)
+    sources = [get_lan_address(router) for router in (first, second)]
+    run_script(host, *(f"ip address add {source}/64 dev lan nodad" for source in sources))
+    for next_hop in ("fe80::1", "fe80::2"):
+        host.run_command(f"ip route replace default via {next_hop} dev lan")
+        for source in sources:
+            for destination in (SERVER, get_stable_address(gateway)):
+                wait_until(lambda: send_datagram(host, destination, source=source), 20)

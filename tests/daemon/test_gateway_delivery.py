@@ -1,0 +1,224 @@
+"""A gateway announces a prefix exactly while it delivers it, and running flows follow each change."""
+
+import signal
+import time
+
+import pytest
+from daemon_network import wait_until, wait_until_settled
+from edge_network import (
+    SERVER,
+    add_lan,
+    get_stable_address,
+    list_sources,
+    run_script,
+    send_datagram,
+    transfer_bytes,
+)
+from edge_traffic import SERVERS, UdpFlow, Uplink, get_states, repeat_in_background, start_announcing
+
+FIXED_PREFIX = "2001:db8:9::/48"
+FIXED_GATEWAY = f'announce = "{FIXED_PREFIX}"\nhealth-check = "{SERVER}"\n'
+RECOVERY_TIMEOUT_S = 10
+
+
+def add_home(network, router):
+    host, setting = add_lan(network, router)
+    assert router.reload_daemon(setting) is None
+    wait_until(
+        lambda: host.query_ip("address show scope global -tentative")
+        and host.send_ping(get_stable_address(router))
+    )
+    return host
+
+
+def test_lan_flows_follow_the_own_uplink_and_the_mesh(network, pair):
+    router, gateway = pair
+    own_uplink, gateway_uplink = Uplink(router, 1), Uplink(gateway, 2)
+    start_announcing(gateway)
+    host = add_home(network, router)
+    flows = [
+        *(UdpFlow(host, server) for server in SERVERS),
+        UdpFlow(router, SERVER, get_stable_address(router)),
+    ]
+    own_uplink.wait_for_flows(flows)
+    own_uplink.change_routes("delete")
+    gateway_uplink.wait_for_flows(flows)
+    own_uplink.change_routes("add")
+    own_uplink.wait_for_flows(flows, RECOVERY_TIMEOUT_S)
+
+
+def test_flows_that_precede_the_masquerading_get_it(network):
+    [router] = network.start_chain(1)
+    host = add_home(network, router)
+    router.daemon.send_signal(signal.SIGSTOP)
+    uplink = Uplink(router, 1)
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    assert [flow.query_source() for flow in flows] == [None, None]
+    router.daemon.send_signal(signal.SIGCONT)
+    uplink.wait_for_flows(flows, RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("is_source_specific", [False, True])
+def test_flow_follows_a_prefix_change(pair, is_source_specific):
+    client, gateway = pair
+    uplink = Uplink(gateway, 1, ["::/0 from 2001:db8:101::/64" if is_source_specific else "::/0"])
+    start_announcing(gateway, 'announce = "::/0"')
+    flow = UdpFlow(client, SERVER)
+    uplink.wait_for_flows([flow])
+    run_script(
+        uplink.upstream,
+        "ip address add 2001:db8:201::1/64 dev wan1 nodad",
+        "ip address delete 2001:db8:101::1/64 dev wan1",
+    )
+    gateway.run_command("ip address add 2001:db8:201::2/64 dev wan1 nodad")
+    if is_source_specific:
+        gateway.run_command("ip route add ::/0 from 2001:db8:201::/64 via fe80::1 dev wan1")
+    gateway.run_command("ip address change 2001:db8:101::2/64 dev wan1 preferred_lft 0")
+    wait_until(lambda: flow.query_source() == "2001:db8:201::2", RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("route", [FIXED_PREFIX, "::/0"])
+def test_flow_passes_a_withdrawn_gateway_and_returns_to_it(chain, route):
+    client, near, far = chain
+    near_uplink, far_uplink = Uplink(near, 1, [route]), Uplink(far, 2, [route])
+    for gateway in (near, far):
+        start_announcing(gateway, FIXED_GATEWAY)
+    flows = [UdpFlow(client, SERVER)]
+    near_uplink.wait_for_flows(flows)
+    near_uplink.upstream.add_firewall_rule("input", "drop")
+    far_uplink.wait_for_flows(flows, RECOVERY_TIMEOUT_S)
+    near.run_command("ip -6 rule flush protocol 120")
+    far_uplink.wait_for_flows(flows, RECOVERY_TIMEOUT_S)
+    near_uplink.upstream.run_command("nft flush ruleset")
+    near_uplink.wait_for_flows(flows, RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("other_prefix", ["::/0", "2001:db8::/32"])
+def test_fixed_prefix_behind_a_default_route_is_delivered_beside_a_shorter_one(chain, other_prefix):
+    gateway, client, other_gateway = chain
+    uplink = Uplink(gateway, 1)
+    Uplink(other_gateway, 2)
+    start_announcing(other_gateway, f'announce = "{other_prefix}"')
+    wait_until(lambda: gateway.query_ip(f"route show {other_prefix} proto 118"))
+    start_announcing(gateway, FIXED_GATEWAY)
+    uplink.wait_for_flows([UdpFlow(client, SERVER)], RECOVERY_TIMEOUT_S)
+
+
+def test_learned_prefix_around_the_locators_does_not_capture_them(network):
+    client, relay, peer = nodes = network.start_chain(3)
+    Uplink(relay, 1)
+    uplink = Uplink(peer, 2, ["fd00::/8"], ["fd12::1"])
+    start_announcing(peer, 'announce = "fd00::/8"')
+    wait_until(lambda: send_datagram(client, "fd12::1") == uplink.addresses[SERVER])
+    wait_until_settled(nodes)
+
+
+@pytest.mark.parametrize("prefix", ["::/0", FIXED_PREFIX])
+def test_gateway_without_a_stable_address_serves_clients_that_have_one(network, chain, prefix):
+    router, relay, gateway = chain
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway, f'announce = "{prefix}"\nno-stable-address = true')
+    clients = [add_home(network, router), router, relay]
+    uplink.wait_for_flows([UdpFlow(client, SERVER) for client in clients], RECOVERY_TIMEOUT_S)
+    assert all(transfer_bytes(client, SERVER, 100_000, 10) for client in clients)
+
+
+@pytest.mark.parametrize("addresses", [[SERVER, "fd12::1"], ["fd12::1"]])
+def test_each_prefix_has_its_own_health_check(network, addresses):
+    [gateway] = network.start_chain(1)
+    uplinks = {"fd12::/48": Uplink(gateway, 2, ["fd12::/48"], ["fd12::1"]), "::/0": Uplink(gateway, 1)}
+    start_announcing(gateway, f"announce = {list(uplinks)}\nhealth-check = {addresses}")
+    for prefix, uplink in list(uplinks.items())[: len(addresses)]:
+        uplink.upstream.add_firewall_rule("input", "drop")
+        wait_until(lambda: get_states(gateway) == dict.fromkeys(uplinks, "announced") | {prefix: "no_reply"})
+        uplink.upstream.run_command("nft flush ruleset")
+
+
+@pytest.mark.parametrize("skips_route", [0, 1])
+def test_backup_uplink_counts_only_if_the_kernel_uses_it(network, pair, skips_route):
+    router, gateway = pair
+    for version in ("ipv4", "ipv6"):
+        gateway.run_command(f"sysctl net.{version}.conf.default.ignore_routes_with_linkdown={skips_route}")
+    primary, backup = Uplink(gateway, 1), Uplink(gateway, 2)
+    start_announcing(gateway)
+    host = add_home(network, router)
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    primary.wait_for_flows(flows)
+    primary.upstream.run_command("ip link set wan1 down")
+    if skips_route:
+        backup.wait_for_flows(flows)
+    expected_states = {"announced" if skips_route else "no_route"}
+    wait_until(lambda: set(get_states(gateway).values()) == expected_states, RECOVERY_TIMEOUT_S)
+
+
+def test_health_check_follows_the_routes_of_a_vpn(network):
+    [gateway] = network.start_chain(1)
+    Uplink(gateway, 1)
+    vpn = Uplink(gateway, 2, ["::/1", "8000::/1", "0.0.0.0/1", "128.0.0.0/1"])
+    start_announcing(gateway)
+    vpn.upstream.add_firewall_rule("input", "drop")
+    wait_until(lambda: set(get_states(gateway).values()) == {"no_reply"}, RECOVERY_TIMEOUT_S)
+
+
+def test_ipv4_is_withdrawn_with_the_route_of_its_ipv6_health_check(network):
+    [gateway] = network.start_chain(1)
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway, f'announce = "default"\nhealth-check = "{SERVER}"')
+    uplink.upstream.add_firewall_rule("input", "drop")
+    gateway.run_command("ip -6 route delete default")
+    wait_until(
+        lambda: get_states(gateway) == {"::/0": "no_route", "0.0.0.0/0": "no_reply"}, RECOVERY_TIMEOUT_S
+    )
+
+
+def test_fixed_prefix_is_masqueraded_while_the_default_uplink_has_no_address(pair):
+    client, gateway = pair
+    Uplink(gateway, 1)
+    site = Uplink(gateway, 2, []).upstream
+    site.run_command("ip address add fd12::1/64 dev wan2 nodad")
+    run_script(
+        gateway,
+        *(f"ip -6 address flush dev wan{index} scope global" for index in (1, 2)),
+        "ip address add fd12::2/64 dev wan2 nodad",
+    )
+    gateway.reload_daemon('announce = ["::/0", "fd12::/64"]')
+    wait_until(lambda: get_states(gateway) == {"::/0": "no_address", "fd12::/64": "announced"})
+    wait_until(lambda: send_datagram(client, "fd12::1") == "fd12::2", RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("prefixes", [["::/1", "8000::/1"], ["2000::/3"]])
+def test_transit_traffic_ignores_the_vpn_of_a_relay(network, prefixes):
+    client, relay, gateway = network.start_chain(3, "--no-stable-address")
+    Uplink(relay, 1, prefixes)
+    uplink = Uplink(gateway, 2)
+    start_announcing(gateway, 'announce = "::/0"')
+    uplink.wait_for_flows([UdpFlow(client, SERVER)], RECOVERY_TIMEOUT_S)
+
+
+def test_restart_of_the_gateway_keeps_a_one_way_flow(network):
+    near, client, _, far = network.start_chain(4)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near)
+    flow = UdpFlow(client, SERVER)
+    wait_until(lambda: flow.query_source() and client.get_report("status")["ipv6_gateway"])
+    start_announcing(far)
+    near_uplink.upstream.add_firewall_rule("output", "udp sport 7000 drop")
+    with repeat_in_background(lambda: flow.query_source(0.01)):
+        time.sleep(1)
+        near.stop_daemon()
+        time.sleep(2.5)
+        near.start_daemon()
+        time.sleep(2)
+    assert list_sources(far_uplink.upstream) == []
+
+
+def test_restarted_gateway_keeps_announcing_until_its_first_probes_time_out(network):
+    [gateway] = network.start_chain(1)
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway)
+    gateway.stop_daemon()
+    event_count = len(gateway.get_events("gateway"))
+    uplink.upstream.add_firewall_rule("input", "drop")
+    gateway.start_daemon()
+    wait_until(lambda: set(get_states(gateway).values()) == {"no_reply"})
+    assert gateway.get_events("gateway")[event_count:][:2] == ["::/0 announced", "0.0.0.0/0 announced"]
