@@ -64,6 +64,7 @@ void KernelInterfaceTable::update_link(const LinkEntry& link) {
   if (is_new) interface.address = draw_link_local_address();
   if (!get_link_obstacle(link).empty()) interface.address_state = AddressState::kAbsent;
   interface.link = link;
+  interface.has_verified_routes &= interface.is_usable();
   changed_indexes_.insert(link.index);
 }
 
@@ -79,6 +80,7 @@ void KernelInterfaceTable::update_address(const AddressEntry& entry, bool is_pre
   if (interface.address != entry.address) return;
   const AddressState present_state = entry.is_tentative ? AddressState::kRequested : AddressState::kInstalled;
   interface.address_state = is_present ? present_state : AddressState::kAbsent;
+  interface.has_verified_routes &= interface.is_usable();
   changed_indexes_.insert(entry.interface_index);
 }
 
@@ -137,7 +139,16 @@ void KernelInterfaceTable::restore_kernel_routes(const std::vector<RouteEntry>& 
       queue_address_change(Change::kRemove, interface);
       interface.address_state = AddressState::kAbsent;
     }
+    interface.has_verified_routes = interface.is_usable();
   }
+}
+
+std::set<InterfaceIndex> KernelInterfaceTable::list_unverified_indexes() const {
+  std::set<InterfaceIndex> indexes;
+  for (const auto& [index, interface] : interfaces_) {
+    if (!interface.has_verified_routes && interface.is_usable()) indexes.insert(index);
+  }
+  return indexes;
 }
 
 void KernelInterfaceTable::queue_address_change(Change change, const MeshInterface& interface) {

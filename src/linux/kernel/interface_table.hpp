@@ -21,6 +21,8 @@ struct MeshInterface {
   LinkEntry link;
   Ipv6Address address{};
   AddressState address_state = AddressState::kAbsent;
+  /// The routes were compared with a dump after the interface last became usable.
+  bool has_verified_routes = false;
 
   /// Returns "up", or the obstacle: "down", "port", "small_mtu", "no_carrier" or "no_address".
   [[nodiscard]] std::string_view get_state() const;
@@ -47,6 +49,11 @@ class KernelInterfaceTable {
   /// Replaces the table with the dumps, and restores missing link-local addresses and their routes.
   void reconcile_interfaces(const std::vector<LinkEntry>& links, const std::vector<AddressEntry>& addresses,
                             const std::vector<RouteEntry>& routes);
+  /// Restores the kernel's own routes of the interfaces `indexes`, which were usable before the dump of
+  /// `routes`. Call commit_addresses after it.
+  void restore_kernel_routes(const std::vector<RouteEntry>& routes, const std::set<InterfaceIndex>& indexes);
+  /// Returns the usable interfaces without MeshInterface::has_verified_routes.
+  [[nodiscard]] std::set<InterfaceIndex> list_unverified_indexes() const;
 
   [[nodiscard]] const InterfaceMap& get_interfaces() const { return interfaces_; }
   /// Returns null if `index` is not a mesh interface.
@@ -55,7 +62,6 @@ class KernelInterfaceTable {
   std::set<InterfaceIndex> take_changed_indexes() { return std::exchange(changed_indexes_, {}); }
 
  private:
-  void restore_kernel_routes(const std::vector<RouteEntry>& routes, const std::set<InterfaceIndex>& indexes);
   void queue_address_change(Change change, const MeshInterface& interface);
 
   Rtnetlink& rtnetlink_;

@@ -17,6 +17,8 @@ constexpr Duration kFirstDumpTimeout = 60s;
 /// The limit after a foreign change, which has to be corrected within 3 s.
 constexpr Duration kMaxRepairDelay = 1s;
 constexpr Duration kPeriodicReconcileInterval = 10min;
+/// Interfaces that become usable within this time share one dump of the routes.
+constexpr Duration kRouteVerificationDelay = 200ms;
 /// Inherited routes use the neighbor entries of the previous daemon until the adjacencies are up again.
 constexpr Duration kInheritedNeighborLifetime = 60s;
 /// Settings are polled at the first wakeup after this interval. Only twice the interval causes a wakeup.
@@ -35,7 +37,11 @@ InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs,
   set_interfaces(started_at_, std::move(interface_globs), lan_interface);
   std::optional<Snapshot> snapshot;
   // An interrupted dump may lack an inherited locator. While the interfaces of a hub come up, all dumps are.
-  while (!(snapshot = dump_tables())) {
+  while (true) {
+    // The queued notifications are older than the dumps, and would undo what those show.
+    subscription_.receive_notifications([](const nlmsghdr&) {});
+    snapshot = dump_tables();
+    if (snapshot) break;
     const std::system_error failure = rtnetlink_.take_failure().value();
     if (failure.code().value() != EINTR || read_clock() > started_at_ + kFirstDumpTimeout)
       throw std::system_error(failure);
@@ -59,11 +65,14 @@ void Kernel::set_interfaces(Instant now, std::vector<std::string> globs, const s
 }
 
 void Kernel::receive_notifications(Instant now) {
+  bool has_notification = false;
   const bool is_complete = subscription_.receive_notifications([&](const nlmsghdr& message) {
+    has_notification = true;
     if (observer_) observer_(message);
     if (apply_notification(message)) schedule_reconciliation(now, kMaxRepairDelay);
   });
   interface_table_.commit_addresses();
+  if (has_notification) schedule_route_verification(now);
   if (tunnel_monitor_.has_changed_device()) schedule_reconciliation(now, kMaxRepairDelay);
   if (!is_complete) {
     ++counters_.netlink_overrun_count;
@@ -144,14 +153,32 @@ bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
 }
 
 Instant Kernel::get_next_deadline() const {
-  return std::min({reconcile_at_, locator_table_.get_substitution_time(), neighbor_cache_.get_next_deadline(),
-                   settings_polled_at_ + 2 * kSettingsPollInterval});
+  return std::min({reconcile_at_, verify_routes_at_, locator_table_.get_substitution_time(),
+                   neighbor_cache_.get_next_deadline(), settings_polled_at_ + 2 * kSettingsPollInterval});
 }
 
 void Kernel::schedule_reconciliation(Instant now, Duration max_delay) {
   if (now - reconciled_at_ > std::max<Duration>(reconcile_backoff_.get_interval(), 1s))
     reconcile_backoff_.reset();
   reconcile_at_ = std::min(reconcile_at_, now + std::min(reconcile_backoff_.get_interval(), max_delay));
+}
+
+void Kernel::schedule_route_verification(Instant now) {
+  if (verify_routes_at_ == kNever && !interface_table_.list_unverified_indexes().empty())
+    verify_routes_at_ = now + kRouteVerificationDelay;
+}
+
+void Kernel::verify_routes() {
+  verify_routes_at_ = kNever;
+  const std::set<InterfaceIndex> indexes = interface_table_.list_unverified_indexes();
+  if (indexes.empty()) return;
+  // This query waits for the RTNL lock, under which the kernel announces an address and then adds its routes.
+  rtnetlink_.synchronize_carrier(*indexes.begin());
+  const auto routes = rtnetlink_.dump_entries<RouteEntry>();
+  if (!routes) return;
+  interface_table_.restore_kernel_routes(*routes, indexes);
+  interface_table_.commit_addresses();
+  route_table_.reconcile_routes(*routes);
 }
 
 std::optional<std::string> Kernel::poll(Instant now) {
@@ -163,6 +190,8 @@ std::optional<std::string> Kernel::poll(Instant now) {
     ipv6_settings_.restore_accept_ra();
     if (tunnel_monitor_.is_address_label_wrong()) reconcile_at_ = now;
   }
+  // The queued notifications are older than the dumps, and would undo what those show if applied later.
+  if (now >= std::min(reconcile_at_, verify_routes_at_)) receive_notifications(now);
   if (now >= reconcile_at_) {
     reconcile_at_ = kNever;
     try {
@@ -174,6 +203,7 @@ std::optional<std::string> Kernel::poll(Instant now) {
       failure = error.what();
     }
   }
+  if (now >= verify_routes_at_) verify_routes();
   if (has_transit_rules_ != route_table_.has_route(kDefaultPrefix) ||
       (has_transit_rules_ && have_links_changed_)) {
     update_transit_rules();
@@ -187,8 +217,6 @@ std::optional<std::string> Kernel::poll(Instant now) {
 }
 
 std::optional<Kernel::Snapshot> Kernel::dump_tables() {
-  // The queued notifications are older than the dumps, and would undo what those show.
-  subscription_.receive_notifications([](const nlmsghdr&) {});
   auto links = rtnetlink_.dump_entries<LinkEntry>();
   auto addresses = rtnetlink_.dump_entries<AddressEntry>();
   auto routes = rtnetlink_.dump_entries<RouteEntry>();
@@ -213,6 +241,7 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
     if (link.index == kLoopbackIndex && !link.is_up) rtnetlink_.queue_link_up(link.index);
   }
   interface_table_.reconcile_interfaces(snapshot.links, snapshot.addresses, snapshot.routes);
+  schedule_route_verification(now);
   neighbor_cache_.reconcile_entries(now - started_at_ > kInheritedNeighborLifetime);
   route_table_.reconcile_routes(snapshot.routes);
   locator_table_.reconcile_locators(snapshot.addresses);

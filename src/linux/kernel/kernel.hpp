@@ -65,6 +65,10 @@ class Kernel {
   bool apply_notification(const nlmsghdr& message);
   bool apply_link_change(const LinkEntry& link, bool is_present);
   void schedule_reconciliation(Instant now, Duration max_delay);
+  void schedule_route_verification(Instant now);
+  /// Restores the routes of the interfaces that have become usable. Their removal while an interface is
+  /// unusable causes no repair, and with net.ipv6.route.skip_notify_on_dev_down no notification.
+  void verify_routes();
   std::optional<Snapshot> dump_tables();
   void reconcile_tables(Instant now, const Snapshot& snapshot);
   void update_transit_rules();
@@ -86,6 +90,7 @@ class Kernel {
   Instant settings_polled_at_ = started_at_;
   Instant reconciled_at_;
   Instant reconcile_at_ = kNever;
+  Instant verify_routes_at_ = kNever;
   Backoff reconcile_backoff_{50ms, kMaxReconcileDelay};
   KernelCounters counters_;
 };

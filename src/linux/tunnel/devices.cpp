@@ -6,6 +6,8 @@
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
+#include "os/procfs.hpp"
+
 namespace vento {
 namespace {
 
@@ -36,6 +38,11 @@ nlmsghdr& queue_activation(NetlinkClient& client, const char* name) {
   return queue_link_request(client, RTM_NEWLINK, name, 0, IFF_UP);
 }
 
+/// A new device inherits net.ipv6.conf.default.disable_ipv6, and would then refuse addresses and routes.
+void enable_device_ipv6(const char* name) {
+  if (read_ipv6_setting(name, "disable_ipv6") != 0) write_ipv6_setting(name, "disable_ipv6", 0);
+}
+
 }  // namespace
 
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error) {
@@ -61,6 +68,7 @@ FileDescriptor open_lookup_device(NetlinkClient& client) {
   put_attribute(queue_link_request(client, RTM_NEWLINK, kLookupDeviceName), IFLA_TXQLEN, kLookupQueueLength);
   queue_activation(client, kLookupDeviceName);
   execute_requests(client, "cannot set the TUN device up");
+  enable_device_ipv6(kLookupDeviceName);
   return device;
 }
 
@@ -83,6 +91,7 @@ void create_tunnel_device(NetlinkClient& client) {
   }
   queue_activation(client, kTunnelDeviceName);
   execute_requests(client, "cannot set the VXLAN device up on UDP port " + std::to_string(kTunnelPort));
+  enable_device_ipv6(kTunnelDeviceName);
 }
 
 void remove_devices(NetlinkClient& client) {

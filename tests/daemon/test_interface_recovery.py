@@ -1,0 +1,40 @@
+"""An interface or tunnel that becomes usable again gets all its kernel state back within 3 s."""
+
+from daemon_network import start_mesh, wait_until
+
+REPAIR_TIMEOUT_S = 3
+
+
+def test_routes_flushed_while_the_daemon_is_stopped_are_restored(pair):
+    host, _ = pair
+    host.stop_daemon()
+    host.run_command("ip -6 route flush table all dev mesh-1")
+    host.start_daemon()
+    wait_until(lambda: host.get_report("neighbors"), REPAIR_TIMEOUT_S)
+
+
+def test_routes_flushed_without_carrier_are_restored(pair):
+    host, peer = pair
+    peer.run_command("ip link set mesh-0 down")
+    wait_until(lambda: host.get_events("interface_down"))
+    wait_until(lambda: not host.query_ip("route show dev mesh-1 protocol 118"))
+    host.run_command("ip -6 route flush table all dev mesh-1")
+    peer.run_command("ip link set mesh-0 up")
+    wait_until(lambda: host.get_report("neighbors"), REPAIR_TIMEOUT_S)
+
+
+def test_routes_removed_without_notification_are_restored(chain):
+    first, router, last = chain
+    router.run_command("sysctl net.ipv6.route.skip_notify_on_dev_down=1")
+    router.run_command(["sh", "-ec", "ip link set mesh-2 down; sleep 0.2; ip link set mesh-2 up"])
+    wait_until(lambda: first.send_ping(last.get_locator()), REPAIR_TIMEOUT_S)
+
+
+def test_tunnel_returns_with_ipv6_disabled_by_default(network):
+    first, second = hosts = network.add_chain(2)
+    first.run_command("sysctl net.ipv6.conf.default.disable_ipv6=1")
+    first.run_command("ip link add name foreign up type vxlan external dstport 26903")
+    start_mesh(hosts)
+    wait_until(lambda: first.get_report("status")["stable_address_error"])
+    first.run_command("ip link delete foreign")
+    wait_until(lambda: first.send_ping(second.get_report("status")["stable_address"]), REPAIR_TIMEOUT_S)
