@@ -73,6 +73,7 @@ void Kernel::receive_notifications(Instant now) {
   });
   interface_table_.commit_addresses();
   if (has_notification) schedule_route_verification(now);
+  update_sources();
   if (tunnel_monitor_.has_changed_device()) schedule_reconciliation(now, kMaxRepairDelay);
   if (!is_complete) {
     ++counters_.netlink_overrun_count;
@@ -103,6 +104,7 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
       if (!entry) return false;
       const bool is_present = message.nlmsg_type == RTM_NEWADDR;
       interface_table_.update_address(*entry, is_present);
+      source_selector_.update_address(*entry, is_present);
       if (kStableSpace.contains({entry->address, 128}))
         return !is_present || (entry->preferred_seconds != kInfiniteLifetime &&
                                tunnel_monitor_.has_device(entry->interface_index));
@@ -243,8 +245,11 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
   interface_table_.reconcile_interfaces(snapshot.links, snapshot.addresses, snapshot.routes);
   schedule_route_verification(now);
   neighbor_cache_.reconcile_entries(now - started_at_ > kInheritedNeighborLifetime);
-  route_table_.reconcile_routes(snapshot.routes);
+  // A route needs its preferred source.
   locator_table_.reconcile_locators(snapshot.addresses);
+  source_selector_.set_addresses(snapshot.addresses);
+  route_table_.expect_preferred_sources(select_sources());
+  route_table_.reconcile_routes(snapshot.routes);
   update_transit_rules();
 }
 

@@ -11,6 +11,7 @@
 #include "kernel/locator_table.hpp"
 #include "kernel/neighbor_cache.hpp"
 #include "kernel/route_table.hpp"
+#include "kernel/source_selector.hpp"
 #include "kernel/tunnel_monitor.hpp"
 
 namespace vento {
@@ -72,6 +73,10 @@ class Kernel {
   std::optional<Snapshot> dump_tables();
   void reconcile_tables(Instant now, const Snapshot& snapshot);
   void update_transit_rules();
+  [[nodiscard]] PreferredSources select_sources() const {
+    return source_selector_.select_sources(locator_table_.get_preferred_address());
+  }
+  void update_sources() { route_table_.set_preferred_sources(select_sources()); }
 
   Rtnetlink rtnetlink_;
   /// Every subscriber on the host slows every route change, in all network namespaces, so there is only one.
@@ -80,10 +85,11 @@ class Kernel {
   std::map<InterfaceIndex, LinkEntry> links_;
   KernelInterfaceTable interface_table_{rtnetlink_};
   KernelRouteTable route_table_{rtnetlink_};
-  KernelLocatorTable locator_table_{rtnetlink_};
+  KernelLocatorTable locator_table_{rtnetlink_, [this] { update_sources(); }};
   KernelNeighborCache neighbor_cache_{rtnetlink_};
   KernelIpv6Settings ipv6_settings_{rtnetlink_, interface_table_};
   KernelTunnelMonitor tunnel_monitor_{rtnetlink_};
+  KernelSourceSelector source_selector_{tunnel_monitor_};
   bool has_transit_rules_ = false;
   bool have_links_changed_ = false;
   Instant started_at_;

@@ -69,6 +69,13 @@ Instant KernelLocatorTable::get_preferred_deadline() const {
   return is_active ? get_trusted_deadline(*preferred) : Instant{};
 }
 
+Ipv6Address KernelLocatorTable::get_preferred_address() const {
+  const auto preferred = std::ranges::find(locators_, true, &Locator::preferred);
+  const bool is_installed = preferred != locators_.end() && is_installable(*preferred) &&
+                            !absent_locators_.contains(preferred->address);
+  return is_installed ? preferred->address : Ipv6Address{};
+}
+
 bool KernelLocatorTable::can_become_preferred(const Locator& locator) const {
   return get_trusted_deadline(locator) >= read_clock() + kLifetimeResolution;
 }
@@ -117,13 +124,17 @@ void KernelLocatorTable::set_locators(std::vector<Locator> locators) {
     install_locator(locator);
   }
 
+  installation_handler_();
   remove_pending_locators();
 }
 
 void KernelLocatorTable::reconcile_locators(const std::vector<AddressEntry>& installed) {
   std::vector<Locator> missing = locators_;
+  absent_locators_.clear();
+  for (const Locator& locator : locators_) absent_locators_.insert(locator.address);
   for (const AddressEntry& entry : installed) {
     if (!is_locator(entry)) continue;
+    absent_locators_.erase(entry.address);
     // Only adding the address again restores a flushed local route. For a tentative address, that would
     // restart the activation.
     if (!has_locator(entry.address) || (!entry.is_tentative && !rtnetlink_.is_local_address(entry.address))) {
@@ -161,7 +172,7 @@ void KernelLocatorTable::install_locator(const Locator& locator) {
                                        .address = locator.address,
                                        .preferred_seconds = locator.preferred ? lifetime : 0,
                                        .valid_seconds = lifetime});
-  rtnetlink_.commit_changes();
+  if (rtnetlink_.commit_changes()) absent_locators_.erase(locator.address);
 }
 
 /// The kernel adds the local route of a new address from a work queue, even without duplicate address

@@ -12,7 +12,9 @@ namespace vento {
 
 class KernelLocatorTable {
  public:
-  explicit KernelLocatorTable(Rtnetlink& rtnetlink) : rtnetlink_(rtnetlink) {}
+  /// set_locators calls `installation_handler` after it installs locators and before it removes others.
+  KernelLocatorTable(Rtnetlink& rtnetlink, std::function<void()> installation_handler)
+      : rtnetlink_(rtnetlink), installation_handler_(std::move(installation_handler)) {}
 
   static bool is_locator(const AddressEntry& entry);
 
@@ -39,6 +41,8 @@ class KernelLocatorTable {
   [[nodiscard]] const std::set<Ipv6Address>& get_pending_activations() const { return pending_activations_; }
   /// Returns until when the kernel has an active locator that is not deprecated, or time zero.
   [[nodiscard]] Instant get_preferred_deadline() const;
+  /// Returns all zero if no locator is preferred, or if the kernel may have expired it.
+  [[nodiscard]] Ipv6Address get_preferred_address() const;
 
  private:
   /// Returns the deadline from which a lifetime for `locator` may be computed.
@@ -51,10 +55,13 @@ class KernelLocatorTable {
   void remove_pending_locators();
 
   Rtnetlink& rtnetlink_;
+  std::function<void()> installation_handler_;
   std::vector<Locator> locators_;
   std::map<Ipv6Address, Instant> inherited_deadlines_;
   std::set<Ipv6Address> pending_removals_;
   std::set<Ipv6Address> pending_activations_;
+  /// The locators that the kernel lacked at the last reconciliation, until they are installed again.
+  std::set<Ipv6Address> absent_locators_;
 };
 
 }  // namespace vento

@@ -25,7 +25,8 @@ auto get_key(const RouteEntry& entry) {
   return std::tuple(entry.table, entry.prefix, entry.source, entry.metric);
 }
 auto get_next_hop(const RouteEntry& entry) {
-  return std::tuple(entry.type, entry.interface_index, entry.gateway, entry.hop_limit, entry.mtu);
+  return std::tuple(entry.type, entry.interface_index, entry.gateway, entry.hop_limit, entry.mtu,
+                    entry.preferred_source);
 }
 
 bool is_owned(const RouteEntry& entry) {
@@ -43,7 +44,8 @@ std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route)
        .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
        .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST),
        .hop_limit = is_unreachable ? 0 : kHopLimit,
-       .mtu = get_next_hop_mtu({route.interface_index, route.gateway})}};
+       .mtu = get_next_hop_mtu({route.interface_index, route.gateway}),
+       .preferred_source = is_unreachable ? Ipv6Address{} : preferred_sources_.get_source(route.prefix)}};
   if (route.prefix == kDefaultPrefix) {
     entries.push_back(entries.front());
     entries.back().table = kTransitTable;
@@ -92,7 +94,25 @@ void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
     routes_[route.prefix] = route;
     for (const RouteEntry& entry : make_entries(route)) rtnetlink_.queue_change(Change::kReplace, entry);
   }
-  rtnetlink_.commit_changes();
+  if (rtnetlink_.commit_changes()) return;
+  // The kernel refuses a route whose preferred source has expired or was removed. Forwarding must not wait
+  // for the reconciliation.
+  PreferredSources sources = preferred_sources_;
+  for (Ipv6Address* source : {&sources.to_locators, &sources.to_external_prefixes}) {
+    if (*source != Ipv6Address{} && !rtnetlink_.is_local_address(*source)) *source = {};
+  }
+  set_preferred_sources(sources);
+}
+
+void KernelRouteTable::set_preferred_sources(const PreferredSources& sources) {
+  if (sources == preferred_sources_) return;
+  const PreferredSources previous = std::exchange(preferred_sources_, sources);
+  std::vector<KernelRoute> routes;
+  for (const auto& [prefix, route] : routes_) {
+    if (route.interface_index != 0 && previous.get_source(prefix) != sources.get_source(prefix))
+      routes.push_back(route);
+  }
+  replace_routes(std::move(routes));
 }
 
 void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {

@@ -11,6 +11,17 @@ namespace vento {
 /// Holds a copy of the learned default route. See transit_rules.hpp.
 inline constexpr std::uint8_t kTransitTable = 118;
 
+/// All zero lets the kernel choose.
+struct PreferredSources {
+  Ipv6Address to_locators{};
+  Ipv6Address to_external_prefixes{};
+
+  [[nodiscard]] const Ipv6Address& get_source(const Ipv6Prefix& prefix) const {
+    return kLocatorSpace.contains(prefix) ? to_locators : to_external_prefixes;
+  }
+  bool operator==(const PreferredSources&) const = default;
+};
+
 class KernelRouteTable {
  public:
   explicit KernelRouteTable(Rtnetlink& rtnetlink) : rtnetlink_(rtnetlink) {}
@@ -21,6 +32,10 @@ class KernelRouteTable {
   void remove_routes(std::vector<Ipv6Prefix> prefixes);
   /// Restricts the learned default route in the main table to `source`.
   void set_default_source(const Ipv6Prefix& source);
+  /// Rewrites the routes whose preferred source changes.
+  void set_preferred_sources(const PreferredSources& sources);
+  /// Like set_preferred_sources, but leaves the writes to the next reconcile_routes.
+  void expect_preferred_sources(const PreferredSources& sources) { preferred_sources_ = sources; }
   /// Corrects every difference from `installed`, a dump of the kernel's routes.
   void reconcile_routes(const std::vector<RouteEntry>& installed);
 
@@ -40,6 +55,7 @@ class KernelRouteTable {
   std::map<PeerAddress, std::uint32_t> next_hop_mtus_;
   std::map<Ipv6Prefix, KernelRoute> routes_;
   Ipv6Prefix default_source_;
+  PreferredSources preferred_sources_;
 };
 
 }  // namespace vento

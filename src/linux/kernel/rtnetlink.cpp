@@ -96,7 +96,8 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
       .has_carrier = (header.rtm_flags & (RTNH_F_LINKDOWN | RTNH_F_DEAD)) == 0,
       .has_low_preference = attributes.get_value<std::uint8_t>(RTA_PREF) == kLowRouterPreference,
       .hop_limit = metrics.get_value<std::uint32_t>(RTAX_HOPLIMIT).value_or(0),
-      .mtu = metrics.get_value<std::uint32_t>(RTAX_MTU).value_or(0)};
+      .mtu = metrics.get_value<std::uint32_t>(RTAX_MTU).value_or(0),
+      .preferred_source = attributes.get_value<Ipv6Address>(RTA_PREFSRC).value_or(Ipv6Address{})};
 }
 
 std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
@@ -170,6 +171,7 @@ void Rtnetlink::queue_change(Change change, const RouteEntry& entry) {
   put_attribute(message, RTA_OIF, entry.interface_index);
   if (entry.gateway == Ipv6Address{}) return;
   put_attribute(message, RTA_GATEWAY, entry.gateway);
+  if (entry.preferred_source != Ipv6Address{}) put_attribute(message, RTA_PREFSRC, entry.preferred_source);
   nlattr* metrics = mnl_attr_nest_start(&message, RTA_METRICS);
   put_attribute(message, RTAX_HOPLIMIT, entry.hop_limit);
   if (entry.mtu != 0) {

@@ -90,6 +90,8 @@ struct RouteEntry {
   std::uint32_t hop_limit = 0;
   /// 0 for that of the interface. It is locked, since older kernels otherwise ignore it when they forward.
   std::uint32_t mtu = 0;
+  /// The source of the node's own packets. All zero lets the kernel choose.
+  Ipv6Address preferred_source{};
 };
 
 struct RuleEntry {

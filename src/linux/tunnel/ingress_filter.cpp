@@ -93,7 +93,8 @@ void IngressFilter::queue_output_chain() {
   table_.queue_base_chain(kOutputChainName, NF_INET_LOCAL_OUT);
   table_.queue_rule(kOutputChainName)
       .match_prefix(AddressField::kDestination, kLocatorSpace)
-      .match_prefix(AddressField::kSource, kStableSpace)
+      .match_prefix(AddressField::kSource, kLocatorSpace, NFT_CMP_NEQ)
+      .match_prefix(AddressField::kSource, kLinkLocalSpace, NFT_CMP_NEQ)
       .load_metadata(NFT_META_NFPROTO)
       .compare_set(NFT_CMP_NEQ, kLocatorSetName)
       .drop_packet();

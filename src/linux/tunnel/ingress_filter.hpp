@@ -10,8 +10,8 @@
 //     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
 //     # In both chains, because VXLAN-GPE can also carry IPv4:
 //     meta nfproto ipv4 iifname "vento-stable" drop
-//     chain output  { ip6 saddr fc00::/8 ip6 daddr fd76::/16 meta nfproto != @addressed drop }
-//     chain output  { meta mark 0x76 ip6 daddr { fc00::/8, fd76::/16 } drop }  # See kLinkPacketMark.
+//     chain output  { ip6 saddr != { fd76::/16, fe80::/10 } ip6 daddr fd76::/16 meta nfproto != @addressed
+//     drop } chain output  { meta mark 0x76 ip6 daddr { fc00::/8, fd76::/16 } drop }  # See kLinkPacketMark.
 //   }
 #pragma once
 
@@ -29,9 +29,9 @@ class IngressFilter {
   explicit IngressFilter(bool accepts_ipv4);
 
   void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
-  /// Without a preferred locator, the kernel selects the stable address as the source of packets to locators.
-  /// Replies could then reach only a clone, so those packets are dropped. That applies from `deadline` even
-  /// if the daemon has exited.
+  /// Without a preferred locator, the kernel selects another address as the source of packets to locators.
+  /// Replies could then reach at most a clone, so those packets are dropped. That applies from `deadline`
+  /// even if the daemon has exited.
   void set_locator_deadline(Instant now, Instant deadline);
   /// Another program may have removed or changed the table.
   bool is_installed() { return !table_.has_changed(); }

@@ -48,12 +48,15 @@ void TunnelTable::set_address(const Ipv6Address& address, InterfaceIndex lan_ind
       return entry.interface_index == index && entry.address == candidate;
     });
   };
-  // Without any stable address, the kernel would choose a locator as the source.
-  if (!is_installed(tunnel_index_, address)) queue_address(RTM_NEWADDR, {tunnel_index_, address});
+  // As the source, the kernel prefers an address of the outgoing device to all others (RFC 6724, rule 5).
+  for (const InterfaceIndex index : {tunnel_index_, lookup_index_}) {
+    if (!is_installed(index, address)) queue_address(RTM_NEWADDR, {index, address});
+  }
   // An address that is on the tunnel device belongs to this daemon on every other interface too.
   for (const AddressEntry& entry : installed) {
     const bool is_expected = entry.address == address &&
-                             (entry.interface_index == tunnel_index_ || entry.interface_index == lan_index);
+                             (entry.interface_index == tunnel_index_ ||
+                              entry.interface_index == lookup_index_ || entry.interface_index == lan_index);
     if (!is_expected && is_installed(tunnel_index_, entry.address)) queue_address(RTM_DELADDR, entry);
   }
   if (lan_index != 0 && !is_installed(lan_index, address))
