@@ -66,6 +66,8 @@ void check_interfaces(Findings& findings, const Json& status, const Json& interf
   if (const Json name = status.value("missing_lan_interface", Json()); name.is_string())
     findings.add_failure("interfaces",
                          fmt::format("lan-interface '{}' does not exist", name.get<std::string>()));
+  if (const Json error = status.value("lan_error", Json()); error.is_string())
+    findings.add_failure("interfaces", "lan-interface: " + error.get<std::string>());
   if (usable_count == 0)
     findings.add_failure("interfaces", "no usable interface matches the configured globs");
   findings.finish_check("interfaces", fmt::format("{} usable", usable_count));

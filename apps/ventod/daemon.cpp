@@ -34,6 +34,14 @@ std::string select_host_name(const Config& config) {
   return config.host_name.empty() ? make_host_name(system.nodename) : config.host_name;
 }
 
+/// nftables and /proc/sys know an interface only by its primary name.
+Config resolve_lan_name(Config config, const std::string& name) {
+  if (name.empty()) return config;
+  NetlinkClient client(NETLINK_ROUTE);
+  config.lan_interface = find_link(client, name.c_str()).value_or(LinkEntry{.name = name}).name;
+  return config;
+}
+
 Random::Seed draw_seed() {
   Random::Seed seed{};
   randombytes_buf(seed.data(), seed.size());
@@ -44,7 +52,8 @@ Random::Seed draw_seed() {
 
 Daemon::Daemon(CommandLine command_line, Config config)
     : command_line_(std::move(command_line)),
-      config_(std::move(config)),
+      configured_lan_name_(config.lan_interface),
+      config_(resolve_lan_name(std::move(config), configured_lan_name_)),
       started_at_(read_clock()),
       signals_(open_signal_descriptor()),
       control_server_(event_loop_, config_.socket_path,
@@ -100,9 +109,10 @@ void Daemon::apply_config(Instant now, Config config) {
 
 void Daemon::reload_config(Instant now) {
   try {
-    Config config = load_config(command_line_);
+    const Config config = load_config(command_line_);
     check_reloadable(list_restart_settings(config_), config);
-    apply_config(now, std::move(config));
+    apply_config(now, resolve_lan_name(config, config.lan_interface));
+    configured_lan_name_ = config.lan_interface;
     // The reconciliation reports every interface as changed, which applies the new rates and costs.
     kernel_.set_interfaces(now, config_.interface_globs, config_.lan_interface);
     reload_error_.clear();
@@ -110,6 +120,20 @@ void Daemon::reload_config(Instant now) {
   } catch (const std::runtime_error& error) {
     reload_error_ = error.what();
     logger_.log_event({"reload_failed", reload_error_});
+  }
+}
+
+void Daemon::poll_lan_name(Instant now) {
+  const KernelCounters& counters = kernel_.get_counters();
+  const std::uint64_t version = counters.link_change_count + counters.reconciliation_count;
+  if (configured_lan_name_.empty() || std::exchange(link_version_, version) == version) return;
+  try {
+    Config config = resolve_lan_name(config_, configured_lan_name_);
+    if (config == config_) return;
+    apply_config(now, std::move(config));
+    kernel_.set_interfaces(now, config_.interface_globs, config_.lan_interface);
+  } catch (const std::runtime_error& error) {
+    logger_.log_warning(fmt::format("lan-interface: {}", error.what()));
   }
 }
 
@@ -191,6 +215,7 @@ void Daemon::run_until_stopped() {
 }
 
 void Daemon::poll_components() {
+  poll_lan_name(read_clock());
   tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock());
   mtu_prober_.poll(read_clock());

@@ -23,6 +23,8 @@ class Daemon {
   Node create_node();
   void apply_config(Instant now, Config config);
   void reload_config(Instant now);
+  /// Follows `configured_lan_name_` to the interface that has that name.
+  void poll_lan_name(Instant now);
   void handle_signals();
   std::optional<std::string> handle_command(std::string_view command);
 
@@ -36,6 +38,8 @@ class Daemon {
   [[nodiscard]] Instant get_next_deadline() const;
 
   const CommandLine command_line_;
+  /// The value of `lan-interface`, which may be an alternative name. `config_` has the primary name.
+  std::string configured_lan_name_;
   Config config_;
   const Instant started_at_;
   EventLoop event_loop_;
@@ -56,6 +60,8 @@ class Daemon {
   GatewayDriver gateway_driver_{
       node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};
   ServiceNotifier service_notifier_;
+  /// The sum of the link changes and reconciliations at the last poll_lan_name.
+  std::uint64_t link_version_ = 0;
   std::string reload_error_;
   std::string logged_state_error_;
   /// The log may list an identity that has ended, because the locator that replaces it is not active yet.

@@ -235,6 +235,7 @@ Json describe_status(const ReportSources& sources) {
   const std::string& lan_name = sources.config.lan_interface;
   report["missing_lan_interface"] =
       lan_name.empty() || if_nametoindex(lan_name.c_str()) != 0 ? Json() : Json(lan_name);
+  report["lan_error"] = describe_optional_text(sources.tunnel_driver.get_lan_error());
   report["neighbor_count"] = sources.link_layer.get_neighbors().size();
   report["route_count"] = sources.node.get_routes().size();
   report["correspondent_count"] = directory.get_status().correspondent_count;

@@ -37,43 +37,53 @@ void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
-    needs_setup_ |= is_active() ? !filter_->is_installed() : std::exchange(is_failure_temporary_, false);
+    needs_setup_ |= filter_ && !filter_->is_installed();
+    needs_setup_ |= !is_active() && std::exchange(is_failure_temporary_, false);
   }
   try {
     if (std::exchange(needs_setup_, false) ||
         previous.reconciliation_count != kernel_counters_.reconciliation_count) {
       configure_kernel();
-    } else if (is_active() && previous.link_change_count != kernel_counters_.link_change_count) {
-      update_interfaces();
-      if (!config_.lan_interface.empty()) update_address();
+    } else if (filter_ && previous.link_change_count != kernel_counters_.link_change_count) {
+      filter_->set_interfaces(list_mesh_interfaces());
+      if (is_active() && (!config_.lan_interface.empty() || lan_table_.has_prefixes())) update_address();
     }
   } catch (const std::system_error& error) {
     // A failure of a working tunnel may be a race with another program, so it gets one more attempt.
     needs_setup_ = !std::exchange(has_failed_, true);
     is_failure_temporary_ = is_temporary_error(error.code().value());
-    if (!needs_setup_) disable_tunnel(error.what());
+    if (!needs_setup_) disable_tunnel(config_.has_stable_address ? error.what() : "");
   }
-  if (advertiser_) advertiser_->poll(now);
+  lan_table_.poll(now);
+  if (!get_lan_error().empty()) logger_.log_warning("lan-interface: " + get_lan_error());
+  if (const std::string error = lan_table_.take_file_error(); !error.empty())
+    logger_.log_warning("state-dir: " + error);
 }
 
 Instant TunnelDriver::get_next_deadline() const {
   if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
-  return advertiser_ ? advertiser_->get_next_deadline() : kNever;
+  return lan_table_.get_next_deadline();
 }
 
 void TunnelDriver::configure_kernel() {
+  // The filter precedes the tunnel device, which accepts packets as soon as it is up.
+  filter_.reset();
+  filter_ =
+      std::make_unique<IngressFilter>(list_mesh_interfaces(), is_lan_protected_ && config_.forwards_ipv4(),
+                                      read_clock(), kernel_.get_locator_table().get_preferred_deadline());
   if (!config_.has_stable_address) {
+    has_failed_ = false;
     disable_tunnel("");
     return;
   }
-  // The filter precedes the tunnel device, which accepts packets as soon as it is up.
-  filter_ = std::make_unique<IngressFilter>(is_lan_protected_ && config_.forwards_ipv4());
-  filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_preferred_deadline());
-  update_interfaces();
-  close_lookup_device();
-  lookup_device_ = open_lookup_device(client_);
-  event_loop_.set_watch(lookup_device_.get(), POLLIN, [this] { receive_user_packets(); });
+  // Closing the descriptor would drop the queued packets.
+  if (!is_lookup_device(lookup_device_)) {
+    close_lookup_device();
+    lookup_device_ = open_lookup_device();
+    event_loop_.set_watch(lookup_device_.get(), POLLIN, [this] { receive_user_packets(); });
+  }
+  activate_lookup_device(client_);
   create_tunnel_device(client_);
   table_.check_tunnel_device();
   update_address();
@@ -88,23 +98,29 @@ void TunnelDriver::configure_kernel() {
   error_.clear();
 }
 
-void TunnelDriver::update_interfaces() {
-  std::set<InterfaceIndex> indexes;
-  for (const auto& [index, interface] : kernel_.get_interface_table().get_interfaces()) indexes.insert(index);
-  filter_->set_interfaces(std::move(indexes));
+std::set<std::string> TunnelDriver::list_mesh_interfaces() const {
+  std::set<std::string> names;
+  for (const auto& [index, interface] : kernel_.get_interface_table().get_interfaces())
+    names.insert(interface.link.name);
+  return names;
 }
 
 void TunnelDriver::update_address() {
   const bool has_lan = !config_.lan_interface.empty() && is_lan_protected_;
   const InterfaceIndex lan_index = !has_lan ? 0 : find_device(client_, config_.lan_interface);
-  table_.set_address(get_stable_address(directory_.get_id()), lan_index);
-  if (advertiser_ && advertiser_->get_index() != lan_index) advertiser_.reset();
-  if (lan_index == 0) {
-    if (has_lan) logger_.log_warning("lan-interface: " + config_.lan_interface + " does not exist yet");
-    return;
+  const Ipv6Address address = get_stable_address(directory_.get_id());
+  update_lan(table_.set_address(address, lan_index), has_lan ? std::optional(address) : std::nullopt);
+  if (has_lan && lan_index == 0)
+    logger_.log_warning("lan-interface: " + config_.lan_interface + " does not exist yet");
+}
+
+void TunnelDriver::update_lan(const std::vector<AddressEntry>& removed_entries,
+                              const std::optional<Ipv6Address>& address) {
+  for (const AddressEntry& entry : removed_entries) {
+    const auto link = kernel_.get_links().find(entry.interface_index);
+    if (link != kernel_.get_links().end()) lan_table_.add_prefix(link->second.name, entry.address);
   }
-  if (!advertiser_) advertiser_ = std::make_unique<RouterAdvertiser>(event_loop_, lan_index);
-  advertiser_->set_prefix(get_stable_prefix(directory_.get_id()));
+  lan_table_.set_lan(read_clock(), config_.lan_interface, address);
 }
 
 void TunnelDriver::close_lookup_device() {
@@ -114,8 +130,7 @@ void TunnelDriver::close_lookup_device() {
 
 void TunnelDriver::disable_tunnel(const std::string& error) {
   close_lookup_device();
-  advertiser_.reset();
-  remove_devices(client_);
+  update_lan(table_.remove_tunnel(get_stable_address(directory_.get_id())), std::nullopt);
   if (std::exchange(error_, error) != error && !error.empty())
     logger_.log_warning("stable addresses are unavailable, and locators are routed as usual: " + error);
 }
@@ -168,10 +183,9 @@ void TunnelDriver::receive_tunnel_errors() {
 void TunnelDriver::apply_output(const DirectoryOutput& output) {
   needs_setup_ |= output.new_node_key.has_value();
   try {
-    if (is_active()) {
-      table_.change_routes(output.routes);
+    if (is_active()) table_.change_routes(output.routes);
+    if (filter_)
       filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_preferred_deadline());
-    }
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
     needs_setup_ = true;

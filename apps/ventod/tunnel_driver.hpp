@@ -11,7 +11,7 @@
 #include "logger.hpp"
 #include "os/datagram_socket.hpp"
 #include "tunnel/ingress_filter.hpp"
-#include "tunnel/router_advertiser.hpp"
+#include "tunnel/lan_table.hpp"
 #include "tunnel/tunnel_table.hpp"
 
 namespace vento {
@@ -33,7 +33,8 @@ class TunnelDriver {
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
   /// Returns 0 unless the stable prefix is advertised on the LAN interface.
-  [[nodiscard]] InterfaceIndex get_lan_index() const { return advertiser_ ? advertiser_->get_index() : 0; }
+  [[nodiscard]] InterfaceIndex get_lan_index() const { return lan_table_.get_lan_index(); }
+  [[nodiscard]] const std::string& get_lan_error() const { return lan_table_.get_error(); }
   /// Returns whether the setup has failed and will be repeated.
   [[nodiscard]] bool is_postponed() const { return !is_active() && (needs_setup_ || is_failure_temporary_); }
   /// Says why the layer is not active although it is enabled.
@@ -46,8 +47,10 @@ class TunnelDriver {
 
  private:
   void configure_kernel();
-  void update_interfaces();
+  [[nodiscard]] std::set<std::string> list_mesh_interfaces() const;
   void update_address();
+  void update_lan(const std::vector<AddressEntry>& removed_entries,
+                  const std::optional<Ipv6Address>& address);
   void close_lookup_device();
   void disable_tunnel(const std::string& error);
   /// Empties the queue of the lookup device if the daemon has not run for kMaxPacketAge.
@@ -66,8 +69,9 @@ class TunnelDriver {
   NetlinkClient client_{NETLINK_ROUTE};
   Fragmenter fragmenter_;
   TunnelTable table_{client_, fragmenter_};
+  /// It also exists without the tunnel, for the directory and for the tunnels of other nodes.
   std::unique_ptr<IngressFilter> filter_;
-  std::unique_ptr<RouterAdvertiser> advertiser_;
+  LanTable lan_table_{event_loop_, client_, config_.state_directory};
   /// The values at the last poll.
   KernelCounters kernel_counters_;
   /// It is no deadline: the link layer wakes the daemon at least every 1.5 s.

@@ -67,7 +67,7 @@ def test_firewall_tables_are_restored(pair, lan):
     for command in [
         "flush ruleset",
         "flush table inet vento_edge; flush table inet vento",
-        "flush set inet vento_edge mesh; flush set inet vento mesh",
+        "flush set inet vento_edge mesh; flush set inet vento mesh_names",
         "insert rule inet vento_edge forward accept; chain inet vento input { policy drop; }",
         "table inet vento_edge { flags dormant; }; table inet vento { flags dormant; }",
     ]:

@@ -105,6 +105,10 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
       const bool is_present = message.nlmsg_type == RTM_NEWADDR;
       interface_table_.update_address(*entry, is_present);
       source_selector_.update_address(*entry, is_present);
+      if (kLinkLocalSpace.contains({entry->address, 128})) {
+        const auto link = links_.find(entry->interface_index);
+        return !is_present && link != links_.end() && tunnel_monitor_.is_lan_interface(link->second);
+      }
       if (kStableSpace.contains({entry->address, 128}))
         return !is_present || (entry->preferred_seconds != kInfiniteLifetime &&
                                tunnel_monitor_.has_device(entry->interface_index));

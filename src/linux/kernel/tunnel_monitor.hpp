@@ -16,6 +16,7 @@ class KernelTunnelMonitor {
 
   /// Takes effect with the next reconcile_tunnel.
   void set_lan_interface(std::string name) { lan_interface_ = std::move(name); }
+  [[nodiscard]] bool is_lan_interface(const LinkEntry& link) const { return link.name == lan_interface_; }
 
   void update_link(const LinkEntry& link);
   void remove_link(InterfaceIndex index) { devices_.erase(index); }

@@ -6,6 +6,8 @@
 #include <linux/if_tun.h>
 #include <sys/ioctl.h>
 
+#include <algorithm>
+
 #include "os/procfs.hpp"
 
 namespace vento {
@@ -17,13 +19,6 @@ nlmsghdr& queue_link_request(NetlinkClient& client, std::uint16_t type, const ch
       client.queue_request(type, flags, ifinfomsg{.ifi_flags = device_flags, .ifi_change = device_flags});
   mnl_attr_put_strz(&message, IFLA_IFNAME, name);
   return message;
-}
-
-std::optional<LinkEntry> find_link(NetlinkClient& client, const char* name) {
-  std::optional<LinkEntry> link;
-  queue_link_request(client, RTM_GETLINK, name);
-  client.send_query([&](const nlmsghdr& reply) { link = LinkEntry::parse_message(reply); });
-  return link;
 }
 
 /// Without a link-local address the device sends no router solicitation and needs no duplicate detection.
@@ -52,11 +47,41 @@ void execute_requests(NetlinkClient& client, const std::string& context, int ign
   }
 }
 
+std::optional<LinkEntry> find_link(NetlinkClient& client, const char* name) {
+  std::optional<LinkEntry> link;
+  queue_link_request(client, RTM_GETLINK, name);
+  client.send_query([&](const nlmsghdr& reply) { link = LinkEntry::parse_message(reply); });
+  return link;
+}
+
+std::vector<AddressEntry> read_addresses(NetlinkClient& client) {
+  std::vector<AddressEntry> entries;
+  client.queue_request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET6});
+  client.send_query([&](const nlmsghdr& reply) {
+    if (const auto entry = AddressEntry::parse_message(reply)) entries.push_back(*entry);
+  });
+  return entries;
+}
+
+bool contains_address(const std::vector<AddressEntry>& entries, InterfaceIndex index,
+                      const Ipv6Address& address) {
+  return std::ranges::any_of(entries, [&](const AddressEntry& entry) {
+    return entry.interface_index == index && entry.address == address;
+  });
+}
+
+void queue_address(NetlinkClient& client, std::uint16_t type, const AddressEntry& entry) {
+  const ifaddrmsg header{AF_INET6, entry.prefix_length, IFA_F_NODAD, RT_SCOPE_UNIVERSE,
+                         entry.interface_index};
+  put_attribute(client.queue_request(type, type == RTM_NEWADDR ? NLM_F_CREATE | NLM_F_REPLACE : 0, header),
+                IFA_ADDRESS, entry.address);
+}
+
 InterfaceIndex find_device(NetlinkClient& client, const std::string& name) {
   return find_link(client, name.c_str()).value_or(LinkEntry{}).index;
 }
 
-FileDescriptor open_lookup_device(NetlinkClient& client) {
+FileDescriptor open_lookup_device() {
   const std::string context = "cannot create a TUN device (needs CONFIG_TUN and access to /dev/net/tun)";
   FileDescriptor device(check_system_call(open("/dev/net/tun", O_RDWR | O_NONBLOCK | O_CLOEXEC), context));
   ifreq request{};
@@ -64,12 +89,21 @@ FileDescriptor open_lookup_device(NetlinkClient& client) {
   request.ifr_flags = IFF_TUN | IFF_NO_PI;
   check_system_call(ioctl(device.get(), TUNSETIFF, &request), context);
   check_system_call(ioctl(device.get(), TUNSETPERSIST, 1), context);
+  return device;
+}
+
+bool is_lookup_device(const FileDescriptor& device) {
+  ifreq request{};
+  return ioctl(device.get(), TUNGETIFF, &request) == 0 &&
+         std::string_view(request.ifr_name) == kLookupDeviceName;
+}
+
+void activate_lookup_device(NetlinkClient& client) {
   // On a device that is up, this change waits for an RCU grace period under the host-wide rtnetlink lock.
   put_attribute(queue_link_request(client, RTM_NEWLINK, kLookupDeviceName), IFLA_TXQLEN, kLookupQueueLength);
   queue_activation(client, kLookupDeviceName);
   execute_requests(client, "cannot set the TUN device up");
   enable_device_ipv6(kLookupDeviceName);
-  return device;
 }
 
 void create_tunnel_device(NetlinkClient& client) {

@@ -25,13 +25,25 @@ inline constexpr std::uint32_t kLookupQueueLength = 4096;
 /// Executes the queued requests. Throws std::system_error with `context` on any error but `ignored_error`.
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error = 0);
 
+std::vector<AddressEntry> read_addresses(NetlinkClient& client);
+bool contains_address(const std::vector<AddressEntry>& entries, InterfaceIndex index,
+                      const Ipv6Address& address);
+/// `type` is RTM_NEWADDR or RTM_DELADDR. The address skips duplicate address detection.
+void queue_address(NetlinkClient& client, std::uint16_t type, const AddressEntry& entry);
+
+/// `name` may be an alternative name.
+std::optional<LinkEntry> find_link(NetlinkClient& client, const char* name);
 /// Returns 0 if there is no such device.
 InterfaceIndex find_device(NetlinkClient& client, const std::string& name);
 
-/// These create their device if it is absent and set it up. They throw std::system_error with a message that
+/// These create their device if it is absent, or set it up. They throw std::system_error with a message that
 /// names the missing kernel feature.
-FileDescriptor open_lookup_device(NetlinkClient& client);
+FileDescriptor open_lookup_device();
+void activate_lookup_device(NetlinkClient& client);
 void create_tunnel_device(NetlinkClient& client);
+
+/// Returns false if `device` is not open, or if its device was removed or renamed.
+bool is_lookup_device(const FileDescriptor& device);
 
 /// Removes both devices, and with them their addresses and routes.
 void remove_devices(NetlinkClient& client);

@@ -25,6 +25,7 @@ class Fragmenter {
   /// Records the route of `prefix`, or its removal if `locator` has no value. Returns true if the path MTU
   /// requires fragmentation, so that the packets to `prefix` must be passed to send_packet.
   bool update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6Address>& locator);
+  void clear_routes() { routes_.clear(); }
   [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
   /// Returns false, and sends nothing, unless the route of the IPv6 `packet` requires fragmentation.
   bool send_packet(ByteSpan packet);

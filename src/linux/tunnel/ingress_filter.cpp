@@ -8,26 +8,30 @@ namespace vento {
 namespace {
 
 constexpr const char* kOutputChainName = "output";
-constexpr const char* kInterfaceSetName = "mesh";
+constexpr const char* kInterfaceSetName = "mesh_names";
 constexpr const char* kLocatorSetName = "addressed";
-/// How nft(8) displays the keys of the sets: as address families, and as interface indexes.
+/// How nft(8) displays the keys of the sets: as address families, and as interface names.
 constexpr std::uint32_t kFamilyType = 2;
-constexpr std::uint32_t kInterfaceIndexType = 20;
+constexpr std::uint32_t kInterfaceNameType = 41;
+
+/// The element gets half of the remaining time, so that most changes of `deadline` need no write.
+Duration get_element_lifetime(Instant now, Instant deadline) { return (std::max(deadline, now) - now) / 2; }
 
 }  // namespace
 
-IngressFilter::IngressFilter(bool accepts_ipv4)
-    : table_("vento", "cannot install the ingress filter (needs CONFIG_NF_TABLES_INET)") {
-  // A transaction that activates a dormant table cannot also create base chains.
+IngressFilter::IngressFilter(std::set<std::string> mesh_interfaces, bool accepts_ipv4, Instant now,
+                             Instant locator_deadline)
+    : table_("vento", "cannot install the ingress filter (needs CONFIG_NF_TABLES_INET)"),
+      interfaces_(std::move(mesh_interfaces)) {
+  const bool is_present = table_.is_present();
   table_.begin_transaction();
+  if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
   table_.queue_creation();
-  table_.commit_transaction();
-  table_.begin_transaction();
-  table_.queue_request(NFT_MSG_DELRULE);
-  table_.queue_set(kInterfaceSetName, kInterfaceIndexType, sizeof(InterfaceIndex), true);
+  table_.queue_set(kInterfaceSetName, kInterfaceNameType, sizeof(PaddedName), true);
+  queue_interfaces(interfaces_);
   put_attribute(table_.queue_set(kLocatorSetName, kFamilyType, 1, false), NFTA_SET_FLAGS,
                 htonl(NFT_SET_TIMEOUT));
-  table_.queue_set_flush(kLocatorSetName);
+  queue_locator_element(now, get_element_lifetime(now, locator_deadline));
   queue_output_chain();
   queue_ingress_chain("input", NF_INET_LOCAL_IN, accepts_ipv4);
   table_.queue_rule("input")
@@ -40,29 +44,36 @@ IngressFilter::IngressFilter(bool accepts_ipv4)
   table_.record_content(kInterfaceSetName);
 }
 
-void IngressFilter::set_interfaces(std::set<InterfaceIndex> mesh_interfaces) {
+void IngressFilter::set_interfaces(std::set<std::string> mesh_interfaces) {
   if (interfaces_ == mesh_interfaces) return;
   const bool is_intact = is_installed();
   table_.begin_transaction();
   table_.queue_set_flush(kInterfaceSetName);
-  for (const InterfaceIndex index : mesh_interfaces)
-    table_.queue_element(NFT_MSG_NEWSETELEM, kInterfaceSetName, index);
+  queue_interfaces(mesh_interfaces);
   table_.commit_transaction();
   if (is_intact) table_.record_content(kInterfaceSetName);
   interfaces_ = std::move(mesh_interfaces);
 }
 
+void IngressFilter::queue_interfaces(const std::set<std::string>& names) {
+  for (const std::string& name : names)
+    table_.queue_element(NFT_MSG_NEWSETELEM, kInterfaceSetName, pad_name(name));
+}
+
 void IngressFilter::set_locator_deadline(Instant now, Instant deadline) {
-  // The element gets half of the remaining time, so that most changes of the deadline need no write.
-  const Duration lifetime = (std::max(deadline, now) - now) / 2;
+  const Duration lifetime = get_element_lifetime(now, deadline);
   const Duration remaining_time = std::max(locator_expiry_, now) - now;
   if (remaining_time >= lifetime / 2 && remaining_time <= 2 * lifetime) return;
-  locator_expiry_ = now + lifetime;
   table_.begin_transaction();
+  queue_locator_element(now, lifetime);
+  table_.commit_transaction();
+}
+
+void IngressFilter::queue_locator_element(Instant now, Duration lifetime) {
+  locator_expiry_ = now + lifetime;
   table_.queue_set_flush(kLocatorSetName);
   if (lifetime >= 1ms)
     table_.queue_element(NFT_MSG_NEWSETELEM, kLocatorSetName, std::uint8_t{NFPROTO_IPV6}, lifetime);
-  table_.commit_transaction();
 }
 
 void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook, bool accepts_ipv4) {
@@ -80,7 +91,7 @@ void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook, bo
   RuleWriter port_rule = table_.queue_rule(name);
   port_rule.match_udp_ports(kDirectoryPort, kTunnelPort);
   if (hook == NF_INET_FORWARD) port_rule.match_prefix(AddressField::kDestination, kLocatorSpace);
-  port_rule.load_metadata(NFT_META_IIF).compare_set(NFT_CMP_NEQ, kInterfaceSetName).drop_packet();
+  port_rule.load_metadata(NFT_META_IIFNAME).compare_set(NFT_CMP_NEQ, kInterfaceSetName).drop_packet();
 
   if (accepts_ipv4) return;
   table_.queue_rule(name)

@@ -1,13 +1,13 @@
 // The nftables table that keeps hosts outside the mesh away from the tunnel and the directory:
 //
 //   table inet vento {
-//     set mesh { type iface_index }
+//     set mesh_names { type ifname }
 //     set addressed { type nf_proto; flags timeout }
 //     chain input   { meta mark 0x77 iif lo accept }  # See kForwardingProbeMark.
 //     chain input   { udp dport 26902 iif lo accept }  # A node can be a replica of its own record.
-//     chain input   { udp dport 26902-26903 iif != @mesh drop }
+//     chain input   { udp dport 26902-26903 iifname != @mesh_names drop }
 //     chain input   { meta nfproto ipv6 udp dport 26904 iifname != "vento-stable" drop }
-//     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iif != @mesh drop }
+//     chain forward { ip6 daddr fd76::/16 udp dport 26902-26903 iifname != @mesh_names drop }
 //     # In both chains, because VXLAN-GPE can also carry IPv4:
 //     meta nfproto ipv4 iifname "vento-stable" drop
 //     chain output  { ip6 saddr != { fd76::/16, fe80::/10 } ip6 daddr fd76::/16 meta nfproto != @addressed
@@ -24,11 +24,12 @@ namespace vento {
 /// Every member throws std::system_error. The table stays in the kernel, like the tunnel that it protects.
 class IngressFilter {
  public:
-  /// Atomically replaces the rules. The interfaces of a previous daemon stay until set_interfaces.
+  /// Atomically replaces the table.
   /// `accepts_ipv4` leaves the IPv4 packets from the tunnel to the edge firewall.
-  explicit IngressFilter(bool accepts_ipv4);
+  IngressFilter(std::set<std::string> mesh_interfaces, bool accepts_ipv4, Instant now,
+                Instant locator_deadline);
 
-  void set_interfaces(std::set<InterfaceIndex> mesh_interfaces);
+  void set_interfaces(std::set<std::string> mesh_interfaces);
   /// Without a preferred locator, the kernel selects another address as the source of packets to locators.
   /// Replies could then reach at most a clone, so those packets are dropped. That applies from `deadline`
   /// even if the daemon has exited.
@@ -39,10 +40,11 @@ class IngressFilter {
  private:
   void queue_ingress_chain(const char* name, std::uint32_t hook, bool accepts_ipv4);
   void queue_output_chain();
+  void queue_interfaces(const std::set<std::string>& names);
+  void queue_locator_element(Instant now, Duration lifetime);
 
   NftablesTable table_;
-  /// No value until set_interfaces.
-  std::optional<std::set<InterfaceIndex>> interfaces_;
+  std::set<std::string> interfaces_;
   /// When the element of the set `addressed` expires.
   Instant locator_expiry_{};
 };

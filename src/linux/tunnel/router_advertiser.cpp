@@ -9,7 +9,7 @@ namespace vento {
 namespace {
 
 constexpr Ipv6Address kAllNodes{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
-constexpr std::uint16_t kLifetimeSeconds = 1800;
+constexpr Duration kSendRetryInterval = 1s;
 constexpr std::uint8_t kLowPreference = 0x18;
 /// Routes to locators and gateways can be longer than the hosts' default of 64 hops.
 constexpr std::uint8_t kAdvertisedHopLimit = 255;
@@ -19,7 +19,7 @@ struct RouteOption {
   std::uint8_t length = 3;
   std::uint8_t prefix_length = kStableSpace.length;
   std::uint8_t flags = 0;
-  std::uint32_t lifetime = htonl(kLifetimeSeconds);
+  std::uint32_t lifetime = 0;
   Ipv6Address prefix = kStableSpace.address;
 };
 
@@ -28,16 +28,8 @@ struct ResolverOption {
   std::uint8_t type = 25;
   std::uint8_t length = 3;
   std::uint16_t reserved = 0;
-  std::uint32_t lifetime = htonl(kLifetimeSeconds);
+  std::uint32_t lifetime = 0;
   Ipv6Address address{};
-};
-
-struct Advertisement {
-  nd_router_advert header{};
-  RouteOption route;
-  ResolverOption resolver;
-  nd_opt_prefix_info prefix{};
-  nd_opt_prefix_info previous_prefix{};
 };
 
 nd_opt_prefix_info make_prefix_option(const Ipv6Prefix& prefix, std::uint32_t lifetime_seconds) {
@@ -49,6 +41,35 @@ nd_opt_prefix_info make_prefix_option(const Ipv6Prefix& prefix, std::uint32_t li
           htonl(lifetime_seconds),
           0,
           std::bit_cast<in6_addr>(prefix.address)};
+}
+
+template <typename Value>
+void append_value(Bytes& packet, const Value& value) {
+  packet.resize(packet.size() + sizeof(value));
+  std::memcpy(&packet[packet.size() - sizeof(value)], &value, sizeof(value));
+}
+
+void append_prefix(Bytes& packet, const Ipv6Prefix& prefix, std::uint32_t lifetime_seconds) {
+  ResolverOption resolver{.lifetime = htonl(lifetime_seconds), .address = prefix.address};
+  resolver.address.back() = 1;
+  append_value(packet, resolver);
+  append_value(packet, make_prefix_option(prefix, lifetime_seconds));
+}
+
+Bytes encode_advertisement(const AdvertisementContent& content) {
+  nd_router_advert header{};
+  header.nd_ra_type = ND_ROUTER_ADVERT;
+  header.nd_ra_curhoplimit = kAdvertisedHopLimit;
+  if (content.is_default_router) {
+    header.nd_ra_flags_reserved = kLowPreference;
+    header.nd_ra_router_lifetime = htons(kAdvertisedLifetimeSeconds);
+  }
+  Bytes packet;
+  append_value(packet, header);
+  append_value(packet, RouteOption{.lifetime = htonl(content.prefix ? kAdvertisedLifetimeSeconds : 0)});
+  if (content.prefix) append_prefix(packet, *content.prefix, kAdvertisedLifetimeSeconds);
+  for (const Ipv6Prefix& prefix : content.former_prefixes) append_prefix(packet, prefix, 0);
+  return packet;
 }
 
 }  // namespace
@@ -67,8 +88,9 @@ RouterAdvertiser::RouterAdvertiser(EventLoop& event_loop, InterfaceIndex index)
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_solicitation(); });
 }
 
-void RouterAdvertiser::set_prefix(const Ipv6Prefix& prefix) {
-  if (prefix != prefix_) previous_prefix_ = std::exchange(prefix_, prefix);
+void RouterAdvertiser::set_content(AdvertisementContent content) {
+  content_ = std::move(content);
+  sent_count_ = 0;
   backoff_.reset();
   next_advertisement_ = {};
 }
@@ -81,18 +103,12 @@ void RouterAdvertiser::receive_solicitation() {
 
 void RouterAdvertiser::poll(Instant now) {
   if (now < next_advertisement_) return;
-  Advertisement advertisement{.prefix = make_prefix_option(prefix_, kLifetimeSeconds),
-                              .previous_prefix = make_prefix_option(previous_prefix_, 0)};
-  advertisement.resolver.address = prefix_.address;
-  advertisement.resolver.address.back() = 1;
-  advertisement.header.nd_ra_type = ND_ROUTER_ADVERT;
-  advertisement.header.nd_ra_curhoplimit = kAdvertisedHopLimit;
-  advertisement.header.nd_ra_flags_reserved = kLowPreference;
-  advertisement.header.nd_ra_router_lifetime = htons(kLifetimeSeconds);
-  const std::size_t size =
-      sizeof(advertisement) - (previous_prefix_.length == 0 ? sizeof(nd_opt_prefix_info) : 0);
-  send_datagram(socket_,
-                {index_, {}, kAllNodes, {reinterpret_cast<const std::uint8_t*>(&advertisement), size}}, 0);
+  // The kernel refuses a tentative source, and an interface that is down.
+  if (send_datagram(socket_, {index_, content_.source, kAllNodes, encode_advertisement(content_)}, 0) != 0) {
+    next_advertisement_ = now + kSendRetryInterval;
+    return;
+  }
+  ++sent_count_;
   last_advertisement_ = now;
   next_advertisement_ = now + backoff_.take_interval();
 }

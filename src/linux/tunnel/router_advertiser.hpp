@@ -9,6 +9,18 @@
 
 namespace vento {
 
+inline constexpr std::uint16_t kAdvertisedLifetimeSeconds = 1800;
+
+struct AdvertisementContent {
+  /// A link-local address of the interface.
+  Ipv6Address source{};
+  /// No value withdraws the route to the stable space.
+  std::optional<Ipv6Prefix> prefix;
+  /// These and their resolvers get a lifetime of zero.
+  std::vector<Ipv6Prefix> former_prefixes;
+  bool is_default_router = true;
+};
+
 class RouterAdvertiser {
  public:
   /// Throws std::system_error without CAP_NET_RAW.
@@ -17,12 +29,14 @@ class RouterAdvertiser {
   RouterAdvertiser& operator=(const RouterAdvertiser&) = delete;
   ~RouterAdvertiser() { event_loop_.remove_watch(socket_.get()); }
 
-  /// Restarts the initial advertisements. A different previous prefix is advertised as deprecated.
-  void set_prefix(const Ipv6Prefix& prefix);
+  /// Restarts the initial advertisements.
+  void set_content(AdvertisementContent content);
   void poll(Instant now);
 
   [[nodiscard]] Instant get_next_deadline() const { return next_advertisement_; }
-  [[nodiscard]] InterfaceIndex get_index() const { return index_; }
+  [[nodiscard]] const AdvertisementContent& get_content() const { return content_; }
+  /// Returns the number of advertisements that the kernel has accepted since set_content.
+  [[nodiscard]] int get_sent_count() const { return sent_count_; }
 
  private:
   static constexpr Duration kMinInterval = 3s;
@@ -33,8 +47,8 @@ class RouterAdvertiser {
   EventLoop& event_loop_;
   InterfaceIndex index_;
   FileDescriptor socket_;
-  Ipv6Prefix prefix_;
-  Ipv6Prefix previous_prefix_;
+  AdvertisementContent content_;
+  int sent_count_ = 0;
   Backoff backoff_{kMinInterval, kMaxInterval};
   Instant last_advertisement_{};
   Instant next_advertisement_ = kNever;

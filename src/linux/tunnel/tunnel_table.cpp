@@ -27,42 +27,48 @@ void TunnelTable::check_tunnel_device() {
 
 void TunnelTable::capture_stable_space() {
   queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName));
-  // With this label, the stable address and not a locator is the source of packets through a gateway.
-  nlmsghdr& label =
-      client_.queue_request(RTM_NEWADDRLABEL, kReplaceFlags,
-                            ifaddrlblmsg{.ifal_family = AF_INET6, .ifal_prefixlen = kStableSpace.length});
-  put_attribute(label, IFAL_ADDRESS, kStableSpace.address);
-  put_attribute(label, IFAL_LABEL, kGlobalLabel);
+  queue_label(RTM_NEWADDRLABEL);
   execute_requests(client_, "cannot route the stable space", EEXIST);
 }
 
-void TunnelTable::set_address(const Ipv6Address& address, InterfaceIndex lan_index) {
-  std::vector<AddressEntry> installed;
-  client_.queue_request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET6});
-  client_.send_query([&](const nlmsghdr& reply) {
-    const auto entry = AddressEntry::parse_message(reply);
-    if (entry && kStableSpace.contains({entry->address, 128})) installed.push_back(*entry);
-  });
-  const auto is_installed = [&](InterfaceIndex index, const Ipv6Address& candidate) {
-    return std::ranges::any_of(installed, [&](const AddressEntry& entry) {
-      return entry.interface_index == index && entry.address == candidate;
-    });
-  };
+std::vector<AddressEntry> TunnelTable::set_address(const Ipv6Address& address, InterfaceIndex lan_index) {
+  std::vector<AddressEntry> entries = read_own_addresses(address);
   // As the source, the kernel prefers an address of the outgoing device to all others (RFC 6724, rule 5).
   for (const InterfaceIndex index : {tunnel_index_, lookup_index_}) {
-    if (!is_installed(index, address)) queue_address(RTM_NEWADDR, {index, address});
+    if (!contains_address(entries, index, address)) queue_address(client_, RTM_NEWADDR, {index, address});
   }
-  // An address that is on the tunnel device belongs to this daemon on every other interface too.
-  for (const AddressEntry& entry : installed) {
-    const bool is_expected = entry.address == address &&
-                             (entry.interface_index == tunnel_index_ ||
-                              entry.interface_index == lookup_index_ || entry.interface_index == lan_index);
-    if (!is_expected && is_installed(tunnel_index_, entry.address)) queue_address(RTM_DELADDR, entry);
-  }
-  if (lan_index != 0 && !is_installed(lan_index, address))
-    queue_address(RTM_NEWADDR, {lan_index, address, 64});
-  // EACCES: IPv6 is disabled on the LAN interface.
+  std::erase_if(entries, [&](const AddressEntry& entry) {
+    return entry.address == address && (is_on_own_device(entry) || entry.interface_index == lan_index);
+  });
+  for (const AddressEntry& entry : entries) queue_address(client_, RTM_DELADDR, entry);
+  // EACCES: IPv6 is disabled on a device until the next reconciliation.
   execute_requests(client_, "cannot set the stable address", EACCES);
+  std::erase_if(entries, [this](const AddressEntry& entry) { return is_on_own_device(entry); });
+  return entries;
+}
+
+std::vector<AddressEntry> TunnelTable::remove_tunnel(const Ipv6Address& address) {
+  lookup_index_ = find_device(client_, kLookupDeviceName);
+  tunnel_index_ = find_device(client_, kTunnelDeviceName);
+  std::vector<AddressEntry> entries = read_own_addresses(address);
+  std::erase_if(entries, [this](const AddressEntry& entry) { return is_on_own_device(entry); });
+  for (const AddressEntry& entry : entries) queue_address(client_, RTM_DELADDR, entry);
+  if (lookup_index_ != 0 || tunnel_index_ != 0 || !entries.empty()) queue_label(RTM_DELADDRLABEL);
+  client_.send_requests();
+  remove_devices(client_);
+  fragmenter_.clear_routes();
+  return entries;
+}
+
+std::vector<AddressEntry> TunnelTable::read_own_addresses(const Ipv6Address& address) {
+  const std::vector<AddressEntry> installed = read_addresses(client_);
+  std::vector<AddressEntry> entries;
+  // An address that is on the tunnel device belongs to this daemon on every other interface too.
+  std::ranges::copy_if(installed, std::back_inserter(entries), [&](const AddressEntry& entry) {
+    return entry.address == address || (kStableSpace.contains({entry.address, 128}) &&
+                                        contains_address(installed, tunnel_index_, entry.address));
+  });
+  return entries;
 }
 
 std::map<Ipv6Prefix, Ipv6Address> TunnelTable::read_routes() {
@@ -107,11 +113,13 @@ nlmsghdr& TunnelTable::queue_route(std::uint16_t type, const Ipv6Prefix& prefix,
   return message;
 }
 
-void TunnelTable::queue_address(std::uint16_t type, const AddressEntry& entry) {
-  const ifaddrmsg header{AF_INET6, entry.prefix_length, IFA_F_NODAD, RT_SCOPE_UNIVERSE,
-                         entry.interface_index};
-  put_attribute(client_.queue_request(type, type == RTM_NEWADDR ? kReplaceFlags : 0, header), IFA_ADDRESS,
-                entry.address);
+// With this label, the stable address and not a locator is the source of packets to global addresses.
+void TunnelTable::queue_label(std::uint16_t type) {
+  nlmsghdr& label =
+      client_.queue_request(type, type == RTM_NEWADDRLABEL ? kReplaceFlags : 0,
+                            ifaddrlblmsg{.ifal_family = AF_INET6, .ifal_prefixlen = kStableSpace.length});
+  put_attribute(label, IFAL_ADDRESS, kStableSpace.address);
+  put_attribute(label, IFAL_LABEL, kGlobalLabel);
 }
 
 }  // namespace vento

@@ -16,8 +16,12 @@ class TunnelTable {
   void check_tunnel_device();
   /// Routes the stable space to the lookup device. Call it after `set_address`.
   void capture_stable_space();
-  /// Makes `address` the stable address, and routes its /64 to `lan_index` unless that is 0.
-  void set_address(const Ipv6Address& address, InterfaceIndex lan_index);
+  /// Puts `address` on both devices. Removes it from all other interfaces but `lan_index`, and former stable
+  /// addresses from all. Returns the entries that it has removed from other interfaces than its devices.
+  std::vector<AddressEntry> set_address(const Ipv6Address& address, InterfaceIndex lan_index);
+  /// Removes the devices, routes, addresses and label, and returns the same as set_address. It needs no
+  /// check_tunnel_device, and ignores what the kernel refuses.
+  std::vector<AddressEntry> remove_tunnel(const Ipv6Address& address);
   /// Returns the locator of each installed route.
   std::map<Ipv6Prefix, Ipv6Address> read_routes();
   /// No value removes a route. A route that requires fragmentation leads to the lookup device.
@@ -27,7 +31,11 @@ class TunnelTable {
 
  private:
   nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index);
-  void queue_address(std::uint16_t type, const AddressEntry& entry);
+  void queue_label(std::uint16_t type);
+  std::vector<AddressEntry> read_own_addresses(const Ipv6Address& address);
+  [[nodiscard]] bool is_on_own_device(const AddressEntry& entry) const {
+    return entry.interface_index == tunnel_index_ || entry.interface_index == lookup_index_;
+  }
 
   NetlinkClient& client_;
   Fragmenter& fragmenter_;

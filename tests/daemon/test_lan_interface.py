@@ -1,0 +1,121 @@
+"""What LAN hosts see when the router's key, configuration or LAN interface changes."""
+
+import signal
+import socket
+import struct
+
+import pytest
+from daemon_network import wait_until
+from edge_network import add_lan, get_lan_address, get_stable_address, run_script
+
+
+@pytest.fixture
+def home(network, pair):
+    """A router, a host on its interface lan-2, and another router that the host reaches."""
+    router, peer = pair
+    host, setting = add_lan(network, router)
+    router.reload_daemon(setting)
+    wait_until(lambda: host.send_ping(get_stable_address(peer)))
+    return router, host, peer
+
+
+def list_preferred_addresses(host):
+    lines = host.run_command("ip -6 -o address show scope global -deprecated").stdout.splitlines()
+    return [line.split()[3].partition("/")[0] for line in lines]
+
+
+def restart_router(router, method, change_files):
+    router.stop_daemon(signal.SIGKILL)
+    change_files()
+    if method == "reboot":
+        run_script(
+            router,
+            "ip link delete vento-stable",
+            "ip link delete vento-lookup",
+            "ip -6 address flush scope global",
+        )
+    else:
+        (router.state_directory / "lan-prefixes").unlink(missing_ok=True)
+    router.start_daemon()
+
+
+def receive_resolver_lifetimes(listener):
+    """Returns the lifetime of each resolver in the next router advertisement."""
+    while (packet := listener.recv(1500))[0] != 134:
+        pass
+    lifetimes, options = {}, packet[16:]
+    while options:
+        if options[0] == 25:
+            lifetime, address = struct.unpack("!4xI16s", options[:24])
+            lifetimes[socket.inet_ntop(socket.AF_INET6, address)] = lifetime
+        options = options[8 * options[1] :]
+    return lifetimes
+
+
+@pytest.mark.parametrize("method", ["restart", "reboot"])
+def test_prefix_of_a_former_key_is_deprecated(home, method):
+    router, host, peer = home
+    former_address = get_stable_address(router)
+    with host.namespace.enter():
+        listener = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+    with listener:
+        listener.settimeout(15)
+        restart_router(router, method, (router.state_directory / "state").unlink)
+        wait_until(lambda: list_preferred_addresses(host) == [get_lan_address(router)], 10)
+        expected_lifetimes = {get_stable_address(router): 1800, former_address: 0}
+        wait_until(lambda: receive_resolver_lifetimes(listener) == expected_lifetimes)
+    wait_until(lambda: host.send_ping(get_stable_address(peer)))
+
+
+@pytest.mark.parametrize("method", ["reload", "restart", "reboot"])
+@pytest.mark.parametrize("setting", ["", 'lan-interface = "lan-3"', "no-stable-address = true"])
+def test_former_lan_loses_the_prefix_and_the_default_route(network, home, method, setting):
+    router, host, _ = home
+    network.add_link(router, network.add_host(), "lan")
+    if method == "reload":
+        router.reload_daemon(setting)
+    else:
+        restart_router(router, method, lambda: router.config_path.write_text(setting))
+    wait_until(lambda: not list_preferred_addresses(host) and not host.query_ip("route show default"), 10)
+
+
+def test_former_lan_with_another_subnet_keeps_the_default_route(home):
+    router, host, _ = home
+    router.run_command("ip address add 2001:db8::1/64 dev lan-2")
+    router.reload_daemon()
+    wait_until(lambda: not list_preferred_addresses(host), 10)
+    assert host.query_ip("route show default")
+
+
+@pytest.mark.parametrize("selector", ["", "scope link"])
+def test_lan_recovers_from_an_address_flush(home, selector):
+    router, host, peer = home
+    [route] = host.query_ip("route show default")
+    router.run_command(f"ip -6 address flush dev lan-2 {selector}")
+    wait_until(lambda: route["gateway"] in router.run_command("ip address show dev lan-2").stdout, 10)
+    run_script(host, "ip -6 address flush scope global", "ip -6 route flush proto ra")
+    wait_until(lambda: host.send_ping(get_stable_address(peer)))
+
+
+def test_small_lan_mtu_affects_only_the_lan(home):
+    router, host, peer = home
+    router.run_command("ip link set lan-2 mtu 1200")
+    wait_until(lambda: "lan-2 has MTU 1200" in router.run_ventoctl("doctor").stdout, 10)
+    wait_until(lambda: peer.send_ping(get_stable_address(router)), 10)
+    router.run_command("ip link set lan-2 mtu 1500")
+    wait_until(lambda: host.send_ping(get_stable_address(peer)))
+    assert router.get_report("status")["lan_error"] is None
+
+
+@pytest.mark.parametrize("is_added_later", [False, True])
+def test_lan_interface_may_be_an_alternative_name(network, pair, is_added_later):
+    router, peer = pair
+    add_lan(network, router)
+    steps = [
+        lambda: router.run_command("ip link property add dev lan-2 altname enp2s0"),
+        lambda: router.reload_daemon('lan-interface = "enp2s0"'),
+    ]
+    for step in reversed(steps) if is_added_later else steps:
+        step()
+    wait_until(lambda: peer.send_ping(get_lan_address(router)), 15)
+    wait_until(lambda: router.run_command("sysctl -n net.ipv4.conf.lan-2.forwarding").stdout == "1\n", 10)
