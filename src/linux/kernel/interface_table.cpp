@@ -113,7 +113,12 @@ void KernelInterfaceTable::reconcile_interfaces(const std::vector<LinkEntry>& li
     update_link(link);
   }
   for (const InterfaceIndex index : deleted_indexes) remove_link(index);
-  for (const AddressEntry& entry : addresses) update_address(entry, true);
+  for (const AddressEntry& entry : addresses) {
+    update_address(entry, true);
+    // A previous daemon may have had other mesh interfaces.
+    if (kDaemonLinkLocalSpace.contains({entry.address, 128}) && !interfaces_.contains(entry.interface_index))
+      rtnetlink_.queue_change(Change::kRemove, entry);
+  }
   // The kernel may still be adding the routes of the other interfaces.
   restore_kernel_routes(routes, previously_usable_indexes);
   commit_addresses();
