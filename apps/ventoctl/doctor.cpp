@@ -178,7 +178,8 @@ void check_gateway(Findings& findings, const Json& status) {
     const std::string detail =
         fmt::format("{} is withdrawn: {}", get_text(announcement, "prefix"), explanation->second);
     // Many uplinks have only one IP version.
-    if (has_default && is_default(announcement) && explanation->first != "no_reply") {
+    if (has_default && is_default(announcement) && explanation->first != "no_reply" &&
+        explanation->first != "no_forwarding") {
       findings.add_warning("gateway", detail);
     } else {
       findings.add_failure("gateway", detail);

@@ -91,6 +91,8 @@ void GatewayDriver::poll_inputs() {
   needs_forwarding_ = true;
   poll_gateway_prefixes();
   if (!has_counters_) return;
+  const std::array<Ipv6Address, 2> locators = session_driver_.get_gateway_locators();
+  needs_firewall_ |= std::exchange(gateway_locators_, locators) != locators;
   // The traffic of a fixed prefix says nothing about the default gateway.
   std::vector<Ipv6Prefix> prefixes = kernel_.get_route_table().list_external_prefixes();
   std::erase_if(prefixes, [](const Ipv6Prefix& prefix) { return !kGlobalSpace.contains(prefix); });
@@ -99,6 +101,13 @@ void GatewayDriver::poll_inputs() {
 }
 
 void GatewayDriver::poll_gateway_prefixes() {
+  std::vector<Ipv6Prefix> fixed_prefixes;
+  if (config_.is_masquerading && !config_.lan_interface.empty())
+    std::ranges::transform(list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links()),
+                           back_inserter(fixed_prefixes), &IpRoute::prefix);
+  fixed_prefixes.resize(std::min(fixed_prefixes.size(), kMaxTranslatedPrefixes));
+  needs_firewall_ |= std::exchange(fixed_prefixes_, fixed_prefixes) != fixed_prefixes;
+
   std::vector<GatewayPrefix> prefixes;
   if (config_.has_stable_address) prefixes = node_.find_gateways(false).prefixes;
   std::erase_if(prefixes, [](const GatewayPrefix& entry) { return is_ipv4_prefix(entry.prefix); });
@@ -131,8 +140,11 @@ void GatewayDriver::update_firewall() {
   policy.has_counters = has_counters_;
   policy.uncounted_prefixes = learned_prefixes_;
   policy.gateway_prefixes = gateway_prefixes_;
+  policy.fixed_prefixes = fixed_prefixes_;
   policy.locator = locator_;
-  policy.ipv4.forwarding_interfaces = ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces);
+  policy.gateway_locators = gateway_locators_;
+  set_forwarding_interfaces(policy, links,
+                            ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces));
   firewall_->set_policy(has_edge_ || has_counters_ || policy.has_translations() ? std::optional(policy)
                                                                                 : std::nullopt);
   update_listener(policy);
@@ -160,9 +172,9 @@ void GatewayDriver::poll(Instant now) {
   if (monitor_.poll(now,
                     {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)})) {
     needs_routes_ = needs_announcement_ = true;
-    apply_routes(now);
   }
   update_availability(now);
+  apply_routes(now);
   if (!config_.announced_prefixes.empty()) {
     const std::uint32_t epoch = session_driver_.compute_epoch(now);
     needs_announcement_ |= std::exchange(epoch_, epoch) != epoch;

@@ -286,7 +286,7 @@ Json list_blocked_ports(const ReportSources& sources) {
 Json describe_host(const ReportSources& sources) {
   try {
     return {{"is_forwarding", read_ipv6_setting("all", "forwarding") != 0},
-            {"dropping_forward_chains", find_dropping_forward_chains()},
+            {"dropping_forward_chains", find_dropping_forward_chains(sources.config.forwards_ipv4())},
             {"blocked_ports", list_blocked_ports(sources)}};
   } catch (const std::system_error& error) {
     return {{"error", error.what()}};

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include <netinet/icmp6.h>
+#include <netinet/ip6.h>
 #include <sodium.h>
 
 #include <boost/container_hash/hash.hpp>
@@ -23,6 +24,10 @@ constexpr std::uint32_t kLeaseMetric = 512;
 constexpr std::uint32_t kSessionTable = 120;
 /// The lease routes of a previous daemon stay this long. Its clients renew when they see the new epoch.
 constexpr Duration kInheritedLeaseLifetime = 180s;
+/// The source of a gateway's ICMP errors (RFC 7600). Its other addresses may be those of a client too.
+constexpr Ipv6Prefix kIpv4ErrorSource = make_ipv4_prefix({192, 0, 0, 8}, 32);
+/// A hop-by-hop default route that is absent for this long is not just converging.
+constexpr Duration kDefaultRouteTimeout = 5s;
 
 std::uint32_t get_ip_version(bool is_ipv4) { return is_ipv4 ? 4 : 6; }
 Ipv6Prefix get_default_prefix(bool is_ipv4) { return is_ipv4 ? kIpv4Space : kDefaultPrefix; }
@@ -58,8 +63,11 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
       route_table_(route_table),
       logger_(logger),
       echo_socket_(event_loop, ICMP6_ECHO_REPLY, [this](const Datagram& reply) { handle_echo_reply(reply); }),
+      mtu_socket_(event_loop, ICMP6_PACKET_TOO_BIG,
+                  [this](const Datagram& error) { handle_mtu_error(error); }),
       socket_([] { return open_priority_socket(kSessionBufferSize); }, kSessionPort),
       clients_{Client{false, {false, draw_nonce()}}, Client{true, {true, draw_nonce()}}},
+      node_key_(node_key),
       lease_table_(node_key),
       epoch_seed_(draw_nonce()) {
   event_loop.set_watch(socket_.get_descriptor().get(), POLLIN, [this] { receive_messages(); });
@@ -151,6 +159,8 @@ IpRoute SessionDriver::make_lease_route(const Ipv4Lease& lease) const {
           .metric = kLeaseMetric,
           .interface_index = tunnel_driver_.get_table().get_tunnel_index(),
           .locator = lease.locator,
+          .preferred_source =
+              availability_[1] == Availability::kAvailable ? kIpv4ErrorSource.address : Ipv6Address{},
           .mtu = lease.mtu};
 }
 
@@ -162,6 +172,22 @@ void SessionDriver::install_lease(Ipv4Lease& lease, const Ipv6Address& locator) 
   } catch (const std::system_error& error) {
     // The table is now stale, so its next update repeats the change.
     logger_.log_warning(error.what());
+  }
+}
+
+void SessionDriver::handle_mtu_error(const Datagram& error) {
+  if (error.payload.size() < sizeof(icmp6_hdr) + sizeof(ip6_hdr)) return;
+  // The error only selects the routes to check. The kernel validates it and stores its MTU.
+  Ipv6Address locator{};
+  std::copy_n(&error.payload[sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_dst)], locator.size(),
+              locator.begin());
+  for (const auto& [id, lease] : lease_table_.get_leases()) {
+    if (lease.locator == locator) install_lease(*lease_table_.find_lease(id), locator);
+  }
+  for (Session* session : {&clients_[1].session, &clients_[1].former_session}) {
+    if (session->locator != locator) continue;
+    const std::uint32_t mtu = query_ipv4_mtu(locator);
+    has_changed_ |= std::exchange(session->mtu, mtu) != mtu;
   }
 }
 
@@ -180,6 +206,12 @@ void SessionDriver::apply_moves(const std::vector<StableId>& moved_ids) {
 
 void SessionDriver::poll(Instant now, EdgeFirewall* firewall) {
   has_changed_ |= tunnel_driver_.take_default_route_error();
+  // The next daemon derives the leases from the key that has replaced a cloned one.
+  if (lease_table_.get_key() != node_key_) {
+    lease_table_ = Ipv4LeaseTable(node_key_);
+    has_changed_ = true;
+  }
+  mtu_socket_.set_open(clients_[1].selector.is_confirmed() || get_lease_count() != 0);
   if (now >= next_maintenance_) {
     next_maintenance_ = now + kMaintenanceInterval;
     has_changed_ |= lease_table_.remove_expired_leases(now) || clients_[0].selector.is_confirmed();
@@ -228,12 +260,21 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
                                      : TrafficCounts{};
     const TrafficCounts previous = std::exchange(client.traffic_counts, counts);
     // A replacement of the table resets the counters.
+    const auto has_increased = [&](std::uint64_t TrafficCounts::*count) {
+      return counts.*count != previous.*count && counts.*count != 0;
+    };
+    // A relay that refuses the nearest gateway passes on no default route, so no packet can start a session.
+    client.route_deadline = view.routed_gateway || view.candidates.empty()
+                                ? kNever
+                                : std::min(client.route_deadline, now + kDefaultRouteTimeout);
     const GatewaySelector::Input input{
         .candidates = std::move(view.candidates),
         .routed_gateway = view.routed_gateway,
-        .has_sent = counts.sent != previous.sent && counts.sent != 0,
-        .has_received = counts.received != previous.received && counts.received != 0,
-        .is_required = client.is_ipv4 || !policy.gateway_ids.empty(),
+        .has_sent = has_increased(&TrafficCounts::sent),
+        .has_received =
+            has_increased(&TrafficCounts::received) &&
+            (has_increased(&TrafficCounts::received_from_gateway) || !client.selector.is_confirmed()),
+        .is_required = client.is_ipv4 || !policy.gateway_ids.empty() || now >= client.route_deadline,
         .epoch = compute_epoch(now) ^ view.epochs[client.selector.get_gateway()] ^
                  view.epochs[client.selector.get_former_gateway().id]};
     // Without the counters, a client could not notice a failure, and keeps the hop-by-hop route.
@@ -340,9 +381,15 @@ std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source
   if (!tunnel_driver_.is_active()) return routes;
   const TunnelTable& table = tunnel_driver_.get_table();
   for (const Client& client : clients_) append_client_routes(client, default_source, routes);
+  if (availability_[1] == Availability::kAvailable)
+    routes.push_back({.prefix = kIpv4ErrorSource,
+                      .table = RT_TABLE_LOCAL,
+                      .interface_index = kLoopbackIndex,
+                      .type = RTN_LOCAL});
   for (const auto& [id, lease] : lease_table_.get_leases()) routes.push_back(make_lease_route(lease));
   for (IpRoute route : inherited_routes_) {
     route.interface_index = table.get_tunnel_index();
+    route.preferred_source = make_lease_route({}).preferred_source;
     routes.push_back(route);
   }
   return routes;

@@ -25,7 +25,7 @@ class SessionDriver {
   /// Continues the sessions that a previous daemon has left in `routes`.
   void adopt_routes(Instant now, const std::vector<IpRoute>& routes);
   void set_availability(bool is_ipv4, Availability availability) {
-    availability_.at(is_ipv4 ? 1 : 0) = availability;
+    has_changed_ |= std::exchange(availability_.at(is_ipv4 ? 1 : 0), availability) != availability;
   }
   /// Call before the directory's datagrams are sent, which acknowledge the moves.
   void apply_moves(const std::vector<StableId>& moved_ids);
@@ -41,6 +41,10 @@ class SessionDriver {
   [[nodiscard]] bool has_seen_gateway() const { return has_seen_gateway_; }
   [[nodiscard]] const GatewaySelector& get_selector(bool is_ipv4) const {
     return clients_.at(is_ipv4 ? 1 : 0).selector;
+  }
+  /// Returns those of the IPv6 and the IPv4 session, or all zero.
+  [[nodiscard]] std::array<Ipv6Address, 2> get_gateway_locators() const {
+    return {clients_[0].session.locator, clients_[1].session.locator};
   }
   /// Returns a value that changes when this node moves or restarts.
   std::uint32_t compute_epoch(Instant now);
@@ -65,11 +69,14 @@ class SessionDriver {
     TrafficCounts traffic_counts;
     Session session;
     Session former_session;
+    /// From then on, the client needs a session because it has no hop-by-hop default route.
+    Instant route_deadline = kNever;
   };
 
   void receive_messages();
   void send_echo_requests(Instant now);
   void handle_echo_reply(const Datagram& reply);
+  void handle_mtu_error(const Datagram& error);
   void answer_request(Instant now, StableId client_id, SessionMessage message);
   void send_message(StableId id, const SessionMessage& message);
   void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
@@ -88,10 +95,12 @@ class SessionDriver {
   GatewayRouteTable& route_table_;
   Logger& logger_;
   IcmpSocket echo_socket_;
+  IcmpSocket mtu_socket_;
   DatagramSocket socket_;
   /// IPv6 and IPv4.
   std::array<Client, 2> clients_;
   std::array<Availability, 2> availability_{Availability::kUnknown, Availability::kUnknown};
+  const NodeKey& node_key_;
   Ipv4LeaseTable lease_table_;
   const std::uint64_t epoch_seed_;
   /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.

@@ -1,5 +1,6 @@
 """The edge firewall checks input interfaces and sources, and its state does not depend on restarts."""
 
+import signal
 import socket
 import time
 
@@ -335,3 +336,35 @@ def test_host_uses_either_prefix_through_either_of_two_routers(network, is_peer_
         for source in sources:
             for destination in (SERVER, get_stable_address(gateway)):
                 wait_until(lambda: send_datagram(host, destination, source=source), 20)
+
+
+def test_flush_of_the_ruleset_neither_opens_the_lan_nor_ends_translations(network, pair):
+    router, peer = pair
+    uplink = Uplink(router, 1)
+    host, _ = add_lan_server(network, router)
+    address = get_lan_address(router)
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    uplink.wait_for_flows(flows)
+    wait_until(lambda: peer.send_ping(address))
+    router.daemon.send_signal(signal.SIGSTOP)
+    router.run_command("nft flush ruleset")
+    send_datagram(peer, address)
+    uplink.wait_for_flows(flows + [UdpFlow(host, server) for server in SERVERS], 5)
+    assert list_sources(host) == []
+
+
+def test_saved_ruleset_loads_at_boot_and_beside_the_daemon(network, chain):
+    router, _, gateway = chain
+    Uplink(gateway, 1)
+    for bridge in ("br-other", "mesh-bridge"):
+        run_script(
+            gateway, f"ip link add {bridge} up type bridge", f"ip link add up master {bridge} type veth"
+        )
+    start_announcing(gateway)
+    host, _ = add_lan_server(network, router, 'expose = "2001:db8:7::/64"')
+    wait_until(lambda: all(send_datagram(host, server) for server in SERVERS))
+    for node in chain:
+        ruleset = "flush ruleset\n" + node.run_command("nft list ruleset").stdout
+        for target in (network.add_host(), node):
+            target.run_command("nft -f -", stdin_text=ruleset)
+    wait_until(lambda: all(send_datagram(host, server) for server in SERVERS))

@@ -1,11 +1,13 @@
 """A gateway announces a prefix exactly while it delivers it, and running flows follow each change."""
 
+import shutil
 import signal
 import time
 
 import pytest
-from daemon_network import wait_until, wait_until_settled
+from daemon_network import start_mesh, wait_until, wait_until_settled
 from edge_network import (
+    IPV4_SERVER,
     SERVER,
     add_lan,
     get_stable_address,
@@ -222,3 +224,93 @@ def test_restarted_gateway_keeps_announcing_until_its_first_probes_time_out(netw
     gateway.start_daemon()
     wait_until(lambda: set(get_states(gateway).values()) == {"no_reply"})
     assert gateway.get_events("gateway")[event_count:][:2] == ["::/0 announced", "0.0.0.0/0 announced"]
+
+
+def test_traffic_through_another_gateway_does_not_hide_a_failure(network):
+    near, client, _, far = network.start_chain(4)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    far_uplink.upstream.run_command(f"ip route add fc00::/7 via {far_uplink.addresses[SERVER]}")
+    start_announcing(near)
+    flow = UdpFlow(client, SERVER)
+    wait_until(lambda: flow.query_source() and client.get_report("status")["ipv6_gateway"])
+    start_announcing(far, 'announce = "::/0"\nno-masquerade = true')
+    address = get_stable_address(client)
+    stream = UdpFlow(far_uplink.upstream, address)
+    with repeat_in_background(lambda: stream.query_source(0.01)):
+        wait_until(lambda: far_uplink.upstream.send_ping(get_stable_address(far)) and far.send_ping(address))
+        near_uplink.wait_for_flows([flow])
+        near.add_firewall_rule("prerouting", "drop")
+        near.stop_daemon(signal.SIGKILL)
+        wait_until(lambda: flow.query_source() == address, RECOVERY_TIMEOUT_S)
+
+
+def test_home_with_the_lan_address_of_its_gateway_gets_mtu_errors(network, pair):
+    router, gateway = pair
+    _, setting = add_lan(network, gateway)
+    uplink = Uplink(gateway, 1)
+    gateway.run_command("ip link set wan1 mtu 1400")
+    start_announcing(gateway, f'{setting}announce = "default"')
+    host = add_home(network, router)
+    uplink.wait_for_flows([UdpFlow(host, IPV4_SERVER)])
+    wait_until(lambda: send_datagram(host, IPV4_SERVER, size=1400), RECOVERY_TIMEOUT_S)
+
+
+def test_ipv4_routes_follow_the_path_mtu_without_session_messages(network):
+    router, first_relay, second_relay, gateway = nodes = network.add_chain(4)
+    for node, peer in ((first_relay, second_relay), (second_relay, first_relay)):
+        node.run_command(f"ip link set mesh-{peer.name} mtu 1400")
+    start_mesh(nodes)
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway)
+    host = add_home(network, router)
+    uplink.wait_for_flows([UdpFlow(host, IPV4_SERVER)])
+    router.add_firewall_rule("output", "udp dport 26904 drop")
+    wait_until(lambda: host.send_ping(f"-s 1350 {IPV4_SERVER}"), RECOVERY_TIMEOUT_S)
+
+
+def test_home_behind_a_relay_with_an_accept_list_uses_the_listed_gateway(network):
+    router, relay, near, far = network.start_chain(4)
+    relay.reload_daemon(f'accept-gateways = "{get_stable_address(far)}"')
+    _, uplink = Uplink(near, 1), Uplink(far, 2)
+    for gateway in (near, far):
+        start_announcing(gateway)
+    host = add_home(network, router)
+    uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
+
+
+def test_gateway_that_replaced_a_cloned_key_keeps_its_leases_in_a_restart(network):
+    router, relay, gateway = nodes = network.add_chain(3)
+    start_mesh([router, relay])
+    shutil.copy(relay.state_directory / "state", gateway.state_directory)
+    gateway.start_daemon()
+    wait_until(lambda: get_stable_address(gateway) not in (None, get_stable_address(relay)), 60)
+    wait_until_settled(nodes)
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    add_home(network, router)
+    lease = wait_until(lambda: router.get_report("status")["ipv4_address"])
+    gateway.stop_daemon()
+    gateway.start_daemon()
+    wait_until(lambda: gateway.get_report("status")["ipv4_lease_count"])
+    time.sleep(1)
+    assert router.get_report("status")["ipv4_address"] == lease
+
+
+def test_own_route_to_a_learned_prefix_is_masqueraded(network, pair):
+    router, gateway = pair
+    uplink = Uplink(router, 1, [FIXED_PREFIX])
+    Uplink(gateway, 2)
+    start_announcing(gateway, FIXED_GATEWAY)
+    uplink.wait_for_flows([UdpFlow(add_home(network, router), SERVER)], RECOVERY_TIMEOUT_S)
+
+
+def test_doctor_fails_if_a_firewall_blocks_only_ipv4(network, pair):
+    gateway = pair[0]
+    Uplink(gateway, 1)
+    gateway.run_command(
+        ["nft", "table ip own { chain transit { type filter hook forward priority 0; policy drop; }; }"]
+    )
+    gateway.reload_daemon('announce = "default"')
+    wait_until(lambda: get_states(gateway) == {"::/0": "announced", "0.0.0.0/0": "no_forwarding"})
+    result = gateway.run_ventoctl("doctor")
+    assert result.returncode == 1 and "own transit" in result.stdout

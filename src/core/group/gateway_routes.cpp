@@ -103,8 +103,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
 }
 
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
-  // A session needs no route but that to the gateway's locator, so every offer is passed on.
-  if (is_offer(route)) return true;
+  if (is_offer(route)) return policy.accepts_prefix({}) && policy.accepts_gateway(route.value);
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
   return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value & ~kNeedsLocatorBit);
 }

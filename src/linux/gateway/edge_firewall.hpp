@@ -13,6 +13,8 @@ namespace vento {
 struct TrafficCounts {
   std::uint64_t sent = 0;
   std::uint64_t received = 0;
+  /// All packets from the locator of the gateway. `received` includes those through other gateways.
+  std::uint64_t received_from_gateway = 0;
 };
 
 /// Returns the source address of the forwarding probe, which no client or LAN host has.
@@ -42,16 +44,13 @@ class EdgeFirewall {
   void queue_table(const EdgePolicy& policy);
   void queue_counter_chains(const EdgePolicy& policy);
   void queue_probe_chain(const EdgePolicy& policy);
-  void queue_ipv4_chain();
-  void queue_internet_chain(const EdgePolicy& policy);
   void queue_tracking_chains(const EdgePolicy& policy);
-  void queue_forward_chain(const EdgePolicy& policy);
-  void queue_mesh_chain(const EdgePolicy& policy);
-  void queue_outside_chain(const EdgePolicy& policy);
-  void queue_lan_chain(const EdgePolicy& policy);
-  void queue_connection_chains();
+  void replace_guard_table(const std::optional<EdgePolicy>& policy);
 
   NftablesTable table_;
+  /// Filters and translates new connections like `table_`. This process owns it, so `flush ruleset` skips it.
+  /// Without any translation chain, the kernel would reset the translated connections.
+  std::optional<NftablesTable> guard_table_;
   std::optional<EdgePolicy> policy_;
   bool is_installed_ = false;
   std::uint64_t stale_packet_count_ = 0;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <linux/netfilter/nf_conntrack_common.h>
+#include <net/if_arp.h>
 
 #include "gateway/edge_policy.hpp"
 #include "os/nftables.hpp"
@@ -60,6 +61,7 @@ inline RuleWriter match_both_interfaces(RuleWriter rule, std::string_view name) 
 /// Unlike a routed packet, a frame that the mesh interface `name` bridges is not addressed to this node.
 inline RuleWriter match_bridged_frame(const RuleWriter& rule, std::string_view name) {
   return match_both_interfaces(rule, name)
+      .match_metadata(NFT_META_IIFTYPE, std::uint16_t{ARPHRD_ETHER})
       .load_payload(NFT_PAYLOAD_LL_HEADER, 0, sizeof(MacAddress))
       .compare_set(NFT_CMP_NEQ, kBridgeAddressSet);
 }

@@ -87,6 +87,16 @@ bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInter
          });
 }
 
+void set_forwarding_interfaces(EdgePolicy& policy, const LinkMap& links,
+                               const std::set<InterfaceIndex>& indexes) {
+  policy.ipv4.forwarding_interfaces = indexes;
+  for (const auto& [index, link] : links) {
+    if (!policy.ipv4.is_router && indexes.contains(index) && link.name != policy.lan_interface &&
+        !link.is_tunnel_device())
+      policy.ipv4.reply_interfaces.insert(link.name);
+  }
+}
+
 EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
                             const Ipv6Prefix& stable_prefix, bool is_ipv4_router) {

@@ -36,6 +36,8 @@ struct Ipv4Policy {
   std::vector<Translation> translations;
   /// The daemon enables forwarding on these, and so has to filter them.
   std::set<InterfaceIndex> forwarding_interfaces;
+  /// Those of them that forward only replies.
+  std::set<std::string> reply_interfaces;
   bool is_gateway = false;
   /// Another program has enabled forwarding, and so decides what passes between the uplinks and the LAN.
   bool is_router = false;
@@ -49,6 +51,8 @@ struct EdgePolicy {
   /// The table counts the node's traffic with the Internet, except that with `uncounted_prefixes`.
   bool has_counters = false;
   std::vector<Ipv6Prefix> uncounted_prefixes;
+  /// Those of the IPv6 and the IPv4 session, or all zero.
+  std::array<Ipv6Address, 2> gateway_locators{};
   Ipv6Prefix stable_prefix;
   std::set<std::string> mesh_interfaces;
   /// The prefixes that another routing protocol may route through a mesh interface. Their packets are not
@@ -75,6 +79,8 @@ struct EdgePolicy {
   std::vector<Ipv6Prefix> admitted_prefixes;
   std::set<std::string> admitted_uplinks;
   std::vector<Translation> translations;
+  /// Learned prefixes. The LAN is masqueraded if an own route takes its packets to one out of the mesh.
+  std::vector<Ipv6Prefix> fixed_prefixes;
   /// Learned prefixes, inner ones first. The node translates its stable prefix to `locator` for those that
   /// need it.
   std::vector<GatewayPrefix> gateway_prefixes;
@@ -91,6 +97,10 @@ struct EdgePolicy {
 
 /// Returns whether the node has, or is configured for, any network besides the mesh.
 bool has_mesh_edge(const Config& config, const LinkMap& links, const KernelInterfaceTable& interface_table);
+
+/// Sets Ipv4Policy::forwarding_interfaces to `indexes`, and the `reply_interfaces` that follow from them.
+void set_forwarding_interfaces(EdgePolicy& policy, const LinkMap& links,
+                               const std::set<InterfaceIndex>& indexes);
 
 EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,

@@ -39,6 +39,7 @@ class Ipv4LeaseTable {
   /// Returns true if it removed any.
   bool remove_expired_leases(Instant now);
   [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const { return leases_; }
+  [[nodiscard]] const NodeKey& get_key() const { return key_; }
 
  private:
   /// Returns false if no lease is idle.

@@ -49,6 +49,7 @@ std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
       .next_hop = parse_next_hop(attributes),
       .locator =
           parse_ip_address(NetlinkAttributes(attributes.get_bytes(RTA_ENCAP)).get_bytes(LWTUNNEL_IP6_DST)),
+      .preferred_source = parse_ip_address(attributes.get_bytes(RTA_PREFSRC)),
       .mtu =
           NetlinkAttributes(attributes.get_bytes(RTA_METRICS)).get_value<std::uint32_t>(RTAX_MTU).value_or(0),
       .protocol = header.rtm_protocol,
@@ -104,6 +105,7 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
   if (type == RTM_DELROUTE) return;
   if (route.interface_index != 0) put_attribute(message, RTA_OIF, route.interface_index);
   if (route.next_hop != Ipv6Address{}) put_ip_address(message, RTA_GATEWAY, route.next_hop);
+  if (route.preferred_source != Ipv6Address{}) put_ip_address(message, RTA_PREFSRC, route.preferred_source);
   if (route.mtu != 0) {
     nlattr* metrics = mnl_attr_nest_start(&message, RTA_METRICS);
     put_attribute(message, RTAX_MTU, route.mtu);

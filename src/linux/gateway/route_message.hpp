@@ -17,6 +17,8 @@ struct IpRoute {
   Ipv6Address next_hop{};
   /// The end of the tunnel, or all zero.
   Ipv6Address locator{};
+  /// The source address of this node's own packets, or all zero.
+  Ipv6Address preferred_source{};
   /// 0 for that of the interface.
   std::uint32_t mtu = 0;
   std::uint8_t protocol = kGatewayRouteProtocol;

@@ -68,6 +68,13 @@ void append_ipv6_cases(const EdgePolicy& policy, std::vector<TranslationCase>& c
                      },
                      translation});
   }
+  for (const Ipv6Prefix& prefix : policy.fixed_prefixes) {
+    cases.push_back({[&](const RuleWriter& rule) {
+                       return match_mesh_interface(rule, NFT_META_OIFNAME, NFT_CMP_NEQ)
+                           .match_prefix(kDestination, prefix);
+                     },
+                     Translation{.source = policy.stable_prefix}});
+  }
   cases.push_back({[](RuleWriter rule) { return rule.match_family(NFPROTO_IPV6); }});
 }
 
@@ -88,26 +95,17 @@ void queue_exemptions(NftablesTable& table, const char* chain, const EdgePolicy&
       .accept_packet();
 }
 
-void queue_nat_chain(NftablesTable& table, const EdgePolicy& policy,
-                     const std::vector<TranslationCase>& cases) {
-  table.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
-  queue_exemptions(table, kTranslationChain, policy);
-  for (const TranslationCase& entry : cases) {
-    RuleWriter rule = match_untranslated_packet(table.queue_rule(kTranslationChain), entry);
-    if (!entry.translation) {
-      rule.accept_packet();
-    } else if (const auto& address = entry.translation->address) {
-      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).translate_source(*address);
-    } else {
-      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).masquerade_source();
-    }
-  }
-}
-
 void queue_stale_chain(NftablesTable& table) {
   const auto add_rule = [&] { return table.queue_rule(kStaleChain); };
   table.queue_counter(kStalePacketCounter);
   table.queue_chain(kStaleChain);
+  // Every gateway serves a locator, and a restart may hide for a moment that this one needs it.
+  add_rule()
+      .match_connection_mark(kTranslatedBit, kTranslatedBit)
+      .match_prefix(AddressField::kSource, kLocatorSpace)
+      .match_local_source()
+      .match_next_hop(kDaemonLinkLocalSpace)
+      .accept_packet();
   // Another source would reset the connection, whose address may be only deprecated, or may return.
   add_rule()
       .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
@@ -141,8 +139,31 @@ void queue_check_rules(NftablesTable& table, const TranslationCase& entry) {
   entry.match_packet(add_rule()).accept_packet();
 }
 
-void queue_check_chains(NftablesTable& table, const EdgePolicy& policy,
-                        const std::vector<TranslationCase>& cases) {
+std::vector<TranslationCase> list_translation_cases(const EdgePolicy& policy) {
+  std::vector<TranslationCase> cases;
+  append_ipv4_cases(policy, cases);
+  append_ipv6_cases(policy, cases);
+  return cases;
+}
+
+}  // namespace
+
+void queue_translation_chain(NftablesTable& table, const EdgePolicy& policy) {
+  table.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
+  queue_exemptions(table, kTranslationChain, policy);
+  for (const TranslationCase& entry : list_translation_cases(policy)) {
+    RuleWriter rule = match_untranslated_packet(table.queue_rule(kTranslationChain), entry);
+    if (!entry.translation) {
+      rule.accept_packet();
+    } else if (const auto& address = entry.translation->address) {
+      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).translate_source(*address);
+    } else {
+      rule.set_connection_mark(kTranslatedBit, kTranslatedBit).masquerade_source();
+    }
+  }
+}
+
+void queue_translation_checks(NftablesTable& table, const EdgePolicy& policy) {
   using enum AddressField;
   const auto add_rule = [&] { return table.queue_rule(kCheckChain); };
   queue_stale_chain(table);
@@ -159,7 +180,7 @@ void queue_check_chains(NftablesTable& table, const EdgePolicy& policy,
       .match_prefix(kSource, kStableSpace)
       .match_prefix(kSource, policy.stable_prefix, NFT_CMP_NEQ)
       .accept_packet();
-  for (const TranslationCase& entry : cases) queue_check_rules(table, entry);
+  for (const TranslationCase& entry : list_translation_cases(policy)) queue_check_rules(table, entry);
 
   table.queue_base_chain(kTranslatedChain, NF_INET_POST_ROUTING, kTranslationPriority + 1);
   table.queue_rule(kTranslatedChain)
@@ -167,16 +188,6 @@ void queue_check_chains(NftablesTable& table, const EdgePolicy& policy,
       .match_connection_states(kNewState | kEstablishedState)
       .match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED)
       .set_verdict(NFT_GOTO, kCheckChain);
-}
-
-}  // namespace
-
-void queue_translation_chains(NftablesTable& table, const EdgePolicy& policy) {
-  std::vector<TranslationCase> cases;
-  append_ipv4_cases(policy, cases);
-  append_ipv6_cases(policy, cases);
-  queue_nat_chain(table, policy, cases);
-  queue_check_chains(table, policy, cases);
 }
 
 }  // namespace vento

@@ -12,6 +12,7 @@ namespace vento {
 /// Counts the packets of connections that have kStaleTranslationBit.
 inline constexpr const char* kStalePacketCounter = "stale_packets";
 
-void queue_translation_chains(NftablesTable& table, const EdgePolicy& policy);
+void queue_translation_chain(NftablesTable& table, const EdgePolicy& policy);
+void queue_translation_checks(NftablesTable& table, const EdgePolicy& policy);
 
 }  // namespace vento

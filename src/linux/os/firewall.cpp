@@ -11,13 +11,13 @@
 
 namespace vento {
 
-std::vector<std::string> find_dropping_forward_chains() {
+std::vector<std::string> find_dropping_forward_chains(bool includes_ipv4) {
   std::vector<std::string> chains;
-  const auto inspect_chain = [&chains](const nlmsghdr& message) {
+  const auto inspect_chain = [&](const nlmsghdr& message) {
     const std::uint8_t family = get_header<nfgenmsg>(message).nfgen_family;
     const NetlinkAttributes chain(message, sizeof(nfgenmsg));
     const NetlinkAttributes hook(chain.get_bytes(NFTA_CHAIN_HOOK));
-    if ((family == NFPROTO_INET || family == NFPROTO_IPV6) &&
+    if ((family == NFPROTO_INET || family == NFPROTO_IPV6 || (includes_ipv4 && family == NFPROTO_IPV4)) &&
         hook.get_value<std::uint32_t>(NFTA_HOOK_HOOKNUM) == htonl(NF_INET_FORWARD) &&
         chain.get_value<std::uint32_t>(NFTA_CHAIN_POLICY) == htonl(NF_DROP)) {
       chains.push_back(chain.get_string(NFTA_CHAIN_TABLE) + " " + chain.get_string(NFTA_CHAIN_NAME));

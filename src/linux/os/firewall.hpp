@@ -9,9 +9,9 @@
 
 namespace vento {
 
-/// Returns "TABLE CHAIN" for each base chain whose policy drops forwarded IPv6 packets. Its rules are not
-/// read.
-std::vector<std::string> find_dropping_forward_chains();
+/// Returns "TABLE CHAIN" for each base chain whose policy drops forwarded IPv6 packets, or with
+/// `includes_ipv4` any. Its rules are not read.
+std::vector<std::string> find_dropping_forward_chains(bool includes_ipv4);
 
 /// Sends a datagram to this host through the multicast `group` of interface `index`, which the host must have
 /// joined. Returns "incoming" or "outgoing" if the firewall drops it. Returns no value without CAP_NET_RAW.

@@ -2,6 +2,7 @@
 
 #include <endian.h>
 #include <linux/netfilter/nfnetlink.h>
+#include <linux/rtnetlink.h>
 #include <netinet/tcp.h>
 
 #include <boost/container_hash/hash.hpp>
@@ -147,6 +148,13 @@ RuleWriter& RuleWriter::match_reverse_path() {
   return compare_value(NFT_CMP_NEQ, std::uint32_t{0});
 }
 
+RuleWriter& RuleWriter::match_local_source() {
+  start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
+                           {NFTA_FIB_RESULT, NFT_FIB_RESULT_ADDRTYPE},
+                           {NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR}});
+  return compare_value(NFT_CMP_EQ, std::uint32_t{RTN_LOCAL});
+}
+
 RuleWriter& RuleWriter::match_tcp_syn() {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP});
   return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).match_any_bit(std::uint8_t{TH_SYN});
@@ -252,8 +260,8 @@ nlmsghdr& NftablesTable::queue_request(int type, std::uint16_t flags) {
   return message;
 }
 
-void NftablesTable::queue_creation() {
-  put_attribute(queue_request(NFT_MSG_NEWTABLE, NLM_F_CREATE), NFTA_TABLE_FLAGS, std::uint32_t{0});
+void NftablesTable::queue_creation(std::uint32_t flags) {
+  put_attribute(queue_request(NFT_MSG_NEWTABLE, NLM_F_CREATE), NFTA_TABLE_FLAGS, htonl(flags));
 }
 
 void NftablesTable::queue_chain(const char* name) {

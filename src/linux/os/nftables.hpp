@@ -20,6 +20,8 @@ enum class AddressField : std::uint8_t { kSource, kDestination };
 /// An interface name as nftables compares it: padded with zeros.
 using PaddedName = std::array<char, 16>;
 PaddedName pad_name(std::string_view name);
+/// The key type of a set of such names.
+inline constexpr std::uint32_t kInterfaceNameType = 41;
 
 /// Appends the expressions of one rule, which all use the first register. The message is complete after every
 /// call. The `operation` of a match is NFT_CMP_EQ or NFT_CMP_NEQ.
@@ -64,6 +66,8 @@ class RuleWriter {
   RuleWriter& match_connection_direction(std::uint8_t direction);
   /// Matches if a route to the source address leads through the input interface.
   RuleWriter& match_reverse_path();
+  /// Matches if the source address is one of this host.
+  RuleWriter& match_local_source();
   RuleWriter& match_tcp_syn();
 
   /// These two keep the other bits of the mark.
@@ -107,7 +111,7 @@ class NftablesTable {
 
   nlmsghdr& queue_request(int type, std::uint16_t flags = 0);
   /// Creates the table, or activates a dormant one.
-  void queue_creation();
+  void queue_creation(std::uint32_t flags = 0);
   void queue_chain(const char* name);
   void queue_base_chain(const char* name, std::uint32_t hook, int priority = 0, const char* type = "filter");
   RuleWriter queue_rule(const char* chain) {

@@ -10,9 +10,8 @@ namespace {
 constexpr const char* kOutputChainName = "output";
 constexpr const char* kInterfaceSetName = "mesh_names";
 constexpr const char* kLocatorSetName = "addressed";
-/// How nft(8) displays the keys of the sets: as address families, and as interface names.
+/// How nft(8) displays the keys of kLocatorSetName: as address families.
 constexpr std::uint32_t kFamilyType = 2;
-constexpr std::uint32_t kInterfaceNameType = 41;
 
 /// The element gets half of the remaining time, so that most changes of `deadline` need no write.
 Duration get_element_lifetime(Instant now, Instant deadline) { return (std::max(deadline, now) - now) / 2; }

@@ -1,0 +1,15 @@
+# A firewall reload ended connections and opened the LAN
+
+Found by the model tester of clients. After `flush ruleset`, a gateway reset its clients' downloads, and a mesh node connected to
+a LAN host.
+
+**Cause.** Until the next poll the kernel forwarded without a filter. Without any translation chain, it took the server's segments
+for its own.
+
+**Fix.** A faster repair cannot help, since one segment suffices. A second table, which the daemon's socket owns and the flush
+skips, filters and translates the first packets of connections. The main table has no owner because it must outlive the daemon,
+which `NFT_TABLE_F_PERSIST` allows only since Linux 6.9. The second table's name ends with a space, so that a saved ruleset names
+another table and still loads. Cost: a second transaction for each change. A kernel before 5.13, or a flush while the daemon is
+stopped, has no protection.
+
+**Tests.** `test_flush_of_the_ruleset_neither_opens_the_lan_nor_ends_translations`.

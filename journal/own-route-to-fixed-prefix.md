@@ -1,0 +1,9 @@
+# A home's own route to a fixed prefix was not masqueraded
+
+Found by the model tester of clients. Its LAN lost a prefix that the rest of the mesh reached.
+
+**Cause.** Only uplinks and announced prefixes had translations.
+
+**Fix.** The LAN is also masqueraded to up to 128 learned prefixes on any interface outside the mesh.
+
+**Tests.** `test_own_route_to_a_learned_prefix_is_masqueraded`.

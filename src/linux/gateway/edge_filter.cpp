@@ -1,0 +1,231 @@
+#include "gateway/edge_filter.hpp"
+
+#include "gateway/edge_firewall.hpp"
+#include "gateway/ipv4_lease_table.hpp"
+#include "tunnel/devices.hpp"
+
+namespace vento {
+namespace {
+
+constexpr const char* kForwardChain = "forward";
+constexpr const char* kEstablishedChain = "from_known_connection";
+constexpr const char* kOutsideChain = "from_outside";
+constexpr const char* kMeshChain = "from_mesh";
+constexpr const char* kIpv4Chain = "from_ipv4_client";
+constexpr const char* kLanChain = "to_lan";
+constexpr const char* kInternetChain = "to_internet";
+/// An encapsulated segment fits the smallest IPv6 MTU, so no connection depends on path MTU discovery.
+constexpr std::uint16_t kMaxSegmentSize = 1280 - kTunnelOverhead - 60;
+/// The IPv4 prefixes that are not part of the Internet.
+constexpr std::array kPrivateIpv4Prefixes{
+    make_ipv4_prefix({0}, 8),          make_ipv4_prefix({10}, 8),        kIpv4LeaseSpace,
+    make_ipv4_prefix({127}, 8),        make_ipv4_prefix({169, 254}, 16), make_ipv4_prefix({172, 16}, 12),
+    make_ipv4_prefix({192, 0, 0}, 24), make_ipv4_prefix({192, 168}, 16), make_ipv4_prefix({224}, 3)};
+
+RuleWriter match_lan_host(RuleWriter rule, const EdgePolicy& policy) {
+  return rule.match_metadata(NFT_META_OIFNAME, pad_name(policy.lan_interface))
+      .match_prefix(AddressField::kDestination, kStableSpace);
+}
+
+void queue_ipv4_chain(NftablesTable& table) {
+  const auto add_rule = [&] { return table.queue_rule(kIpv4Chain); };
+  table.queue_chain(kIpv4Chain);
+  for (const Ipv6Prefix& prefix : kPrivateIpv4Prefixes)
+    add_rule().match_prefix(AddressField::kDestination, prefix).drop_packet();
+  add_rule().set_verdict(NFT_GOTO, kInternetChain);
+}
+
+void queue_internet_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kInternetChain); };
+  table.queue_chain(kInternetChain);
+  // A packet of any other state would leave without translation.
+  add_rule().match_connection_states(~(kNewState | kReplyStates)).drop_packet();
+  match_external_address(add_rule(), AddressField::kSource).drop_packet();
+  add_rule().match_prefix(AddressField::kDestination, kGlobalSpace, NFT_CMP_NEQ).drop_packet();
+  for (const Ipv6Prefix& prefix : policy.site_prefixes)
+    add_rule().match_prefix(AddressField::kDestination, prefix).drop_packet();
+  // Any other router on an uplink leads to a network of the site, however many routes it has.
+  for (const auto& [name, next_hops] : policy.uplink_routers)
+    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).match_next_hop(next_hops).accept_packet();
+  add_rule().drop_packet();
+}
+
+void queue_connection_chains(NftablesTable& table) {
+  // The packets of the lookup device have passed this chain before.
+  table.queue_base_chain("mark_origin", NF_INET_PRE_ROUTING, kMarkingPriority);
+  match_mesh_interface(table.queue_rule("mark_origin").match_connection_status(IPS_CONFIRMED, 0),
+                       NFT_META_IIFNAME)
+      .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName), NFT_CMP_NEQ)
+      .set_connection_mark(kMeshOriginBit, kMeshOriginBit);
+
+  // Any other packet from the mesh is checked like the first of its connection, which may have had a forged
+  // source or another route.
+  const auto add_rule = [&] { return table.queue_rule(kEstablishedChain); };
+  table.queue_chain(kEstablishedChain);
+  match_mesh_interface(add_rule(), NFT_META_IIFNAME, NFT_CMP_NEQ).accept_packet();
+  add_rule()
+      .match_connection_direction(IP_CT_DIR_REPLY)
+      .match_connection_mark(kMeshOriginBit, 0)
+      .accept_packet();
+  for (const std::uint32_t status : {IPS_SRC_NAT, IPS_EXPECTED})
+    add_rule().match_connection_status(status, status).accept_packet();
+}
+
+void queue_lan_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kLanChain); };
+  table.queue_chain(kLanChain);
+  for (const Ipv6Prefix& prefix : policy.exposed_prefixes)
+    add_rule().match_prefix(AddressField::kDestination, prefix).set_verdict(NFT_RETURN);
+  // RFC 4890, section 4.3.1.
+  add_rule()
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_EQ, std::uint8_t{ICMP6_ECHO_REQUEST})
+      .set_verdict(NFT_RETURN);
+  add_rule().drop_packet();
+}
+
+void queue_mesh_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kMeshChain); };
+  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_internet_chain(table, policy);
+  if (policy.ipv4.is_gateway) queue_ipv4_chain(table);
+  table.queue_chain(kMeshChain);
+  for (const Ipv6Prefix& space : kMeshSpaces)
+    match_mesh_interface(add_rule(), NFT_META_OIFNAME)
+        .match_prefix(AddressField::kDestination, space)
+        .accept_packet();
+  match_mesh_next_hop(add_rule(), policy).accept_packet();
+  // kLanChain has returned these packets.
+  if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).accept_packet();
+  for (const auto* prefixes : {&policy.exposed_prefixes, &policy.announced_prefixes}) {
+    for (const Ipv6Prefix& prefix : *prefixes)
+      add_rule().match_prefix(AddressField::kDestination, prefix).accept_packet();
+  }
+
+  const auto add_ipv4_source_rule = [&] {
+    return add_rule()
+        .match_family(NFPROTO_IPV4)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+        .load_route_interface(AddressField::kSource);
+  };
+  for (const auto& [name, prefix] : policy.shared_routes) {
+    (is_ipv4_prefix(prefix) ? add_rule() : match_external_address(add_rule(), AddressField::kSource))
+        .match_metadata(NFT_META_IIFNAME, pad_name(name))
+        .match_prefix(AddressField::kSource, prefix)
+        .accept_packet();
+    // The protocol's paths need not be symmetric.
+    if (prefix == kIpv4Space)
+      add_ipv4_source_rule().compare_value(NFT_CMP_EQ, pad_name(name)).accept_packet();
+  }
+  // IPv4 between mesh links is the operator's or another protocol's, and does not leave the mesh.
+  match_mesh_interface(add_rule().match_family(NFPROTO_IPV4), NFT_META_OIFNAME)
+      .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+      .match_reverse_path()
+      .accept_packet();
+
+  for (const Ipv6Prefix& prefix : policy.local_prefixes)
+    add_rule().match_prefix(AddressField::kDestination, prefix).drop_packet();
+  if (policy.ipv4.is_gateway) {
+    match_ipv4_interface(add_rule(), NFT_META_IIFNAME, kTunnelDeviceName)
+        .match_prefix(AddressField::kSource, kIpv4LeaseSpace)
+        .set_verdict(NFT_GOTO, kIpv4Chain);
+  }
+  for (const std::string& name : policy.uplinks) {
+    if (!policy.is_default_gateway) break;
+    add_rule()
+        .match_family(NFPROTO_IPV6)
+        .match_metadata(NFT_META_OIFNAME, pad_name(name))
+        .set_verdict(NFT_GOTO, kInternetChain);
+  }
+  match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_family(NFPROTO_IPV6).accept_packet();
+  add_rule().drop_packet();
+}
+
+void queue_outside_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kOutsideChain); };
+  const auto add_external_rule = [&] { return match_external_address(add_rule(), AddressField::kSource); };
+  table.queue_chain(kOutsideChain);
+  for (const Ipv6Prefix& prefix : policy.admitted_prefixes)
+    add_external_rule().match_prefix(AddressField::kSource, prefix).match_reverse_path().accept_packet();
+  for (const std::string& name : policy.admitted_uplinks)
+    add_external_rule().match_metadata(NFT_META_IIFNAME, pad_name(name)).accept_packet();
+  if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).drop_packet();
+  for (const char* name : {kTunnelDeviceName, kLookupDeviceName})
+    add_rule().match_metadata(NFT_META_OIFNAME, pad_name(name)).drop_packet();
+  for (const Ipv6Prefix& space : kMeshSpaces) {
+    for (const AddressField field : {AddressField::kSource, AddressField::kDestination})
+      match_mesh_interface(add_rule(), NFT_META_OIFNAME).match_prefix(field, space).drop_packet();
+    add_rule()
+        .match_prefix(AddressField::kSource, space)
+        .match_connection_status(IPS_CONFIRMED, 0)
+        .set_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit);
+  }
+  // Another protocol may use the same next hops as the daemon.
+  for (const auto& [name, prefix] : policy.shared_routes) {
+    if (!is_ipv4_prefix(prefix))
+      add_rule()
+          .match_metadata(NFT_META_OIFNAME, pad_name(name))
+          .match_prefix(AddressField::kDestination, prefix)
+          .accept_packet();
+  }
+  match_mesh_next_hop(add_rule(), policy).drop_packet();
+}
+
+void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kForwardChain); };
+  for (const std::string& name : policy.mesh_bridges) match_bridged_frame(add_rule(), name).accept_packet();
+  for (const std::string& name : policy.outside_bridges) {
+    match_both_interfaces(add_rule(), name)
+        .match_connection_status(IPS_CONFIRMED, 0)
+        .set_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit);
+    match_both_interfaces(add_rule(), name).accept_packet();
+  }
+  for (const auto& [key, field] :
+       {std::pair{NFT_META_IIFNAME, AddressField::kDestination}, {NFT_META_OIFNAME, AddressField::kSource}}) {
+    if (!policy.is_gateway) break;
+    // Between mesh addresses, path MTU discovery works.
+    match_external_address(match_mesh_interface(add_rule(), key), field).clamp_mss(kMaxSegmentSize);
+    match_ipv4_interface(add_rule(), key, kTunnelDeviceName).clamp_mss(kMaxSegmentSize);
+  }
+  add_rule()
+      .match_connection_states(kReplyStates)
+      .match_connection_mark(kUncheckedOriginBit, 0)
+      .set_verdict(NFT_JUMP, kEstablishedChain);
+  // These packets have passed this chain before.
+  add_rule()
+      .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName))
+      .match_prefix(AddressField::kDestination, kStableSpace)
+      .accept_packet();
+  // The replies to such a forged source would reach the LAN from an uplink.
+  match_mesh_interface(add_rule().match_connection_status(IPS_CONFIRMED, 0), NFT_META_IIFNAME)
+      .match_prefix(AddressField::kSource, policy.stable_prefix)
+      .match_prefix(AddressField::kSource, get_probe_source(false, policy.stable_prefix), NFT_CMP_NEQ)
+      .drop_packet();
+  if (!policy.lan_interface.empty()) {
+    queue_lan_chain(table, policy);
+    add_rule().match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface)).accept_packet();
+    match_lan_host(add_rule(), policy).set_verdict(NFT_JUMP, kLanChain);
+  }
+  // Only the LAN uses the node's IPv4 lease, and an uplink forwards only replies.
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).drop_packet();
+  for (const std::string& name : policy.ipv4.reply_interfaces)
+    match_ipv4_interface(add_rule(), NFT_META_IIFNAME, name).drop_packet();
+  match_mesh_interface(add_rule(), NFT_META_IIFNAME).set_verdict(NFT_GOTO, kMeshChain);
+  add_rule().match_family(NFPROTO_IPV6).set_verdict(NFT_GOTO, kOutsideChain);
+}
+
+}  // namespace
+
+void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope) {
+  queue_connection_chains(table);
+  queue_mesh_chain(table, policy);
+  queue_outside_chain(table, policy);
+  table.queue_base_chain(kForwardChain, NF_INET_FORWARD);
+  if (scope == FilterScope::kFirstPackets) {
+    table.queue_rule(kForwardChain).match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED).accept_packet();
+    table.queue_rule(kForwardChain).match_connection_states(NF_CT_STATE_UNTRACKED_BIT).accept_packet();
+  }
+  queue_forward_rules(table, policy);
+}
+
+}  // namespace vento
