@@ -104,14 +104,17 @@ void LanTable::start_advertiser(const LinkEntry& link, const std::optional<Ipv6A
                                .former_prefixes = std::move(former_prefixes),
                                .is_default_router = address.has_value()};
   const std::vector<AddressEntry> installed = read_addresses(client_);
-  bool has_source = contains_address(installed, link.index, content.source);
+  int source_rank = 0;
   for (const AddressEntry& entry : installed) {
     if (entry.interface_index != link.index) continue;
+    const int rank =
+        (entry.is_tentative ? 1 : 3) + (entry.address == advertiser.get_content().source ? 1 : 0);
     if (!kLinkLocalSpace.contains({entry.address, 128})) {
       // Another program may advertise this subnet from the same source, and its hosts need their default
       // route.
       content.is_default_router = true;
-    } else if (!std::exchange(has_source, true)) {
+    } else if (rank > source_rank) {
+      source_rank = rank;
       content.source = entry.address;
     }
   }
@@ -121,7 +124,7 @@ void LanTable::start_advertiser(const LinkEntry& link, const std::optional<Ipv6A
       queue_address(client_, RTM_NEWADDR, {link.index, *address, kSubnetLength});
   }
   // The kernel generates a link-local address only when the carrier appears.
-  if (!has_source && link.has_carrier && !link.is_port) {
+  if (source_rank == 0 && link.has_carrier && !link.is_port) {
     if (content.source == Ipv6Address{}) content.source = make_link_local_address(link.mac_address);
     queue_address(client_, RTM_NEWADDR, {link.index, content.source, kSubnetLength});
   }
