@@ -49,8 +49,7 @@ void OutageCheck::record_link_loads() {
       const double rate_kbit = scenario.links[link].rate_kbit;
       double& load_kbit = loads_kbit[{link, sender}];
       load_kbit += flow.rate_pps * kFlowPacketKbit;
-      if (rate_kbit > 0 && load_kbit + kFlowPacketKbit > rate_kbit)
-        last_saturated_times_[link] = context_.clock.now;
+      if (rate_kbit > 0 && load_kbit >= rate_kbit) last_saturated_times_[link] = context_.clock.now;
     }
   }
 }

@@ -58,7 +58,7 @@ class OutageCheck {
   std::vector<FlowState> flows_;
   std::vector<FaultTimes> node_faults_;
   std::vector<FaultTimes> link_faults_;
-  /// By link: when the flows that were routed over it last left less than one packet per second of its rate.
+  /// By link: when the flows that were routed over it last exceeded its rate.
   std::vector<Duration> last_saturated_times_;
   /// By level-1 group: the faults of its holders, and of the links between them.
   std::map<GroupId, FaultTimes> operation_group_faults_;

@@ -81,15 +81,15 @@ TEST_F(OutageTest, NeededLinkThatTheFlowFillsAllowsThirtySeconds) {
 }
 
 class LinkLoadTest : public OutageTest, public testing::WithParamInterface<int> {};
-INSTANTIATE_TEST_SUITE_P(PacketRates, LinkLoadTest, testing::Values(5, 6));
+INSTANTIATE_TEST_SUITE_P(PacketRates, LinkLoadTest, testing::Values(5, 6, 7));
 
 // The links carry 6.2 packets per second.
-TEST_P(LinkLoadTest, LinkIsFilledOnceNoFurtherPacketPerSecondFits) {
+TEST_P(LinkLoadTest, LinkIsFilledOnlyAtItsRate) {
   scenario.flows[0].rate_pps = GetParam();
   break_path(OperationKind::kLinkDown);
   set_route(10s, 0, get_initial_locator(5), kToPrevious);
   lose_packets(10s, 39s);
-  EXPECT_EQ(count_violations(39s), GetParam() == 6 ? 0 : 1);
+  EXPECT_EQ(count_violations(39s), GetParam() == 7 ? 0 : 1);
 }
 
 TEST_F(OutageTest, PacketsBetweenDisconnectedNodesDoNotCount) {

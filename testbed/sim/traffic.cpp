@@ -112,22 +112,24 @@ std::optional<bool> Traffic::send_to_stable_address(NodeIndex source, NodeIndex 
   return is_delivered;
 }
 
-bool Traffic::is_undetected_clone(NodeIndex node) const {
+bool Traffic::is_sent_to_original(NodeIndex source, NodeIndex node) const {
   const Host& host = mesh_.get_host(node);
   if (!host.get_disk().node_id || host.get_disk().node_id != host.get_disk().cloned_node_id) return false;
   for (NodeIndex other = 0; other < mesh_.get_hosts().size(); ++other) {
     const ModelTunnel& tunnel = mesh_.get_host(other).get_tunnel();
-    if (other != node && tunnel.is_configured() && tunnel.get_address() == host.get_tunnel().get_address())
-      return true;
+    if (other != node && tunnel.is_configured() && tunnel.get_address() == host.get_tunnel().get_address()) {
+      const auto locator = mesh_.get_host(source).get_tunnel().find_locator(*tunnel.get_address());
+      if (locator && mesh_.get_host(other).get_kernel().has_address(*locator)) return true;
+    }
   }
   return false;
 }
 
 void Traffic::send_stable_packet(std::uint32_t flow_index) {
   const ScenarioFlow& flow = mesh_.get_scenario().flows[flow_index];
-  const auto record_outcome = [this, flow_index, target = flow.target](std::optional<bool> is_delivered) {
+  const auto record_outcome = [this, flow_index, flow](std::optional<bool> is_delivered) {
     // The packet belongs to the original. The clone has an outage until it has an address of its own.
-    if (is_delivered == false && is_undetected_clone(target)) is_delivered.reset();
+    if (is_delivered == false && is_sent_to_original(flow.source, flow.target)) is_delivered.reset();
     mesh_.get_recorder().record_entry(FlowEntry{.flow = flow_index,
                                                 .lost_count = is_delivered == false ? 1U : 0U,
                                                 .late_count = is_delivered.has_value() ? 0U : 1U,

@@ -33,8 +33,8 @@ class Traffic {
   void send_flow_packet(std::uint32_t flow_index);
   /// Returns no value if the packet has no tunnel route, and waits in the daemon of `source`.
   std::optional<bool> send_to_stable_address(NodeIndex source, NodeIndex target);
-  /// Returns whether `node` has a copied key, and another node has the same stable address.
-  [[nodiscard]] bool is_undetected_clone(NodeIndex node) const;
+  /// Returns whether `node` has a copied key, and the tunnel route of `source` leads to another node with it.
+  [[nodiscard]] bool is_sent_to_original(NodeIndex source, NodeIndex node) const;
   /// Returns no value if `source` has no tunnel route to `target`.
   std::optional<bool> forward_through_tunnel(NodeIndex source, NodeIndex target);
   void send_stable_packet(std::uint32_t flow_index);
