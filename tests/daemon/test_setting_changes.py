@@ -43,7 +43,7 @@ VARIABLE_TEXT = re.compile(
     r"|timeout \d\w+|expires \w+"
 )
 # They are installed when the first gateway appears, stay afterwards, and affect no packet.
-TRAFFIC_COUNTERS = re.compile(r"\t(chain count_|counter sent_|counter received_).*?\n\t}\n", re.DOTALL)
+TRAFFIC_COUNTERS = re.compile(r"\t(chain count_|counter \w+ {).*?\n\t}\n", re.DOTALL)
 
 
 def add_unused_interface(host, name):
