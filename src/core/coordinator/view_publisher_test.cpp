@@ -18,5 +18,19 @@ TEST(ViewPublisher, PublishesARefusalAtOnce) {
   }
 }
 
+TEST(ViewPublisher, PublishesASmallChangeOfTheNodeCountOnlyInARoot) {
+  for (const GroupId parent : {0, 8}) {
+    TestLayers node;
+    const Membership& group = *node.groups.found_group(7, 1);
+    ViewPublisher publisher(node.context, node.groups, group, 1);
+    GroupView view{.id = group.id, .holder = {{{.parent = parent}}}, .node_count = 100};
+    ASSERT_TRUE(publisher.offer_view(view));
+    ++view.node_count;
+    EXPECT_FALSE(publisher.offer_view(view));
+    node.context.now += kLazyPublishDelay;
+    EXPECT_EQ(publisher.offer_view(view), parent == 0);
+  }
+}
+
 }  // namespace
 }  // namespace vento

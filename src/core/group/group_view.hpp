@@ -83,7 +83,7 @@ struct GroupView {
   GroupId id = 0;
   ViewVersion version;
   HolderState holder;
-  /// Accurate to about a sixteenth.
+  /// Exact in the view of a root, after kLazyPublishDelay. Otherwise accurate to about a sixteenth.
   std::uint32_t node_count = 0;
   std::uint16_t free_slot_count = 0;
   /// The group enters another network child by child.

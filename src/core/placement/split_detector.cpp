@@ -40,43 +40,57 @@ void SplitDetector::update_counts() {
   });
   for (const auto& [position, loss] : lost_children_) counts_.lost += loss.node_count;
   for (const auto& [grant, loss] : child_losses_) counts_.lost += loss.node_count;
-  if (counts_.lost == 0 || group_.level > 1) return;
-  // A node uses its first locator at once, so a split may come between that and the arrival of its route.
-  counts_.lost += std::ranges::count_if(
-      table_.slots, [&](const Slot& slot) { return allocator_.is_arriving(slot, kLostNodeLifetime); });
 }
 
-NodeCounts SplitDetector::get_reported_counts() const {
-  if (state_ != State::kMajority) return counts_;
-  const std::uint32_t total_count = std::max(holder_count_, counts_.reachable) + missing_count_;
-  return {counts_.reachable, std::min(counts_.lost, total_count - counts_.reachable)};
+// A node uses its first locator at once, so a split may come between that and the arrival of its route.
+std::uint32_t SplitDetector::count_arriving_nodes() const {
+  if (counts_.lost == 0 || group_.level > 1) return 0;
+  return static_cast<std::uint32_t>(std::ranges::count_if(
+      table_.slots, [&](const Slot& slot) { return allocator_.is_arriving(slot, kLostNodeLifetime); }));
+}
+
+void SplitDetector::update_returned_count() {
+  const std::uint32_t total_count = counts_.reachable + counts_.lost;
+  std::uint32_t peak_count = table_.baseline != 0 ? table_.baseline : total_count;
+  if (const auto previous = std::exchange(previous_counts_, counts_)) {
+    // A node that joins and is lost between two reports of a child has never counted as reachable.
+    const std::uint32_t known_count = std::min(previous->reachable, counts_.reachable) + counts_.lost;
+    peak_count = std::max(previous->reachable + previous->lost, known_count) - returned_count_;
+  } else {
+    inherited_baseline_ = table_.baseline;
+  }
+  returned_count_ = std::min(total_count - std::min(peak_count, total_count), counts_.lost);
 }
 
 void SplitDetector::poll() {
+  const std::uint32_t previous_lost_count = counts_.lost;
   update_counts();
+  update_returned_count();
+  counts_.lost += count_arriving_nodes();
   if (table_.is_closed) return;
+  const std::uint32_t peak_count = counts_.reachable + counts_.lost - returned_count_;
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);
+  min_returned_count_ = has_large_loss && counts_.lost == previous_lost_count
+                            ? std::min(min_returned_count_, returned_count_)
+                            : returned_count_;
   if (!has_large_loss) {
     state_ = State::kIntact;
-    table_.baseline = 0;
+    inherited_baseline_ = 0;
+    table_.baseline = returned_count_ > 0 ? peak_count : 0;
     return;
   }
-  examined_counts_.lost = std::min(examined_counts_.lost, counts_.lost);
+  examined_lost_count_ = std::min(examined_lost_count_, counts_.lost);
   switch (state_) {
     case State::kIntact:
+      // The count takes the nodes that have joined during kCountDelay for former holders.
       if (loss_timer_.has_lasted(context_, kCountDelay))
-        begin_hold(table_.baseline != 0 ? std::max(table_.baseline, counts_.reachable)
-                                        : counts_.reachable + counts_.lost);
+        begin_hold(std::max(inherited_baseline_, peak_count + returned_count_ - min_returned_count_));
       break;
     case State::kMajority:
-      if (counts_.lost == examined_counts_.lost) {
-        examined_counts_.reachable = counts_.reachable;
-      } else if (context_.has_reached(baseline_time_ + kCountDelay)) {
-        // The missing nodes may have joined the other part, for as long as they count as lost.
-        begin_hold(std::min(std::max(holder_count_ + missing_count_, examined_counts_.reachable),
-                            counts_.reachable + counts_.lost));
-      }
+      table_.baseline = peak_count;
+      if (counts_.lost > examined_lost_count_ && context_.has_reached(baseline_time_ + kCountDelay))
+        begin_hold(peak_count);
       break;
     case State::kMinority:
       if (context_.has_reached(hold_end_)) start_count(State::kRecounting);
@@ -97,7 +111,7 @@ void SplitDetector::begin_hold(std::uint32_t baseline) {
 
 void SplitDetector::start_count(State state) {
   state_ = state;
-  examined_counts_ = counts_;
+  examined_lost_count_ = counts_.lost;
   wave_ = waves_.start_count(group_.id, baseline_time_);
 }
 

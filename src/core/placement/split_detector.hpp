@@ -4,6 +4,9 @@
 // The reports of the children overstate a loss, since all nodes of a failed child are lost, even those in
 // this part. After a large loss, a wave therefore counts the holders: once before any repair has moved them,
 // and in a minority again at the end of the hold.
+//
+// A lost node that returns under another slot is reported both as lost and as reachable, once for each loss.
+// A baseline therefore starts from the *peak count*: the most nodes that were present at the same time.
 #pragma once
 
 #include "placement/slot_allocator.hpp"
@@ -24,7 +27,7 @@ class SplitDetector {
 
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
   /// Returns the counts for the parent. A lost node that is reachable again in another child counts once.
-  [[nodiscard]] NodeCounts get_reported_counts() const;
+  [[nodiscard]] NodeCounts get_reported_counts() const { return {counts_.reachable, counts_.lost - returned_count_}; }
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
   /// Returns whether the group may still have to close. Nodes that it moves out would count as missing.
   [[nodiscard]] bool is_undecided() const { return state_ != State::kIntact && state_ != State::kMajority; }
@@ -47,6 +50,8 @@ class SplitDetector {
 
   void update_counts();
   void update_slot(Slot& slot);
+  void update_returned_count();
+  [[nodiscard]] std::uint32_t count_arriving_nodes() const;
   void begin_hold(std::uint32_t baseline);
   void start_count(State state);
   void poll_count();
@@ -61,10 +66,18 @@ class SplitDetector {
   std::map<Position, Loss> lost_children_;
   std::map<GrantId, Loss> child_losses_;
   NodeCounts counts_;
+  /// `counts_` at the latest update_returned_count, without the arriving nodes.
+  std::optional<NodeCounts> previous_counts_;
+  /// By how much the sum of `counts_` exceeds the peak count. At most `counts_.lost`.
+  std::uint32_t returned_count_ = 0;
   std::size_t reachable_child_count_ = 0;
 
   State state_ = State::kIntact;
   ConditionTimer loss_timer_;
+  /// The lowest `returned_count_` since a large `counts_.lost` last changed.
+  std::uint32_t min_returned_count_ = 0;
+  /// The baseline of the previous coordinator, while its loss lasts. Otherwise 0.
+  std::uint32_t inherited_baseline_ = 0;
   WaveId wave_ = 0;
   std::uint32_t baseline_ = 0;
   Instant baseline_time_{};
@@ -72,8 +85,8 @@ class SplitDetector {
   /// From the latest count.
   std::uint32_t holder_count_ = 0;
   std::uint32_t missing_count_ = 0;
-  /// The lowest `counts_.lost` since the latest count began, and `counts_.reachable` before any further loss.
-  NodeCounts examined_counts_;
+  /// The lowest `counts_.lost` since the latest count began.
+  std::uint32_t examined_lost_count_ = 0;
 };
 
 }  // namespace vento

@@ -180,5 +180,38 @@ TEST_F(SplitDetectorTest, ALostNodeThatIsReachableInAnotherChildIsReportedOnce) 
   EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{50, 10}));
 }
 
+TEST_F(SplitDetectorTest, NodesThatReturnUnderAnotherSlotAndAreLostAgainCountOnce) {
+  add_children(30, 15);
+  advance_time(kCountDelay);
+  answer_count(30, 30);
+  table.slots.front().counts = {45};
+  advance_time(1s);
+  table.slots.front().counts = {30, 15};
+  advance_time(kCountDelay);
+  EXPECT_EQ(table.baseline, 45U);
+}
+
+TEST_F(SplitDetectorTest, ASuccessorCountsReturnedNodesOnce) {
+  add_children(34, 22);
+  advance_time(kCountDelay);
+  answer_count(34, 34);
+  table.slots.front().counts = {56};
+  advance_time(1s);
+  std::destroy_at(&detector);
+  std::construct_at(&detector, services, group, table, allocator);
+  table.slots.front().counts = {34, 22};
+  advance_time(kCountDelay);
+  answer_count(34, 34);
+  EXPECT_FALSE(detector.is_undecided());
+}
+
+TEST_F(SplitDetectorTest, JoinersThatAreFirstReportedAsLostRaiseTheBaseline) {
+  add_children(20, 5);
+  advance_time(1s);
+  table.slots.front().counts = {20, 18};
+  advance_time(kCountDelay);
+  EXPECT_EQ(table.baseline, 43U);
+}
+
 }  // namespace
 }  // namespace vento
