@@ -77,6 +77,34 @@ TEST_P(MarginalLink, DoesNotPreventAColdStart) {
   EXPECT_EQ(run_mesh(scenario, GetParam()).report["passed"], true);
 }
 
+TEST_P(MarginalLink, StaysActiveAsTheOnlyPathFromANodeThatHasJustChangedItsNetwork) {
+  // Node 3 joins the chain from 0 to 2, just as node 4 starts between it and node 5.
+  Scenario chain = build_ring();
+  chain.links.pop_back();
+  chain.nodes[4] = {4, false};
+  chain.links[2] = {2, 3, false};
+  chain.links[3].loss_percent = 70;
+  chain.events = {{5s, {.kind = OperationKind::kStart, .nodes = {4}}},
+                  {5s, {.kind = OperationKind::kLinkUp, .links = {{2, 2}}}}};
+  for (std::uint64_t seed = 100 * GetParam(); seed < 100 * GetParam() + 20; ++seed) {
+    const RunInput input{chain, {.seed = seed}};
+    Mesh mesh(input);
+    bool is_standby = false;
+    mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
+      const auto* event = std::get_if<EventEntry>(&entry.body);
+      if (event != nullptr && event->node == 3)
+        is_standby = event->kind == "link_standby" || (is_standby && event->kind != "link_active");
+    });
+    mesh.start_hosts();
+    mesh.run_until(10s);
+    for (const ScenarioEvent& event : chain.events) mesh.apply_operation(event.operation);
+    mesh.run_until(12s);
+    const Ipv6Address target = mesh.get_host(5).get_kernel().get_locators().at(0).address;
+    EXPECT_FALSE(is_standby && mesh.get_host(3).get_kernel().find_output_interface(target) != 0)
+        << "seed " << seed << " withdrew a working route";
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, MarginalLink, testing::Range<std::uint64_t>(1, 4));
 
 }  // namespace

@@ -17,8 +17,8 @@ bool ViewPublisher::offer_view(GroupView view) {
   const bool has_doubled = larger_count > 2 * std::uint64_t{smaller_count};
   // The node count of a root decides which network moves in a merge.
   const std::uint32_t tolerance = view.holder.is_root() ? 0 : larger_count / 16;
-  change_timer_.update(context_, view.free_slot_count != last.free_slot_count ||
-                                     larger_count - smaller_count > tolerance);
+  change_timer_.update(
+      context_, view.free_slot_count != last.free_slot_count || larger_count - smaller_count > tolerance);
   if (!is_urgent && !change_timer_.has_lasted(context_, has_doubled ? kReportInterval : kLazyPublishDelay))
     return false;
   change_timer_.reset();

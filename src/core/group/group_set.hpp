@@ -42,6 +42,7 @@ class GroupSet : public GroupHierarchy {
     own_addresses_.set_active_locators(std::move(locators));
   }
   [[nodiscard]] bool is_activation_pending() const { return own_addresses_.is_activation_pending(); }
+  bool end_switch_delay() { return own_addresses_.end_switch_delay(); }
   /// Stores the groups of the previous daemon, unless another neighbor has sent a newer list.
   void accept_former_memberships(FormerMemberships memberships);
   /// Returns no value unless a neighbor remembers the previous daemon.

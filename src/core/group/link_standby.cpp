@@ -25,6 +25,8 @@ void LinkStandby::update_neighbor(NeighborId neighbor) {
 bool LinkStandby::handle_report(NeighborId neighbor, const StandbyReport& report) {
   State& state = states_[neighbor];
   state.remote = report;
+  // A new epoch withdraws the routes before the next poll.
+  if (carries_foreign_route(neighbor)) state.needed_until = kNever;
   return std::exchange(state.local.epoch, std::max(state.local.epoch, report.epoch)) < report.epoch;
 }
 
@@ -66,6 +68,7 @@ void LinkStandby::update_network() {
                               return group.is_ready && !group.routes.has_quorum() && serves_nodes(group, 0) &&
                                      !group.routes.list_routes(DestinationKind::kChild).empty();
                             }));
+  has_been_stable_ |= network_.id != 0 && context_.now >= stable_time_;
   const bool is_new = ancestry.network.id != network_.id;
   const bool is_growing = context_.now < stable_time_ && ancestry.network.node_count > network_.node_count;
   if (!has_address_ || (!is_new && !is_growing)) return;
@@ -82,6 +85,7 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
   if (is_in_anchor_tree || quorum_loss_timer_.has_lasted(context_, kFailureDelay / 2) ||
       unaddressed_timer_.has_lasted(context_, kMaxWakeDelay))
     return true;
+  if (carries_foreign_route(neighbor)) return true;
   // A network that is still starting would wait for this link in each of its moves.
   const NetworkId other_network = state.remote ? state.remote->stable_network : 0;
   if (other_network == 0) return false;
@@ -94,6 +98,15 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
   const Route* route = groups_.get_global_routes().find_route({DestinationKind::kNetwork, other_network});
   return state.local.stable_network != 0 && other_network != network_.id &&
          (route == nullptr || route->next_hop == neighbor || route->cost >= kFailedGroupCost);
+}
+
+// A route uses a marginal link only if it has no other path.
+bool LinkStandby::carries_foreign_route(NeighborId neighbor) const {
+  return has_been_stable_ &&
+         std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
+                             [&](const Route* route) {
+                               return route->next_hop == neighbor && route->destination.id != network_.id;
+                             });
 }
 
 bool LinkStandby::is_needed_by_neighbor(NeighborId neighbor, const State& state) const {

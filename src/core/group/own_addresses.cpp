@@ -15,6 +15,8 @@ void OwnAddresses::poll() {
            groups_.get_ancestry(context_.self).is_complete();
   });
 
+  if (previous) delay_unannounced_switch(*previous);
+
   const bool awaits_successor = !std::ranges::all_of(addresses_, &GroupAddress::is_removing) &&
                                 std::ranges::all_of(addresses_, [&](const GroupAddress& own) {
                                   return own.is_removing || !is_active(own);
@@ -32,6 +34,24 @@ void OwnAddresses::poll() {
   if (working != addresses_.end()) std::rotate(addresses_.begin(), working, working + 1);
   // A node takes part in a move only once it has a locator that works.
   if (awaits_first_activation && addresses_.size() > 1) addresses_.resize(1);
+}
+
+// The node was cut off during the move of its group, so the nodes around it may not route the new locator.
+void OwnAddresses::delay_unannounced_switch(const Prefix& previous) {
+  const auto old = std::ranges::find(addresses_, previous, &GroupAddress::prefix);
+  if (old == addresses_.end() || !old->is_draining || old->is_removing || addresses_.front().is_removing) {
+    switch_delay_end_ = Instant::min();
+    return;
+  }
+  if (std::ranges::count(previous_addresses_, addresses_.front().prefix, &GroupAddress::prefix) == 0)
+    switch_delay_end_ = context_.now + kRequestTimeout;
+  if (!context_.has_reached(switch_delay_end_)) std::rotate(addresses_.begin(), old, old + 1);
+}
+
+bool OwnAddresses::end_switch_delay() {
+  if (std::exchange(switch_delay_end_, Instant::min()) <= context_.now) return false;
+  context_.request_pass();
+  return true;
 }
 
 bool OwnAddresses::is_active(const GroupAddress& own) const {

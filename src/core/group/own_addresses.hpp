@@ -13,6 +13,9 @@ class OwnAddresses {
 
   /// Sets the locators to which the kernel delivers packets. Before the first call, all count as active.
   void set_active_locators(std::vector<Ipv6Address> locators);
+  /// A node that has missed the announcement of a locator prefers it only after a Switch wave, which calls
+  /// this. Returns whether the node was waiting.
+  bool end_switch_delay();
   /// Call after updating the addresses of the groups.
   void poll();
 
@@ -21,6 +24,8 @@ class OwnAddresses {
   [[nodiscard]] bool is_activation_pending() const;
 
  private:
+  /// `previous` is the locator that was preferred until now.
+  void delay_unannounced_switch(const Prefix& previous);
   [[nodiscard]] bool can_install_first_locator() const;
   [[nodiscard]] bool is_active(const GroupAddress& own) const;
 
@@ -30,6 +35,8 @@ class OwnAddresses {
   std::vector<GroupAddress> addresses_;
   /// `addresses_` before its latest update.
   std::vector<GroupAddress> previous_addresses_;
+  /// Until then, a draining locator stays preferred.
+  Instant switch_delay_end_ = Instant::min();
   std::optional<std::vector<Ipv6Address>> active_locators_;
 };
 

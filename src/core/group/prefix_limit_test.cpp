@@ -39,6 +39,8 @@ class PrefixLimitTest : public testing::Test, public TestLayers {
       view.holder.add_binding(make_binding(level, view.holder.bindings.size()));
       groups.accept_view(view, 0);
       groups.poll();
+      groups.end_switch_delay();
+      groups.poll();
     }
   }
 

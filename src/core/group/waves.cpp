@@ -10,6 +10,11 @@ bool awaits_activation(const DaemonState& daemon, const WaveRequest& request) {
          (request.kind == WaveKind::kSwitch || (request.kind == WaveKind::kBarrier && request.holder == 0));
 }
 
+/// Returns whether the result of `request` allows the removal of a locator, and so has to cover every node.
+bool needs_all_answers(const WaveRequest& request) {
+  return request.kind == WaveKind::kSwitch || request.kind == WaveKind::kNetworkChange;
+}
+
 std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
@@ -45,8 +50,8 @@ WaveId Waves::start_wave(WaveRequest request) {
 }
 
 std::optional<WaveResult> Waves::take_result(WaveId id) {
-  if (waves_.contains(id)) return std::nullopt;
   auto result = results_.extract(id);
+  if (!result && waves_.contains(id)) return std::nullopt;
   return result ? std::move(result.mapped()) : WaveResult{id, true};
 }
 
@@ -60,15 +65,19 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     }
     const auto wave = waves_.find(request.id);
     // Two requests that cross on a link answer each other.
-    if (wave != waves_.end() && wave->second.is_forwarded && wave->second.neighbors.erase(neighbor) > 0)
+    if (wave != waves_.end() && wave->second.is_forwarded &&
+        wave->second.neighbors.erase(neighbor) + wave->second.late_neighbors.erase(neighbor) > 0)
       continue;
     enqueue_result(neighbor, {request.id, is_overloaded});
     if (wave != waves_.end() && !wave->second.is_forwarded) wave->second.neighbors.insert(neighbor);
   }
   for (WaveResult& result : batch.results) {
     const auto found = waves_.find(result.id);
-    if (found == waves_.end() || !found->second.is_forwarded || found->second.neighbors.erase(neighbor) == 0)
+    if (found == waves_.end() || !found->second.is_forwarded ||
+        found->second.neighbors.erase(neighbor) + found->second.late_neighbors.erase(neighbor) == 0)
       continue;
+    if (result.is_provisional && needs_all_answers(found->second.request))
+      found->second.late_neighbors.insert(neighbor);
     WaveResult& total = found->second.result;
     total.has_failed |= result.has_failed;
     total.has_established_member |= result.has_established_member;
@@ -142,6 +151,7 @@ void Waves::remove_neighbor(NeighborId neighbor) {
   });
   for (auto& [id, wave] : waves_) {
     if (wave.neighbors.erase(neighbor) > 0 && wave.is_forwarded) wave.result.has_failed = true;
+    wave.late_neighbors.erase(neighbor);
   }
 }
 
@@ -158,11 +168,15 @@ void Waves::poll(Instant switch_hold_end) {
       poll_network_wave(wave);
     } else if (!wave.is_forwarded && can_forward(wave.request)) {
       forward_wave(wave);
+      // The answer waits for the updates of the correspondents, which begin in the next pass.
+      if (wave.request.kind == WaveKind::kSwitch && groups_.end_switch_delay()) break;
     }
     if (wave.is_forwarded) skip_silent_neighbors(wave);
-    const bool is_complete =
+    const bool is_answered =
         wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(daemon_, wave.request) &&
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(switch_hold_end));
+    const bool is_complete = is_answered && wave.late_neighbors.empty();
+    if (is_answered && !is_complete) send_provisional_result(wave);
     if (is_complete || context_.has_reached(wave.deadline)) {
       wave.result.has_failed |= !is_complete;
       partial_result_size_ -= wave.result_size;
@@ -180,10 +194,20 @@ void Waves::skip_silent_neighbors(Wave& wave) {
     // A false suspicion outlasts the answer that refutes it. No event reports a silence.
     if (links_.is_silent(neighbor)) {
       wave.neighbors.erase(neighbor);
+      if (wave.request.kind == WaveKind::kNetworkChange ||
+          (wave.request.kind == WaveKind::kSwitch && is_only_next_hop(neighbor)))
+        wave.late_neighbors.insert(neighbor);
     } else {
       context_.schedule_pass(kWaveSuspicionTimeout / 4);
     }
   }
+}
+
+bool Waves::is_only_next_hop(NeighborId neighbor) const {
+  return std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
+    return std::ranges::count(entry.second.routes.list_routes(DestinationKind::kChild), neighbor,
+                              &Route::next_hop) > 0;
+  });
 }
 
 bool Waves::can_forward(const WaveRequest& request) const {
@@ -233,7 +257,12 @@ void Waves::poll_network_wave(Wave& wave) {
   } else if (kind == WaveKind::kNetworkChange) {
     networks.record_change(change, kForwarded);
     networks.remove_confirmations(change.new_network);
-    if (networks.require_network(change.new_network) && !networks.has_route(change.new_network)) return;
+    // Only merges free admissions, so the holder may switch, but has to keep its old locators.
+    if (!networks.require_network(change.new_network)) {
+      send_provisional_result(wave);
+      context_.schedule_pass(kNetworkAdmissionInterval);
+    }
+    if (!networks.has_route(change.new_network)) return;
   }
   const NeighborSet senders = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
@@ -259,10 +288,23 @@ void Waves::finish_wave(Wave& wave) {
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);
-  if (wave.parent != 0) {
-    enqueue_result(wave.parent, std::move(wave.result));
+  send_result(wave.parent, std::move(wave.result));
+}
+
+void Waves::send_provisional_result(Wave& wave) {
+  if (std::exchange(wave.has_provisional_result, true)) return;
+  send_result(wave.parent, {.id = wave.request.id,
+                            .has_failed = wave.result.has_failed,
+                            .has_established_member = true,
+                            .is_provisional = true});
+}
+
+void Waves::send_result(NeighborId parent, WaveResult result) {
+  if (parent != 0) {
+    enqueue_result(parent, std::move(result));
   } else {
-    results_[wave.request.id] = std::move(wave.result);
+    const WaveId id = result.id;
+    results_[id] = std::move(result);
     context_.request_pass();
   }
 }

@@ -6,7 +6,8 @@
 //
 // A wave does not wait for a silent neighbor that has been suspect for kWaveSuspicionTimeout. It reaches that
 // node over any other link. In a large group, some link is always between its failure and the end of its
-// adjacency.
+// adjacency. The result of a kSwitch or kNetworkChange wave is then *provisional*. A final one follows once
+// the neighbor has answered or is lost.
 //
 // A wave that exceeds a memory limit fails, at once or by its timeout. No limit makes it succeed.
 #pragma once
@@ -87,9 +88,11 @@ struct WaveResult {
   std::uint32_t former_holder_count = 0;
   /// The other holders, except members that have restarted.
   std::uint32_t joiner_count = 0;
+  /// Some node has not applied the wave yet, and a second result follows.
+  bool is_provisional = false;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
-               former_holder_count, joiner_count)
+               former_holder_count, joiner_count, is_provisional)
 };
 
 struct WaveBatch {
@@ -108,7 +111,7 @@ class Waves {
                     Position position = 0);
   WaveId start_wave(WaveKind kind, NetworkChange change);
   WaveId start_count(GroupId group, Instant baseline_time);
-  /// Every wave has a result within kWaveTimeout.
+  /// Every wave has a final result within kWaveTimeout. Call again after a provisional one.
   std::optional<WaveResult> take_result(WaveId id);
   /// Returns whether this node accepts a further wave that another node requests.
   [[nodiscard]] bool has_capacity() const {
@@ -140,6 +143,9 @@ class Waves {
     WaveResult result;
     /// The share of `result` in `partial_result_size_`.
     std::size_t result_size = 0;
+    /// The neighbors that only the final result waits for.
+    NeighborSet late_neighbors;
+    bool has_provisional_result = false;
   };
 
   struct Outbox {
@@ -155,6 +161,10 @@ class Waves {
   void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
   void forward_wave(Wave& wave);
   void skip_silent_neighbors(Wave& wave);
+  /// Returns whether `neighbor`, which is suspect, is the only next hop to a child of some group.
+  [[nodiscard]] bool is_only_next_hop(NeighborId neighbor) const;
+  void send_provisional_result(Wave& wave);
+  void send_result(NeighborId parent, WaveResult result);
   void finish_wave(Wave& wave);
   void add_local_contacts(const Membership& group, std::vector<Contact>& contacts);
   void merge_contact(std::vector<Contact>& contacts, Contact contact);

@@ -224,5 +224,37 @@ TEST_F(WavesTest, ACountIncludesThisHolderAndEndsAtADetour) {
   EXPECT_EQ(waves.take_result(detour_count).value().holder_count, 0U);
 }
 
+TEST_F(WavesTest, ANotificationThatSkipsASilentNeighborIsProvisionalUntilItAnswers) {
+  advertise_network(20);
+  groups.get_global_routes().apply_update(neighbor,
+                                          {.routes = {{{DestinationKind::kNetwork, 21}, 0, kSmallNetwork}}});
+  groups.poll();
+  wave = waves.start_wave(WaveKind::kNetworkChange, {20, 21});
+  network.set_loss(100);
+  network.run_until(10s, [&] { return links.is_silent(neighbor); });
+  waves.set_suspect(neighbor, true);
+  context.now += kWaveSuspicionTimeout;
+  waves.poll();
+  EXPECT_TRUE(waves.take_result(wave).value().is_provisional);
+  EXPECT_FALSE(waves.take_result(wave));
+  acknowledge_wave();
+  const WaveResult result = waves.take_result(wave).value();
+  EXPECT_FALSE(result.is_provisional || result.has_failed);
+}
+
+TEST_F(WavesTest, ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally) {
+  advertise_network(20);
+  for (NetworkId id = 100; id < 100 + kMaxRequiredNetworks; ++id)
+    groups.get_network_routes().require_network(id);
+  waves.handle_batch(neighbor,
+                     {.requests = {{.id = 1, .kind = WaveKind::kNetworkChange, .change = {20, 21}}}});
+  waves.poll();
+  EXPECT_TRUE(take_queued_results().at(0).is_provisional);
+  advertise_network(21);
+  groups.poll();
+  waves.poll();
+  EXPECT_FALSE(take_queued_results().at(0).is_provisional);
+}
+
 }  // namespace
 }  // namespace vento

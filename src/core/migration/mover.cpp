@@ -31,6 +31,7 @@ void Mover::poll(NodeCounts counts) {
     enter_state(State::kAttach);
   } else if (state_ == State::kIdle && drain_state_ == DrainState::kNone &&
              holder_.state.find_binding(BindingState::kDraining) != nullptr) {
+    drain_guard_.repeat_notification();
     enter_state(State::kSwitch);
   }
   if (pending_order_) {
@@ -54,7 +55,7 @@ void Mover::poll(NodeCounts counts) {
       poll_switch();
       break;
   }
-  poll_drain();
+  poll_drain(counts.lost);
 }
 
 void Mover::poll_order() {
@@ -220,13 +221,22 @@ void Mover::poll_announcement() {
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
-  // The waves of kNotify may cross the whole mesh, where one unresponsive node must not prevent every move.
   if (state_ == State::kNotify && !has_failed &&
-      ((is_notified && can_prefer(destination)) || context_.has_reached(deadline_) || is_repair_overdue())) {
+      ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
+       is_notification_overdue())) {
+    drain_guard_.adopt_notification(notifier_);
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
+}
+
+// While the old address works, nothing is gained by preferring one that some node cannot reach.
+bool Mover::is_notification_overdue() const {
+  return is_repair_overdue() ||
+         (context_.has_reached(deadline_) &&
+          (!groups_.get_ancestry(holder_.id).is_complete() || groups_.is_address_expiring(holder_.id) ||
+           context_.has_reached(state_time_ + context_.lease_duration)));
 }
 
 bool Mover::is_repair_overdue() const {
@@ -259,12 +269,16 @@ void Mover::poll_switch() {
   // An isolated node has notified nobody, so its drain must not last until a neighbor appears.
   const bool is_isolated = groups_.get_global_routes().get_peers().empty();
   if (active == nullptr || is_isolated || (parent != nullptr && parent->is_failed()) ||
-      run_wave(holder_.id, active->parent) || context_.has_reached(deadline_)) {
-    drain_state_ = DrainState::kApplying;
-    drain_time_ = get_drain_time();
-    drain_start_ = context_.now;
+      drain_guard_.poll_switch_wave() || context_.has_reached(deadline_)) {
+    begin_drain(get_drain_time());
     enter_state(State::kIdle);
   }
+}
+
+void Mover::begin_drain(Duration drain_time) {
+  drain_state_ = DrainState::kApplying;
+  drain_time_ = drain_time;
+  drain_start_ = context_.now;
 }
 
 Duration Mover::get_drain_time() const {
@@ -272,7 +286,7 @@ Duration Mover::get_drain_time() const {
   if (groups_.get_global_routes().get_peers().empty()) return {};
   // The waves of this move measured how long packets take to cross the groups involved.
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
-  if (!has_established_member_) return kStartupDrainTime + transit_time;
+  if (!drain_guard_.has_established_member()) return kStartupDrainTime + transit_time;
   // The old prefix of a split repair competes with the other part's.
   return (is_merging() ? kMergeDrainTime : kDrainTime) + transit_time;
 }
@@ -282,13 +296,19 @@ bool Mover::is_merging() const {
   return order_.reason == MoveReason::kMerge && acquirer_.get_request().network.id != 0;
 }
 
-void Mover::poll_drain() {
+void Mover::poll_drain(std::uint32_t lost_count) {
+  if (drain_state_ == DrainState::kNone) return;
+  if (!drain_guard_.poll(lost_count)) {
+    drain_state_ = DrainState::kWaiting;
+    return;
+  }
+  if (drain_state_ == DrainState::kWaiting) begin_drain(std::max(drain_time_, 2 * kDrainTime));
   // Only a later poll proves that the kernel prefers the new locator. A stall before it is no drain time.
   if (drain_state_ == DrainState::kApplying && context_.has_reached(drain_start_ + kKernelUpdateTime)) {
     drain_state_ = DrainState::kDraining;
     drain_start_ = context_.now - kKernelUpdateTime;
   }
-  if (drain_state_ == DrainState::kNone || !context_.has_reached(drain_start_ + drain_time_)) return;
+  if (!context_.has_reached(drain_start_ + drain_time_)) return;
   // Exports keep a locator in a failed group reachable. Otherwise an old one may be the only one that works.
   const Ancestry ancestry = groups_.get_ancestry(holder_.id);
   const bool is_routed =
@@ -323,17 +343,10 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
   if (wave_ != 0) {
     const auto result = waves_.take_result(wave_);
     if (!result) return false;
-    if (!result->has_failed) {
-      has_established_member_ = result->has_established_member;
-      return true;
-    }
+    if (!result->has_failed) return true;
   }
-  if (state_ == State::kConfirm) {
-    wave_ = start_confirm_wave();
-  } else {
-    wave_ = waves_.start_wave(group, state_ == State::kSwitch ? WaveKind::kSwitch : WaveKind::kBarrier,
-                              required_group);
-  }
+  wave_ = state_ == State::kConfirm ? start_confirm_wave()
+                                    : waves_.start_wave(group, WaveKind::kBarrier, required_group);
   return false;
 }
 
@@ -347,14 +360,16 @@ void Mover::enter_state(State state) {
   state_time_ = context_.now;
   wave_ = state == State::kConfirm ? early_confirm_wave_ : 0;
   early_confirm_wave_ = 0;
-  has_established_member_ = true;
   deadline_ = context_.now + move_timeout_;
   if (state == State::kAttach) {
     grant_time_ = context_.now;
     failure_timer_.reset();
     notifier_.reset();
   }
-  if (state == State::kSwitch) drain_state_ = DrainState::kNone;
+  if (state == State::kSwitch) {
+    drain_state_ = DrainState::kNone;
+    drain_guard_.begin_switch();
+  }
   context_.request_pass();
   if (state == State::kIdle || state == State::kNotify) return;
   context_.log_event(

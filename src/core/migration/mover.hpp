@@ -7,23 +7,17 @@
 //   kConfirm   A wave through the destination: every member routes the new prefix.
 //   kNotify    Waves that start with kConfirm: every node that routes the old network routes the new one.
 //   kSwitch    Prefer the new binding. A wave through the mover: every member prefers it.
-//   kIdle      Older bindings drain, lose their locators, then their routes. LeaseKeeper releases them.
+//   kIdle      Once DrainGuard allows it, older bindings drain, lose their locators, then their routes.
+//              LeaseKeeper releases them.
 //
 // After kCommit the bindings hold the whole state, so a successor coordinator finishes the move from the
 // table.
 #pragma once
 
-#include "migration/network_notifier.hpp"
+#include "migration/drain_guard.hpp"
 #include "migration/slot_acquirer.hpp"
 
 namespace vento {
-
-struct Holder {
-  HolderId id = 0;
-  int level = 0;
-  /// For a group, the working copy in its slot table.
-  HolderState& state;
-};
 
 class Mover {
  public:
@@ -35,7 +29,8 @@ class Mover {
         waves_(services.waves),
         acquirer_(services),
         holder_(holder),
-        notifier_(services) {}
+        notifier_(services),
+        drain_guard_(services, holder) {}
 
   /// Keeps `order` briefly, and executes it if it still applies when the holder is free.
   void handle_order(MoveOrder order, const Path& return_path);
@@ -72,6 +67,7 @@ class Mover {
   /// Runs beside the next move.
   enum class DrainState : std::uint8_t {
     kNone,
+    kWaiting,   ///< DrainGuard does not allow the drain yet.
     kApplying,  ///< The host is making the kernel prefer the new locator.
     kDraining,
   };
@@ -88,8 +84,11 @@ class Mover {
   [[nodiscard]] bool is_repair_overdue() const;
   /// `destination` is null for a new network.
   [[nodiscard]] bool can_prefer(const Membership* destination) const;
+  /// Returns whether the holder has to switch without the missing answers of kNotify.
+  [[nodiscard]] bool is_notification_overdue() const;
   void poll_switch();
-  void poll_drain();
+  void begin_drain(Duration drain_time);
+  void poll_drain(std::uint32_t lost_count);
   void poll_removal();
   /// Returns whether the wave of the current state has completed. Starts or repeats it as needed.
   bool run_wave(GroupId group, GroupId required_group);
@@ -105,6 +104,7 @@ class Mover {
   SlotAcquirer acquirer_;
   Holder holder_;
   NetworkNotifier notifier_;
+  DrainGuard drain_guard_;
   State state_ = State::kIdle;
   MoveOrder order_;
   std::optional<MoveOrder> pending_order_;
@@ -115,8 +115,6 @@ class Mover {
   WaveId early_confirm_wave_ = 0;
   WaveId removal_wave_ = 0;
   Instant grant_time_{};
-  /// From the result of the last wave.
-  bool has_established_member_ = true;
   Instant state_time_{};
   /// The timeout of the current state.
   Instant deadline_{};

@@ -221,5 +221,73 @@ TEST_F(MoverTest, BacksOffAfterARefusal) {
   EXPECT_EQ(mover.get_state(), Mover::State::kCommit);
 }
 
+/// The same node, in a merge into another network. The neighbor has answered Confirm, but not Notify.
+class MergingMoverTest : public MoverTest {
+ public:
+  MergingMoverTest() {
+    destination.view.holder.bindings = {{.network_id = 6, .grant = 3, .deadline = context.now + kLease}};
+    groups.get_network_routes().require_network(5);
+    advance_time(kStartupPeriod);
+    mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, {}, {100, 6}}, {});
+    advance_time({});
+    answer_request(Result::kGranted);
+    for (const WaveRequest& request : services.waves.take_batch(neighbor).requests) {
+      if (request.kind == WaveKind::kNetworkChange) notify_wave = request.id;
+      if (request.kind == WaveKind::kBarrier) receive_result({request.id});
+    }
+  }
+
+  void receive_result(const WaveResult& result) {
+    services.waves.handle_batch(neighbor, {.results = {result}});
+    context.request_pass();
+    advance_time({});
+  }
+
+  /// Advances the time in steps, so that each timer starts when the previous one ends.
+  void run_for(Duration duration) {
+    for (const Instant end = context.now + duration; context.now < end;) advance_time(100ms);
+  }
+
+  WaveId notify_wave = 0;
+};
+
+TEST_F(MergingMoverTest, KeepsPreferringAWorkingLocatorUntilTheNewNetworkIsRouted) {
+  run_for(5 * kMoveTimeout);
+  EXPECT_EQ(get_parent(kActive), kSource);
+  for (const WaveRequest& request : services.waves.take_batch(neighbor).requests)
+    receive_result({request.id});
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
+TEST_F(MergingMoverTest, KeepsTheOldLocatorUntilTheFinalResultOfNotify) {
+  receive_result({.id = notify_wave, .is_provisional = true});
+  run_for(kMoveTimeout);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+  receive_result({notify_wave});
+  run_for(kMergeDrainTime - 100ms);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+  run_for(kMergeDrainTime);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
+TEST_F(MergingMoverTest, KeepsTheOldLocatorWhileTheSwitchWaveIsUnanswered) {
+  daemon.is_activation_pending = true;
+  receive_result({notify_wave});
+  run_for(5 * kMoveTimeout);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+  daemon.is_activation_pending = false;
+  context.request_pass();
+  run_for(2 * kMergeDrainTime);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
+TEST_F(MergingMoverTest, GivesUpTheLocatorOfAFailedGroupWithinTheRepairLimit) {
+  receive_result({.id = notify_wave, .is_provisional = true});
+  groups.find_group(kSource)->view.is_closed = true;
+  context.request_pass();
+  run_for(kMaxRepairTime - kMaxDetectionDelay);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
 }  // namespace
 }  // namespace vento

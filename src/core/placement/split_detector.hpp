@@ -27,7 +27,9 @@ class SplitDetector {
 
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
   /// Returns the counts for the parent. A lost node that is reachable again in another child counts once.
-  [[nodiscard]] NodeCounts get_reported_counts() const { return {counts_.reachable, counts_.lost - returned_count_}; }
+  [[nodiscard]] NodeCounts get_reported_counts() const {
+    return {counts_.reachable, counts_.lost - returned_count_};
+  }
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
   /// Returns whether the group may still have to close. Nodes that it moves out would count as missing.
   [[nodiscard]] bool is_undecided() const { return state_ != State::kIntact && state_ != State::kMajority; }

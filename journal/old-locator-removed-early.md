@@ -1,0 +1,29 @@
+# A move gave up the old locator before the new one was routed
+
+Found by simulated audit schedules and campaign seeds, and by a cold start of 3,700 real daemons on a saturated host. The traces and the code showed
+five ways in which a move took a timer or a partial result for the fact that the new locator is routed.
+
+| Trigger | Cause | Fix | Test |
+|---|---|---|---|
+| A member is cut off while its group moves, and returns (`old-locator-removed-after-resume.json`) | Its first view has only the new binding, so it switched and removed its old locator in one step | The drain waits for lost members, and their return repeats Notify and Switch. The member prefers the new locator only after that Switch | `CutOffMember.PrefersOnlyRoutedLocatorsAndDrainsTheOldOneWhenItReturns` (simulated) |
+| Notify takes longer than the step timeout | The holder switched without the answers | It keeps a working address until they arrive | `MergingMoverTest.KeepsPreferringAWorkingLocatorUntilTheNewNetworkIsRouted` |
+| Switch takes longer than the step timeout | The drain began | The wave is repeated, and the drain waits for it | `MergingMoverTest.KeepsTheOldLocatorWhileTheSwitchWaveIsUnanswered` |
+| A link carries no control packets for over 1 s, as on a saturated host | The wave skipped that neighbor and reported success, although a whole network may be behind it | The result is provisional. The move goes on, and the drain waits for the final result | `WavesTest.ANotificationThatSkipsASilentNeighborIsProvisionalUntilItAnswers`, `MergingMoverTest.KeepsTheOldLocatorUntilTheFinalResultOfNotify` |
+| A node has admitted 128 networks | It acknowledged Notify without a route | Its answer is provisional until it has one | `WavesTest.ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally` |
+
+`DrainGuard` holds all the conditions of a drain. The run on the saturated host was not repeated, so we do not know which of these it hit.
+
+## Costs
+
+- A group that has lost a member within 20 s of its move keeps two locators for up to 20 s. Its old slot could not be released without that member anyway.
+- `WaveResult` has one more field. An older router takes a provisional result for a final one, as it always did, and ignores the second.
+- While a link is silent, the holders that follow the first one into another network run their own Notify waves.
+
+## Rejected
+
+| Design | Reason |
+|---|---|
+| A returning member keeps the old binding by itself | The other members have removed the routes to it, and it would have to ignore a revocation, on which uniqueness depends |
+| Waves wait for every silent link | In a large group some link is always silent, so no move would complete |
+
+After a provisional result the holder prefers a locator that the nodes behind the silent link may not route yet. They still reach the old one.

@@ -1,0 +1,62 @@
+#include "migration/drain_guard.hpp"
+
+namespace vento {
+
+void DrainGuard::begin_switch() {
+  switch_time_ = context_.now;
+  wave_ = 0;
+  is_switch_confirmed_ = false;
+  has_established_member_ = true;
+  lost_count_ = 0;
+}
+
+bool DrainGuard::poll_switch_wave() {
+  if (wave_ != 0) {
+    const auto result = waves_.take_result(wave_);
+    if (!result) return false;
+    if (!result->has_failed) {
+      is_switch_confirmed_ = !result->is_provisional;
+      has_established_member_ = result->has_established_member;
+      return true;
+    }
+  }
+  wave_ = waves_.start_wave(holder_.id, WaveKind::kSwitch,
+                            holder_.state.find_binding(BindingState::kActive)->parent);
+  return false;
+}
+
+bool DrainGuard::poll(std::uint32_t lost_count) {
+  if (!can_wait()) return true;
+  // A member that has returned has missed the waves, and so have the nodes behind it.
+  if (std::exchange(lost_count_, lost_count) > lost_count) {
+    notifier_.require_all_changes();
+    wave_ = 0;
+    is_switch_confirmed_ = false;
+  }
+  const bool awaits_members = lost_count > 0 && !context_.has_reached(switch_time_ + kLostNodeLifetime);
+  if (!awaits_members) lost_count_ = 0;
+  // An isolated node can tell nobody.
+  if (groups_.get_global_routes().get_peers().empty()) return !awaits_members;
+  if (!notifier_.poll_drain(holder_.state)) return false;
+  if (!is_switch_confirmed_) poll_switch_wave();
+  return is_switch_confirmed_ && !awaits_members;
+}
+
+bool DrainGuard::can_wait() const {
+  const HolderState& state = holder_.state;
+  // A sealed root binding gives the same prefix as its successor.
+  const auto has_old_prefix = [](const Binding& binding) {
+    return binding.state == BindingState::kDraining && !binding.is_sealed;
+  };
+  const auto is_overdue = [&](const Binding& binding) {
+    const Membership* parent = has_old_prefix(binding) ? groups_.find_group(binding.parent) : nullptr;
+    return parent != nullptr && groups_.has_fault_age(*parent, kMaxRepairHoldTime);
+  };
+  // A holder with kMaxBindings could not leave a failed group.
+  return state.find_binding(BindingState::kActive) != nullptr && state.bindings.size() < kMaxBindings &&
+         std::ranges::any_of(state.bindings, has_old_prefix) &&
+         std::ranges::none_of(state.bindings, is_overdue) &&
+         !context_.has_reached(switch_time_ + context_.lease_duration);
+}
+
+}  // namespace vento
