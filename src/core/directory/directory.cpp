@@ -29,9 +29,27 @@ void Directory::adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator
     endpoint_.output.routes[prefix] = std::nullopt;
 }
 
-void Directory::receive_user_packet(Instant now, ByteSpan packet) {
+void Directory::set_address_active(bool is_active) {
+  if (is_active == endpoint_.signer.is_address_active()) return;
+  endpoint_.signer.set_address_active(is_active);
+  context_.request_pass();
+  if (is_active && next_republication_ != kNever) schedule_clone_search(0);
+}
+
+void Directory::restore_key(Instant now, const NodeKey& key) {
   context_.now = now;
-  resolver_.handle_user_packet(packet);
+  is_key_stored_ = true;
+  set_key(key);
+  context_.log_event("key_loaded", "the state file has become readable; the stable address is " +
+                                       format_address(get_stable_address(get_id())));
+  if (!endpoint_.signer.has_locator()) return;
+  recovery_.start_searches();
+  schedule_clone_search(0);
+}
+
+void Directory::receive_user_packet(Instant now, ByteSpan packet, Duration age) {
+  context_.now = now;
+  resolver_.handle_user_packet(packet, age);
 }
 
 void Directory::receive_datagram(Instant now, ByteSpan payload) {
@@ -39,11 +57,15 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   const auto message = decode_message<DirectMessage>(payload);
   if (!message) ++endpoint_.counters.refused_message_count;
   if (!message || !endpoint_.signer.has_locator()) return;
+  if (message->publication_token != 0) publisher_.handle_acknowledgment(message->publication_token);
   // An answer may carry the reverse query, whose requester is then already resolved.
-  if (message->answer) handle_answer(*message->answer, message->echoed_timestamp);
-  if (message->query && message->query->target == get_id()) resolver_.handle_query(*message->query);
-  if (message->update) resolver_.handle_update(*message->update);
+  if (message->answer) handle_answer(*message->answer, message->echoed_timestamp, message->is_tentative);
   if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
+  // The host may have no ingress filter either, so only replies to this node's messages count.
+  if (!endpoint_.signer.is_address_active()) return;
+  if (message->query && message->query->target == get_id()) resolver_.handle_query(*message->query);
+  if (message->update && !locator_monitor_.is_premature(*message->update))
+    resolver_.handle_update(*message->update);
   if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
   if (message->correspondents_owner == get_id()) recovery_.handle_correspondents(message->correspondents);
 }
@@ -53,9 +75,10 @@ void Directory::receive_unreachable_error(const Ipv6Prefix& prefix) {
     resolver_.handle_unreachable_locator(*id);
 }
 
-void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
+void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative) {
   if (answer.get_owner() != get_id()) {
-    resolver_.handle_answer(answer, echoed_timestamp);
+    if (locator_monitor_.is_premature(answer)) return;
+    resolver_.handle_answer(answer, echoed_timestamp, is_tentative);
     move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
     // The owner knows this node only by its previous key.
     if (echoed_timestamp > 0s && echoed_timestamp <= key_change_uptime_)
@@ -73,7 +96,7 @@ Resolution Directory::resolve_id(Instant now, StableId id) {
 void Directory::handle_search(const Search& search) {
   const Query& query = search.query;
   if (query.target == get_id() && query.requester_incarnation != context_.self &&
-      endpoint_.signer.has_locator())
+      endpoint_.signer.has_locator() && endpoint_.signer.is_address_active())
     resolver_.handle_query(query);
   store_.handle_query(query);
   search_router_.forward_search(search);
@@ -106,6 +129,9 @@ void Directory::observe_groups() {
 void Directory::enter_network(NetworkId network_id) {
   clone_search_timer_.set_network_id(network_id);
   if (is_key_stored_) recovery_.start_searches();
+  if (is_key_stored_ && !is_key_origin_confirmed_ &&
+      endpoint_.signer.get_uptime(context_.now) < kMaxRecoveryUptime)
+    endpoint_.tentative_end = context_.now + kTentativePeriod;
   // After a partition, the correspondents that this node searches for are searching for it too.
   is_publication_urgent_ |= resolver_.restart_lookups();
   network_id_ = network_id;
@@ -140,13 +166,14 @@ void Directory::schedule_placement() {
 void Directory::update_placement() {
   first_change_ = next_placement_ = kNever;
   if (!endpoint_.signer.has_locator()) return;
-  if (next_republication_ == kNever && is_key_stored_) schedule_clone_search(get_network_node_count());
+  const bool is_first_placement = next_republication_ == kNever;
+  if (is_first_placement && is_key_stored_) schedule_clone_search(get_network_node_count());
   if (context_.now >= next_republication_) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepublishInterval);
     publisher_.forget_placements();
     publisher_.retain_correspondents(resolver_.list_correspondents());
     publisher_.publish_record();
-  } else if (publisher_.publish_record()) {
+  } else if (publisher_.publish_record() || is_first_placement) {
     next_republication_ = context_.now + context_.random.add_jitter(kRepeatDelay);
   }
   if (!store_.hand_over_records()) schedule_placement();
@@ -154,15 +181,12 @@ void Directory::update_placement() {
 
 void Directory::replace_key(const LocatorRecord& clone_record) {
   // They may have taken this node for the owner after a reboot. The record makes them query the other node.
-  for (const StableId id : resolver_.list_correspondents()) {
+  for (const StableId id : resolver_.list_correspondents())
     endpoint_.send_datagram(*resolver_.find_locator(id), {.update = clone_record});
-    // Only a query under the new key makes the correspondent report its moves to this node.
-    resolver_.confirm_locator(id);
-  }
   const Ipv6Address previous_address = get_stable_address(get_id());
   NodeKey key{};
   std::ranges::generate(key, [this] { return static_cast<std::uint8_t>(context_.random.draw_id()); });
-  endpoint_.signer.set_key(key);
+  set_key(key);
   endpoint_.output.new_node_key = key;
   context_.log_event(
       "clone_detected",
@@ -170,6 +194,15 @@ void Directory::replace_key(const LocatorRecord& clone_record) {
                   "changes from {} to {}",
                   format_address(clone_record.locator), format_address(previous_address),
                   format_address(get_stable_address(get_id()))));
+}
+
+void Directory::set_key(const NodeKey& key) {
+  endpoint_.signer.set_key(key);
+  endpoint_.tentative_end = {};
+  clone_detector_.forget_clones();
+  // Only a query under the new key makes the correspondent report its moves to this node.
+  for (const StableId id : resolver_.list_correspondents()) resolver_.confirm_locator(id);
+  context_.request_pass();
   key_change_uptime_ = endpoint_.signer.get_uptime(context_.now);
   publisher_.forget_placements();
   is_publication_urgent_ = true;

@@ -25,9 +25,17 @@ class Directory {
   Directory(Context& context, const LinkLayer& links, const GroupSet& groups, const KernelTable& kernel_table,
             Relay& relay, const NodeKey& key, bool is_key_stored);
 
+  /// Reports that the previous daemon of this kernel wrote the state file, which is thus no new copy.
+  void confirm_key_origin() { is_key_origin_confirmed_ = true; }
+
   // Inputs from the host, which polls the node afterwards.
   void adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
-  void receive_user_packet(Instant now, ByteSpan packet);
+  /// While the host delivers no packets for the stable address, the node answers no query for it.
+  void set_address_active(bool is_active);
+  /// Replaces a temporary key with the stored `key`.
+  void restore_key(Instant now, const NodeKey& key);
+  /// `age` is the time for which `packet` may have waited for the daemon.
+  void receive_user_packet(Instant now, ByteSpan packet, Duration age = {});
   void receive_datagram(Instant now, ByteSpan payload);
   /// Reports an ICMPv6 Destination Unreachable error for an encapsulated packet to `prefix`.
   void receive_unreachable_error(const Ipv6Prefix& prefix);
@@ -46,7 +54,7 @@ class Directory {
 
  private:
   void handle_search(const Search& search);
-  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp);
+  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative);
   /// Call while `group_ids_` are those of the previous network.
   void enter_network(NetworkId network_id);
   void observe_networks();
@@ -57,6 +65,7 @@ class Directory {
   void poll_clone_searches();
   [[nodiscard]] std::int64_t get_network_node_count() const;
   void replace_key(const LocatorRecord& clone_record);
+  void set_key(const NodeKey& key);
 
   Context& context_;
   const GroupSet& groups_;
@@ -71,9 +80,10 @@ class Directory {
   CloneSearchTimer clone_search_timer_{context_};
   CorrespondentRecovery recovery_{context_, resolver_, move_notifier_, clone_detector_};
   bool is_key_stored_;
+  bool is_key_origin_confirmed_ = false;
   /// The next poll publishes without waiting for the routes to settle.
   bool is_publication_urgent_ = false;
-  /// The uptime at the latest replace_key.
+  /// The uptime at the latest set_key.
   Duration key_change_uptime_{};
   /// Of the preferred locator.
   NetworkId network_id_ = 0;
@@ -85,7 +95,7 @@ class Directory {
   std::array<std::pair<std::uint32_t, std::uint64_t>, kHomeLevel> group_versions_{};
   Instant first_change_ = kNever;
   Instant next_placement_ = kNever;
-  /// kNever until the first publication.
+  /// kNever until the first update_placement with a locator.
   Instant next_republication_ = kNever;
   Instant first_clone_search_ = kNever;
 };

@@ -16,6 +16,8 @@ struct DirectoryEndpoint {
   std::vector<Query> searches;
   /// Locators that have been proven since the last poll, for the publisher.
   std::vector<Correspondent> proven_correspondents;
+  /// Until this time, answers have DirectMessage::is_tentative set.
+  Instant tentative_end{};
 
   void send_datagram(const Ipv6Address& locator, const DirectMessage& message) {
     output.datagrams.push_back({locator, encode_message(message)});

@@ -14,10 +14,12 @@ inline constexpr std::size_t kReplicaCount = 2;
 inline constexpr Duration kPlacementDelay = 300ms;
 /// The same for a node that has not published yet, which keeps the directory out of a cold start.
 inline constexpr Duration kFirstPlacementDelay = 1s;
-/// Publications are not acknowledged, and follow changes that may lose them, so each is repeated once.
+/// A new placement follows changes that may lose the hand-over of a record, so it is repeated once.
 inline constexpr Duration kRepeatDelay = 4s;
 /// A failure that has lost a publication changes the path to its receiver within this time.
 inline constexpr Duration kDeliveryCheckPeriod = 20s;
+/// An unacknowledged publication is repeated after this time, which grows by half up to kRepublishInterval.
+inline constexpr Duration kPublicationRetryInterval = 2s;
 inline constexpr Duration kRepublishInterval = 30min;
 inline constexpr Duration kRecordLifetime = 80min;
 inline constexpr std::size_t kMaxStoredRecords = 4096;
@@ -53,6 +55,9 @@ inline constexpr Duration kFirstConfirmInterval = 5s;
 /// On a slow path the interval is this multiple of the retry timeout, up to the maximum.
 inline constexpr int kConfirmTimeoutCount = 30;
 inline constexpr Duration kMaxConfirmInterval = 60s;
+/// In this last period of an entry with a route, its owner is queried at kLookupRetryInterval, so that a
+/// lossy path keeps the route.
+inline constexpr Duration kFinalConfirmPeriod = 30s;
 /// While packets to a locator find no route, its owner is queried at about this interval.
 inline constexpr Duration kUnreachableQueryInterval = 3s;
 /// From a change of this node's routes until it compares them with the locators of its correspondents.
@@ -65,23 +70,39 @@ inline constexpr std::size_t kMaxCorrespondents = 4096;
 inline constexpr Duration kMaxPacketAge = kLookupTimeout;
 inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;
 inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
+/// A full buffer drops packets of this age before a new one. A burst thus keeps its start, and a flow resumes
+/// without a gap.
+inline constexpr Duration kMinBufferTime = 500ms;
 
 // Moves.
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;
 /// Once an acknowledgment is overdue, updates follow within this fraction of the limit on the first timeout,
-/// so that one crosses a lossy path before the old locator is removed. That ends this long after the limit.
+/// so that one crosses a lossy path while the old locator is held.
 inline constexpr int kUpdateBurstDivisor = 5;
-inline constexpr Duration kUpdateBurstDuration = 700ms;
 /// A correspondent is looked up after this many unacknowledged updates, or after this time.
 inline constexpr int kUpdateCountBeforeLookup = 4;
 inline constexpr Duration kUpdateLookupDelay = 4s;
-/// On a path of any round trip, one repetition leaves within kMaxDrainHold.
+/// On a path of any round trip, one repetition leaves within kMinDrainHold.
 inline constexpr Duration kMaxFirstUpdateTimeout = 1s;
 /// The same after a change of network, when the old locator drains for longer.
 inline constexpr Duration kMaxFirstMergeUpdateTimeout = 2s;
-/// Longest time for which unacknowledged updates postpone the drain of an old locator.
-inline constexpr Duration kMaxDrainHold = 1500ms;
+/// An unacknowledged update postpones the drain of an old locator for this long after its first transmission.
+/// A joiner may wait for the slot, except after a change of network.
+inline constexpr Duration kMaxDrainHold = 8s;
+inline constexpr Duration kMaxMergeDrainHold = 12s;
+/// The same for a correspondent that was silent before the move, or whose locator has no route.
+inline constexpr Duration kMinDrainHold = 1500ms;
+/// The hold also lasts for this many transmissions, which the window or a stall may delay, up to the total.
+inline constexpr int kMinHeldUpdateCount = 8;
+inline constexpr Duration kMaxTotalDrainHold = 25s;
+/// At most a window of updates is in flight. It grows with each acknowledgment that queues have delayed by
+/// less than the limit, and otherwise shrinks.
+inline constexpr std::size_t kMinUpdateWindow = 4;
+inline constexpr std::size_t kInitialUpdateWindow = 16;
+inline constexpr Duration kMaxUpdateQueueDelay = 100ms;
+/// An unacknowledged update counts as in flight for its retry timeout, and at least this long.
+inline constexpr Duration kMinUpdateFlightTime = 1s;
 
 // Recovery of the correspondents after a reboot.
 inline constexpr std::size_t kMaxPublishedCorrespondents = 1024;
@@ -113,6 +134,22 @@ inline constexpr Duration kMaxSuccessionDelay = 1s;
 inline constexpr Duration kCloneProbeInterval = 3s;
 inline constexpr Duration kCloneProbePeriod = kMaxConfirmInterval;
 inline constexpr std::size_t kMaxCloneSuspects = 4;
+/// A proven clone is probed at this interval, until it has not answered for the timeout.
+inline constexpr Duration kCloneComparisonInterval = 1s;
+inline constexpr Duration kCloneComparisonTimeout = 10s;
+inline constexpr std::size_t kMaxCloneComparisons = 16;
+/// If the round trip hides the order of two starts, the nodes take turns to decide after this many samples.
+inline constexpr int kCloneDecisionSampleCount = 3;
+/// These first samples follow each other without kCloneComparisonInterval.
+inline constexpr int kImmediateCloneSampleCount = 4 * kCloneDecisionSampleCount;
+/// Each sample adds this to the estimated lead of the other node, so that a tie ends.
+inline constexpr Duration kCloneTieMargin = 1ms;
+/// The answers of a node with a stored key are tentative for this long after it has entered a network.
+inline constexpr Duration kTentativePeriod = 10s;
+/// A first answer that is tentative waits for this time plus some round trips, up to the maximum.
+inline constexpr Duration kTentativeAnswerDelay = 400ms;
+inline constexpr int kTentativeRoundTripCount = 4;
+inline constexpr Duration kMaxTentativeAnswerDelay = 1500ms;
 /// A node with a stored key looks itself up within this time multiplied by the node count of its network.
 inline constexpr Duration kCloneSearchSpacing = 250ms;
 /// A repeated search follows this delay plus a jitter of up to the spacing multiplied by the node count.
@@ -123,6 +160,7 @@ inline constexpr Duration kMaxCloneRepeatDelay = 64 * kCloneRepeatDelay;
 
 inline constexpr RateLimiter kSearchRate{20ms, 256};
 inline constexpr RateLimiter kCorrespondentDatagramRate{10ms, 128};
+inline constexpr RateLimiter kFinalConfirmRate{100ms, 8};
 inline constexpr RateLimiter kErrorRate{10ms, 128};
 inline constexpr RateLimiter kCloneProbeRate{1s, 8};
 

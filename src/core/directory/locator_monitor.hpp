@@ -1,5 +1,5 @@
-// Finds the tunnel routes to a locator that this node has no route to. Other nodes report such a locator with
-// an ICMPv6 error, but the local kernel drops the encapsulated packet silently.
+// Finds the correspondents at a locator that this node has no route to. Other nodes report such a locator
+// with an ICMPv6 error, but the local kernel drops the encapsulated packet silently.
 #pragma once
 
 #include "directory/resolver.hpp"
@@ -16,6 +16,8 @@ class LocatorMonitor {
   void handle_route_change();
   void poll();
 
+  /// Returns whether `record` would replace a locator that has a route with one that has none yet.
+  [[nodiscard]] bool is_premature(const LocatorRecord& record) const;
   [[nodiscard]] Instant get_next_deadline() const { return next_check_; }
 
  private:

@@ -69,11 +69,14 @@ struct Publication {
   std::vector<Correspondent> correspondents;
   /// `correspondents` has only the changes since the previous publication.
   bool is_incremental = false;
+  /// A replica that stores the record returns this value to the owner. It is 0 in a hand-over.
+  std::uint64_t token = 0;
 
+  [[nodiscard]] std::uint64_t get_subject() const { return token + record.incarnation + group + 2 * scope; }
   [[nodiscard]] bool is_valid() const {
     return record.is_valid() && correspondents.size() <= kMaxPublishedCorrespondents;
   }
-  VENTO_FIELDS(record, group, scope, is_for_replica, age, correspondents, is_incremental)
+  VENTO_FIELDS(record, group, scope, is_for_replica, age, correspondents, is_incremental, token)
 };
 
 struct UpdateAcknowledgment {
@@ -103,9 +106,13 @@ struct DirectMessage {
   /// From a replica: those of the other incarnations of `correspondents_owner`.
   std::vector<Correspondent> correspondents;
   StableId correspondents_owner = 0;
+  /// From a replica: Publication::token of a record that it has stored.
+  std::uint64_t publication_token = 0;
+  /// The sender of `answer` may be a clone that has yet to find the original.
+  bool is_tentative = false;
 
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
-               correspondents_owner)
+               correspondents_owner, publication_token, is_tentative)
 };
 
 }  // namespace vento

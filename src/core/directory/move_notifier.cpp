@@ -3,7 +3,7 @@
 namespace vento {
 namespace {
 
-/// Updates are sent in batches, so that neither they nor their acknowledgments overflow a queue.
+/// Updates are sent in batches, so that neither they nor their acknowledgments overflow a socket buffer.
 constexpr int kBatchSize = 32;
 constexpr Duration kBatchInterval = 5ms;
 
@@ -11,17 +11,19 @@ constexpr Duration kBatchInterval = 5ms;
 
 void MoveNotifier::start_updates(bool has_changed_network) {
   max_first_timeout_ = has_changed_network ? kMaxFirstMergeUpdateTimeout : kMaxFirstUpdateTimeout;
+  max_hold_ = has_changed_network ? kMaxMergeDrainHold : kMaxDrainHold;
   move_uptime_ = endpoint_.signer.get_uptime(context_.now);
   pending_.clear();
   for (const StableId id : resolver_.list_correspondents()) add_correspondent(id, context_.now);
   next_id_ = 0;
-  if (!pending_.empty()) drain_hold_end_ = context_.now + kMaxDrainHold;
+  window_size_ = kInitialUpdateWindow;
+  update_drain_hold();
 }
 
 void MoveNotifier::add_correspondent(StableId id, Instant start_time) {
   if (is_full()) return;
   next_batch_ = std::min(get_next_deadline(), start_time);
-  pending_.try_emplace(id, PendingUpdate{start_time, start_time});
+  pending_.try_emplace(id, PendingUpdate{start_time});
 }
 
 void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
@@ -32,46 +34,84 @@ void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
 void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgment) {
   const LocatorRecord& record = endpoint_.signer.get_record();
   if (acknowledgment.incarnation != record.incarnation || acknowledgment.sequence != record.sequence) return;
-  if (pending_.erase(acknowledgment.sender) == 0 || !pending_.empty()) return;
-  drain_hold_end_ = {};
-  context_.request_pass();
+  const auto update = pending_.extract(acknowledgment.sender);
+  if (!update) return;
+  const Instant earliest_start = context_.now - resolver_.get_round_trip(update.key()) - kMaxUpdateQueueDelay;
+  window_size_ = update.mapped().start_time >= earliest_start ? window_size_ + 1
+                                                              : std::max(window_size_ - 1, kMinUpdateWindow);
+  next_batch_ = std::min(next_batch_, context_.now + kBatchInterval);
+  if (pending_.empty()) update_drain_hold();
+}
+
+Instant MoveNotifier::get_hold_end(StableId id, const PendingUpdate& update) const {
+  const Instant move_time = context_.start_time + move_uptime_;
+  if (!update.is_responsive || !resolver_.is_routed(id)) return move_time + kMinDrainHold;
+  const Instant limit = move_time + kMaxTotalDrainHold;
+  return update.sent_count < kMinHeldUpdateCount ? limit : std::min(update.start_time + max_hold_, limit);
+}
+
+void MoveNotifier::update_drain_hold() {
+  const Instant previous_end = std::exchange(drain_hold_end_, {});
+  for (auto& [id, update] : pending_) {
+    update.is_responsive |= resolver_.is_responsive(id);
+    drain_hold_end_ = std::max(drain_hold_end_, get_hold_end(id, update));
+  }
+  if (previous_end > std::max(drain_hold_end_, context_.now)) context_.request_pass();
 }
 
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
   endpoint_.send_datagram(locator, {.update = endpoint_.signer.get_record()});
+  update.start_time = std::min(update.start_time, context_.now);
   const Duration timeout = resolver_.get_retry_timeout(id);
-  Duration interval = std::max(timeout, update.backoff.take_interval());
+  const bool is_holding = context_.now < get_hold_end(id, update);
+  // An update to a silent correspondent does not block the others for the whole flight time.
+  const bool expects_reply = update.is_responsive && resolver_.is_routed(id);
+  update.flight_end =
+      context_.now + (expects_reply ? std::max(timeout, kMinUpdateFlightTime) : kUpdateRetryInterval);
+  update.send_time = context_.now + std::max(timeout, update.backoff.take_interval());
   if (++update.sent_count == 1) {
-    interval = std::min(interval, max_first_timeout_);
-  } else if (context_.now < update.start_time + max_first_timeout_ + kUpdateBurstDuration &&
-             resolver_.get_round_trip(id) < max_first_timeout_) {
-    interval = std::min(interval, max_first_timeout_ / kUpdateBurstDivisor);
+    update.send_time = std::min(update.send_time, context_.now + max_first_timeout_);
+  } else if (is_holding) {
+    // A long estimate of the round trip may be due to a loss, so it applies to a part of the hold only.
+    const bool is_slow = resolver_.get_round_trip(id) >= max_first_timeout_;
+    const Instant overdue_time = update.start_time + (is_slow ? std::min(timeout, max_hold_ / 2) : 0s);
+    update.send_time = std::min(
+        update.send_time, std::max(overdue_time, context_.now + max_first_timeout_ / kUpdateBurstDivisor));
   }
-  update.send_time = context_.now + interval;
   // After a split, the correspondent may have lost its locator too. On a fast path, the search for it ends
   // before the drain does.
   if (update.sent_count >= kUpdateCountBeforeLookup || context_.now >= update.start_time + kUpdateLookupDelay)
     resolver_.confirm_locator(id);
 }
 
+void MoveNotifier::send_batch() {
+  const auto is_in_flight = [this](const auto& entry) { return context_.now < entry.second.flight_end; };
+  auto flight_count = static_cast<std::size_t>(std::ranges::count_if(pending_, is_in_flight));
+  auto entry = pending_.lower_bound(next_id_);
+  int sent_count = 0;
+  for (std::size_t index = 0; index < pending_.size() && sent_count < kBatchSize; ++index, ++entry) {
+    if (entry == pending_.end()) entry = pending_.begin();
+    auto& [id, update] = *entry;
+    if (context_.now < update.send_time) continue;
+    if (flight_count >= window_size_) break;
+    if (!is_in_flight(*entry)) ++flight_count;
+    ++sent_count;
+    next_id_ = id + 1;
+    send_update(id, *resolver_.find_locator(id), update);
+  }
+  Instant due_time = kNever;
+  for (const auto& item : pending_) {
+    if (flight_count < window_size_) due_time = std::min(due_time, item.second.send_time);
+    if (is_in_flight(item)) due_time = std::min(due_time, item.second.flight_end);
+  }
+  next_batch_ = std::max(due_time, context_.now + kBatchInterval);
+}
+
 void MoveNotifier::poll() {
   if (context_.now < get_next_deadline()) return;
-  auto entry = pending_.lower_bound(next_id_);
-  for (int sent_count = 0; sent_count < kBatchSize && entry != pending_.end();) {
-    if (context_.now < entry->second.send_time) {
-      ++entry;
-    } else if (const std::optional<Ipv6Address> locator = resolver_.find_locator(entry->first)) {
-      send_update(entry->first, *locator, entry->second);
-      ++sent_count;
-      ++entry;
-    } else {
-      entry = pending_.erase(entry);
-    }
-  }
-  next_id_ = entry != pending_.end() ? entry->first : 0;
-  Instant send_time = kNever;
-  for (const auto& [id, update] : pending_) send_time = std::min(send_time, update.send_time);
-  next_batch_ = std::max(send_time, context_.now + kBatchInterval);
+  std::erase_if(pending_, [this](const auto& entry) { return !resolver_.find_locator(entry.first); });
+  send_batch();
+  update_drain_hold();
 }
 
 }  // namespace vento

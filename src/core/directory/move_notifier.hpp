@@ -1,5 +1,6 @@
 // Sends this node's new record to every correspondent until each acknowledges it. One signature serves all.
 // Meanwhile the node keeps its old locator, so both ends of a connection may move at once.
+// A delay-based window limits the updates in flight, so that they do not overflow the queue of a slow link.
 #pragma once
 
 #include <map>
@@ -15,7 +16,7 @@ class MoveNotifier {
 
   /// Call when the preferred locator has changed.
   void start_updates(bool has_changed_network = false);
-  /// Updates `id` from `start_time` on, without holding a drain.
+  /// Updates `id` from `start_time` on.
   void add_correspondent(StableId id, Instant start_time);
   /// Updates `id` too if the query that it has answered, sent at the uptime `timestamp`, preceded the move.
   void handle_answer(StableId id, Duration timestamp);
@@ -29,13 +30,21 @@ class MoveNotifier {
 
  private:
   struct PendingUpdate {
-    Instant start_time;
     Instant send_time;
+    /// kNever until the first transmission.
+    Instant start_time = kNever;
+    /// Until this time, the update occupies the window.
+    Instant flight_end{};
+    /// The correspondent was not silent at the move, or has sent a message since.
+    bool is_responsive = false;
     Backoff backoff{kUpdateRetryInterval, kMaxUpdateRetryInterval, 1.5};
     int sent_count = 0;
   };
 
   void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
+  void send_batch();
+  [[nodiscard]] Instant get_hold_end(StableId id, const PendingUpdate& update) const;
+  void update_drain_hold();
 
   DirectoryEndpoint& endpoint_;
   Context& context_;
@@ -46,6 +55,8 @@ class MoveNotifier {
   Instant next_batch_{};
   Instant drain_hold_end_{};
   Duration max_first_timeout_ = kMaxFirstUpdateTimeout;
+  Duration max_hold_ = kMaxDrainHold;
+  std::size_t window_size_ = kInitialUpdateWindow;
   Duration move_uptime_{};
 };
 

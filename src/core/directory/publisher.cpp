@@ -18,13 +18,17 @@ std::vector<std::pair<Publisher::Placement, Path>> Publisher::list_placements() 
   return placements;
 }
 
-Publication Publisher::make_publication(const Placement& placement, bool is_incremental) const {
-  Publication publication{endpoint_.signer.get_record(), placement.group, placement.scope};
-  publication.is_incremental = is_incremental;
+void Publisher::send_publication(Delivery& delivery, const Path& path, bool is_incremental) {
+  Publication publication{.record = endpoint_.signer.get_record(),
+                          .group = delivery.placement.group,
+                          .scope = delivery.placement.scope,
+                          .is_incremental = is_incremental,
+                          .token = delivery.token};
   for (const auto& [id, locator] : correspondents_) {
     if (!is_incremental || changed_ids_.contains(id)) publication.correspondents.push_back({id, locator});
   }
-  return publication;
+  relay_.send_message(path, publication);
+  delivery.retry_time = endpoint_.context.now + delivery.backoff.take_interval();
 }
 
 bool Publisher::publish_record() {
@@ -45,15 +49,18 @@ bool Publisher::publish_record() {
   bool has_new_placement = false;
   for (const auto& [placement, path] : list_placements()) {
     const bool is_local = placement.group == placement.scope;
-    Delivery delivery{placement, is_local ? local_paths : std::vector<Path>{path},
-                      now + kDeliveryCheckPeriod};
     const auto previous = std::ranges::find(previous_deliveries, placement, &Delivery::placement);
     const bool is_new = previous == previous_deliveries.end();
+    Delivery delivery = is_new ? Delivery{placement} : *previous;
+    delivery.paths = is_local ? local_paths : std::vector<Path>{path};
     // The hand-over to a new local replica may be lost too.
-    if (!is_new && (!is_local || local_replicas_ == previous_replicas))
-      delivery.check_end = previous->check_end;
-    if (is_new || (now < delivery.check_end && delivery.paths != previous->paths))
-      relay_.send_message(path, make_publication(placement, false));
+    if (is_new || (is_local && local_replicas_ != previous_replicas))
+      delivery.check_end = now + kDeliveryCheckPeriod;
+    if (is_new || (now < delivery.check_end && delivery.paths != previous->paths)) {
+      delivery.token = endpoint_.context.random.draw_id();
+      delivery.backoff.reset();
+      send_publication(delivery, path, false);
+    }
     has_new_placement |= is_new;
     deliveries_.push_back(std::move(delivery));
   }
@@ -76,14 +83,39 @@ void Publisher::retain_correspondents(const std::vector<StableId>& ids) {
                 [&](const auto& entry) { return !std::ranges::binary_search(ids, entry.first); });
 }
 
+void Publisher::handle_acknowledgment(std::uint64_t token) {
+  const auto delivery = std::ranges::find(deliveries_, token, &Delivery::token);
+  if (delivery == deliveries_.end()) return;
+  delivery->retry_time = kNever;
+  delivery->backoff.reset();
+}
+
 void Publisher::poll() {
-  if (endpoint_.context.now < next_increment_) return;
-  next_increment_ = kNever;
-  for (const auto& [placement, path] : list_placements()) {
-    if (std::ranges::find(deliveries_, placement, &Delivery::placement) != deliveries_.end())
-      relay_.send_message(path, make_publication(placement, true));
+  const Instant now = endpoint_.context.now;
+  if (now < get_next_deadline()) return;
+  const bool has_increment = now >= next_increment_;
+  const auto placements = list_placements();
+  for (Delivery& delivery : deliveries_) {
+    if (!has_increment && now < delivery.retry_time) continue;
+    const bool is_acknowledged = delivery.retry_time == kNever;
+    if (has_increment) delivery.token = endpoint_.context.random.draw_id();
+    const auto current =
+        std::ranges::find(placements, delivery.placement, &std::pair<Placement, Path>::first);
+    if (current != placements.end()) {
+      send_publication(delivery, current->second, is_acknowledged);
+    } else {
+      delivery.retry_time = now + delivery.backoff.take_interval();
+    }
   }
+  if (!has_increment) return;
+  next_increment_ = kNever;
   changed_ids_.clear();
+}
+
+Instant Publisher::get_next_deadline() const {
+  Instant deadline = next_increment_;
+  for (const Delivery& delivery : deliveries_) deadline = std::min(deadline, delivery.retry_time);
+  return deadline;
 }
 
 }  // namespace vento

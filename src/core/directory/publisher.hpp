@@ -1,5 +1,6 @@
 // Keeps this node's record in its own level 1 group, for nearby requesters, and in two level 1 groups of its
 // home group. The owner sees those groups come and go, so it repairs their loss itself.
+// Each publication is repeated until a replica acknowledges it.
 // The record carries the correspondents, which a reboot would otherwise lose.
 #pragma once
 
@@ -21,10 +22,11 @@ class Publisher {
   void add_correspondent(const Correspondent& correspondent);
   /// Omits every correspondent that is not in the sorted `ids` from later publications.
   void retain_correspondents(const std::vector<StableId>& ids);
-  /// Sends the changed correspondents to the groups that have the record, once that is due.
+  void handle_acknowledgment(std::uint64_t token);
+  /// Sends the changed correspondents and repeats unacknowledged publications, once that is due.
   void poll();
 
-  [[nodiscard]] Instant get_next_deadline() const { return next_increment_; }
+  [[nodiscard]] Instant get_next_deadline() const;
 
  private:
   struct Placement {
@@ -42,10 +44,15 @@ class Publisher {
     std::vector<Path> paths;
     /// Until this time, a change of `paths` repeats the publication.
     Instant check_end;
+    /// Of the latest content.
+    std::uint64_t token = 0;
+    /// kNever once `token` is acknowledged.
+    Instant retry_time = kNever;
+    Backoff backoff{kPublicationRetryInterval, kRepublishInterval, 1.5};
   };
 
   [[nodiscard]] std::vector<std::pair<Placement, Path>> list_placements() const;
-  [[nodiscard]] Publication make_publication(const Placement& placement, bool is_incremental) const;
+  void send_publication(Delivery& delivery, const Path& path, bool is_incremental);
 
   DirectoryEndpoint& endpoint_;
   const GroupSet& groups_;

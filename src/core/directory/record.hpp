@@ -47,8 +47,11 @@ class RecordSigner {
 
   void set_key(const NodeKey& key);
   void set_locator(const Ipv6Address& locator);
+  void set_address_active(bool is_active) { is_address_active_ = is_active; }
 
   [[nodiscard]] StableId get_id() const { return id_; }
+  /// Returns whether the host delivers packets for the stable address.
+  [[nodiscard]] bool is_address_active() const { return is_address_active_; }
   [[nodiscard]] bool has_locator() const { return record_.sequence != 0; }
   [[nodiscard]] const LocatorRecord& get_record() const { return record_; }
   [[nodiscard]] Duration get_uptime(Instant now) const { return now - start_time_; }
@@ -63,6 +66,7 @@ class RecordSigner {
   StableId id_ = 0;
   LocatorRecord record_;
   Instant start_time_;
+  bool is_address_active_ = true;
 };
 
 }  // namespace vento

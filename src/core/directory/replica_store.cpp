@@ -58,6 +58,9 @@ void ReplicaStore::store_record(Publication publication, const std::vector<const
   if (entries_.count(owner) >= kMaxRecordsPerOwner) entries_.erase(entries_.lower_bound(owner));
   if (entries_.size() >= kMaxStoredRecords) return;
 
+  // A node outside the group may fail to return the record to it.
+  if (const std::uint64_t token = std::exchange(publication.token, 0); token != 0 && !replicas.empty())
+    endpoint_.send_datagram(locator, {.publication_token = token});
   publication.is_incremental = false;
   limit_correspondents(publication.correspondents);
   Entry entry{publication, endpoint_.context.now + kRecordLifetime - publication.age};

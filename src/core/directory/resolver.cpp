@@ -30,7 +30,7 @@ bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
   return true;
 }
 
-void Resolver::handle_user_packet(ByteSpan packet) {
+void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
   const std::optional<StableId> id = parse_destination(packet);
   if (!id) return;
   ++endpoint_.counters.captured_packet_count;
@@ -40,14 +40,28 @@ void Resolver::handle_user_packet(ByteSpan packet) {
   } else if (entry->locator) {
     install_route(*id, *entry);
     endpoint_.output.packets.emplace_back(packet.begin(), packet.end());
-  } else if (entry->packets.size() < kMaxBufferedPacketsPerLookup &&
-             buffered_size_ + packet.size() <= kMaxBufferedBytes) {
-    if (entry->packets.empty()) entry->packet_expiry = context_.now + kMaxPacketAge;
-    entry->packets.emplace_back(packet.begin(), packet.end());
-    buffered_size_ += packet.size();
   } else {
+    buffer_packet(*entry, packet, age);
+  }
+}
+
+void Resolver::buffer_packet(Entry& entry, ByteSpan packet, Duration age) {
+  const auto is_full = [&] {
+    return entry.packets.size() >= kMaxBufferedPacketsPerLookup ||
+           buffered_size_ + packet.size() > kMaxBufferedBytes;
+  };
+  while (is_full() && !entry.packets.empty() &&
+         entry.packets.front().expiry - kMaxPacketAge + kMinBufferTime <= context_.now) {
+    buffered_size_ -= entry.packets.front().content.size();
+    entry.packets.erase(entry.packets.begin());
     ++endpoint_.counters.dropped_packet_count;
   }
+  if (is_full()) {
+    ++endpoint_.counters.dropped_packet_count;
+    return;
+  }
+  entry.packets.push_back({{packet.begin(), packet.end()}, context_.now - age + kMaxPacketAge});
+  buffered_size_ += packet.size();
 }
 
 bool Resolver::is_answered(const Entry& entry, const Query& query) const {
@@ -61,6 +75,7 @@ void Resolver::handle_query(const Query& query) {
   std::optional<Query> reverse_query;
   if (Entry* entry = find_or_add_entry(query.requester)) {
     if (is_answered(*entry, query)) return;
+    entry->is_silent = false;
     entry->answered_nonce = query.nonce;
     entry->answered_attempt = query.attempt;
     entry->answer_time = context_.now;
@@ -78,10 +93,11 @@ void Resolver::handle_query(const Query& query) {
   endpoint_.send_datagram(query.requester_locator,
                           {.query = reverse_query,
                            .answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
-                           .echoed_timestamp = query.timestamp});
+                           .echoed_timestamp = query.timestamp,
+                           .is_tentative = context_.now < endpoint_.tentative_end});
 }
 
-void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp) {
+void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative) {
   const auto found = entries_.find(answer.get_owner());
   if (found == entries_.end()) return;
   auto& [id, entry] = *found;
@@ -96,7 +112,9 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
       entry.locator && entry.locator != answer.locator && answer.incarnation != entry.incarnation;
   if (may_be_clone) endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
   const bool is_original = may_be_clone && verified.start_time < entry.incarnation_start_time;
-  if (entry.incarnation == 0 || is_original || (entry.lookup && !may_be_clone)) {
+  if (entry.incarnation == 0) {
+    handle_first_answer(id, entry, verified, is_tentative);
+  } else if (is_original || (entry.lookup && !may_be_clone)) {
     accept_answer(id, entry, verified);
   } else if (entry.lookup &&
              (!entry.lookup->successor || verified.start_time < entry.lookup->successor->start_time)) {
@@ -105,6 +123,31 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
     entry.lookup->succession_time = query_time + entry.succession_delay;
     next_deadline_ = std::min(next_deadline_, entry.lookup->succession_time);
   }
+}
+
+void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answer, bool is_tentative) {
+  const Answer* waiting = entry.lookup ? entry.lookup->successor.get() : nullptr;
+  if (waiting != nullptr && waiting->record.incarnation != answer.record.incarnation) {
+    endpoint_.send_datagram(waiting->record.locator, {.clone_hint = CloneHint{answer.record.locator}});
+    if (waiting->start_time < answer.start_time) return;
+  }
+  if (!is_tentative || !entry.lookup || entry.locator == answer.record.locator) {
+    accept_answer(id, entry, answer);
+    return;
+  }
+  Lookup& lookup = *entry.lookup;
+  if (waiting == nullptr) {
+    const Duration round_trip = answer.round_trip.value_or(Duration{});
+    lookup.succession_time =
+        context_.now +
+        std::min(kTentativeAnswerDelay + kTentativeRoundTripCount * round_trip, kMaxTentativeAnswerDelay);
+    // The first attempt may have gone only to the sender of `answer`.
+    next_deadline_ = lookup.next_attempt = context_.now;
+  } else if (waiting->record.incarnation == answer.record.incarnation &&
+             waiting->record.sequence > answer.record.sequence) {
+    return;
+  }
+  lookup.successor = std::make_unique<Answer>(answer);
 }
 
 void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
@@ -128,18 +171,25 @@ void Resolver::handle_update(const LocatorRecord& update) {
     auto& [id, entry] = *found;
     // This may be a replay. A running sender repeats the update until its incarnation is proven.
     if (update.incarnation != entry.incarnation) {
+      // Only the original's record, which a clone sends when it yields, has a nonce.
+      if (entry.lookup && entry.incarnation == 0 && update.nonce != 0) entry.lookup->successor.reset();
       start_lookup(entry, update.locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
       return;
     }
     // A clone sends the original's record when it yields. A true successor answers the next attempt again.
     if (entry.lookup) entry.lookup->successor.reset();
     accept_record(id, entry, update);
+  } else if (Entry* entry = find_or_add_entry(update.get_owner())) {
+    // The sender may have a route that a previous daemon of this node answered for.
+    start_lookup(*entry, update.locator, Urgency::kBackground);
   }
   const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
   endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment});
 }
 
 void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& record) {
+  entry.is_silent = false;
+  entry.unrouted_end = {};
   if (record.incarnation == entry.incarnation && record.sequence <= entry.sequence) return;
   if (entry.locator != record.locator) endpoint_.output.moved_ids.push_back(id);
   entry.locator = record.locator;
@@ -148,9 +198,13 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
   endpoint_.proven_correspondents.push_back({id, record.locator});
   if (entry.lookup) entry.lookup->hint = record.locator;
   if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
-  if (context_.now > entry.packet_expiry)
-    endpoint_.counters.dropped_packet_count += take_packets(entry).size();
-  for (Bytes& packet : take_packets(entry)) endpoint_.output.packets.push_back(std::move(packet));
+  for (BufferedPacket& packet : take_packets(entry)) {
+    if (context_.now > packet.expiry) {
+      ++endpoint_.counters.dropped_packet_count;
+    } else {
+      endpoint_.output.packets.push_back(std::move(packet.content));
+    }
+  }
 }
 
 void Resolver::install_route(StableId id, Entry& entry) {
@@ -178,8 +232,10 @@ void Resolver::confirm_locator(StableId id) {
 
 void Resolver::handle_unreachable_locator(StableId id) {
   const auto found = entries_.find(id);
-  if (found == entries_.end() || !found->second.locator) return;
+  if (found == entries_.end()) return;
   Entry& entry = found->second;
+  entry.unrouted_end = context_.now + kUnreachableQueryInterval;
+  if (entry.route_expiry == kNever) return;
   Instant& due_time = entry.lookup ? entry.lookup->next_attempt : entry.next_confirmation;
   due_time = std::min(
       due_time, entry.query_time + std::max(kUnreachableQueryInterval, to_retry_timeout(entry.round_trip)));
@@ -191,6 +247,7 @@ bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant
   if (entry == nullptr || entry->locator || entry->lookup) return false;
   start_lookup(*entry, correspondent.locator);
   entry->lookup->next_attempt = start_time;
+  entry->is_silent = true;
   return true;
 }
 
@@ -275,9 +332,7 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
       endpoint_.send_datagram(*entry.locator, {.query = query});
     // A requester that has left its hint reports its new locator itself.
     const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
-    if ((!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) &&
-        search_limiter_.take_token(context_.now))
-      endpoint_.searches.push_back(*query);
+    if (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) pending_searches_[id] = *query;
   }
   lookup.next_attempt =
       context_.now + lookup.retry_interval *
@@ -291,20 +346,53 @@ void Resolver::send_query(StableId id, Entry& entry) {
   if (query && entry.lookup->hint) endpoint_.send_datagram(*entry.lookup->hint, {.query = query});
 }
 
+// Owners that are known to be silent share the tokens that the other lookups leave.
+void Resolver::send_searches() {
+  if (pending_searches_.empty() || !has_reached(search_limiter_.get_next_token_time())) return;
+  std::vector<std::tuple<bool, Instant, StableId>> ranks;
+  std::erase_if(pending_searches_, [&](const auto& search) {
+    const auto found = entries_.find(search.first);
+    if (found == entries_.end() || !found->second.lookup) return true;
+    ranks.emplace_back(found->second.is_silent, found->second.search_time, search.first);
+    return false;
+  });
+  std::ranges::sort(ranks);
+  for (const auto& [is_silent, search_time, id] : ranks) {
+    if (!has_reached(search_limiter_.get_next_token_time())) return;
+    search_limiter_.take_token(context_.now);
+    entries_.at(id).search_time = context_.now;
+    endpoint_.searches.push_back(pending_searches_.extract(id).mapped());
+  }
+}
+
+void Resolver::send_final_confirmation(StableId id, Entry& entry) {
+  const Duration interval = std::max(kLookupRetryInterval, to_retry_timeout(entry.round_trip));
+  const Instant due_time = std::max({entry.expiry - kFinalConfirmPeriod, entry.query_time + interval,
+                                     confirmation_limiter_.get_next_token_time()});
+  if (!entry.locator || !is_routed(id) || !has_reached(due_time)) return;
+  confirmation_limiter_.take_token(context_.now);
+  if (!entry.lookup) start_lookup(entry, entry.locator, Urgency::kBackground);
+  entry.query_time = context_.now;
+  endpoint_.send_datagram(*entry.locator,
+                          {.query = endpoint_.make_query(id, entry.nonce, entry.query_count++)});
+  has_reached(context_.now + interval);
+}
+
 // A proven locator outlives a failed confirmation: the kernel of a stopped daemon still delivers packets.
 void Resolver::fail_lookup(Entry& entry) {
   ++endpoint_.counters.failed_lookup_count;
+  entry.is_silent = true;
   entry.lookup.reset();
   entry.next_confirmation = context_.now + entry.failure_backoff.take_interval();
   if (!entry.locator) {
     entry.next_confirmation = context_.now + kNegativeCacheLifetime;
-    entry.expiry = std::max({entry.next_confirmation, entry.nonce_expiry, entry.claim_expiry});
+    entry.expiry = std::max(context_.now + kNonceLifetime, entry.claim_expiry);
   }
-  for (const Bytes& packet : take_packets(entry)) reject_packet(packet);
+  for (const BufferedPacket& packet : take_packets(entry)) reject_packet(packet.content);
 }
 
-std::vector<Bytes> Resolver::take_packets(Entry& entry) {
-  for (const Bytes& packet : entry.packets) buffered_size_ -= packet.size();
+std::vector<Resolver::BufferedPacket> Resolver::take_packets(Entry& entry) {
+  for (const BufferedPacket& packet : entry.packets) buffered_size_ -= packet.content.size();
   return std::exchange(entry.packets, {});
 }
 
@@ -316,10 +404,12 @@ void Resolver::reject_packet(ByteSpan packet) {
 }
 
 void Resolver::poll() {
-  if (context_.now < next_deadline_) return;
-  next_deadline_ = kNever;
-  for (auto entry = entries_.begin(); entry != entries_.end();)
-    entry = poll_entry(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+  if (context_.now >= next_deadline_) {
+    next_deadline_ = kNever;
+    for (auto entry = entries_.begin(); entry != entries_.end();)
+      entry = poll_entry(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+  }
+  send_searches();
 }
 
 bool Resolver::poll_entry(StableId id, Entry& entry) {
@@ -335,6 +425,7 @@ bool Resolver::poll_entry(StableId id, Entry& entry) {
   if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry.next_confirmation))
     start_lookup(entry, entry.locator, Urgency::kBackground);
   if (entry.lookup && has_reached(entry.lookup->next_attempt)) send_query(id, entry);
+  if (entry.route_expiry != kNever && endpoint_.signer.has_locator()) send_final_confirmation(id, entry);
   return !has_expired;
 }
 
@@ -360,16 +451,14 @@ std::vector<StableId> Resolver::list_correspondents() const {
   return ids;
 }
 
-std::vector<Correspondent> Resolver::list_routes() const {
-  std::vector<Correspondent> routes;
-  for (const auto& [id, entry] : entries_) {
-    if (entry.locator && entry.route_expiry != kNever) routes.push_back({id, *entry.locator});
-  }
-  return routes;
-}
+bool Resolver::is_responsive(StableId id) const { return !entries_.at(id).is_silent; }
+
+bool Resolver::is_routed(StableId id) const { return context_.now >= entries_.at(id).unrouted_end; }
 
 Duration Resolver::get_round_trip(StableId id) const {
-  const Entry& entry = entries_.at(id);
+  const auto found = entries_.find(id);
+  if (found == entries_.end()) return kDefaultRoundTrip;
+  const Entry& entry = found->second;
   if (entry.locator || !entry.lookup) return entry.round_trip;
   const Duration lookup_age = context_.now - entry.lookup->start_time;
   return lookup_age < kMaxRetryTimeout ? kLookupAgeFactor * lookup_age : kDefaultRoundTrip;

@@ -29,10 +29,11 @@ class Resolver {
   /// Takes over a kernel route of a previous daemon. It stays in use while it is confirmed.
   /// Returns false if the cache cannot take it.
   bool adopt_route(StableId id, const Ipv6Address& locator);
-  void handle_user_packet(ByteSpan packet);
+  /// `age` is the time for which `packet` may have waited for the daemon.
+  void handle_user_packet(ByteSpan packet, Duration age = {});
   /// Answers `query`, whose target is this node.
   void handle_query(const Query& query);
-  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {});
+  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false);
   void handle_update(const LocatorRecord& update);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
@@ -51,8 +52,11 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
-  /// Returns the correspondents that have a kernel route.
-  [[nodiscard]] std::vector<Correspondent> list_routes() const;
+  /// Returns whether `id` has sent a message since its last failed lookup.
+  [[nodiscard]] bool is_responsive(StableId id) const;
+  /// Returns false for kUnreachableQueryInterval after handle_unreachable_locator, unless a record of `id`
+  /// arrives.
+  [[nodiscard]] bool is_routed(StableId id) const;
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
   [[nodiscard]] Duration get_round_trip(StableId id) const;
@@ -70,6 +74,12 @@ class Resolver {
     std::optional<Duration> round_trip;
   };
 
+  struct BufferedPacket {
+    Bytes content;
+    /// When it reaches kMaxPacketAge.
+    Instant expiry;
+  };
+
   struct Lookup {
     /// Where to send the query directly. The first attempt goes nowhere else.
     std::optional<Ipv6Address> hint;
@@ -80,7 +90,8 @@ class Resolver {
     /// Attempt n + 1 follows attempt n after n times this interval, or n - 1 times if the lookup is urgent.
     Duration retry_interval = Duration::max();
     std::uint8_t attempt_count = 0;
-    /// The answer of a later incarnation. It is accepted at `succession_time` unless the proven one answers.
+    /// A tentative answer, or that of a later incarnation. It is accepted at `succession_time` unless an
+    /// earlier incarnation answers.
     std::unique_ptr<Answer> successor;
     Instant succession_time = kNever;
   };
@@ -109,15 +120,17 @@ class Resolver {
     std::uint8_t answered_attempt = 0;
     Instant answer_time{};
     Duration round_trip{};
-    std::vector<Bytes> packets;
-    /// When the oldest of `packets` reaches kMaxPacketAge.
-    Instant packet_expiry{};
+    std::vector<BufferedPacket> packets;
     /// kNever while there is no kernel route.
     Instant route_expiry = kNever;
     Instant next_confirmation{};
     /// Doubles with each failed confirmation.
     Backoff failure_backoff{kLookupTimeout, kConfirmInterval};
     Instant expiry{};
+    /// Of the latest search that was sent.
+    Instant search_time{};
+    bool is_silent = false;
+    Instant unrouted_end{};
   };
 
   /// Returns null if the cache is full of entries that are in use.
@@ -130,11 +143,16 @@ class Resolver {
   /// Sends the next attempt to the replicas and the proven locator as needed, and returns it for the hint.
   std::optional<Query> start_attempt(StableId id, Entry& entry);
   void send_query(StableId id, Entry& entry);
+  void send_searches();
+  void send_final_confirmation(StableId id, Entry& entry);
+  void buffer_packet(Entry& entry, ByteSpan packet, Duration age);
   void fail_lookup(Entry& entry);
+  /// Handles `answer` while no incarnation is proven.
+  void handle_first_answer(StableId id, Entry& entry, const Answer& answer, bool is_tentative);
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
-  std::vector<Bytes> take_packets(Entry& entry);
+  std::vector<BufferedPacket> take_packets(Entry& entry);
   void reject_packet(ByteSpan packet);
   /// Returns false if the entry has expired.
   bool poll_entry(StableId id, Entry& entry);
@@ -146,6 +164,9 @@ class Resolver {
   std::map<StableId, Entry> entries_;
   std::size_t buffered_size_ = 0;
   RateLimiter search_limiter_ = kSearchRate;
+  /// The latest attempt of each lookup that waits for `search_limiter_`.
+  std::map<StableId, Query> pending_searches_;
+  RateLimiter confirmation_limiter_ = kFinalConfirmRate;
   RateLimiter error_limiter_ = kErrorRate;
   Instant next_deadline_ = kNever;
 };

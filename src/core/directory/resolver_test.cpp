@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+
 #include "directory/clone_detector.hpp"
 #include "directory/correspondent_recovery.hpp"
 #include "directory/move_notifier.hpp"
@@ -74,6 +76,18 @@ TEST_F(ResolverTest, BufferedPacketsFollowTheRouteInOrder) {
   const DirectoryOutput output = client.poll();
   EXPECT_EQ(output.routes.at(get_stable_prefix(server.id)), make_locator(2));
   EXPECT_EQ(output.packets, (std::vector{make_packet(server.id), make_packet(server.id, 200)}));
+}
+
+TEST_F(ResolverTest, FlowThatOverflowsTheBufferResumesWithoutAGap) {
+  const LocatorRecord answer = client.request_answer(server);
+  for (std::size_t size = 101; size <= 240; ++size) {
+    client.poll(20ms);
+    client.resolver.handle_user_packet(make_packet(server.id, size));
+  }
+  client.resolver.handle_answer(answer);
+  const std::vector<Bytes> packets = client.poll().packets;
+  ASSERT_EQ(packets.size(), kMaxBufferedPacketsPerLookup);
+  EXPECT_EQ(packets.back().size(), 240U);
 }
 
 TEST_F(ResolverTest, AnswerThatIsReadAfterAStallReleasesNoOldPacket) {
@@ -166,9 +180,76 @@ TEST_F(ResolverTest, DrainIsHeldUntilTheCurrentRecordIsAcknowledged) {
   EXPECT_EQ(server.poll().datagrams.size(), 1U);
   EXPECT_EQ(server.poll(kUpdateRetryInterval).datagrams.size(), 1U);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence - 1});
-  EXPECT_EQ(server.notifier.get_drain_hold_end(), server.context.start_time + kMaxDrainHold);
+  EXPECT_EQ(server.notifier.get_drain_hold_end(), server.context.start_time + kMaxTotalDrainHold);
   server.notifier.handle_acknowledgment({client.id, update.incarnation, update.sequence});
   EXPECT_LE(server.notifier.get_drain_hold_end(), server.context.now);
+}
+
+TEST_F(ResolverTest, DrainIsHeldThroughManyLostUpdatesButOnlyOnceForADeadCorrespondent) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.move_to(4);
+  EXPECT_GE(client.count_datagrams(7s), 35U);
+  EXPECT_GT(client.notifier.get_drain_hold_end(), client.context.now);
+  client.count_datagrams(1s);
+  EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
+  client.move_to(5);
+  client.count_datagrams(1500ms);
+  EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
+}
+
+TEST_F(ResolverTest, StallOfTheMoverDoesNotEndTheHold) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.move_to(4);
+  client.poll();
+  client.poll(9s);
+  EXPECT_GT(client.notifier.get_drain_hold_end(), client.context.now);
+}
+
+TEST_F(ResolverTest, SenderOfAnUpdateBecomesACorrespondent) {
+  server.resolver.handle_update(client.move_to(4));
+  EXPECT_EQ(server.resolver.find_locator(client.id), make_locator(4));
+}
+
+TEST_F(ResolverTest, RouteIsConfirmedRepeatedlyBeforeItsEntryExpires) {
+  client.resolver.handle_answer(client.request_answer(server));
+  client.count_datagrams(kCorrespondentLifetime - 30s);
+  EXPECT_GE(client.count_datagrams(30s), 100U);
+}
+
+/// The updates share one FIFO queue, which delivers one in each `interval`.
+TEST_F(ResolverTest, UpdatesKeepTheQueueOfASlowLinkShort) {
+  for (const Duration interval : {1ms, 25ms}) {
+    constexpr StableId kCorrespondentCount = 300;
+    TestNode mover(1, 1);
+    for (StableId id = 1; id <= kCorrespondentCount; ++id) mover.resolver.adopt_route(id, make_locator(2));
+    const LocatorRecord update = mover.move_to(4);
+    std::deque<StableId> queue;
+    StableId sent_count = 0;
+    for (StableId step = 0; step < kCorrespondentCount; ++step) {
+      mover.notifier.poll();
+      for (std::size_t count = std::exchange(mover.endpoint.output, {}).datagrams.size(); count > 0; --count)
+        queue.push_back(++sent_count);
+      ASSERT_LE(std::ssize(queue) * interval, 500ms);
+      ASSERT_FALSE(queue.empty());
+      mover.context.now += interval;
+      mover.notifier.handle_acknowledgment({queue.front(), update.incarnation, update.sequence});
+      queue.pop_front();
+    }
+    EXPECT_EQ(mover.notifier.get_next_deadline(), kNever);
+  }
+}
+
+TEST_F(ResolverTest, LookupsOfAbsentOwnersDoNotStarveANewOne) {
+  constexpr StableId kAbsentCount = 800;
+  for (StableId index = 0; index < 10 * kAbsentCount; ++index) {
+    client.resolver.handle_user_packet(make_packet(1 + index % kAbsentCount));
+    client.poll(1250us);
+  }
+  for (StableId id = 1000; id < 1005; ++id) client.resolver.handle_user_packet(make_packet(id));
+  client.count_datagrams(120ms);
+  EXPECT_EQ(std::ranges::count_if(client.endpoint.searches,
+                                  [](const Query& query) { return query.target >= 1000; }),
+            5);
 }
 
 TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {
@@ -179,7 +260,7 @@ TEST_F(ResolverTest, AnswerEchoesTheTimestampOfItsQuery) {
 }
 
 TEST_F(ResolverTest, UpdatesFollowTheRoundTrip) {
-  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 11U), std::pair(2000ms, 2U)}) {
+  for (const auto& [round_trip, expected_count] : {std::pair(1ms, 16U), std::pair(2000ms, 2U)}) {
     TestNode mover(1, 1);
     mover.poll(1s);
     const LocatorRecord answer = mover.request_answer(server);
@@ -349,7 +430,7 @@ TEST_F(ResolverTest, OverdueUpdateIsRepeatedBeforeTheDrainEnds) {
   client.resolver.handle_answer(answer, 1s);
   client.move_to(4);
   EXPECT_EQ(client.count_datagrams(900ms), 1U);
-  EXPECT_EQ(client.count_datagrams(1200ms), 6U);
+  EXPECT_EQ(client.count_datagrams(1200ms), 7U);
 }
 
 TEST_F(ResolverTest, LostReverseQueryDoesNotSlowTheUpdates) {
@@ -420,6 +501,54 @@ TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
   EXPECT_FALSE(probe_node(server, server));
   EXPECT_FALSE(probe_node(server, clone));
   EXPECT_TRUE(probe_node(clone, server));
+}
+
+/// Returns whether `prober` yields after a probe and an answer with the given delays.
+bool run_clone_probe(TestNode& prober, TestNode& other, Duration probe_delay, Duration answer_delay) {
+  prober.clone_detector.start_search();
+  const LocatorRecord answer = other.endpoint.signer.sign_answer(other.context.now + probe_delay,
+                                                                 prober.endpoint.searches.back().nonce);
+  for (TestNode* node : {&prober, &other}) node->context.now += probe_delay + answer_delay;
+  return prober.clone_detector.handle_answer(answer);
+}
+
+TEST_F(ResolverTest, OriginalDoesNotYieldToACloneThatAnswersLate) {
+  TestNode clone(2, 9);
+  server.context.now += 700ms;
+  EXPECT_FALSE(run_clone_probe(server, clone, 6s, 1ms));
+  EXPECT_TRUE(run_clone_probe(clone, server, 1ms, 1ms));
+}
+
+TEST_F(ResolverTest, LaterCloneYieldsIfTheDelayHidesTheOrderOfTheStarts) {
+  for (std::uint8_t position = 3; position < 10; ++position) {
+    TestNode original(2, 2);
+    TestNode clone(2, position);
+    original.context.now += 100ms;
+    bool has_yielded = false;
+    for (int count = 0; count < 8 && !has_yielded; ++count) {
+      EXPECT_FALSE(run_clone_probe(original, clone, 500ms, 500ms));
+      has_yielded = run_clone_probe(clone, original, 500ms, 500ms);
+    }
+    EXPECT_TRUE(has_yielded);
+  }
+}
+
+TEST_F(ResolverTest, OneOfTwoClonesThatStartedTogetherYields) {
+  TestNode clone(2, 9);
+  int yield_count = 0;
+  for (int count = 0; count < 20 && yield_count == 0; ++count) {
+    if (run_clone_probe(server, clone, 10ms, 20ms)) ++yield_count;
+    if (run_clone_probe(clone, server, 10ms, 20ms)) ++yield_count;
+  }
+  EXPECT_EQ(yield_count, 1);
+}
+
+TEST_F(ResolverTest, EachBufferedPacketExpiresByItsOwnAge) {
+  client.resolver.handle_user_packet(make_packet(server.id, 200), 2s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(2s);
+  client.resolver.handle_answer(answer);
+  EXPECT_EQ(client.poll().packets, std::vector<Bytes>{make_packet(server.id)});
 }
 
 }  // namespace

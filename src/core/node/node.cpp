@@ -43,6 +43,9 @@ class Node::Components final : public LinkListener {
     if (config.node_key) {
       directory = std::make_unique<Directory>(context, links, groups, kernel_table, relay, *config.node_key,
                                               config.is_node_key_stored);
+      const auto& inherited = bootstrap.get_inherited_locators();
+      if (stored_hint && std::ranges::count(inherited, stored_hint->locator, &Locator::address) > 0)
+        directory->confirm_key_origin();
       names =
           std::make_unique<NameService>(context, links, groups, kernel_table, relay, directory->get_signer());
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);

@@ -1,0 +1,17 @@
+# A stable address lost packets while its locator was routed
+
+**Found by** the fault campaign, in seeds that model developers and testers ran. Runs are simulated unless stated.
+
+**Symptom.** A stable flow lost packets in a move, or was out for over 12 s. We traced the scenarios with a copy of version 0.2.0 that printed every directory datagram.
+
+| Scenarios | Cause | Fix | Test |
+|---|---|---|---|
+| `mixed` 8101569, 8102965, 93001384; `radio` 91000086, 93000060, 93000061; `move-restarts` 93000828 | The hold ended after 1.5 s, often with only two updates sent and both lost. A lost reverse query inflated the round trip, and with it the retry interval | The hold lasts until the acknowledgment, and updates are repeated every 200 or 400 ms meanwhile | `DrainIsHeldThroughManyLostUpdates...`, `StallOfTheMoverDoesNotEndTheHold` |
+| `mixed` 93002990 | A cut lost both copies of a publication, and the path was the same afterwards | Replicas acknowledge publications, and the owner repeats them | `PublicationThatIsLostInACutIsRepeated` |
+| `move-restarts` 93000127 | A restarted daemon did not know a sender that it had not published, although it acknowledged that sender's updates | The sender of an update becomes a correspondent | `SenderOfAnUpdateBecomesACorrespondent` |
+| `mixed` 8109801 | The sender replaced a working locator with one in a network that it had no route to | It ignores such a record, which is repeated | |
+| `radio` 93000136 | A marginal link lost every confirmation for 120 s, so the entry and its working route expired | Queries every 250 ms in the last 30 s | `RouteIsConfirmedRepeatedlyBeforeItsEntryExpires` |
+| `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
+
+**Cost.** A correspondent that has died unnoticed, and whose locator still has a next hop, delays one drain by 8 s, or 12 s in a merge. Later ones wait 1.5 s.
+Each publication causes two acknowledgments. Replicas of version 0.2.0 send none, so each publication to them is repeated about 15 times in 30 min.
