@@ -23,7 +23,7 @@ constexpr Duration kFirstInterfaceTimeout = 30s;
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
   sigemptyset(&signals);
-  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGPIPE, SIGXFSZ}) sigaddset(&signals, number);
+  for (const int number : {SIGTERM, SIGINT, SIGHUP, SIGCONT, SIGPIPE, SIGXFSZ}) sigaddset(&signals, number);
   sigprocmask(SIG_BLOCK, &signals, nullptr);
   return FileDescriptor(check_system_call(signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "signalfd"));
 }
@@ -141,6 +141,7 @@ void Daemon::handle_signals() {
   signalfd_siginfo signal{};
   while (read(signals_.get(), &signal, sizeof(signal)) > 0) {
     if (signal.ssi_signo == SIGHUP) reload_config(read_clock());
+    if (signal.ssi_signo == SIGCONT) event_loop_.report_stall();
     if ((signal.ssi_signo == SIGTERM || signal.ssi_signo == SIGINT) && shutdown_deadline_ == kNever) {
       service_notifier_.send_state("STOPPING=1");
       shutdown_deadline_ = read_clock() + kShutdownTimeout;
@@ -194,6 +195,7 @@ bool Daemon::poll_kernel() {
 
 void Daemon::run_until_stopped() {
   report_state_error();
+  poll_state_store(read_clock());
   if (kernel_.get_interface_table().get_interfaces().empty()) {
     logger_.log_warning(
         fmt::format("interfaces: nothing matches {} yet", fmt::join(config_.interface_globs, " ")));
@@ -229,7 +231,13 @@ void Daemon::poll_components() {
   const Instant now = read_clock();
   service_notifier_.poll(now);
   logger_.poll();
+  poll_state_store(now);
+}
+
+void Daemon::poll_state_store(Instant now) {
   state_store_.poll(now);
+  if (const std::optional<NodeKey> key = state_store_.take_recovered_key())
+    node_.get_directory().restore_key(now, *key);
   report_state_error();
 }
 

@@ -34,6 +34,7 @@ class Daemon {
   void poll_components();
   void apply_output(Output output);
   void poll_dns_server();
+  void poll_state_store(Instant now);
   void report_state_error();
   [[nodiscard]] Instant get_next_deadline() const;
 

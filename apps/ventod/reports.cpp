@@ -240,7 +240,7 @@ Json describe_status(const ReportSources& sources) {
   report["route_count"] = sources.node.get_routes().size();
   report["correspondent_count"] = directory.get_status().correspondent_count;
   report["stored_record_count"] = directory.get_status().stored_record_count;
-  report["state_error"] = describe_optional_text(sources.state_store.get_error());
+  report["state_error"] = describe_optional_text(sources.state_store.verify_storage());
   report["dns_error"] = describe_optional_text(sources.dns_error);
   report["reload_error"] = describe_optional_text(sources.reload_error);
   report["rejected_peers"] = describe_items(sources.link_layer.get_rejected_peers(), sources);

@@ -40,6 +40,7 @@ void TunnelDriver::poll(Instant now) {
     needs_setup_ |= filter_ && !filter_->is_installed();
     needs_setup_ |= !is_active() && std::exchange(is_failure_temporary_, false);
   }
+  needs_setup_ |= std::exchange(stable_id_, directory_.get_id()) != directory_.get_id();
   try {
     if (std::exchange(needs_setup_, false) ||
         previous.reconciliation_count != kernel_counters_.reconciliation_count) {
@@ -58,10 +59,12 @@ void TunnelDriver::poll(Instant now) {
   if (!get_lan_error().empty()) logger_.log_warning("lan-interface: " + get_lan_error());
   if (const std::string error = lan_table_.take_file_error(); !error.empty())
     logger_.log_warning("state-dir: " + error);
+  directory_.set_address_active(is_active());
 }
 
 Instant TunnelDriver::get_next_deadline() const {
-  if (needs_setup_ || kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
+  if (needs_setup_ || stable_id_ != directory_.get_id() ||
+      kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   return lan_table_.get_next_deadline();
 }
@@ -146,15 +149,24 @@ void TunnelDriver::discard_stale_packets(Instant now) {
 
 void TunnelDriver::receive_user_packets() {
   discard_stale_packets(read_clock());
+  // A TUN device reports no arrival times.
+  if (backlog_count_ == 0) {
+    backlog_count_ = kLookupQueueLength;
+    backlog_time_ = event_loop_.get_earliest_event_time();
+  }
   std::array<std::uint8_t, kTunnelMtu> buffer{};
   for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
     const ssize_t size = read(lookup_device_.get(), buffer.data(), buffer.size());
     if (size < 0) {
       needs_setup_ |= errno != EAGAIN;
+      backlog_count_ = 0;
       return;
     }
+    if (backlog_count_ > 0) --backlog_count_;
     const ByteSpan packet = ByteSpan(buffer).first(size);
-    if (!fragmenter_.send_packet(packet)) directory_.receive_user_packet(read_clock(), packet);
+    if (fragmenter_.send_packet(packet)) continue;
+    const Instant now = read_clock();
+    directory_.receive_user_packet(now, packet, now - backlog_time_);
   }
 }
 
@@ -163,7 +175,7 @@ void TunnelDriver::receive_datagrams() {
   for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
     const std::optional<Datagram> datagram = receive_datagram(socket_.get_descriptor(), buffer);
     if (!datagram) return;
-    if (is_active()) directory_.receive_datagram(read_clock(), datagram->payload);
+    directory_.receive_datagram(read_clock(), datagram->payload);
   }
 }
 
@@ -181,7 +193,6 @@ void TunnelDriver::receive_tunnel_errors() {
 }
 
 void TunnelDriver::apply_output(const DirectoryOutput& output) {
-  needs_setup_ |= output.new_node_key.has_value();
   try {
     if (is_active()) table_.change_routes(output.routes);
     if (filter_)

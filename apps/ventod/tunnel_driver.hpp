@@ -77,6 +77,10 @@ class TunnelDriver {
   /// It is no deadline: the link layer wakes the daemon at least every 1.5 s.
   Instant next_filter_check_{};
   Instant last_wakeup_time_{};
+  /// At most `backlog_count_` further packets of the lookup device may have waited since `backlog_time_`.
+  std::uint32_t backlog_count_ = 0;
+  Instant backlog_time_{};
+  StableId stable_id_ = 0;
   bool needs_setup_ = true;
   bool is_lan_protected_ = false;
   bool has_default_route_error_ = false;

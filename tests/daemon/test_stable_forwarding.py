@@ -332,6 +332,20 @@ def test_packets_that_waited_for_a_paused_daemon_are_not_delivered(pair):
     assert "counter packets 1 " in server.run_command("nft list table inet test").stdout
 
 
+def test_wait_for_a_paused_daemon_counts_towards_the_age_of_a_packet(pair):
+    client, server = pair
+    address = get_stable_address(server)
+    server.add_firewall_rule("input", "udp dport 9 counter")
+    for host in pair:
+        host.daemon.send_signal(signal.SIGSTOP)
+    client.run_command(["bash", "-c", f"echo > /dev/udp/{address}/9"])
+    for host, pause_s in ((client, 1), (server, 2.3)):
+        time.sleep(pause_s)
+        host.daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: client.send_ping(address))
+    assert "counter packets 0 " in server.run_command("nft list table inet test").stdout
+
+
 def test_clone_returns_the_correspondents_that_it_took_during_a_partition(network):
     original, client, clone = network.add_chain(3)
     witness = network.add_host()

@@ -6,6 +6,14 @@
 #include "os/file_descriptor.hpp"
 
 namespace vento {
+namespace {
+
+/// A shorter wait may not have blocked, and a wakeup that is later than its deadline by more was delayed.
+constexpr Duration kMaxWakeupLatency = 20ms;
+
+}  // namespace
+
+EventLoop::EventLoop() : wakeup_time_(read_clock()) {}
 
 void EventLoop::set_watch(int descriptor, std::int16_t events, std::function<void()> handler) {
   watches_[descriptor] = {events, std::move(handler)};
@@ -19,6 +27,9 @@ void EventLoop::dispatch_events(Instant deadline) {
   const int ready_count = ppoll(poll_set_.data(), poll_set_.size(), &timeout, nullptr);
   if (ready_count < 0 && errno == EINTR) return;
   check_system_call(ready_count, "ppoll");
+  previous_wakeup_time_ = wakeup_time_;
+  earliest_event_time_ = wakeup_time_ = read_clock();
+  if (wakeup_time_ - kMaxWakeupLatency < now || wakeup_time_ - kMaxWakeupLatency > deadline) report_stall();
   for (const pollfd& entry : poll_set_) {
     const auto watch = watches_.find(entry.fd);
     if (watch == watches_.end() || (entry.revents & (watch->second.events | POLLERR | POLLHUP)) == 0)

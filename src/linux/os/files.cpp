@@ -11,17 +11,21 @@
 
 namespace vento {
 
-std::string read_file(const std::string& path, std::size_t max_size) {
+std::string read_file_prefix(const std::string& path, std::size_t max_size) {
   const FileDescriptor file(check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
   std::string content;
   std::array<char, 4096> block{};
-  while (const ssize_t size = check_system_call(read(file.get(), block.data(), block.size()), path)) {
+  while (const ssize_t size = check_system_call(
+             read(file.get(), block.data(), std::min(block.size(), max_size - content.size())), path))
     content.append(block.data(), size);
-    if (content.size() > max_size) {
-      throw std::system_error(EFBIG, std::generic_category(),
-                              fmt::format("{} exceeds {} bytes", path, max_size));
-    }
-  }
+  return content;
+}
+
+std::string read_file(const std::string& path, std::size_t max_size) {
+  std::string content = read_file_prefix(path, max_size + 1);
+  if (content.size() > max_size)
+    throw std::system_error(EFBIG, std::generic_category(),
+                            fmt::format("{} exceeds {} bytes", path, max_size));
   return content;
 }
 

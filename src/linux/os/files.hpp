@@ -9,6 +9,8 @@
 
 namespace vento {
 
+/// Returns at most the first `max_size` bytes.
+std::string read_file_prefix(const std::string& path, std::size_t max_size);
 /// Fails with EFBIG if the file has more than `max_size` bytes.
 std::string read_file(const std::string& path, std::size_t max_size);
 /// After a crash or a power loss the file has either its old or its new content. Its mode is 0600.

@@ -1,10 +1,9 @@
 #include "state/state_store.hpp"
 
 #include <sodium.h>
-#include <unistd.h>
+#include <sys/stat.h>
 
 #include <algorithm>
-#include <cstdio>
 
 #include "os/file_descriptor.hpp"
 #include "os/files.hpp"
@@ -18,32 +17,62 @@ constexpr Duration kHintWriteDelay = 500ms;
 /// At most 96 writes a day, after a burst that covers the moves of a cold start.
 constexpr Duration kWriteInterval = 15min;
 constexpr int kWriteBurstSize = 16;
+constexpr Duration kReadRetryInterval = 1s;
+constexpr const char* kTemporaryKeyNotice = "; using a temporary node key until the file is readable";
+constexpr const char* kOtherKeyNotice = " holds another node key, which applies at the next start";
+
+struct StoredFile {
+  /// No value if the file is missing or unreadable.
+  std::optional<Bytes> content;
+  /// No value either if the key is damaged.
+  std::optional<PersistentState> state;
+  std::string read_error;
+};
+
+StoredFile read_stored_file(const std::string& path) {
+  // An exception would make the unwinder and its tables resident, about 250 KiB. The target of a symbolic
+  // link may be on storage that is not mounted yet, so a dangling link is no missing file.
+  if (struct stat status{}; lstat(path.c_str(), &status) < 0 && errno == ENOENT) return {};
+  try {
+    const std::string text = read_file_prefix(path, kMaxFileSize);
+    const Bytes content(text.begin(), text.end());
+    return {content, decode_state(content)};
+  } catch (const std::system_error& error) {
+    return {.read_error = std::string("cannot read ") + error.what()};
+  }
+}
+
+/// Writes `content` to the first unused one of `base_path`, `base_path`.1 and so on, unless one holds it.
+void save_backup(const std::string& base_path, const Bytes& content) {
+  for (int index = 0;; ++index) {
+    const std::string path = index == 0 ? base_path : base_path + "." + std::to_string(index);
+    const StoredFile file = read_stored_file(path);
+    if (file.content == content) return;
+    if (file.content || !file.read_error.empty()) continue;
+    replace_file(path, content);
+    return;
+  }
+}
 
 }  // namespace
 
 StateStore::StateStore(Instant now, const std::string& directory)
     : path_(directory + "/state"), write_limiter_(kWriteInterval, kWriteBurstSize) {
-  load_state();
-  if (saved_state_) {
-    state_ = *saved_state_;
-    is_key_loaded_ = true;
+  const StoredFile file = read_stored_file(path_);
+  if (file.state) {
+    adopt_state(*file.state);
     return;
   }
-  is_file_damaged_ = !error_.empty();
+  if (file.content) error_ = path_ + " is corrupt; using a new node key";
+  if (!file.read_error.empty()) error_ = file.read_error + kTemporaryKeyNotice;
   randombytes_buf(state_.node_key.data(), state_.node_key.size());
-  schedule_write(now);
+  write_at_ = now;
 }
 
-void StateStore::load_state() {
-  // An exception would make the unwinder and its tables resident, about 250 KiB.
-  if (access(path_.c_str(), F_OK) < 0 && errno == ENOENT) return;
-  try {
-    const std::string content = read_file(path_, kMaxFileSize);
-    saved_state_ = decode_state(Bytes(content.begin(), content.end()));
-    if (!saved_state_) error_ = path_ + " is corrupt; using a new node key";
-  } catch (const std::system_error& error) {
-    error_ = std::string("cannot read ") + error.what() + "; using a new node key";
-  }
+void StateStore::adopt_state(const PersistentState& state) {
+  saved_state_ = state_ = state;
+  is_key_loaded_ = true;
+  error_.clear();
 }
 
 void StateStore::set_restart_hint(Instant now, Bytes hint) {
@@ -53,7 +82,8 @@ void StateStore::set_restart_hint(Instant now, Bytes hint) {
 
 void StateStore::set_node_key(Instant now, const NodeKey& node_key) {
   state_.node_key = node_key;
-  schedule_write(now);
+  write_at_ = now;
+  poll(now);
 }
 
 void StateStore::schedule_write(Instant earliest) {
@@ -64,25 +94,53 @@ void StateStore::poll(Instant now) {
   if (now < write_at_) return;
   write_at_ = kNever;
   if (state_ == saved_state_) return;
-  write_limiter_.take_token(now);
   flush_state();
+  if (has_read_failed_) {
+    write_at_ = now + kReadRetryInterval;
+    return;
+  }
+  write_limiter_.take_token(now);
   if (state_ != saved_state_) schedule_write(now + kWriteInterval);
 }
 
 void StateStore::flush_state() {
   if (state_ == saved_state_) return;
+  const StoredFile file = read_stored_file(path_);
+  has_read_failed_ = !file.read_error.empty();
+  if (has_read_failed_) {
+    error_ = file.read_error + (saved_state_ ? "" : kTemporaryKeyNotice);
+    return;
+  }
+  const bool has_other_key = file.state && file.state->node_key != state_.node_key;
+  if (has_other_key && !saved_state_) {
+    adopt_state(*file.state);
+    recovered_key_ = state_.node_key;
+    return;
+  }
+  if (has_other_key && file.state->node_key != saved_state_->node_key) {
+    error_ = path_ + kOtherKeyNotice;
+    return;
+  }
   try {
     create_parent_directories(path_);
-    if (is_file_damaged_ && rename(path_.c_str(), (path_ + ".damaged").c_str()) < 0 && errno != ENOENT) {
-      check_system_call(-1, path_);
-    }
-    is_file_damaged_ = false;
+    if (file.content && (has_other_key || !file.state))
+      save_backup(path_ + (has_other_key ? ".replaced" : ".damaged"), *file.content);
     replace_file(path_, encode_state(state_));
     saved_state_ = state_;
     error_.clear();
   } catch (const std::system_error& error) {
     error_ = std::string("cannot write ") + error.what();
   }
+}
+
+std::string StateStore::verify_storage() const {
+  if (!error_.empty()) return error_;
+  const StoredFile file = read_stored_file(path_);
+  if (!file.read_error.empty()) return file.read_error;
+  if (!file.state)
+    return path_ + (file.content ? " is corrupt" : " is missing") +
+           ", so the next start draws a new node key";
+  return file.state->node_key == state_.node_key ? "" : path_ + kOtherKeyNotice;
 }
 
 }  // namespace vento

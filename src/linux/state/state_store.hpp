@@ -1,7 +1,14 @@
 // Loads the state file and writes it at a bounded rate. No storage failure stops the daemon.
+//
+// The node key cannot be recomputed, so each write first reads the file:
+//
+//   unreadable                        no write; the read is repeated
+//   a key that this store never had   no write; a store that has saved no key adopts it
+//   damaged, or the replaced key      copied to an unused name, then replaced
 #pragma once
 
 #include <string>
+#include <utility>
 
 #include "base/rate_limiter.hpp"
 #include "state/state_file.hpp"
@@ -17,9 +24,12 @@ class StateStore {
   /// Returns whether the node key was read from the file, which may be a copy of another node's.
   [[nodiscard]] bool is_key_loaded() const { return is_key_loaded_; }
   void set_restart_hint(Instant now, Bytes hint);
+  /// Writes `node_key` at once, regardless of the rate limit.
   void set_node_key(Instant now, const NodeKey& node_key);
+  /// Returns the key of the file once, after it has replaced a key that was never saved.
+  std::optional<NodeKey> take_recovered_key() { return std::exchange(recovered_key_, std::nullopt); }
 
-  /// Writes the file if that is due.
+  /// Reads or writes the file if that is due.
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return write_at_; }
   /// Writes any unsaved change, regardless of the rate limit.
@@ -27,17 +37,19 @@ class StateStore {
 
   /// Describes the last failed read or write. A successful write clears it.
   [[nodiscard]] const std::string& get_error() const { return error_; }
+  /// Returns get_error. If that is empty, reads the file and says why it does not hold the node key, if so.
+  [[nodiscard]] std::string verify_storage() const;
 
  private:
-  void load_state();
+  void adopt_state(const PersistentState& state);
   void schedule_write(Instant earliest);
 
   std::string path_;
   PersistentState state_;
   std::optional<PersistentState> saved_state_;
   bool is_key_loaded_ = false;
-  /// The file exists but is unusable. It may still hold the key, so it is renamed and not overwritten.
-  bool is_file_damaged_ = false;
+  bool has_read_failed_ = false;
+  std::optional<NodeKey> recovered_key_;
   Instant write_at_ = kNever;
   RateLimiter write_limiter_;
   std::string error_;

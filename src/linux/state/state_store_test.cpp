@@ -61,5 +61,69 @@ TEST(StateStore, KeepsACorruptFile) {
   EXPECT_EQ(read_file(directory.get_path("state.damaged"), 100), "corrupt");
 }
 
+/// Returns the key that a daemon would start with.
+NodeKey load_key(const TemporaryDirectory& directory) {
+  return StateStore(kStart, directory.get_path()).get_state().node_key;
+}
+
+std::string encode_key(std::uint8_t key) {
+  const Bytes content = encode_state({{key}});
+  return {content.begin(), content.end()};
+}
+
+TEST(StateStore, KeepsEveryCorruptFile) {
+  TemporaryDirectory directory;
+  for (const char* content : {"first", "second", "second"}) {
+    directory.write_file("state", content);
+    StateStore(kStart, directory.get_path()).flush_state();
+  }
+  EXPECT_EQ(read_file(directory.get_path("state.damaged"), 100), "first");
+  EXPECT_EQ(read_file(directory.get_path("state.damaged.1"), 100), "second");
+  EXPECT_FALSE(std::filesystem::exists(directory.get_path("state.damaged.2")));
+}
+
+TEST(StateStore, KeepsTheKeyOfAnOversizedFile) {
+  TemporaryDirectory directory;
+  directory.write_file("state", encode_key(1) + std::string(1 << 20, 'x'));
+  EXPECT_EQ(load_key(directory), NodeKey{1});
+}
+
+TEST(StateStore, UnreadableFileIsKeptAndLoadedOnceItIsReadable) {
+  TemporaryDirectory directory;
+  std::filesystem::create_symlink("target", directory.get_path("state"));
+  StateStore store(kStart, directory.get_path());
+  store.poll(kStart);
+  EXPECT_TRUE(store.get_error().starts_with("cannot read"));
+  directory.write_file("target", encode_key(1));
+  store.poll(kStart + 1s);
+  EXPECT_EQ(store.get_state().node_key, NodeKey{1});
+  EXPECT_EQ(load_key(directory), NodeKey{1});
+  EXPECT_EQ(store.get_error(), "");
+}
+
+TEST(StateStore, FileThatIsRestoredAtRunTimeIsNotOverwritten) {
+  TemporaryDirectory directory;
+  StateStore store(kStart, directory.get_path());
+  store.poll(kStart);
+  directory.write_file("state", encode_key(1));
+  store.set_restart_hint(kStart, {1});
+  store.flush_state();
+  EXPECT_EQ(load_key(directory), NodeKey{1});
+  EXPECT_NE(store.get_error(), "");
+}
+
+TEST(StateStore, NewKeyIgnoresTheWriteLimitAndKeepsEachReplacedKey) {
+  TemporaryDirectory directory;
+  directory.write_file("state", encode_key(1));
+  StateStore store(kStart, directory.get_path());
+  for (std::uint8_t key = 2; key <= 20; ++key) {
+    store.set_node_key(kStart, {key});
+    store.poll(kStart);
+    ASSERT_EQ(load_key(directory), NodeKey{key});
+  }
+  EXPECT_EQ(read_file(directory.get_path("state.replaced"), 100), encode_key(1));
+  EXPECT_EQ(read_file(directory.get_path("state.replaced.18"), 100), encode_key(19));
+}
+
 }  // namespace
 }  // namespace vento

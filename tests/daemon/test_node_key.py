@@ -1,0 +1,89 @@
+"""The node key survives read failures and clones, and a key that is not on disk is reported."""
+
+import shutil
+
+from daemon_network import start_mesh, wait_until, wait_until_settled
+
+
+def get_stable_address(host):
+    return host.get_report("status")["stable_address"]
+
+
+def test_unreadable_state_file_is_kept_and_loaded_later(pair):
+    host, peer = pair
+    address = get_stable_address(host)
+    host.stop_daemon()
+    # The daemon runs as root, so a symbolic link loop stands in for a missing permission.
+    state_path, saved_path = host.state_directory / "state", host.directory / "saved"
+    link_path = host.directory / "link"
+    shutil.move(state_path, saved_path)
+    state_path.symlink_to(link_path)
+    link_path.symlink_to(link_path)
+    for _ in range(2):
+        host.start_daemon()
+        assert "temporary node key" in (host.get_report("status")["state_error"] or "")
+        assert "temporary node key" in host.run_ventoctl("doctor").stdout
+        host.stop_daemon()
+    host.start_daemon()
+    wait_until_settled(pair)
+    saved_path.replace(link_path)
+    wait_until(lambda: peer.send_ping(address))
+    assert host.get_report("status")["state_error"] is None
+
+
+def test_deleted_state_file_is_reported(pair):
+    state_path = pair[0].state_directory / "state"
+
+    def is_deletion_reported():
+        # A pending write of the restart hint restores the file.
+        state_path.unlink(missing_ok=True)
+        return "is missing" in (pair[0].get_report("status")["state_error"] or "")
+
+    wait_until(is_deletion_reported, timeout_s=10)
+
+
+def test_node_without_a_tunnel_answers_no_lookup(pair):
+    client, owner = pair
+    address = get_stable_address(owner)
+    assert owner.reload_daemon("no-stable-address = true") is None
+    wait_until(lambda: "vento" not in owner.run_command("ip link").stdout)
+    assert client.get_report("resolve", address)["state"] == "unknown"
+
+
+def test_clone_without_a_tunnel_replaces_its_key_and_keeps_the_former_one(network):
+    original, middle, clone = network.add_chain(3)
+    start_mesh([original, middle])
+    address = get_stable_address(original)
+    content = (original.state_directory / "state").read_bytes()
+    (clone.state_directory / "state").write_bytes(content)
+    clone.start_daemon("--no-stable-address")
+    wait_until(lambda: clone.get_events("clone_detected"))
+    assert get_stable_address(original) == address
+    assert clone.get_report("status")["state_error"] is None
+    key_section = slice(54)
+    assert (clone.state_directory / "state.replaced").read_bytes()[key_section] == content[key_section]
+
+
+def test_adjacent_clone_gets_no_new_flow_of_a_reachable_original(network):
+    original, middle, client, clone = hosts = network.add_chain(4)
+    start_mesh(hosts[:3])
+    address = get_stable_address(original)
+    wait_until(
+        lambda: middle.get_report("status")["stored_record_count"]
+        + client.get_report("status")["stored_record_count"]
+        + original.get_report("status")["stored_record_count"]
+        >= 6
+    )
+    # The clone gets no answer to its probes, as in the first seconds behind a slow path.
+    clone.add_firewall_rule("input", f"ip6 saddr {original.get_locator()} udp dport 26902 drop")
+    for host in (original, clone):
+        host.add_firewall_rule("input", "udp dport 9 counter")
+    shutil.copy(original.state_directory / "state", clone.state_directory)
+    clone.start_daemon()
+    wait_until(lambda: client.send_ping(clone.get_locator()))
+    client.run_command(["bash", "-c", f"echo > /dev/udp/{address}/9"])
+
+    def has_packet(host):
+        return "counter packets 1 " in host.run_command("nft list table inet test").stdout
+
+    assert wait_until(lambda: list(filter(has_packet, (original, clone)))) == [original]
