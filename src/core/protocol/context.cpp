@@ -9,7 +9,10 @@ Context::Context(Instant start, const GroupSizes& sizes, Duration lease, const R
       start_time(start),
       now(start),
       group_sizes_(sizes),
-      next_pass_(start) {}
+      next_pass_(start) {
+  // A level above the first that has one slot adds no locator, so the next level takes its index.
+  std::fill(std::remove(group_sizes_.begin() + 1, group_sizes_.end(), 1), group_sizes_.end(), 1);
+}
 
 bool Context::begin_pass() {
   if (next_pass_ > now) return false;
