@@ -176,17 +176,12 @@ void LeaseKeeper::send_request(const Binding& binding, Lease& lease, Operation o
       operation == Operation::kRenewNow && lease_age >= 2 * (lease.duration / kRenewalsPerLease);
   const Membership* parent = groups_.find_group(binding.parent);
   const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
-  sender_.send_request(coordinator != nullptr ? coordinator->path : Path(),
-                       SlotRequest{operation,
-                                   binding.parent,
-                                   holder_.id,
-                                   static_cast<std::uint8_t>(holder_.level),
-                                   binding.grant,
-                                   context_.now,
-                                   {},
-                                   lease.sent_report.counts,
-                                   lease.sent_report.confirmed_revocations},
-                       is_overdue);
+  sender_.send_request(
+      coordinator != nullptr ? coordinator->path : Path(),
+      SlotRequest{operation, binding.parent, holder_.id, static_cast<std::uint8_t>(holder_.level),
+                  binding.grant, context_.now, context_.lease_duration, lease.sent_report.counts,
+                  lease.sent_report.confirmed_revocations},
+      is_overdue);
 }
 
 }  // namespace vento

@@ -95,8 +95,7 @@ bool SlotAllocator::reclaim_slot(const SlotRequest& request, const Path& return_
     return true;
   }
   leases_.erase(slot->grant);
-  *slot = {*position, request.holder, request.grant,
-           std::max(slot->lease_seconds, to_lease_seconds(request.lease_duration))};
+  *slot = {*position, request.holder, request.grant, slot->lease_seconds};
   renew_lease(*slot, request, return_path, Result::kGranted);
   return true;
 }
@@ -140,10 +139,19 @@ void SlotAllocator::grant_slot(const Joiner& joiner) {
   reservation->beneficiary = 0;
 }
 
-void SlotAllocator::renew_lease(const Slot& slot, const SlotRequest& request, const Path& path,
-                                Result result) {
-  leases_[slot.grant] = {context_.now, request.confirmed_revocations, request.counts, path};
-  const Duration lease = std::chrono::seconds(slot.lease_seconds);
+void SlotAllocator::renew_lease(Slot& slot, const SlotRequest& request, const Path& path, Result result) {
+  // The renewals of versions up to 0.2.0 have no `lease_duration`.
+  const std::uint32_t lease_seconds =
+      request.lease_duration > Duration{} ? to_lease_seconds(request.lease_duration) : slot.lease_seconds;
+  const Duration lease = std::chrono::seconds(lease_seconds);
+  const Instant reuse_time = context_.now + get_reuse_delay(lease);
+  Lease& entry = leases_[slot.grant];
+  const Instant previous_reuse_time =
+      std::min(entry.reuse_time, context_.now + get_reuse_delay(std::chrono::seconds(slot.lease_seconds)));
+  // The slot has to outlast a longer lease that is still running.
+  if (reuse_time >= previous_reuse_time) slot.lease_seconds = lease_seconds;
+  entry = {context_.now, request.confirmed_revocations, request.counts, path,
+           std::max(reuse_time, previous_reuse_time)};
   next_expiry_ = std::min(next_expiry_, context_.now + get_reuse_delay(lease));
   SlotReply reply{result, request.holder, request.grant, request.send_time, lease, slot.position};
   if (result == Result::kGranted) {

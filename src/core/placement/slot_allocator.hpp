@@ -105,13 +105,15 @@ class SlotAllocator {
     std::vector<GrantId> confirmed_revocations;
     NodeCounts counts;
     Path request_path;
+    /// From then on, no reply so far can keep a locator in a kernel. kNever until this coordinator renews.
+    Instant reuse_time = kNever;
     bool has_left = false;
   };
 
   void handle_join(const SlotRequest& request, const Path& return_path);
   bool reclaim_slot(const SlotRequest& request, const Path& return_path);
   void grant_slot(const Joiner& joiner);
-  void renew_lease(const Slot& slot, const SlotRequest& request, const Path& path, SlotReply::Result result);
+  void renew_lease(Slot& slot, const SlotRequest& request, const Path& path, SlotReply::Result result);
   void defer_reply(const Path& path, SlotReply reply, Duration max_delay = {});
   [[nodiscard]] std::optional<Position> get_previous_position(const SlotRequest& request) const;
   [[nodiscard]] bool has_free_slot(const Reservation& reservation) const;

@@ -65,6 +65,38 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
+TEST_F(SlotAllocatorTest, RenewalRaisesTheLease) {
+  send_request(kJoin, 1);
+  SlotRequest request = make_request(kRenewNow, 1);
+  request.lease_duration = 3 * kLease;
+  EXPECT_EQ(send_request(request).lease_duration, 3 * kLease);
+  request.lease_duration = {};
+  EXPECT_EQ(send_request(request).lease_duration, 3 * kLease);
+  replace_coordinator();
+  advance_time(get_reuse_delay(3 * kLease) - 1s);
+  EXPECT_TRUE(has_slot(1));
+}
+
+TEST_F(SlotAllocatorTest, SlotOutlastsTheLongerLeaseAfterItIsLowered) {
+  constexpr Duration kShortLease = 10s;
+  for (const int renewal_count : {1, 15, 28, 29, 30, 40}) {
+    const Instant long_reuse_time = context.now + get_reuse_delay(kLease);
+    send_request(kJoin, 1);
+    for (int index = 0; index < renewal_count; ++index) {
+      advance_time(kShortLease);
+      SlotRequest request = make_request(kRenewNow, 1);
+      request.lease_duration = kShortLease;
+      ASSERT_EQ(send_request(request).lease_duration, kShortLease);
+    }
+    replace_coordinator();
+    advance_time(std::max<Duration>(long_reuse_time - context.now, get_reuse_delay(kShortLease)) - 1ms);
+    EXPECT_TRUE(has_slot(1)) << renewal_count;
+    advance_time(1ms);
+    EXPECT_EQ(has_slot(1), renewal_count < 30) << renewal_count;
+    send_request(kRelease, 1);
+  }
+}
+
 TEST_F(SlotAllocatorTest, ADismissedJoinerIsToldToAskAgain) {
   fill_group();
   ASSERT_EQ(send_request(kJoin, 5).result, kWaiting);

@@ -9,7 +9,7 @@ struct Slot {
   Position position = 0;
   HolderId holder = 0;
   GrantId grant = 0;
-  /// Chosen by the holder, so that nodes with different settings agree on when the slot expires.
+  /// The longest that the holder may still use, so that nodes with different settings agree on the expiry.
   std::uint32_t lease_seconds = 0;
   /// As last reported. Zero before the holder was first reachable, and after it left or was lost for long.
   NodeCounts counts;
