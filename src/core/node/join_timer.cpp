@@ -5,6 +5,8 @@ namespace {
 
 /// Single joins elsewhere do not add this many nodes within a timeout.
 constexpr std::uint64_t kMassJoinNodeCount = 64;
+/// The routes to the existing networks arrive within this time.
+constexpr Duration kRouteExchangeTime = 2s;
 
 }  // namespace
 
@@ -15,6 +17,9 @@ bool JoinTimer::poll(bool is_waiting) {
   is_at_edge_ = is_waiting && (is_at_edge_ || std::ranges::any_of(summaries, is_member));
   wait_timer_.update(context_, is_waiting);
   if (is_at_edge_) restart_on_growth();
+  arrival_timer_.update(context_, is_at_edge_);
+  if (is_at_edge_ && arrival_timer_.get_duration(context_) < kRouteExchangeTime)
+    initial_network_count_ = count_networks();
   edge_timer_.update(context_, is_at_edge_);
   const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
                              (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()));
@@ -34,9 +39,16 @@ void JoinTimer::restart_on_growth() {
   }
 }
 
+std::ptrdiff_t JoinTimer::count_networks() const {
+  return std::ssize(groups_.get_global_routes().list_routes(DestinationKind::kNetwork));
+}
+
 // A network is useless until the mesh admits its route, so many stalled nodes found theirs at that rate.
 Duration JoinTimer::get_edge_timeout() const {
-  const auto network_count = std::ssize(groups_.get_global_routes().list_routes(DestinationKind::kNetwork));
+  // The earlier networks have been admitted, and compete only for the limit of kMaxForeignNetworks.
+  const auto network_count =
+      count_networks() -
+      std::min<std::ptrdiff_t>(initial_network_count_, kMaxForeignNetworks - kNetworkAdmissionBurst);
   return kJoinTimeout - Duration(context_.self % kJoinTimeoutSpread.count()) +
          std::max<std::ptrdiff_t>(network_count - kNetworkAdmissionBurst, 0) * kNetworkAdmissionInterval;
 }

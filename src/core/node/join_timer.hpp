@@ -18,6 +18,7 @@ class JoinTimer {
 
  private:
   void restart_on_growth();
+  [[nodiscard]] std::ptrdiff_t count_networks() const;
   [[nodiscard]] Duration get_edge_timeout() const;
 
   Context& context_;
@@ -25,6 +26,10 @@ class JoinTimer {
   ConditionTimer wait_timer_;
   /// Starts when a neighbor is first a member of a group.
   ConditionTimer edge_timer_;
+  /// Starts with edge_timer_, but no growth or timeout restarts it.
+  ConditionTimer arrival_timer_;
+  /// The networks that existed before this node began to wait.
+  std::ptrdiff_t initial_network_count_ = 0;
   bool is_at_edge_ = false;
   /// The size of the largest adjacent network when edge_timer_ last restarted.
   std::uint32_t adjacent_node_count_ = 0;

@@ -52,6 +52,12 @@ TEST_F(JoinTimerTest, OnlyAMassJoinIntoTheAdjacentNetworkRestartsTheTimeout) {
   EXPECT_LE(measure_timeout_after_growth(700), kJoinTimeout - 4s);
 }
 
+TEST_F(JoinTimerTest, NetworksFromBeforeTheWaitDoNotDeferTheTimeout) {
+  make_neighbor_a_member();
+  for (NetworkId id = 1; id <= 40; ++id) advertise_network(id);
+  EXPECT_LE(measure_timeout(), kJoinTimeout);
+}
+
 TEST_F(JoinTimerTest, EachNetworkBeyondTheAdmissionBurstAddsAnAdmissionInterval) {
   make_neighbor_a_member();
   const Duration base_timeout = measure_timeout();
