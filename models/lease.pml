@@ -155,6 +155,10 @@ end:
   :: d_step { own.is_reclaiming && slots[own.position].grant != 0 && !IS_HELD(own.grant) ->
        ADD(sent.occupied_replies, slots[own.position].grant) }
   RECEIVE_OCCUPIED(1) RECEIVE_OCCUPIED(2) RECEIVE_OCCUPIED(3) RECEIVE_OCCUPIED(4)
+  /* A reclaim that kUnavailable answers is sent again under its grant, as if the answer had been lost. */
+#ifdef REPEATS_WITHDRAWN_RECLAIM
+  :: d_step { own.is_reclaiming && MAY_WITHDRAW -> sent.is_released = true }
+#endif
   /* Release, withdrawal of a request, and restart. */
   :: d_step { own.has_binding && MAY_RELEASE -> sent.is_released = true; forget_grant() }
   :: d_step { own.grant != 0 && !own.has_binding && MAY_WITHDRAW -> sent.is_released = true; forget_grant() }

@@ -68,6 +68,20 @@ TEST_P(Failover, CarrierLossNeedsNoHoldTime) {
   EXPECT_LT(report["undelivered_packet_count"], 5);
 }
 
+TEST_P(Failover, FlappingLinkDoesNotLengthenTheHoldOfItsAlternative) {
+  RunInput input{{.flows = {{0, 1}, {1, 0}}, .duration = 60s}, {.seed = GetParam()}};
+  for (NodeIndex node = 0; node < 6; ++node) {
+    input.scenario.nodes.push_back({node});
+    input.scenario.links.push_back({.source = node, .target = (node + 2) % 6, .segment = 1 + node % 2});
+  }
+  for (const NodeIndex node : {0U, 2U}) input.scenario.links.push_back({.source = node, .target = node + 1});
+  for (Duration time = 5s; time < 50s; time += 7s) {
+    input.scenario.events.push_back({time, {.kind = OperationKind::kLinkDown, .links = {{6, 0}}}});
+    input.scenario.events.push_back({time + 4500ms, {.kind = OperationKind::kLinkUp, .links = {{6, 0}}}});
+  }
+  EXPECT_LT(Simulation(input).run_scenario()["max_outage_s"], 0.5);
+}
+
 TEST_P(Failover, AReturningHubDoesNotSendEachLeafToAllOthers) {
   constexpr int kLeafCount = 80;
   RunInput input = build_star(kLeafCount, 1, GetParam());

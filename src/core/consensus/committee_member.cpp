@@ -47,8 +47,9 @@ void CommitteeMember::poll(bool is_shutting_down) {
     last_quorum_time_ = context_.now;
     context_.schedule_pass(kReplicaRetention / 3);
   }
-  const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_shutting_down || !group->is_real(),
-                         has_quorum};
+  const bool is_departing =
+      is_shutting_down || (!group->is_real() && context_.has_reached(group->deputy_until));
+  const VoterState state{is_coordinator_ ? replica_.get_term() : 0, is_departing, has_quorum};
   Route origin{{DestinationKind::kVoter, context_.self}, 0, state.to_value()};
   if (is_coordinator_) origin.detail = encode_committee(replica_.get_voters());
   routes.set_origin(origin, is_active_);

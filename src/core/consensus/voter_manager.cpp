@@ -10,6 +10,11 @@ namespace {
 /// Node counts are scaled, because a child's count is divided among its own children.
 constexpr std::uint64_t kWeightScale = 1024;
 
+bool has_peer(const Membership& group, Incarnation node) {
+  return std::ranges::any_of(group.routes.get_peers(),
+                             [&](const auto& peer) { return peer.second.incarnation == node; });
+}
+
 }  // namespace
 
 void VoterManager::poll(const Membership& group, Duration hand_over_delay) {
@@ -59,6 +64,7 @@ void VoterManager::update_selection(const Membership& group) {
       if (route != nullptr) next_selection_ = {};
     }
   }
+  needs_selection_ |= selected_paths_.empty() && is_deputy_available(group);
   const bool is_rebalance = rebalance_timer_.take_rebalance(context_, group.view.node_count);
   if (!is_rebalance && !(needs_selection_ && context_.has_reached(next_selection_))) return;
   needs_selection_ = false;
@@ -132,6 +138,8 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
         {vertex, keeps_incumbents && is_incumbent ? 0 : tier, is_incumbent, endpoints[vertex].cost});
     if (vertex == 0 && keeps_role) candidates.back().tier = -1;
   }
+  if (candidates.empty() && is_deputy_available(group))
+    candidates.push_back({tree.add_path({groups_.get_deputy()}, 0)});
   // A small group is cheap to renumber, and its committee would be most of its control traffic.
   const std::uint64_t node_count = tree.get_vertices()[0].weight / kWeightScale;
   const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
@@ -216,6 +224,10 @@ void VoterManager::dismiss_former_voters(const RouteScope& routes) {
       context_.request_pass();
     }
   }
+}
+
+bool VoterManager::is_deputy_available(const Membership& group) const {
+  return has_peer(group, groups_.get_deputy()) && !excluded_nodes_.contains(groups_.get_deputy());
 }
 
 bool VoterManager::is_selected(Incarnation node) const {

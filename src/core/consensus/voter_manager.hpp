@@ -47,6 +47,7 @@ class VoterManager {
                     std::map<std::size_t, Endpoint>& endpoints) const;
   void apply_selection(const Membership& group, bool may_hand_over);
   void dismiss_former_voters(const RouteScope& routes);
+  [[nodiscard]] bool is_deputy_available(const Membership& group) const;
   [[nodiscard]] bool is_selected(Incarnation node) const;
   [[nodiscard]] Incarnation get_node(const Path& path) const {
     return path.empty() ? context_.self : path.back();

@@ -69,6 +69,9 @@ void CommitteeSet::poll() {
     poll_member(id, entry);
     if (entry.coordinator && entry.member.is_coordinator())
       entry.coordinator->poll(services_.daemon.is_shutting_down);
+    if (services_.daemon.is_shutting_down && entry.coordinator && entry.coordinator->is_irreplaceable() &&
+        services_.groups.find_group(id)->is_real())
+      services_.groups.select_deputy();
   }
   std::erase_if(entries_, [](const auto& entry) { return entry.second.member.has_expired(); });
 }
@@ -126,7 +129,8 @@ bool CommitteeSet::has_handed_over() const {
     const auto& [id, entry] = item;
     const Membership* group = services_.groups.find_group(id);
     return !entry.member.is_active() || group == nullptr || group->is_failed() ||
-           (entry.coordinator && entry.coordinator->is_irreplaceable());
+           (entry.coordinator && entry.coordinator->is_irreplaceable() &&
+            (services_.groups.get_deputy() == 0 || !group->is_real()));
   });
 }
 

@@ -14,7 +14,8 @@ constexpr std::size_t kMinStallFaultCount = 3;
 
 void FailureHints::report_failure(NeighborId neighbor) {
   const auto summary = groups_.get_summaries().find(neighbor);
-  if (summary != groups_.get_summaries().end() && !summary->second.is_leaf)
+  if (summary != groups_.get_summaries().end() && !summary->second.is_leaf &&
+      !links_.get_neighbor(neighbor).is_restarting)
     handle_hint(neighbor, {{context_.self, links_.get_neighbor(neighbor).incarnation}});
 }
 

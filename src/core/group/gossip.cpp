@@ -186,7 +186,8 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
 
 bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates) {
   std::size_t size = 0;
-  return groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
+  return !groups_.is_synchronizing() &&
+         groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(groups_.get_memberships(), [&](auto& entry) {
            return entry.second.routes.collect_updates(neighbor, updates, size);
          });
@@ -196,12 +197,12 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
 // after a partition, which replaces every binding that the neighbor knows.
 void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views) {
   for (auto& [id, group] : groups_.get_memberships()) {
-    if (views.size() >= kMaxViewsPerMessage || !group.routes.get_peers().contains(neighbor)) continue;
+    if (views.size() >= kMaxViewsPerMessage || !group.routes.has_exchange(neighbor)) continue;
     ViewVersion& peer_version = group.peer_versions[neighbor];
     if (peer_version >= group.view.version) continue;
     peer_version = group.view.version;
     for (const Membership* ancestor : groups_.list_ancestors(group)) {
-      const bool is_missing = !ancestor->routes.get_peers().contains(neighbor) &&
+      const bool is_missing = !ancestor->routes.has_exchange(neighbor) &&
                               std::ranges::find(views, ancestor->id, &GroupView::id) == views.end();
       if (!ancestor->has_view() || (ancestor != &group && !is_missing)) continue;
       for (Binding& binding : views.emplace_back(ancestor->view).holder.bindings) {
@@ -213,7 +214,11 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 
 void Gossip::update_summary(const BootState& boot) {
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
-  NodeSummary summary{.network = ancestry.network, .boot = boot, .is_leaf = neighbors_.size() == 1};
+  NodeSummary summary{.network = ancestry.network,
+                      .boot = boot,
+                      .is_leaf = neighbors_.size() == 1,
+                      .is_restarted = daemon_.is_restarted,
+                      .deputy = groups_.get_deputy()};
   // Only exports can replace the stale routes through a lost neighbor.
   export_filter_start_ =
       neighbors_.size() > 1 ? kNever : std::min(export_filter_start_, context_.now + kStaleRouteLifetime);

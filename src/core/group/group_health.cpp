@@ -67,7 +67,7 @@ void update_loss_time(Instant now, Membership& group, bool is_failed) {
 
 // A node that forwards in a group must know every prefix that its peers route by.
 void update_readiness(Context& context, const GroupSet& groups, Membership& group) {
-  if (group.is_ready || !group.routes.is_synchronized()) return;
+  if (group.is_ready || !group.routes.is_synchronized() || groups.is_synchronizing()) return;
   // With only the routes of a failed part, the node would attract and drop the traffic of a working one.
   if (!group.routes.has_quorum() && !group.failure_timer.has_lasted(context, kFailureDelay) &&
       !has_only_failed_parts(groups, group)) {

@@ -39,6 +39,7 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
   };
   if (!former_memberships_ || get_rank(*former_memberships_) < get_rank(memberships))
     former_memberships_ = std::move(memberships);
+  context_.previous_self = former_memberships_->incarnation;
 }
 
 void GroupSet::update_standing(Membership& group, bool default_value) const {
@@ -81,7 +82,52 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   context_.request_pass();
 }
 
+void GroupSet::select_deputy() {
+  if (deputy_ != 0 || summaries_.empty()) return;
+  const NetworkId network = get_ancestry(context_.self).network.id;
+  const auto nearest = std::ranges::min_element(summaries_, {}, [&](const auto& entry) {
+    const NeighborInfo& info = links_.get_neighbor(entry.first);
+    return std::tuple(entry.second.network.id != network, info.is_suspect, info.cost, info.round_trip_time);
+  });
+  if (network == 0 || nearest->second.network.id != network) return;
+  deputy_ = links_.get_neighbor(nearest->first).incarnation;
+  context_.request_pass();
+}
+
+void GroupSet::end_synchronization() {
+  synchronization_ = Synchronization::kEnding;
+  context_.request_pass();
+}
+
+void GroupSet::end_retention(NeighborId neighbor) {
+  if (retention_ends_.erase(neighbor) == 0) return;
+  NodeSummary summary = summaries_.at(neighbor);
+  std::erase_if(summary.memberships,
+                [](const MembershipSummary& group) { return group.handle == RouteScope::kRetainedHandle; });
+  store_summary(neighbor, std::move(summary));
+  global_routes_.remove_retained_routes(neighbor);
+  for (auto& [id, group] : memberships_) group.routes.remove_retained_routes(neighbor);
+}
+
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
+  for (const MembershipSummary& other : summary.memberships) {
+    if (summary.deputy != context_.self || !other.is_preferred) continue;
+    if (Membership* group = attach_group(other.id, other.level, kRepairHoldTime))
+      group->deputy_until = context_.now + kRepairHoldTime;
+  }
+  const bool is_restarted = summary.is_restarted;
+  if (is_restarted && retention_ends_.contains(neighbor) &&
+      std::ranges::none_of(summary.memberships, &MembershipSummary::is_ready)) {
+    for (const MembershipSummary& group : summaries_.at(neighbor).memberships) {
+      if (group.handle == RouteScope::kRetainedHandle && summary.find_membership(group.id) == nullptr)
+        summary.memberships.push_back(group);
+    }
+  }
+  store_summary(neighbor, std::move(summary));
+  if (!is_restarted) end_retention(neighbor);
+}
+
+void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
   for (auto& [id, group] : memberships_) {
     // Links tend to return together, and the next may revive the group.
     if (group.is_failed() && !summaries_.contains(neighbor)) attach_group(id, group.level, kGrantPinTime);
@@ -100,11 +146,27 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
 }
 
 void GroupSet::remove_neighbor(NeighborId neighbor) {
-  summaries_.erase(neighbor);
-  global_routes_.remove_peer(neighbor);
+  const bool is_retained = links_.get_neighbor(neighbor).is_restarting && summaries_.contains(neighbor);
+  const auto end_exchange = [&](RouteScope& routes) {
+    return is_retained ? routes.retain_peer(neighbor) : routes.remove_peer(neighbor);
+  };
+  if (is_retained) {
+    auto& memberships = summaries_.at(neighbor).memberships;
+    // A daemon that keeps exiting before it is ready must not keep the routes of its predecessor.
+    if (std::ranges::any_of(memberships, [](const MembershipSummary& group) {
+          return group.is_ready && group.handle != RouteScope::kRetainedHandle;
+        }))
+      retention_ends_.erase(neighbor);
+    retention_ends_.try_emplace(neighbor, context_.now + kStaleRouteLifetime);
+    for (MembershipSummary& group : memberships) group.handle = RouteScope::kRetainedHandle;
+  } else {
+    summaries_.erase(neighbor);
+    retention_ends_.erase(neighbor);
+  }
+  end_exchange(global_routes_);
   for (auto& [id, group] : memberships_) {
     group.peer_versions.erase(neighbor);
-    if (!group.routes.remove_peer(neighbor)) continue;
+    if (!end_exchange(group.routes)) continue;
     if (const Instant loss_time = context_.now - links_.get_neighbor(neighbor).silence;
         group.attach_time < loss_time)
       group.recent_loss.record_loss(loss_time, context_.now);
@@ -125,6 +187,13 @@ void GroupSet::leave_outdated_groups() {
 
 void GroupSet::poll() {
   leave_outdated_groups();
+  if (synchronization_ == Synchronization::kEnding) {
+    synchronization_ = Synchronization::kNone;
+    for (const auto& [neighbor, peer] : global_routes_.get_peers()) links_.request_transmission(neighbor);
+  }
+  for (const auto& [neighbor, end] : NeighborMap<Instant>(retention_ends_)) {
+    if (context_.has_reached(end)) end_retention(neighbor);
+  }
   global_routes_.poll();
   update_revoked_grants();
   for (auto& [id, group] : memberships_) {

@@ -32,7 +32,13 @@ class GroupSet : public GroupHierarchy {
   /// Stores `view` if it is newer and passes it on. `source` is 0 at the coordinator.
   void accept_view(GroupView view, NeighborId source);
   void set_summary(NeighborId neighbor, NodeSummary summary);
+  /// The routes and memberships of a neighbor that is restarting stay until its new daemon has sent its own.
   void remove_neighbor(NeighborId neighbor);
+  /// Until the pass after end_synchronization, no group becomes ready and no route is advertised. See
+  /// RestartFilter.
+  void begin_synchronization() { synchronization_ = Synchronization::kRunning; }
+  void end_synchronization();
+  [[nodiscard]] bool is_synchronizing() const { return synchronization_ != Synchronization::kNone; }
 
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
   void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
@@ -51,6 +57,11 @@ class GroupSet : public GroupHierarchy {
   }
   /// Updates `group.standing`. `default_value` applies if no neighbor remembers the previous daemon.
   void update_standing(Membership& group, bool default_value) const;
+  /// Asks a neighbor to attach to the groups of this node, and to keep the slot tables that would end with
+  /// this daemon. Only the first call has an effect.
+  void select_deputy();
+  /// Returns 0 if there is none.
+  [[nodiscard]] Incarnation get_deputy() const { return deputy_; }
   /// Recomputes everything that is derived from bindings, views and routes.
   void poll();
 
@@ -92,6 +103,9 @@ class GroupSet : public GroupHierarchy {
   void update_addresses(Membership& group);
   void update_holder_time(Membership& group);
   void leave_outdated_groups();
+  void store_summary(NeighborId neighbor, NodeSummary summary);
+  /// Removes what is left of the previous daemon of `neighbor`.
+  void end_retention(NeighborId neighbor);
   void attach_parents(const HolderState& holder, int level, MemberRole role);
   void originate_routes();
 
@@ -99,9 +113,14 @@ class GroupSet : public GroupHierarchy {
   RouteScope global_routes_;
   NetworkRoutes network_routes_{context_, global_routes_};
   NeighborMap<NodeSummary> summaries_;
+  /// The neighbors that have just restarted, each with the expiry of the routes of its previous daemon.
+  NeighborMap<Instant> retention_ends_;
+  enum class Synchronization : std::uint8_t { kNone, kRunning, kEnding };
+  Synchronization synchronization_ = Synchronization::kNone;
   std::vector<Prefix> inherited_locators_;
   std::optional<FormerMemberships> former_memberships_;
   OwnAddresses own_addresses_{context_, *this, inherited_locators_};
+  Incarnation deputy_ = 0;
   std::uint64_t summary_version_ = 0;
   Instant new_neighbor_time_ = context_.now;
   std::uint32_t last_handle_ = 0;

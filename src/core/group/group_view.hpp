@@ -155,11 +155,16 @@ struct NodeSummary {
   /// The sender has one neighbor.
   bool is_leaf = false;
   ExportFilter export_filter = ExportFilter::kAll;
+  /// The sender's kernel has kept forwarding since its previous daemon exited.
+  bool is_restarted = false;
+  /// See GroupSet::select_deputy.
+  Incarnation deputy = 0;
 
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
-  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter)
+  VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter,
+               is_restarted, deputy)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

@@ -98,6 +98,10 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
 void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
                                   std::vector<Ipv6Prefix>& removed_routes) {
   const bool has_filter_changed = restart_filter_.poll();
+  if (groups_.is_synchronizing()) {
+    if (!restart_filter_.poll_synchronization()) groups_.end_synchronization();
+    return;
+  }
   bool needs_full_update = update_inputs() || has_filter_changed || next_expiry_ <= context_.now;
   bool has_changed = aggregator_.update_default_hops() || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {

@@ -94,11 +94,15 @@ struct Membership {
   /// When it stopped reaching the quorum over links that are not suspect. A suspicion may be false, so this
   /// only backdates a `recent_loss`.
   RecentLoss suspected_loss;
+  /// The losses of other members, from the LossNotice messages that this node has received.
+  RecentLoss reported_loss;
   /// The identity connects parts that were split when it attached. See DetourDetector.
   bool is_detour = false;
   /// The identity is about to retire, so it prefers any other origin of the group.
   bool is_rerouting = false;
   Instant pinned_until{};
+  /// Until then, an identity serves on the committee. See GroupSet::select_deputy.
+  Instant deputy_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
   PrefixOwnership ownership;

@@ -6,7 +6,7 @@ std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInf
   const auto found = entries_.find(get_link_address(neighbor));
   if (found == entries_.end() || found->second.expiry <= now) return std::nullopt;
   Entry& entry = found->second;
-  if (entry.incarnation == neighbor.incarnation) {
+  if (entry.memberships.incarnation == neighbor.incarnation) {
     entries_.erase(found);
     return std::nullopt;
   }
@@ -22,7 +22,7 @@ void NeighborHistory::remove_neighbor(const NeighborInfo& neighbor, const NodeSu
   std::erase_if(entries_, [&](const auto& item) { return item.second.expiry <= now; });
   if (entries_.size() >= get_max_queue_length(summary.memberships.size())) return;
   Entry& entry = entries_[get_link_address(neighbor)];
-  entry.incarnation = neighbor.incarnation;
+  entry.memberships.incarnation = neighbor.incarnation;
   entry.loss_time = now;
   entry.expiry = now + lifetime;
   entry.memberships.clock = remote_time;

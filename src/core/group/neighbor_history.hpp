@@ -19,9 +19,10 @@ struct FormerMemberships {
   std::vector<GroupId> groups;
   /// The clock of that daemon in its last message. A neighbor that was cut off or paused has an older list.
   Instant clock{};
+  Incarnation incarnation = 0;
 
   [[nodiscard]] bool is_valid() const { return groups.size() <= kMaxMemberships; }
-  VENTO_FIELDS(groups, clock)
+  VENTO_FIELDS(groups, clock, incarnation)
 };
 
 class NeighborHistory {
@@ -34,7 +35,6 @@ class NeighborHistory {
 
  private:
   struct Entry {
-    Incarnation incarnation = 0;
     FormerMemberships memberships;
     Instant loss_time{};
     Instant expiry{};

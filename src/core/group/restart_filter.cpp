@@ -5,6 +5,8 @@ namespace {
 
 /// A former next hop that has not returned this long after the last other neighbor is taken to be gone.
 constexpr Duration kNextHopTimeout = 1s;
+/// From the first neighbor on. It leaves time for a reclaim within kReclaimTimeout.
+constexpr Duration kSynchronizationTimeout = 2s;
 
 }  // namespace
 
@@ -30,17 +32,43 @@ bool RestartFilter::poll() {
     if (group.is_ready) continue;
     for (const auto& [neighbor, peer] : group.routes.get_peers()) pending_peers_.insert(neighbor);
   }
-  if (state_ != State::kRejoining || !has_rejoined()) return pending_peers_ != previous_peers;
+  if (state_ != State::kRejoining || !have_next_hops_returned() ||
+      (!pending_peers_.empty() && !no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)))
+    return pending_peers_ != previous_peers;
   state_ = State::kLearning;
   return true;
 }
 
-bool RestartFilter::has_rejoined() {
+bool RestartFilter::poll_synchronization() {
+  const auto& summaries = groups_.get_summaries();
+  contact_timer_.update(context_, !summaries.empty());
+  if (state_ == State::kFinished || !groups_.has_inherited_locators() ||
+      !groups_.get_own_state().bindings.empty() ||
+      contact_timer_.has_lasted(context_, kSynchronizationTimeout))
+    return false;
+  return !have_next_hops_returned() || !std::ranges::all_of(summaries, [&](const auto& entry) {
+    return has_all_routes(entry.first, entry.second);
+  });
+}
+
+// A neighbor that is synchronizing too has no group that is ready.
+bool RestartFilter::has_all_routes(NeighborId neighbor, const NodeSummary& summary) const {
+  const auto is_synchronized = [&](const RouteScope& routes) {
+    return routes.get_peers().at(neighbor).is_synchronized;
+  };
+  return std::ranges::all_of(summary.memberships, [&](const MembershipSummary& other) {
+    const Membership* group = groups_.find_group(other.id);
+    return !other.is_ready || (is_synchronized(groups_.get_global_routes()) &&
+                               (group == nullptr || is_synchronized(group->routes)));
+  });
+}
+
+bool RestartFilter::have_next_hops_returned() {
   const auto& summaries = groups_.get_summaries();
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
   no_new_neighbor_timer_.update(context_, !summaries.empty());
   if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
-  if (summaries.empty() || !pending_peers_.empty()) return false;
+  if (summaries.empty()) return false;
   std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
   for (const auto& [neighbor, summary] : summaries) {
     const NeighborInfo& info = links_.get_neighbor(neighbor);

@@ -16,6 +16,9 @@ class RestartFilter {
   /// Returns whether the result of another method may have changed.
   bool poll();
   [[nodiscard]] bool is_rejoining() const { return state_ == State::kRejoining; }
+  /// Returns whether the node has yet to learn the routes of its former next hops. Until then it changes no
+  /// kernel route and advertises none, and its neighbors use those of the previous daemon.
+  bool poll_synchronization();
   /// `origin` is the neighbor that originates `route`, or 0.
   [[nodiscard]] bool is_postponed(const KernelRoute& route, NeighborId origin) const;
 
@@ -26,7 +29,9 @@ class RestartFilter {
     kFinished,
   };
 
-  bool has_rejoined();
+  /// Returns whether each next hop of an inherited route is a neighbor again, or is taken to be gone.
+  bool have_next_hops_returned();
+  [[nodiscard]] bool has_all_routes(NeighborId neighbor, const NodeSummary& summary) const;
 
   Context& context_;
   const LinkLayer& links_;
@@ -37,6 +42,7 @@ class RestartFilter {
   /// The peers in the groups that are not ready.
   std::set<NeighborId> pending_peers_;
   ConditionTimer no_new_neighbor_timer_;
+  ConditionTimer contact_timer_;
 };
 
 }  // namespace vento

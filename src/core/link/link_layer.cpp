@@ -226,11 +226,8 @@ void LinkLayer::report_stall(Instant now, const PeerAddress& address, bool is_st
   const auto peer = state_->peers.find(address);
   if (peer == state_->peers.end() || !peer->second.has_session()) return;
   link_detail::Liveness& liveness = peer->second.get_channel().get_liveness();
-  if (is_stalled) {
-    liveness.record_kernel_answer(now);
-  } else {
-    liveness.record_exit();
-  }
+  if (!is_stalled) liveness.record_exit();
+  liveness.record_kernel_answer(now);
   peer->second.refresh_state(now);
 }
 

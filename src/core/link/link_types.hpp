@@ -23,7 +23,8 @@ inline constexpr std::size_t kMaxMessageSize = 65536;
 /// Neighbors plus addresses in a handshake. Packets from further addresses are dropped.
 inline constexpr std::size_t kMaxPeerCount = 4096;
 
-/// Local handle of one adjacency (interface, link-local address, incarnation). Non-zero and never reused.
+/// Local handle of one adjacency (interface, link-local address, incarnation). Non-zero, and reused
+/// only after NeighborInfo::is_restarting.
 using NeighborId = std::uint32_t;
 using MeshKey = std::array<std::uint8_t, 32>;
 using MacAddress = std::array<std::uint8_t, 6>;
@@ -98,6 +99,9 @@ struct NeighborInfo {
   bool is_unproven = false;
   /// The neighbor can put the link on standby, which version 0.1.0 cannot.
   bool accepts_standby = false;
+  /// Set for handle_neighbor_down: another daemon has replaced the neighbor's while the link worked.
+  /// handle_neighbor_up follows at once, with the same NeighborId.
+  bool is_restarting = false;
 };
 
 struct Packet {

@@ -47,6 +47,8 @@ constexpr int kQueueTimeFactor = 6;
 constexpr std::uint32_t kStallAnswerCount = 6;
 /// Two probes within this time show that the neighbor probes at the interval of a busy link.
 constexpr Duration kBusyProbeWindow = 1500ms;
+/// A daemon may take 4 s to restart, and the handshake follows that.
+constexpr Duration kRestartTimeout = 4500ms;
 
 }  // namespace
 
@@ -80,8 +82,9 @@ bool Liveness::is_unresponsive(Instant now) const {
 }
 
 bool Liveness::is_failure_postponed(Instant now) const {
-  return !has_exited_ && ((is_kernel_answering() && now < stall_deadline_) ||
-                          now < std::max(inbound_queue_deadline_, outbound_queue_deadline_));
+  const bool is_stalled = is_kernel_answering() && now < stall_deadline_;
+  if (has_exited_) return is_stalled && now - waiting_since_ < kRestartTimeout;
+  return is_stalled || now < std::max(inbound_queue_deadline_, outbound_queue_deadline_);
 }
 
 void Liveness::record_beacon(Instant now, Duration interval) {
@@ -138,7 +141,8 @@ void Liveness::record_probe(Instant now) {
   if (now < verification_end_) reason = ProbeReason::kHint;
   suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason);
   const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
-  is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || retry_count_ % kRetriesPerKernelProbe == 0);
+  is_kernel_probe_due_ =
+      !is_on_standby_ && (is_suspicion_near || has_exited_ || retry_count_ % kRetriesPerKernelProbe == 0);
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit = is_failure_postponed(now)
@@ -160,7 +164,6 @@ void Liveness::record_probe(Instant now) {
 
 void Liveness::record_kernel_answer(Instant now) {
   has_kernel_answered_ = true;
-  if (has_exited_) return;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);
   // Earlier, the probes were more likely lost.

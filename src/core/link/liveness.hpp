@@ -70,7 +70,8 @@ class Liveness {
   /// Postpones the suspicion, and the failure until after the next kernel probes, but not beyond
   /// `max_stall_time_` after the first unanswered packet.
   void record_kernel_answer(Instant now);
-  /// Records that the neighbor has no daemon. That holds until the next progress.
+  /// Records that the neighbor has no daemon. That holds until the next progress, and limits the stall to the
+  /// time of a restart.
   void record_exit() { has_exited_ = true; }
 
   [[nodiscard]] Instant get_deadline() const;

@@ -33,9 +33,9 @@ std::uint64_t Peer::Tokens::get_outbound_session_id() const { return derive_sess
 
 std::uint64_t Peer::Tokens::get_inbound_session_id() const { return derive_session_id(remote, local); }
 
-Peer::Session::Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
-                       ChannelPolicy& policy, PeerContext& context)
-    : id(++context.last_neighbor_id),
+Peer::Session::Session(Instant now, NeighborId neighbor, const Tokens& session_tokens,
+                       const NeighborInfo& neighbor_info, ChannelPolicy& policy, PeerContext& context)
+    : id(neighbor),
       tokens(session_tokens),
       info(neighbor_info),
       established_at(now),
@@ -208,7 +208,11 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
       std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(now) - handshake.echoed_timestamp)),
                  Duration::zero(), kMaxHandshakeRoundTrip);
   interface_->add_neighbor(round_trip);
+  const bool is_restarting =
+      session_ && session_->info.incarnation != handshake.incarnation && !session_->info.is_suspect;
+  const NeighborId neighbor = is_restarting ? session_->id : ++context_.last_neighbor_id;
   if (session_) {
+    session_->info.is_restarting = is_restarting;
     close_session(now, false);
   }
   const NeighborInfo info{.node_id = handshake.node_id,
@@ -218,7 +222,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .round_trip_time = round_trip,
                           .mac_address = handshake.mac_address,
                           .accepts_standby = handshake.accepts_standby};
-  session_ = std::make_unique<Session>(now, tokens, info, interface_->get_policy(), context_);
+  session_ = std::make_unique<Session>(now, neighbor, tokens, info, interface_->get_policy(), context_);
   session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();

@@ -92,7 +92,7 @@ class Peer {
   };
 
   struct Session {
-    Session(Instant now, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
+    Session(Instant now, NeighborId neighbor, const Tokens& session_tokens, const NeighborInfo& neighbor_info,
             ChannelPolicy& policy, PeerContext& context);
 
     NeighborId id;

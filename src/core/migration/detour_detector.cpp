@@ -10,10 +10,11 @@ DetourDetector::DetourDetector(const Services& services)
 }
 
 void DetourDetector::handle_notice(const LossNotice& notice) {
-  const Membership* group = groups_.find_group(notice.group);
+  Membership* group = groups_.find_group(notice.group);
   if (group == nullptr) return;
   Entry& entry = entries_[notice.group];
   const Instant loss_time = context_.now - notice.age;
+  group->reported_loss.record_loss(loss_time, context_.now);
   entry.loss_time = std::min(entry.loss_time, loss_time);
   // Clock drift shifts the repeated notices of one loss. The first has the least error.
   const bool is_repeated = context_.now < entry.expiry && std::chrono::abs(loss_time - entry.reported_time) <=

@@ -15,6 +15,14 @@ void set_penalties(Membership& group, std::uint32_t anchor_penalty, std::uint32_
                              transit_penalty + (group.is_detour ? kFailedGroupCost : 0));
 }
 
+/// Returns Probe::min_member_age.
+Duration get_min_member_age(const Membership& group, Instant now) {
+  const Instant unreported_loss_time = now - kMaxDetectionDelay - kLossNoticeInterval;
+  const Instant loss_time = std::min({unreported_loss_time, group.get_loss_time(now).value_or(kNever),
+                                      group.reported_loss.get_time(now).value_or(kNever)});
+  return now - std::max(loss_time, group.get_part_entry_time());
+}
+
 /// Returns whether neighbors have confirmed the routes of this node to `group` from outside.
 bool confirm_outside_routes(GroupSet& groups, const Membership& group) {
   if (!group.is_ready) return true;
@@ -70,6 +78,7 @@ void Retirement::handle_probe(Probe probe) {
                                [&](const auto& peer) { return peer.second.incarnation == node; });
   };
   const bool is_accepted = group != nullptr && get_state(probe.group) == State::kNeeded &&
+                           group->get_part_entry_time() <= context_.now - probe.min_member_age &&
                            is_peer(probe.return_path.front()) &&
                            (probe.remaining_path.empty() || is_peer(probe.remaining_path.front()));
   if (!is_accepted || probe.remaining_path.empty()) {
@@ -115,7 +124,7 @@ void Retirement::poll() {
     } else {
       set_rerouting(group, identity.state == State::kRerouting);
       set_penalties(group, get_anchor_penalty(group, identity),
-                    group.is_rerouting ? kReroutePenalty : stall_penalty);
+                    group.is_rerouting ? identity.transit_penalty : stall_penalty);
     }
   }
   for (const GroupId id : retired) {
@@ -188,6 +197,10 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
   const auto has_other_anchor = [&](const Route& route) { return route.path.back() != first_path.back(); };
   if (std::ranges::any_of(candidates, has_other_anchor)) return;
   enter_state(group, identity, State::kRetiring);
+  // Any two peers reach each other along their paths to the anchor. kFallbackCost would mark a split.
+  const std::uint32_t bypass_cost = 2 * std::ranges::max_element(candidates, {}, &Route::cost)->cost;
+  if (identity.timeout_factor > 1)
+    identity.transit_penalty = std::min(kReroutePenalty + bypass_cost, kFallbackCost / 4 * 3);
   // Parallel links give one peer several candidates. Their probes would replace each other in the queue.
   std::set<Incarnation> probed_peers;
   for (const Route& route : candidates) {
@@ -197,7 +210,8 @@ void Retirement::start_probes(const Membership& group, Identity& identity) {
                         Probe{group.id,
                               nonce,
                               {route.path.begin() + 1, std::ranges::find(route.path, *junction) + 1},
-                              {context_.self}});
+                              {context_.self},
+                              get_min_member_age(group, context_.now)});
   }
 }
 

@@ -26,6 +26,9 @@ struct Probe {
   Path remaining_path;
   /// From the sender of this hop, inclusive, back to the prober.
   Path return_path;
+  /// An identity that entered its part of the group more recently refuses the probe. It could become a detour
+  /// through a loss that the prober bridges.
+  Duration min_member_age{};
 
   [[nodiscard]] bool is_valid() const {
     return !return_path.empty() && return_path.size() <= kMaxPathLength + 1;
@@ -36,7 +39,7 @@ struct Probe {
     for (const Incarnation node : return_path) subject = 31 * subject + node;
     return subject;
   }
-  VENTO_FIELDS(group, nonce, remaining_path, return_path)
+  VENTO_FIELDS(group, nonce, remaining_path, return_path, min_member_age)
 };
 
 struct ProbeReply {
@@ -66,6 +69,8 @@ class Retirement {
     State state = State::kNeeded;
     /// Random, so that the peers of two parallel identities all choose the same one.
     std::uint32_t anchor_penalty = 0;
+    /// Applies in kRerouting. After a timeout it exceeds the cost of the bypass.
+    std::uint32_t transit_penalty = kReroutePenalty;
     /// The peers, with their handles, when the attempt began.
     std::map<NeighborId, std::uint32_t> peers;
     std::set<std::uint64_t> pending_nonces;

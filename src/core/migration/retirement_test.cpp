@@ -85,8 +85,41 @@ class RedundantIdentityTest : public testing::Test, public TestLayers {
     }
   }
 
+  /// Returns the last message that any neighbor receives.
+  template <typename Message>
+  Message take_sent_message() {
+    network.run_for(1s);
+    Bytes last;
+    for (link_test::Host& host : network.hosts) {
+      if (auto& messages = host.messages[Priority::kDirectory]; !messages.empty()) last = messages.back();
+    }
+    return decode_message<Message>(decode_message<Envelope>(last).value().payload).value();
+  }
+
   Retirement retirement{services, [](GroupId) { return false; }};
 };
+
+TEST_F(RedundantIdentityTest, RefusesAProbeUntilItIsOlderThanTheLossesThatTheProberBridges) {
+  const NeighborStatus prober = links.get_neighbors().front();
+  relay.add_neighbor(prober.id);
+  const auto is_probe_accepted = [&] {
+    relay.send_message({}, Probe{kGroup, 1, {}, {prober.info.incarnation}, 13s});
+    relay.poll();
+    return take_sent_message<ProbeReply>().has_arrived;
+  };
+  context.now += 12s;
+  EXPECT_FALSE(is_probe_accepted());
+  context.now += 1s;
+  EXPECT_TRUE(is_probe_accepted());
+}
+
+TEST_F(RedundantIdentityTest, AsksForMembersThatAreOlderThanAReportedLoss) {
+  relay.add_neighbor(links.get_neighbors().front().id);
+  context.now += 1min;
+  groups.find_group(kGroup)->reported_loss.record_loss(context.now - 20s, context.now);
+  retirement.poll();
+  EXPECT_EQ(take_sent_message<Probe>().min_member_age, 20s);
+}
 
 TEST_F(RedundantIdentityTest, RetiresAtOnce) {
   retirement.poll();

@@ -95,6 +95,11 @@ bool SlotAcquirer::handle_reply(const SlotReply& reply, const Path& return_path,
   } else if (reply.result == Result::kOccupied && context_.now < reclaim_deadline_) {
     request_.replaced_grant = reply.current_grant;
     retry_timer_ = {};
+  } else if (reply.result == Result::kUnavailable && request_.operation == Operation::kReclaim &&
+             deadline_ + kLastRepairMargin < reclaim_deadline_) {
+    // The absence of this daemon may have made the group fail. Any other request would end the inherited
+    // locator, so this one is repeated until `deadline_`.
+    return false;
   } else {
     if (reply.result == Result::kExhausted) {
       if (!refusal_time_) context_.log_event("join_refused", "the address space is exhausted");

@@ -153,6 +153,23 @@ TEST_F(SlotReleaseTest, ReclaimIsWithdrawnOnlyAfterTheRemovalOfItsLocator) {
   EXPECT_TRUE(was_sent(Operation::kRelease));
 }
 
+TEST_F(SlotReleaseTest, RefusedReclaimIsRepeatedUnderItsGrantUntilItsTimeout) {
+  const Locator locator = make_locator(0, 3);
+  held_locators.set_installed({locator});
+  mover.set_previous_locator({locator.address, context.now + kLease});
+  mover.handle_order({MoveReason::kJoin, context.self, 0, kGroup}, {});
+  advance_time({});
+  const SlotReply refusal{SlotReply::Result::kUnavailable, context.self, requests.at(0).grant};
+  mover.handle_reply(refusal, {});
+  advance_time(kRetryInterval);
+  ASSERT_TRUE(was_sent(Operation::kReclaim));
+  EXPECT_EQ(requests.at(0).grant, refusal.grant);
+  mover.handle_reply(refusal, {});
+  advance_time(kReclaimTimeout);
+  EXPECT_TRUE(mover.is_idle());
+  EXPECT_FALSE(was_sent(Operation::kRelease));
+}
+
 TEST_F(SlotReleaseTest, ReclaimThatNamedAGrantToReplaceDeclinesAnotherPosition) {
   const Locator locator = make_locator(0, 3);
   held_locators.set_installed({locator});

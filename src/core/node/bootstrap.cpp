@@ -14,11 +14,22 @@ Prefix to_prefix(const Locator& locator) {
 
 }  // namespace
 
+bool Bootstrap::poll_replacement() {
+  const Binding* active = groups_.get_own_state().find_binding(BindingState::kActive);
+  drain_timer_.update(context_, !groups_.get_own_addresses().empty());
+  if (active == nullptr || inherited_locators_.empty()) return false;
+  // Once this incarnation holds the old slot, it answers for every locator under it.
+  const bool has_old_slot = inherited_groups_.contains(active->parent) &&
+                            std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
+                              return to_prefix(locator).get_position(0) == active->position;
+                            });
+  return has_old_slot || groups_.get_summaries().empty() || drain_timer_.has_lasted(context_, 2 * kDrainTime);
+}
+
 void Bootstrap::poll() {
   if (!groups_.get_summaries().empty()) contact_time_ = std::min(contact_time_, context_.now);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
-  // Once this incarnation holds the old slot, it answers for every locator under it.
-  const bool is_replaced = has_binding && (has_tried_reclaim_ || !groups_.get_own_addresses().empty());
+  const bool is_replaced = poll_replacement();
   std::erase_if(inherited_locators_, [&](const Locator& locator) {
     const bool is_routed = std::ranges::any_of(groups_.get_memberships(), [&](const auto& group) {
       return group.second.has_locator_prefix(to_prefix(locator));
@@ -84,8 +95,8 @@ void Bootstrap::poll() {
   mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
 }
 
-// The previous daemon may have connected any of its neighbors' groups. Memberships that turn out to be
-// unnecessary retire like any other.
+// Unless a neighbor lists its groups, the previous daemon may have connected any group of a neighbor.
+// Memberships that turn out to be unnecessary retire like any other.
 void Bootstrap::restore_memberships() {
   if (contact_time_ == kNever || context_.now > contact_time_ + kStartupPeriod) {
     restored_groups_.clear();
@@ -94,6 +105,7 @@ void Bootstrap::restore_memberships() {
   const std::uint64_t version = groups_.get_summary_version();
   if (std::exchange(summary_version_, version) == version) return;
   const auto& former = groups_.get_former_memberships();
+  const bool is_list_known = former && !former->groups.empty();
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
     const bool was_peer = std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
@@ -105,7 +117,8 @@ void Bootstrap::restore_memberships() {
                                      std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
                                        return entry.second.find_membership(other.id) != nullptr;
                                      }) > 1;
-      if ((was_peer || may_connect_parts) && restored_groups_.insert(other.id).second)
+      const bool may_have_been_member = was_peer && (was_member || !is_list_known);
+      if ((may_have_been_member || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
       if (group != nullptr) groups_.update_standing(*group, true);
@@ -116,8 +129,8 @@ void Bootstrap::restore_memberships() {
 bool Bootstrap::try_reclaim() {
   if (inherited_locators_.empty() || has_tried_reclaim_) return false;
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (group.level != 1 || group.is_failed() || group.routes.find_coordinator() == nullptr ||
-        !groups_.get_ancestry(id).is_complete())
+    if (group.level != 1 || !group.is_ready || group.is_failed() ||
+        group.routes.find_coordinator() == nullptr || !groups_.get_ancestry(id).is_complete())
       continue;
     for (const Locator& locator : inherited_locators_) {
       if (!group.has_locator_prefix(to_prefix(locator))) continue;

@@ -43,6 +43,8 @@ class Bootstrap {
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
  private:
+  /// Returns whether a binding has taken over the inherited locators, or they have drained.
+  bool poll_replacement();
   void restore_memberships();
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();
@@ -58,6 +60,8 @@ class Bootstrap {
   std::vector<Locator> inherited_locators_;
   /// The groups that have contained one of inherited_locators_.
   std::set<GroupId> inherited_groups_;
+  /// For how long the node has had a locator of its own.
+  ConditionTimer drain_timer_;
   std::set<GroupId> restored_groups_;
   std::uint64_t summary_version_ = 0;
   /// When the first neighbor appeared.

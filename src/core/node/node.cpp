@@ -39,6 +39,7 @@ class Node::Components final : public LinkListener {
         kernel_table(context, daemon, links, groups, config.inherited_routes) {
     held_locators.set_installed(bootstrap.get_inherited_locators());
     daemon.is_restarted = !held_locators.get_installed().empty();
+    if (daemon.is_restarted) groups.begin_synchronization();
     if (config.confirms_activation) set_pending_activations({});
     if (config.node_key) {
       directory = std::make_unique<Directory>(context, links, groups, kernel_table, relay, *config.node_key,
@@ -165,6 +166,11 @@ class Node::Components final : public LinkListener {
                hint != stored_hint) {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);
+    }
+    for (Locator inherited : bootstrap.get_inherited_locators()) {
+      inherited.preferred = false;
+      if (std::ranges::find(current, inherited.address, &Locator::address) == current.end())
+        current.push_back(inherited);
     }
     if (!locators.empty()) last_preferred_locator = locators.front();
     if (last_preferred_locator && !current.empty() &&

@@ -50,6 +50,8 @@ class Context {
 
   Random random;
   const Incarnation self;
+  /// The previous daemon of this node, if a neighbor remembers it. Otherwise 0.
+  Incarnation previous_self = 0;
   const Duration lease_duration;
   const Instant start_time;
   Instant now;

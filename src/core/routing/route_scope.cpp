@@ -65,17 +65,40 @@ std::uint16_t get_destination_limit(const Route& route) {
 }  // namespace
 
 bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
-  if (const auto peer = peers_.find(neighbor); peer != peers_.end() && peer->second.handle == handle)
-    return false;
-  remove_peer(neighbor);
+  const auto previous = peers_.find(neighbor);
+  if (previous != peers_.end() && previous->second.handle == handle) return false;
+  const bool is_retained = previous != peers_.end() && previous->second.handle == kRetainedHandle;
+  const std::size_t route_size = is_retained ? previous->second.route_size : 0;
+  const Incarnation previous_incarnation = is_retained ? previous->second.incarnation : 0;
+  if (!is_retained) remove_peer(neighbor);
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   Peer& peer = peers_[neighbor] = {.handle = handle,
                                    .incarnation = info.incarnation,
+                                   .previous_incarnation = previous_incarnation,
                                    .link_cost = get_routing_cost(info),
                                    .is_suspect = info.is_suspect,
+                                   .route_size = route_size,
                                    .preceding_query = last_query_};
   if (is_advertising_) start_advertising(neighbor, peer);
   return true;
+}
+
+bool RouteScope::retain_peer(NeighborId neighbor) {
+  const auto peer = peers_.find(neighbor);
+  if (peer != peers_.end()) peer->second.handle = kRetainedHandle;
+  return peer != peers_.end();
+}
+
+void RouteScope::remove_retained_routes(NeighborId neighbor) {
+  const auto peer = peers_.find(neighbor);
+  if (peer == peers_.end()) return;
+  for (auto& [destination, entry] : entries_) {
+    const auto route = std::ranges::find(entry->candidates, neighbor, &Route::next_hop);
+    if (route == entry->candidates.end() || route->path.front() == peer->second.incarnation) continue;
+    peer->second.route_size -= get_route_size(*route);
+    entry->candidates.erase(route);
+    select_route(destination, *entry);
+  }
 }
 
 bool RouteScope::remove_peer(NeighborId neighbor) {
@@ -201,7 +224,8 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   std::ranges::move(update.exports, back_inserter(update.routes));
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
-    const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
+    const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self) &&
+                           !contains(route.path, context_.previous_self);
     if (!entries_.contains(destination) && !is_usable) continue;
     if (const auto limit = get_destination_limit(route);
         entries_.size() >= limit && !entries_.contains(destination)) {
@@ -227,6 +251,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     }
     select_route(destination, entry);
   }
+  if (update.is_complete) remove_retained_routes(neighbor);
   for (const std::uint64_t id : withdrawn_exports) acknowledge_withdrawal(neighbor, id);
   if (update.query != 0) {
     peer->second.due_answer = update.query;
@@ -355,7 +380,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   }
 
   if (selected_metric > previous_metric) {
-    const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(destination);
+    const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(entry);
     entry.hold_end = context_.now + hold_time;
     entry.query = ++last_query_;
   }
@@ -417,8 +442,15 @@ bool RouteScope::needs_hold(const Entry& entry, const Route& candidate) const {
           !failed_links_.is_cause_known(context_.now) || !links_.is_fast_point_to_point(candidate.next_hop));
 }
 
-Duration RouteScope::record_loss(Destination destination) {
-  std::erase_if(losses_, [&](const Loss& loss) { return loss.expiry <= context_.now; });
+Duration RouteScope::record_loss(const Entry& entry) {
+  const Destination destination = entry.best->destination;
+  // A link that has just failed, or an origin that has ended, is no sign that stale paths keep returning.
+  const bool is_cause_known = context_.now < entry.failure_expiry ||
+                              contains(ended_originations_, entry.best->origination) ||
+                              entry.best->next_hop == 0;
+  std::erase_if(losses_, [&](const Loss& loss) {
+    return loss.expiry <= context_.now || (is_cause_known && loss.destination == destination);
+  });
   auto loss = std::ranges::find(losses_, destination, &Loss::destination);
   if (loss == losses_.end()) {
     if (losses_.size() == kMaxDestinationsPerScope) return kRouteHoldTime;
@@ -475,6 +507,7 @@ bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) con
   const Path& path = candidate.path;
   return path.size() > 1 && std::ranges::any_of(peers_, [&](const auto& item) {
            const Peer& peer = item.second;
+           if (peer.is_synchronized && contains(path, peer.previous_incarnation)) return true;
            const std::span remainder(std::find(path.begin() + 1, path.end(), peer.incarnation), path.end());
            return !remainder.empty() && peer.is_synchronized && !links_.is_silent(item.first) &&
                   std::ranges::none_of(entry.candidates, [&](const Route& own) {
@@ -592,7 +625,7 @@ void RouteScope::remove_entry(Destination destination) {
 bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size) {
   constexpr std::size_t kRouteOverhead = 22;
   const auto found = peers_.find(neighbor);
-  if (!is_advertising_ || found == peers_.end()) return true;
+  if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
       !peer.is_refresh_due && peer.drained_exports.empty())

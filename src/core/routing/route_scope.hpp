@@ -115,6 +115,8 @@ class RouteScope {
   struct Peer {
     std::uint32_t handle = 0;
     Incarnation incarnation = 0;
+    /// That of the daemon whose routes were retained, or 0.
+    Incarnation previous_incarnation = 0;
     std::uint32_t link_cost = 0;
     bool is_suspect = false;
     ExportFilter export_filter = ExportFilter::kAll;
@@ -141,10 +143,18 @@ class RouteScope {
     std::vector<std::uint64_t> drained_exports;
   };
 
+  /// The handle of a peer whose daemon has restarted, and has not attached to the scope again.
+  static constexpr std::uint32_t kRetainedHandle = UINT32_MAX;
+
   RouteScope(Context& context, LinkLayer& links) : context_(context), links_(links) {}
 
   /// Adds a peer, or restarts the exchange if its `handle` changed. Returns whether it did either.
   bool set_peer(NeighborId neighbor, std::uint32_t handle);
+  /// Ends the exchange with `neighbor`, but keeps its routes until the next exchange has replaced them.
+  /// Returns whether it is a peer.
+  bool retain_peer(NeighborId neighbor);
+  /// Removes the routes that a previous daemon of `neighbor` has advertised.
+  void remove_retained_routes(NeighborId neighbor);
   /// Returns whether `neighbor` was a peer.
   bool remove_peer(NeighborId neighbor);
   /// Has no effect unless `neighbor` is a peer.
@@ -202,6 +212,11 @@ class RouteScope {
     return get_candidates(destination).size() == peers_.size();
   }
   [[nodiscard]] const NeighborMap<Peer>& get_peers() const { return peers_; }
+  /// Returns whether `neighbor` is a peer, and not just retained.
+  [[nodiscard]] bool has_exchange(NeighborId neighbor) const {
+    const auto peer = peers_.find(neighbor);
+    return peer != peers_.end() && peer->second.handle != kRetainedHandle;
+  }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Changes whenever the next hop, holder or suspicion of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
@@ -263,8 +278,8 @@ class RouteScope {
   /// Returns whether the path of `candidate` leads through another responsive peer that advertises a
   /// different one or none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
-  /// Returns the hold time after a loss of the route to `destination`.
-  Duration record_loss(Destination destination);
+  /// Returns the hold time after the loss of `entry.best`.
+  Duration record_loss(const Entry& entry);
   /// Returns any peer's route from `origination`, or null.
   [[nodiscard]] const Route* find_candidate(std::uint32_t origination) const;
   /// Records that `origination` has ended. If this node has a `route` from it, so may the peers.

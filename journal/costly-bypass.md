@@ -1,0 +1,12 @@
+# An identity never retired in favor of a costly bypass
+
+**Found by** the model tester of routing.
+
+**Symptom.** With `interface-cost` 40000 on the bypass, a redundant identity alternated between `needed` and `draining` for good.
+
+**Cause.** Draining added a fixed 65,536 to the routes through the identity, which stayed cheaper than the bypass.
+
+**Fix.** After a timeout, the penalty includes twice the cost of the longest path of a peer to the anchor, which bounds every bypass. It has to stay below the cost that marks a split,
+so a bypass that is longer by 48 links of the highest configurable cost still keeps the identity.
+
+**Test.** `tests/daemon/test_daemon_retirement.py`.

@@ -1,0 +1,128 @@
+// Daemon restarts in whole meshes. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "sim/simulation.hpp"
+
+namespace vento::sim {
+namespace {
+
+using enum OperationKind;
+
+enum class Shape : std::uint8_t { kRing, kChain, kHubs, kSegments, kRandom };
+
+/// Returns a mesh whose links have unequal delays. Those of an even `seed` also lose packets.
+RunInput build_mesh(Shape shape, NodeIndex node_count, std::uint64_t seed) {
+  RunInput input{{.nodes = {{0}}, .duration = 15s}, {.seed = seed}};
+  input.settings.group_sizes.fill(seed % 3 == 0 ? 32 : 6);
+  Random random = derive_random(seed, RandomStream::kFaults);
+  const auto add_link = [&](NodeIndex source, std::uint64_t target, std::uint32_t segment = 0) {
+    input.scenario.links.push_back({.source = source,
+                                    .target = static_cast<NodeIndex>(target),
+                                    .delay_ms = std::array{0.0, 5.0, 25.0}.at(random.draw_below(3)),
+                                    .loss_percent = seed % 2 == 0 ? 15.0 : 0.0,
+                                    .segment = segment});
+  };
+  for (NodeIndex node = 1; node < node_count; ++node) {
+    input.scenario.nodes.push_back({node});
+    input.scenario.flows.push_back({node, (node + node_count / 2) % node_count, 5});
+    const std::uint32_t segment = shape == Shape::kSegments && node % 3 != 0 ? node / 3 + 1 : 0;
+    add_link(node, shape == Shape::kHubs && node >= 3 ? node % 3 : node - 1, segment);
+    if (segment != 0 && node % 3 == 2) add_link(node, node - 2, segment);
+    if (shape == Shape::kRandom && node % 2 == 0) add_link(node, random.draw_below(node - 1));
+  }
+  if (shape == Shape::kRing || shape == Shape::kSegments) add_link(node_count - 1, 0);
+  return input;
+}
+
+void append_restart(Scenario& scenario, OperationKind kind, NodeIndex node, Duration downtime,
+                    Duration uptime) {
+  scenario.events.push_back({scenario.duration, {kind, {node}}});
+  scenario.events.push_back({scenario.duration + downtime, {kStart, {node}}});
+  scenario.duration += downtime + uptime;
+}
+
+void append_rolling_restart(RunInput& input, OperationKind kind, Duration uptime) {
+  constexpr std::array kDowntimes{50ms, 3500ms, 1000ms, 300ms, 2000ms};
+  for (NodeIndex node = 0; node < input.scenario.nodes.size(); ++node)
+    append_restart(input.scenario, kind, node,
+                   kDowntimes.at((node + input.settings.seed) % kDowntimes.size()), uptime);
+}
+
+bool is_routed(Mesh& mesh, NodeIndex node, const Ipv6Address& locator) {
+  for (std::size_t hop_count = 0; hop_count < mesh.get_hosts().size(); ++hop_count) {
+    const ModelKernel& kernel = mesh.get_host(node).get_kernel();
+    if (kernel.has_address(locator)) return true;
+    const InterfaceIndex index = kernel.find_output_interface(locator);
+    if (index == 0) return false;
+    node = mesh.get_network().get_port(node, index).peer;
+  }
+  return false;
+}
+
+/// Expects that, after every change of a kernel, each node reaches each locator from before the first event.
+void expect_continuous_routes(const RunInput& input) {
+  SCOPED_TRACE(format_run_input(input));
+  Simulation simulation(input);
+  Mesh& mesh = simulation.get_mesh();
+  std::vector<Ipv6Address> locators;
+  bool has_failed = false;
+  const auto check_routes = [&] {
+    for (std::size_t pair = 0; !has_failed && pair < locators.size() * locators.size(); ++pair) {
+      const auto source = static_cast<NodeIndex>(pair / locators.size());
+      has_failed = !is_routed(mesh, source, locators[pair % locators.size()]);
+      EXPECT_FALSE(has_failed) << "no route from node " << source << " to node " << pair % locators.size()
+                               << " at " << mesh.get_time().count() << " us";
+    }
+  };
+  mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto time_zero = simulation.get_time_zero();
+    if (!time_zero || entry.time < *time_zero + input.scenario.events.front().at) return;
+    while (locators.size() < mesh.get_hosts().size())
+      locators.push_back(mesh.get_hosts()[locators.size()].get_kernel().get_locators().at(0).address);
+    if (std::holds_alternative<RouteEntry>(entry.body) || std::holds_alternative<AddressEntry>(entry.body))
+      mesh.get_scheduler().schedule_action(entry.time, check_routes);
+  });
+  const Report report = simulation.run_scenario();
+  EXPECT_EQ(report["passed"], true);
+  EXPECT_EQ(locators.size(), input.scenario.nodes.size());
+}
+
+class RollingRestart : public testing::TestWithParam<std::tuple<Shape, std::uint64_t>> {};
+INSTANTIATE_TEST_SUITE_P(Meshes, RollingRestart,
+                         testing::Combine(testing::Values(Shape::kRing, Shape::kChain, Shape::kHubs,
+                                                          Shape::kSegments, Shape::kRandom),
+                                          testing::Range<std::uint64_t>(1, 5)));
+
+TEST_P(RollingRestart, LosesNoLocatorAndNoRoute) {
+  RunInput input = build_mesh(std::get<Shape>(GetParam()), 12, std::get<std::uint64_t>(GetParam()));
+  append_rolling_restart(input, kStop, 4s);
+  expect_continuous_routes(input);
+}
+
+class Restart : public testing::TestWithParam<std::uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(Seeds, Restart, testing::Range<std::uint64_t>(1, 4));
+
+TEST_P(Restart, AttachesToNoGroupThatThePreviousDaemonWasNotIn) {
+  RunInput input = build_mesh(Shape::kChain, 12, 6 * GetParam() + 1);
+  append_rolling_restart(input, kStop, 2s);
+  Simulation simulation(input);
+  SCOPED_TRACE(format_run_input(input));
+  std::map<NodeIndex, std::size_t> previous_counts;
+  std::optional<NodeIndex> restarted_node;
+  simulation.get_mesh().get_recorder().add_observer([&](const RecordEntry& entry) {
+    if (const auto* operation = std::get_if<Operation>(&entry.body))
+      restarted_node = operation->nodes.front();
+    const auto* change = std::get_if<IdentitiesEntry>(&entry.body);
+    if (change == nullptr) return;
+    const Node* node = simulation.get_mesh().get_host(change->node).get_node();
+    if (change->node != restarted_node) {
+      previous_counts[change->node] = change->identities.size();
+    } else if (node != nullptr && node->get_status().locators.at(0).group_ids.front() != 0) {
+      EXPECT_LE(change->identities.size(), previous_counts[change->node]) << "node " << change->node;
+    }
+  });
+  EXPECT_EQ(simulation.run_scenario()["passed"], true);
+}
+
+}  // namespace
+}  // namespace vento::sim
