@@ -75,6 +75,13 @@ void check_interfaces(Findings& findings, const Json& status, const Json& interf
 
 void check_mtu(Findings& findings, const Json& interfaces, const Json& neighbors) {
   for (const Json& neighbor : neighbors) {
+    if (neighbor.value("is_below_minimum_mtu", false)) {
+      findings.add_failure("mtu",
+                           fmt::format("the link to {} on {} drops packets of 1280 bytes, which IPv6 needs; "
+                                       "routes avoid it",
+                                       get_text(neighbor, "address"), get_text(neighbor, "interface")));
+      continue;
+    }
     if (neighbor.value("reduced_mtu", Json()).is_null()) continue;
     findings.add_warning("mtu",
                          fmt::format("the link to {} on {} drops packets of over {} bytes, which is below "
@@ -83,11 +90,15 @@ void check_mtu(Findings& findings, const Json& interfaces, const Json& neighbors
                                      get_text(neighbor, "reduced_mtu")));
   }
   for (const Json& interface : interfaces) {
-    const std::string subject =
-        fmt::format("{} has MTU {}", get_text(interface, "name"), get_text(interface, "mtu"));
+    const Json ipv6_mtu = interface.value("ipv6_mtu", Json());
+    const bool has_lower_setting = ipv6_mtu.is_number() && ipv6_mtu < interface.at("mtu");
+    const char* mtu_key = has_lower_setting ? "ipv6_mtu" : "mtu";
+    const std::string name = get_text(interface, "name");
+    std::string subject = fmt::format("{} has MTU {}", name, get_text(interface, mtu_key));
+    if (has_lower_setting) subject += fmt::format(" in net.ipv6.conf.{}.mtu", name);
     if (interface.at("state") == "small_mtu") {
       findings.add_failure("mtu", subject + "; IPv6 needs 1280");
-    } else if (interface.at("mtu") < kRecommendedMtu) {
+    } else if (interface.at(mtu_key) < kRecommendedMtu) {
       findings.add_warning("mtu", fmt::format("{}; below {}, packets to stable addresses are fragmented",
                                               subject, kRecommendedMtu));
     }
@@ -117,7 +128,7 @@ void check_firewall(Findings& findings, const Json& host, const Json& interfaces
                         fmt::format("UDP port {} is open, and no forward chain drops by default", kLinkPort));
 }
 
-void check_peers(Findings& findings, const Json& status) {
+void check_peers(Findings& findings, const Json& status, const Json& neighbors) {
   const std::map<std::string, std::string> explanations{
       {"other_key", "uses another mesh key"},
       {"other_group_sizes", "uses other group-sizes"},
@@ -128,6 +139,12 @@ void check_peers(Findings& findings, const Json& status) {
     findings.add_failure("peers",
                          fmt::format("{} on {} {}", get_text(peer, "address"), get_text(peer, "interface"),
                                      explanations.contains(reason) ? explanations.at(reason) : reason));
+  }
+  for (const Json& neighbor : neighbors) {
+    if (!neighbor.value("drops_best_effort", false)) continue;
+    findings.add_failure(
+        "peers", fmt::format("the link to {} on {} delivers only packets with priority; routes avoid it",
+                             get_text(neighbor, "address"), get_text(neighbor, "interface")));
   }
   if (status.at("neighbor_count") == 0) findings.add_warning("peers", "the node has no neighbor");
   findings.finish_check("peers",
@@ -201,7 +218,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces,
   check_interfaces(findings, status, interfaces);
   check_mtu(findings, interfaces, neighbors);
   check_firewall(findings, host, interfaces);
-  check_peers(findings, status);
+  check_peers(findings, status, neighbors);
   check_daemon(findings, status);
   check_gateway(findings, status);
   check_tunnel(findings, status);

@@ -221,6 +221,7 @@ void Daemon::poll_components() {
   tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock());
   mtu_prober_.poll(read_clock());
+  best_effort_prober_.poll(read_clock());
   gateway_driver_.poll_firewall(read_clock());
   stall_prober_.receive_answers(read_clock());
   tunnel_driver_.poll(read_clock());
@@ -292,8 +293,8 @@ Instant Daemon::get_next_deadline() const {
   return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   mtu_prober_.get_next_deadline(), tunnel_guard_.get_next_deadline(),
-                   dns_server_.get_next_deadline(), shutdown_deadline_});
+                   mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
+                   tunnel_guard_.get_next_deadline(), dns_server_.get_next_deadline(), shutdown_deadline_});
 }
 
 }  // namespace vento

@@ -1,6 +1,7 @@
 // The Linux host of the protocol core: it owns the components and runs the event loop.
 #pragma once
 
+#include "best_effort_prober.hpp"
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
 #include "dns/dns_server.hpp"
@@ -55,6 +56,7 @@ class Daemon {
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
   StallProber stall_prober_{node_.get_link_layer()};
+  BestEffortProber best_effort_prober_{node_.get_link_layer()};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   DnsServer dns_server_{event_loop_, node_.get_name_service()};

@@ -6,7 +6,6 @@
 #include <bit>
 
 #include "os/clock.hpp"
-#include "os/procfs.hpp"
 
 namespace vento {
 namespace {
@@ -16,6 +15,16 @@ constexpr Duration kSampleInterval = 1500ms;
 constexpr int kMaxPacketsPerDispatch = 2048;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
+
+/// Returns the bytes per second in the busier direction. A counter that was reset counts as 0.
+std::int64_t compute_load(const InterfaceCounters& previous, const InterfaceCounters& current,
+                          Duration elapsed) {
+  const auto received_size =
+      static_cast<std::int64_t>(current.received_byte_count - previous.received_byte_count);
+  const auto transmitted_size =
+      static_cast<std::int64_t>(current.transmitted_byte_count - previous.transmitted_byte_count);
+  return std::max<std::int64_t>({received_size, transmitted_size, 0}) / (elapsed / 1ms) * 1000;
+}
 
 }  // namespace
 
@@ -137,10 +146,14 @@ void LinkDriver::poll(Instant now) {
   sample_at_ = now + kSampleInterval;
   report_echo_replies();
   try {
-    const auto counters = read_transmit_counters();
-    for (const auto& [index, interface] : active_interfaces_) {
-      const auto counter = counters.find(interface.name);
-      if (counter != counters.end()) link_layer_.report_transmit_counter(now, index, counter->second);
+    const auto counters = read_interface_counters();
+    const Duration elapsed = now - std::exchange(sampled_at_, now);
+    for (auto& [index, interface] : active_interfaces_) {
+      const auto entry = counters.find(interface.name);
+      if (entry == counters.end()) continue;
+      link_layer_.report_transmit_counter(now, index, entry->second.transmitted_packet_count);
+      if (const auto previous = std::exchange(interface.counters, entry->second))
+        link_layer_.report_load(index, compute_load(*previous, entry->second, elapsed));
     }
   } catch (const std::system_error& error) {
     logger_.log_warning(fmt::format("silent link failures are detected late: {}", error.what()));

@@ -6,6 +6,7 @@
 #include "link/link_layer.hpp"
 #include "logger.hpp"
 #include "os/link_socket.hpp"
+#include "os/procfs.hpp"
 #include "tunnel_guard.hpp"
 
 namespace vento {
@@ -20,6 +21,8 @@ class LinkDriver {
     std::string_view firewall_state = "untested";
     /// The errno value with which that probe failed for another reason than a firewall, or 0.
     int send_error = 0;
+    /// The values at `sampled_at_`.
+    std::optional<InterfaceCounters> counters;
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
@@ -32,7 +35,7 @@ class LinkDriver {
   /// Tests whether the firewall lets link packets through, on each interface that has no neighbor.
   void probe_firewall();
 
-  /// Reports the kernel's transmit counters if that is due.
+  /// Reports the kernel's interface counters if that is due.
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return active_interfaces_.empty() ? kNever : sample_at_; }
 
@@ -55,6 +58,7 @@ class LinkDriver {
   std::map<InterfaceIndex, ActiveInterface> active_interfaces_;
   /// Gets a copy of each echo request, and is read with the transmit counters.
   FileDescriptor echo_socket_;
+  Instant sampled_at_;
   Instant sample_at_;
   std::uint64_t send_failure_count_ = 0;
 };

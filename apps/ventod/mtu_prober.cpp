@@ -18,25 +18,32 @@ constexpr Duration kUpdateInterval = 1s;
 constexpr Duration kFirstProbeDelay = 1500ms;
 /// For a link that may be slow. LinkDriver needs two samples, 3 s, to detect user traffic on a new interface.
 constexpr Duration kSlowFirstProbeDelay = 5s;
-/// A link with user traffic is probed again after this multiple of the probe's round trip, within the limits.
+/// A link with user traffic is probed again after this multiple of the probe's delay, within the limits.
 constexpr int kRoundTripsPerProbe = 1000;
 constexpr Duration kMinProbeInterval = 5s;
 constexpr Duration kMaxProbeInterval = 10min;
-/// On a busy link beyond both limits, a probe could displace user packets from the queue.
+/// Repeated searches take at most this fraction of the pacing rate.
+constexpr int kSearchBudgetDivisor = 10;
+/// A channel that always uses up its budget must not prevent a search.
+constexpr Duration kMaxBudgetWait = 5s;
+/// A search that takes longer limits the routes to its lower bound meanwhile.
+constexpr Duration kMaxUnappliedSearchTime = 3s;
+/// As long as the link layer challenges a lost neighbor.
+constexpr Duration kLostNeighborMtuLifetime = 15min;
+/// On a saturated link beyond the next two limits, a probe displaces user packets from the queue.
+constexpr Duration kSaturatedFirstProbeDelay = 1min;
 constexpr Duration kSlowRoundTripTime = 60ms;
 constexpr std::uint32_t kSlowPacingRateKbit = 256 / 5;
 constexpr Duration kMinReplyTimeout = 100ms;
 /// An attempt ends this long after its first reply.
 constexpr Duration kReorderingTime = 20ms;
 constexpr std::uint32_t kMaxProbeSize = 65535;
+/// The small request and its reply, and the Ethernet headers of the large ones.
+constexpr std::uint32_t kAttemptOverhead = 152;
 constexpr int kMaxRepliesPerDispatch = 64;
 
 Duration compute_transmission_time(std::uint32_t byte_count, std::uint32_t rate_kbit) {
   return Duration(8ms) * byte_count / std::max(rate_kbit, 1U);
-}
-
-PeerAddress get_peer_address(const NeighborStatus& neighbor) {
-  return {neighbor.info.interface_index, neighbor.info.address};
 }
 
 }  // namespace
@@ -49,59 +56,72 @@ MtuProber::MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loo
       spacing_percent_(50 + static_cast<int>(randombytes_uniform(100))) {}
 
 void MtuProber::poll(Instant now) {
-  if (probe_ && now >= probe_->deadline) {
+  if (attempt_ && now >= attempt_->deadline) {
     receive_replies();
-    probe_->search.record_attempt(probe_->outcome);
-    if (probe_->search.is_running()) {
-      send_attempt(now, *probe_);
-    } else {
-      apply_result(*probe_);
-      stop_probe();
-      update_at_ = now;
-    }
+    finish_attempt(now, *attempt_);
+    stop_attempt();
+    update_at_ = now;
   }
-  if (now < update_at_) return;
+  if (now < std::min(update_at_, resume_at_)) return;
   update_at_ = now + kUpdateInterval;
+  resume_at_ = kNever;
   const std::vector<NeighborStatus> neighbors = link_layer_.get_neighbors();
-  update_links(neighbors);
-  if (!probe_) start_next_probe(now, neighbors);
+  update_links(now, neighbors);
+  if (!attempt_) start_next_attempt(now, neighbors);
 }
 
-void MtuProber::update_links(const std::vector<NeighborStatus>& neighbors) {
+void MtuProber::update_links(Instant now, const std::vector<NeighborStatus>& neighbors) {
+  KernelRouteTable& route_table = kernel_.get_route_table();
   std::map<PeerAddress, Link> previous = std::exchange(links_, {});
   for (const NeighborStatus& neighbor : neighbors) {
-    const PeerAddress peer = get_peer_address(neighbor);
+    const PeerAddress peer = neighbor.get_peer_address();
     const MeshInterface* interface = kernel_.get_interface_table().find_interface(peer.first);
     if (interface == nullptr) continue;
-    Link link{std::min(interface->link.mtu, kMaxProbeSize), neighbor.established_at};
+    Link link{neighbor.id, std::clamp(interface->link.mtu, kMinIpv6Mtu, kMaxProbeSize),
+              neighbor.established_at};
     const auto entry = previous.find(peer);
-    if (entry != previous.end() && entry->second.interface_mtu == link.interface_mtu)
+    if (entry != previous.end() && entry->second.neighbor == link.neighbor &&
+        entry->second.interface_mtu == link.interface_mtu)
       link = previous.extract(entry).mapped();
     links_.emplace(peer, link);
+    // A limit from an earlier adjacency or daemon would override a smaller MTU of the interface.
+    if (route_table.get_next_hop_mtu(peer) >= link.interface_mtu) route_table.set_next_hop_mtu(peer, 0);
+    link_layer_.set_defect(now, neighbor.id, LinkDefect::kSmallMtu, link.is_below_minimum);
   }
   for (const auto& [peer, link] : previous) {
-    kernel_.get_route_table().set_next_hop_mtu(peer, 0);
-    if (probe_ && probe_->peer == peer) stop_probe();
+    if (route_table.get_next_hop_mtu(peer) != 0) expiry_times_[peer] = now + kLostNeighborMtuLifetime;
+    if (attempt_ && attempt_->peer == peer) stop_attempt();
   }
+  std::erase_if(expiry_times_, [&](const auto& entry) {
+    if (links_.contains(entry.first)) return true;
+    if (now >= entry.second) route_table.set_next_hop_mtu(entry.first, 0);
+    return now >= entry.second;
+  });
 }
 
 Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& link,
                                     const Segment& segment) const {
+  if (link.is_searching()) return link.probed_at + link.attempt_pacing_time;
   // The idle traffic of a shared segment must not grow with the number of pairs.
-  if (!neighbor.is_busy && (link.is_probed || segment.neighbor_count > 1)) return kNever;
+  if (!neighbor.is_busy && !link.is_below_minimum && (link.search || segment.neighbor_count > 1))
+    return kNever;
   const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
   const bool is_slow = has_long_round_trip && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
-  if (neighbor.is_busy && is_slow) return link.probed_at + kMaxProbeInterval;
+  if (neighbor.is_saturated && is_slow)
+    return link.probed_at + (link.search ? kMaxProbeInterval : kSaturatedFirstProbeDelay);
+  // The propagation delay of a fast link says nothing about the airtime of a probe.
+  const Duration probe_delay = link.probe_round_trip_time - (is_slow ? 0s : neighbor.info.round_trip_time);
+  const Duration repetition_interval =
+      std::clamp(std::max(kRoundTripsPerProbe * probe_delay, kSearchBudgetDivisor * link.search_pacing_time),
+                 kMinProbeInterval, kMaxProbeInterval);
   const Duration first_delay = has_long_round_trip ? kSlowFirstProbeDelay : kFirstProbeDelay;
-  const Duration interval = link.is_probed ? std::clamp(kRoundTripsPerProbe * link.probe_round_trip_time,
-                                                        kMinProbeInterval, kMaxProbeInterval)
-                                           : first_delay;
   const Duration spacing =
       (segment.neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
-  return std::max(link.probed_at + interval, segment.probed_at + spacing * spacing_percent_ / 100);
+  return std::max(link.probed_at + (link.search ? repetition_interval : first_delay),
+                  segment.probed_at + spacing * spacing_percent_ / 100);
 }
 
-void MtuProber::start_next_probe(Instant now, const std::vector<NeighborStatus>& neighbors) {
+void MtuProber::start_next_attempt(Instant now, const std::vector<NeighborStatus>& neighbors) {
   std::map<InterfaceIndex, Segment> segments;
   for (const auto& [peer, link] : links_) {
     Segment& segment = segments[peer.first];
@@ -111,84 +131,113 @@ void MtuProber::start_next_probe(Instant now, const std::vector<NeighborStatus>&
   const NeighborStatus* next_neighbor = nullptr;
   Instant oldest_probe_time = kNever;
   for (const NeighborStatus& neighbor : neighbors) {
-    const auto entry = links_.find(get_peer_address(neighbor));
-    if (entry == links_.end() || entry->second.probed_at >= oldest_probe_time ||
-        now < compute_due_time(neighbor, entry->second, segments.at(entry->first.first)))
-      continue;
-    next_neighbor = &neighbor;
-    oldest_probe_time = entry->second.probed_at;
+    const auto entry = links_.find(neighbor.get_peer_address());
+    if (entry == links_.end()) continue;
+    const Link& link = entry->second;
+    const Instant due_time = compute_due_time(neighbor, link, segments.at(entry->first.first));
+    if (now < due_time || (!neighbor.has_spare_budget && now < due_time + kMaxBudgetWait)) {
+      if (link.is_searching())
+        resume_at_ = std::min(resume_at_, now < due_time ? due_time : now + kMinReplyTimeout);
+    } else if (link.probed_at < oldest_probe_time) {
+      next_neighbor = &neighbor;
+      oldest_probe_time = link.probed_at;
+    }
   }
-  if (next_neighbor != nullptr) start_probe(now, *next_neighbor);
+  if (next_neighbor != nullptr) start_attempt(now, *next_neighbor);
 }
 
-void MtuProber::start_probe(Instant now, const NeighborStatus& neighbor) {
-  const PeerAddress peer = get_peer_address(neighbor);
+void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
+  const PeerAddress peer = neighbor.get_peer_address();
   Link& link = links_.at(peer);
   link.probed_at = now;
-  link.is_probed = true;
-  link.probe_round_trip_time = kMinReplyTimeout;
-  if (link.interface_mtu <= kMinIpv6Mtu) return;
+  if (!link.search || !link.search->is_running()) {
+    link.search.emplace(link.interface_mtu);
+    link.search_pacing_time = {};
+    link.probe_round_trip_time = kMinReplyTimeout;
+  }
+  const std::uint32_t size = link.search->get_probe_size();
+  const Duration timeout = kMinReplyTimeout + 2 * neighbor.info.round_trip_time +
+                           compute_transmission_time(size, neighbor.pacing_rate_kbit) +
+                           (neighbor.has_queue ? link_layer_.get_retransmission_timeout(neighbor.id) : 0s);
+  attempt_ = {peer, neighbor, size, now + timeout, randombytes_random()};
   socket_ = open_icmp_socket({ICMP6_ECHO_REPLY});
-  // Without CAP_NET_RAW, the MTU of the interface applies.
+  // Without CAP_NET_RAW, the search is inconclusive.
   if (!socket_.is_open()) return;
+  set_socket_option(socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
+  link_layer_.charge_host_packet(now, neighbor.id, size);
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_replies(); });
-  probe_ = {peer, MtuSearch(link.interface_mtu), neighbor.pacing_rate_kbit, neighbor.info.round_trip_time};
-  send_attempt(now, *probe_);
-}
-
-void MtuProber::send_attempt(Instant now, Probe& probe) {
-  const std::uint32_t size = probe.search.get_probe_size();
-  probe.sent_at = now;
-  probe.token = randombytes_random();
-  probe.outcome = MtuSearch::Outcome::kBothLost;
-  probe.deadline = now + kMinReplyTimeout + 2 * probe.round_trip_time +
-                   compute_transmission_time(size, probe.pacing_rate_kbit);
   icmp6_hdr header{.icmp6_type = ICMP6_ECHO_REQUEST};
-  header.icmp6_data32[0] = probe.token;
+  header.icmp6_data32[0] = attempt_->token;
   Bytes request(size - sizeof(ip6_hdr));
   std::memcpy(request.data(), &header, sizeof(header));
   // A failed send is a lost packet.
   for (const ByteSpan payload : {ByteSpan(request), ByteSpan(request).first(sizeof(header))}) {
-    if (send_datagram(socket_, {probe.peer.first, {}, probe.peer.second, payload}, 0) == 0)
-      link_layer_.report_control_packet(probe.peer.first);
+    if (send_datagram(socket_, {peer.first, {}, peer.second, payload}, 0) == 0)
+      link_layer_.report_control_packet(peer.first);
   }
 }
 
 void MtuProber::receive_replies() {
-  for (int count = 0; probe_ && count < kMaxRepliesPerDispatch; ++count) {
+  for (int count = 0; attempt_ && count < kMaxRepliesPerDispatch; ++count) {
     std::array<std::uint8_t, sizeof(icmp6_hdr) + 1> buffer{};
     const std::optional<Datagram> reply = receive_datagram(socket_, buffer);
     if (!reply) return;
     icmp6_hdr header{};
     std::memcpy(&header, buffer.data(), sizeof(header));
-    if (header.icmp6_data32[0] != probe_->token) continue;
-    link_layer_.report_stall(read_clock(), probe_->peer, true);
-    probe_->deadline = std::min(probe_->deadline, read_clock() + kReorderingTime);
+    if (header.icmp6_data32[0] != attempt_->token) continue;
+    attempt_->deadline = std::min(attempt_->deadline, read_clock() + kReorderingTime);
     if (reply->payload.size() > sizeof(header)) {
-      probe_->outcome = MtuSearch::Outcome::kDelivered;
-      links_.at(probe_->peer).probe_round_trip_time = read_clock() - probe_->sent_at;
-    } else if (probe_->outcome == MtuSearch::Outcome::kBothLost) {
-      probe_->outcome = MtuSearch::Outcome::kOnlyProbeLost;
+      attempt_->outcome = MtuSearch::Outcome::kDelivered;
+      Link& link = links_.at(attempt_->peer);
+      link.probe_round_trip_time = reply->arrival_time - link.probed_at;
+    } else if (attempt_->outcome == MtuSearch::Outcome::kBothLost) {
+      attempt_->outcome = MtuSearch::Outcome::kOnlyProbeLost;
     }
   }
 }
 
-void MtuProber::apply_result(const Probe& probe) {
-  const MeshInterface* interface = kernel_.get_interface_table().find_interface(probe.peer.first);
-  if (interface == nullptr || probe.search.get_state() != MtuSearch::State::kComplete) return;
-  const std::uint32_t mtu = probe.search.get_mtu();
-  if (kernel_.get_route_table().set_next_hop_mtu(probe.peer,
-                                                 mtu < links_.at(probe.peer).interface_mtu ? mtu : 0)) {
-    logger_.log_event(
-        {"link_mtu", fmt::format("the link to {} on {} delivers {} bytes", format_address(probe.peer.second),
-                                 interface->link.name, mtu)});
-  }
+void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
+  Link& link = links_.at(attempt.peer);
+  if (!link.search) return;
+  // The reply is charged too. It stands for this kernel's reply to the same probe of the neighbor.
+  const bool is_delivered = attempt.outcome == MtuSearch::Outcome::kDelivered;
+  const std::uint32_t byte_count = (is_delivered ? 2 : 1) * attempt.size + kAttemptOverhead;
+  link_layer_.charge_host_packet(now, link.neighbor, byte_count - attempt.size);
+  link.attempt_pacing_time = compute_transmission_time(byte_count, attempt.neighbor.pacing_rate_kbit);
+  link.search_pacing_time += link.attempt_pacing_time;
+  // A full queue with a limit in bytes also admits only small packets, and load must not move routes.
+  const bool is_ambiguous = !is_delivered && attempt.neighbor.has_queue &&
+                            link.search->get_state() == MtuSearch::State::kTestingMinimum;
+  link.search->record_attempt(is_ambiguous ? MtuSearch::Outcome::kBothLost : attempt.outcome);
+  apply_result(attempt.peer, link, *link.search);
 }
 
-void MtuProber::stop_probe() {
+void MtuProber::apply_result(const PeerAddress& peer, Link& link, const MtuSearch& search) {
+  const MeshInterface* interface = kernel_.get_interface_table().find_interface(peer.first);
+  if (interface == nullptr) return;
+  KernelRouteTable& route_table = kernel_.get_route_table();
+  const std::uint32_t mtu = search.get_mtu();
+  const MtuSearch::State state = search.get_state();
+  if (state == MtuSearch::State::kBisecting && link.search_pacing_time > kMaxUnappliedSearchTime &&
+      route_table.get_next_hop_mtu(peer) == 0) {
+    link.is_mtu_provisional = route_table.set_next_hop_mtu(peer, mtu);
+  }
+  const bool is_below_minimum = state == MtuSearch::State::kBelowMinimum;
+  if (state != MtuSearch::State::kComplete && !is_below_minimum) return;
+  if (is_below_minimum) link.probe_round_trip_time = {};
+  bool has_changed = route_table.set_next_hop_mtu(peer, mtu < link.interface_mtu ? mtu : 0);
+  has_changed |= std::exchange(link.is_below_minimum, is_below_minimum) != is_below_minimum;
+  has_changed |= std::exchange(link.is_mtu_provisional, false);
+  if (!has_changed) return;
+  logger_.log_event(
+      {"link_mtu", fmt::format("the link to {} on {} delivers {}{} bytes", format_address(peer.second),
+                               interface->link.name, is_below_minimum ? "less than " : "", mtu)});
+}
+
+void MtuProber::stop_attempt() {
   event_loop_.remove_watch(socket_.get());
   socket_ = FileDescriptor();
-  probe_.reset();
+  attempt_.reset();
 }
 
 }  // namespace vento

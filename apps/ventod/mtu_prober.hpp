@@ -1,8 +1,9 @@
 // Detects links that deliver less than the MTU of their interface, such as one through a bridge with a
 // smaller MTU. They drop packets without an ICMPv6 error, so the routes through them get an MTU of their own.
+// A link that delivers less than the minimum IPv6 MTU is reported as defective.
 //
-// Probes are ICMPv6 echo requests, which the kernel of any neighbor answers. One neighbor is probed at a
-// time.
+// Probes are ICMPv6 echo requests, which the kernel of any neighbor answers. One attempt is in flight at a
+// time, and the attempts on each link are paced.
 #pragma once
 
 #include <map>
@@ -20,15 +21,25 @@ class MtuProber {
   MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger);
 
   void poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const { return probe_ ? probe_->deadline : kNever; }
+  [[nodiscard]] Instant get_next_deadline() const { return attempt_ ? attempt_->deadline : resume_at_; }
 
  private:
   struct Link {
+    NeighborId neighbor = 0;
     std::uint32_t interface_mtu = 0;
-    /// At first, the start of the adjacency.
+    /// The start of the latest attempt; at first, that of the adjacency.
     Instant probed_at;
-    bool is_probed = false;
+    /// The time that the bytes of the latest attempt, and of its whole search, take at the pacing rate.
+    Duration attempt_pacing_time{};
+    Duration search_pacing_time{};
     Duration probe_round_trip_time{};
+    /// The latest search.
+    std::optional<MtuSearch> search;
+    bool is_below_minimum = false;
+    /// The routes have the lower bound of a search that has not completed.
+    bool is_mtu_provisional = false;
+
+    [[nodiscard]] bool is_searching() const { return search && search->is_running(); }
   };
 
   /// The links of one interface.
@@ -37,29 +48,25 @@ class MtuProber {
     Instant probed_at;
   };
 
-  /// The search on one link.
-  struct Probe {
+  struct Attempt {
     PeerAddress peer;
-    MtuSearch search;
-    std::uint32_t pacing_rate_kbit = 0;
-    Duration round_trip_time{};
-    /// The start and end of the current attempt.
-    Instant sent_at;
+    NeighborStatus neighbor;
+    std::uint32_t size = 0;
     Instant deadline;
-    /// Random. It identifies the replies to the current attempt.
+    /// Random. It identifies the replies.
     std::uint32_t token = 0;
     MtuSearch::Outcome outcome = MtuSearch::Outcome::kBothLost;
   };
 
-  void update_links(const std::vector<NeighborStatus>& neighbors);
+  void update_links(Instant now, const std::vector<NeighborStatus>& neighbors);
   [[nodiscard]] Instant compute_due_time(const NeighborStatus& neighbor, const Link& link,
                                          const Segment& segment) const;
-  void start_next_probe(Instant now, const std::vector<NeighborStatus>& neighbors);
-  void start_probe(Instant now, const NeighborStatus& neighbor);
-  void send_attempt(Instant now, Probe& probe);
+  void start_next_attempt(Instant now, const std::vector<NeighborStatus>& neighbors);
+  void start_attempt(Instant now, const NeighborStatus& neighbor);
   void receive_replies();
-  void apply_result(const Probe& probe);
-  void stop_probe();
+  void finish_attempt(Instant now, const Attempt& attempt);
+  void apply_result(const PeerAddress& peer, Link& link, const MtuSearch& search);
+  void stop_attempt();
 
   LinkLayer& link_layer_;
   Kernel& kernel_;
@@ -68,10 +75,14 @@ class MtuProber {
   /// Random, so that the nodes of a shared segment do not probe together.
   int spacing_percent_;
   std::map<PeerAddress, Link> links_;
-  std::optional<Probe> probe_;
-  /// Open only during a search, since it gets a copy of every echo reply to this host.
+  /// When the reduced MTU of each former neighbor is forgotten.
+  std::map<PeerAddress, Instant> expiry_times_;
+  std::optional<Attempt> attempt_;
+  /// Open only during an attempt, since it gets a copy of every echo reply to this host.
   FileDescriptor socket_;
   Instant update_at_;
+  /// When the next attempt of a running search is due.
+  Instant resume_at_ = kNever;
 };
 
 }  // namespace vento

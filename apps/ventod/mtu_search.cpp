@@ -11,7 +11,7 @@ constexpr int kMaxConsecutiveTimeouts = 6;
 }  // namespace
 
 MtuSearch::MtuSearch(std::uint32_t interface_mtu)
-    : state_(interface_mtu > kMinIpv6Mtu ? State::kTestingInterfaceMtu : State::kComplete),
+    : state_(interface_mtu > kMinIpv6Mtu ? State::kTestingInterfaceMtu : State::kTestingMinimum),
       upper_bound_(interface_mtu) {}
 
 std::uint32_t MtuSearch::get_probe_size() const {
@@ -20,7 +20,8 @@ std::uint32_t MtuSearch::get_probe_size() const {
 
 void MtuSearch::record_attempt(Outcome outcome) {
   if (outcome == Outcome::kBothLost) {
-    if (++timeout_count_ == kMaxConsecutiveTimeouts) state_ = State::kInconclusive;
+    if (++timeout_count_ == kMaxConsecutiveTimeouts)
+      state_ = state_ == State::kTestingMinimum ? State::kComplete : State::kInconclusive;
     return;
   }
   timeout_count_ = 0;
@@ -32,7 +33,12 @@ void MtuSearch::record_attempt(Outcome outcome) {
     upper_bound_ = get_probe_size() - 1;
   }
   probe_loss_count_ = 0;
-  state_ = lower_bound_ == upper_bound_ ? State::kComplete : State::kBisecting;
+  if (lower_bound_ != upper_bound_) {
+    state_ = lower_bound_ < upper_bound_ ? State::kBisecting : State::kBelowMinimum;
+  } else {
+    const bool is_tested = lower_bound_ > kMinIpv6Mtu || state_ == State::kTestingMinimum;
+    state_ = is_tested ? State::kComplete : State::kTestingMinimum;
+  }
 }
 
 }  // namespace vento

@@ -12,9 +12,17 @@ inline constexpr std::uint32_t kMinIpv6Mtu = 1280;
 
 class MtuSearch {
  public:
-  enum class State : std::uint8_t { kTestingInterfaceMtu, kBisecting, kComplete, kInconclusive };
+  enum class State : std::uint8_t {
+    kTestingInterfaceMtu,
+    kBisecting,
+    kTestingMinimum,
+    kComplete,
+    kBelowMinimum,
+    kInconclusive
+  };
   enum class Outcome : std::uint8_t { kDelivered, kOnlyProbeLost, kBothLost };
 
+  /// `interface_mtu` is at least kMinIpv6Mtu.
   explicit MtuSearch(std::uint32_t interface_mtu);
 
   void record_attempt(Outcome outcome);
@@ -22,7 +30,7 @@ class MtuSearch {
   [[nodiscard]] State get_state() const { return state_; }
   [[nodiscard]] bool is_running() const { return state_ < State::kComplete; }
   [[nodiscard]] std::uint32_t get_probe_size() const;
-  /// Final in state kComplete. It is never below kMinIpv6Mtu.
+  /// Final in the states kComplete and kBelowMinimum. It is never below kMinIpv6Mtu.
   [[nodiscard]] std::uint32_t get_mtu() const { return lower_bound_; }
 
  private:

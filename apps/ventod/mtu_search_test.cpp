@@ -31,6 +31,13 @@ TEST(MtuSearchTest, FindsEveryLinkMtu) {
   }
 }
 
+TEST(MtuSearchTest, TestsTheMinimumMtu) {
+  for (const std::uint32_t interface_mtu : {1280U, 1281U, 1500U}) {
+    EXPECT_EQ(run_search(interface_mtu, 1279).get_state(), MtuSearch::State::kBelowMinimum);
+    EXPECT_EQ(run_search(interface_mtu, 1280).get_state(), MtuSearch::State::kComplete);
+  }
+}
+
 TEST(MtuSearchTest, SilentLinkIsInconclusive) {
   EXPECT_EQ(run_search(1500, 1500, 100).get_state(), MtuSearch::State::kInconclusive);
 }

@@ -85,6 +85,8 @@ Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources)
           {"queued_bytes", neighbor.queued_byte_count},
           {"is_busy", neighbor.is_busy},
           {"is_suspect", neighbor.info.is_suspect},
+          {"is_below_minimum_mtu", contains(neighbor.defects, LinkDefect::kSmallMtu)},
+          {"drops_best_effort", contains(neighbor.defects, LinkDefect::kBestEffortLoss)},
           {"uptime_s", (read_clock() - neighbor.established_at) / 1s},
           {"incarnation", format_id(neighbor.info.incarnation)}};
 }
@@ -98,6 +100,15 @@ Json describe_item(const RouteStatus& status, const ReportSources& sources) {
           {"cost", status.cost}};
 }
 
+/// The kernel sends no notification when this setting changes. An interface without IPv6 lacks it.
+Json describe_ipv6_mtu(const std::string& interface_name) {
+  try {
+    return read_ipv6_setting(interface_name, "mtu");
+  } catch (const std::system_error&) {
+    return {};
+  }
+}
+
 Json describe_item(const KernelInterfaceTable::InterfaceMap::value_type& entry,
                    const ReportSources& sources) {
   const auto& [index, interface] = entry;
@@ -108,6 +119,7 @@ Json describe_item(const KernelInterfaceTable::InterfaceMap::value_type& entry,
           {"state", interface.get_state()},
           {"address", format_address(interface.address)},
           {"mtu", interface.link.mtu},
+          {"ipv6_mtu", describe_ipv6_mtu(interface.link.name)},
           {"rate_kbit", active.config.rate_kbit == 0 ? Json() : Json(active.config.rate_kbit)},
           {"cost", active.config.cost == 0 ? Json() : Json(active.config.cost)},
           {"firewall", active.firewall_state},

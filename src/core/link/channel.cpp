@@ -35,6 +35,11 @@ constexpr Duration kBatchInterval = 10ms;
 /// A quiet channel sends two messages at once. One message per interval keeps it busy.
 constexpr Duration kBacklogPerMessage = 2 * kBatchInterval;
 constexpr Duration kUnbatchedBacklog = 3 * kBatchInterval;
+/// The hellos and challenges of one handshake. The budget has room for only one in 5 s.
+constexpr std::size_t kHandshakeSize = 400;
+constexpr Duration kRecoveryProbeInterval = 500ms;
+/// A radio may deliver only this fraction of the rate that a train has measured.
+constexpr int kLoadedRateDivisor = 4;
 
 }  // namespace
 
@@ -132,7 +137,8 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   apply_acknowledgment(now, arrived_at, fields);
   cost_.record_inbound(change);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
-  liveness_.set_capacity(get_capacity());
+  liveness_.set_capacity(get_capacity(), policy_.share_count);
+  liveness_.set_loaded(is_loaded());
   update_pacer(now);
   // An empty bucket would delay the transmission that starts a trial. A further padded packet replaces it.
   if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
@@ -200,8 +206,8 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
     if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
       const Duration min_ack_delay = fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
       const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
-      quality_.record_round_trip(now, round_trip);
-      cost_.record_round_trip(round_trip, get_capacity());
+      quality_.record_round_trip(now, round_trip, is_loaded());
+      cost_.record_round_trip(round_trip, get_capacity(), is_loaded());
       if (packet->sent_at >= stall_end_) {
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
@@ -229,6 +235,18 @@ std::int64_t Channel::get_capacity() const {
                   cost_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
 
+bool Channel::is_loaded() const {
+  const std::int64_t rate =
+      policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate();
+  return policy_.load * kLoadedRateDivisor >= (rate != 0 ? std::min(rate, kReferenceRate) : kDefaultCapacity);
+}
+
+Instant Channel::get_recovery_probe_time() const {
+  return !liveness_.is_waiting() && cost_.is_recovering()
+             ? largest_received_at_ + kRecoveryProbeInterval * policy_.share_count
+             : kNever;
+}
+
 bool Channel::is_slow() const {
   return quality_.get_queue_margin() > 0s && get_capacity() <= kDefaultCapacity &&
          (quality_.get_min_round_trip() >= kMinSlowRoundTrip || has_had_user_traffic());
@@ -253,6 +271,13 @@ void Channel::update_pacer(Instant now) {
                                   policy_.share_count == 1 && now >= policy_.probing.busy_until;
   const std::int64_t capacity = get_capacity() * (has_spare_capacity ? kBacklogFactor : 1);
   pacer_.set_capacity(now, std::max<std::int64_t>(capacity / policy_.share_count, 1));
+}
+
+void Channel::resume_pacer(Instant now, Instant full_time) {
+  if (full_time <= now) return;
+  update_pacer(now);
+  pacer_.restore_full_time(full_time);
+  pacer_.charge_packet(now, kHandshakeSize);
 }
 
 void Channel::detect_stall(Instant now) {
@@ -284,7 +309,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   }
   // The first packet of a train only marks its start.
   const bool starts_train = try_start_measurement(now);
-  is_probe_due_ |= starts_train;
+  is_probe_due_ |= starts_train || now >= get_recovery_probe_time();
   fields.is_padded = trial_packet_count_ > 0 && !starts_train;
   if (fields.is_padded) {
     --trial_packet_count_;
@@ -496,8 +521,8 @@ Instant Channel::get_send_time(Priority priority) const {
 }
 
 Instant Channel::get_deadline() const {
-  Instant deadline =
-      std::min({flush_at_, liveness_.get_deadline(), repeat_timer_.get_deadline(), get_measurement_time()});
+  Instant deadline = std::min({flush_at_, liveness_.get_deadline(), repeat_timer_.get_deadline(),
+                               get_measurement_time(), get_recovery_probe_time()});
   for (const Priority priority : kPriorities) {
     deadline = std::min(deadline, get_send_time(priority));
   }
@@ -512,6 +537,9 @@ bool Channel::is_saturated(Instant now) const {
 void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.loss_percent = static_cast<std::uint32_t>(std::lrint(100 * quality_.get_round_trip_loss()));
   status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
+  status.has_queue = cost_.has_queue() && is_loaded();
+  status.is_saturated = is_saturated(now);
+  status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;
   status.is_busy = now < policy_.probing.busy_until;
   for (const StreamSender& sender : senders_) {
     status.queued_byte_count += sender.get_queued_byte_count();

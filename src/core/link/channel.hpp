@@ -25,6 +25,8 @@ struct ChannelPolicy {
   std::int64_t configured_capacity = 0;
   /// Each channel is paced for the capacity divided by this count.
   std::int64_t share_count = 1;
+  /// The bytes per second of the interface, in its busier direction; 0 if the host does not report them.
+  std::int64_t load = 0;
   std::uint32_t next_hello_index = 0;
 };
 
@@ -51,6 +53,10 @@ class Channel {
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
   void request_hello_report(Instant now);
+  /// `full_time` is the get_pacer_full_time of the previous adjacency with this peer.
+  void resume_pacer(Instant now, Instant full_time);
+  [[nodiscard]] Instant get_pacer_full_time() const { return pacer_.get_full_time(); }
+  void charge_host_packet(Instant now, std::size_t size) { pacer_.charge_packet(now, size); }
   /// Whether packets with segments must be of type kCompact. It never becomes false again.
   [[nodiscard]] bool is_compact() const { return is_compact_; }
 
@@ -99,6 +105,10 @@ class Channel {
   /// Starts a trial if the RateMeter needs one. Returns whether it did.
   bool try_start_measurement(Instant now);
   [[nodiscard]] Instant get_measurement_time() const;
+  /// Returns when LinkCost::is_recovering calls for the next probe.
+  [[nodiscard]] Instant get_recovery_probe_time() const;
+  /// Returns whether the interface carries enough traffic to keep a queue on the link.
+  [[nodiscard]] bool is_loaded() const;
   [[nodiscard]] bool may_be_fast() const;
   void detect_stall(Instant now);
   void update_pacer(Instant now);

@@ -12,11 +12,12 @@ constexpr Duration kMaxIsolatedHelloInterval = 2s;
 constexpr Duration kMaxUnverifiedHelloInterval = 4s;
 constexpr Duration kSteadyHelloInterval = 12s;
 constexpr Duration kBusyHelloInterval = 500ms;
-/// With this many neighbors, hellos are beacons. Up to 50 nodes send five a second in total.
+/// With this many neighbors, hellos are beacons. Up to 35 nodes send five a second in total.
 constexpr std::uint32_t kMinBeaconNeighborCount = 4;
 constexpr Duration kBeaconIntervalPerNeighbor = 200ms;
 constexpr Duration kMinBeaconInterval = 4s;
-constexpr Duration kMaxBeaconInterval = 10s;
+/// With its jitter, it leaves time for the probes that detect a failure within 12 s.
+constexpr Duration kMaxBeaconInterval = 6800ms;
 constexpr Duration kHelloTokenRotation = 1s;
 /// Retries within this time are not idle traffic, so idle_interval_scale does not apply to them.
 constexpr Duration kUnscaledPeriod = 10s;

@@ -26,6 +26,8 @@ constexpr float kMinProvenCount = 6;
 constexpr std::int64_t kMinQueueSize = 6 * kFullPacketSize;
 constexpr Duration kMinQueueDelay = 1ms;
 constexpr Duration kMaxQueueDelay = 100ms;
+/// About this share of the probes of a link with constant loss is followed by an early one.
+constexpr float kMaxRecoveringRunProbability = 0.15F;
 
 }  // namespace
 
@@ -34,10 +36,13 @@ void LinkCost::set_rate(std::int64_t rate) {
   if (const std::uint32_t target = compute_target_cost(); 2 * target >= 3 * cost_) cost_ = target;
 }
 
-void LinkCost::record_round_trip(Duration sample, std::int64_t capacity) {
+void LinkCost::record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded) {
   const Duration min_delay =
       std::clamp(kMinQueueSize * Duration(1s) / capacity, kMinQueueDelay, kMaxQueueDelay);
-  has_queue_ = sample > quality_.get_min_round_trip() + min_delay;
+  // The minimum of an adjacency that has always had load may itself include the queue.
+  const bool is_minimum_known = !is_loaded || quality_.has_round_trip_estimate();
+  const Duration minimum = quality_.get_min_round_trip();
+  has_queue_ = sample > (is_minimum_known ? minimum : std::min(minimum, kMaxRadioRoundTrip)) + min_delay;
   // The queue may have filled at any time since the previous sample.
   if (has_queue_) std::tie(inbound_loss_, outbound_loss_) = sampled_losses_;
   sampled_losses_ = {inbound_loss_, outbound_loss_};
@@ -85,6 +90,22 @@ void LinkCost::update_marginal_flag() {
   cost_ = compute_target_cost();
 }
 
+bool LinkCost::is_recovering() const {
+  return loss_factor_ > 1 && !has_queue_ &&
+         std::min(inbound_loss_.get_run_probability(), outbound_loss_.get_run_probability()) <
+             kMaxRecoveringRunProbability;
+}
+
+void LinkCost::discard_ended_loss() {
+  inbound_multicast_.discard_ended_loss();
+  for (LossEstimator* estimator : {&inbound_loss_, &outbound_loss_}) {
+    if (!estimator->discard_ended_loss()) continue;
+    // The hellos of an idle link would take minutes to show the same.
+    inbound_multicast_ = {};
+    sampled_losses_ = {inbound_loss_, outbound_loss_};
+  }
+}
+
 // Unicast loss has survived the radio's retries, and TCP slows down by far more than its share.
 void LinkCost::update_loss_factor() {
   const float round_trip_delivery =
@@ -103,6 +124,7 @@ void LinkCost::update_cost(Instant now, Instant routing_time) {
   update_marginal_flag();
   if (now - updated_at_ < kEstimateUpdateInterval) return;
   updated_at_ = now;
+  discard_ended_loss();
   update_loss_factor();
   const std::uint32_t target = compute_target_cost();
   const auto [lower_cost, higher_cost] = std::minmax({target, cost_});

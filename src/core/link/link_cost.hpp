@@ -19,7 +19,8 @@ class LinkCost {
 
   /// `rate` is in bytes per second, or 0 if it is unknown. The first rate changes the cost at once.
   void set_rate(std::int64_t rate);
-  void record_round_trip(Duration sample, std::int64_t capacity);
+  /// See LinkQuality::record_round_trip for `is_loaded`.
+  void record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded);
   void record_inbound(const WindowChange& change);
   void record_outbound(const WindowChange& change);
   void record_hello(std::uint8_t index);
@@ -35,8 +36,13 @@ class LinkCost {
   [[nodiscard]] bool is_marginal() const { return is_marginal_; }
   /// See NeighborInfo::is_unproven. It never becomes true again.
   [[nodiscard]] bool is_unproven() const { return is_unproven_; }
+  /// Returns whether loss raises the cost and may have ended, so that further probes should verify that.
+  [[nodiscard]] bool is_recovering() const;
+  /// Returns whether the latest round trip included a queue.
+  [[nodiscard]] bool has_queue() const { return has_queue_; }
 
  private:
+  void discard_ended_loss();
   void update_marginal_flag();
   void update_loss_factor();
   [[nodiscard]] std::uint32_t compute_target_cost() const;

@@ -119,6 +119,41 @@ TEST_P(LinkCostTest, StandbyMakesAMarginalLinkCheapOnABusyInterface) {
   EXPECT_LT(network.left.sent_packets.size(), 900U);
 }
 
+TEST_P(LinkCostTest, ReturnsWithinTwoMinutesOfTheEndOfTheLoss) {
+  for (const unsigned loss_percent : {30U, 60U}) {
+    Network network(GetParam(), {.delay = 3ms});
+    network.run_busy_for(10s);
+    network.set_loss(30);
+    network.run_busy_for(5s);
+    network.set_loss(loss_percent);
+    network.run_busy_for(30s);
+    ASSERT_GT(get_cost(network), 3 * kBaseCost);
+    for (Host& host : network.hosts)
+      host.link->set_standby(host.neighbor, host.link->get_neighbor(host.neighbor).is_marginal);
+    network.set_loss(0);
+    EXPECT_TRUE(network.run_until(2min, [&] { return get_cost(network) == kBaseCost; })) << loss_percent;
+    network.run_for(30s);
+    EXPECT_LT(network.left.link->get_neighbors().at(0).loss_percent, 10U) << loss_percent;
+  }
+}
+
+TEST_P(LinkCostTest, IgnoresAStandingQueueThatOutlastsTheMinimumRoundTrip) {
+  Network network(GetParam(), {.delay = 3ms, .rate_kbit = 12'000, .max_queue_delay = 300ms});
+  network.run_for(10s);
+  for (int second = 0; second < 150; ++second) {
+    // The second adjacency never has a round trip without the queue.
+    if (second == 80) network.restart_host(network.right);
+    for (Host& host : network.hosts) host.link->report_load(kInterface, 1'500'000);
+    for (const Instant end = network.now + 1s; network.now < end;) {
+      network.left.enqueue_frame(network.now, 1500);
+      network.run_busy_for(network.draw_duration(1333us));
+    }
+    if (second == 79 || second == 149) {
+      EXPECT_EQ(get_cost(network), kBaseCost) << second;
+    }
+  }
+}
+
 TEST_P(LinkCostTest, IgnoresAnOverloadedQueue) {
   Network network(GetParam(),
                   {.delay = 3ms, .rate_kbit = 12'000, .max_queue_delay = GetParam() % 2 == 0 ? 11ms : 300ms});

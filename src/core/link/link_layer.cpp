@@ -217,6 +217,23 @@ void LinkLayer::report_control_packet(InterfaceIndex index) {
   if (Interface* interface = state_->find_interface(index)) interface->record_control_packet();
 }
 
+void LinkLayer::report_load(InterfaceIndex index, std::int64_t byte_rate) {
+  if (Interface* interface = state_->find_interface(index)) interface->get_policy().load = byte_rate;
+}
+
+void LinkLayer::charge_host_packet(Instant now, NeighborId neighbor, std::size_t size) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) peer->get_channel().charge_host_packet(now, size);
+}
+
+void LinkLayer::report_echo_support(NeighborId neighbor) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) peer->get_channel().get_liveness().record_echo_support();
+}
+
+void LinkLayer::set_defect(Instant now, NeighborId neighbor, LinkDefect defect, bool is_present) {
+  state_->now = now;
+  if (Peer* peer = state_->find_neighbor(neighbor)) peer->set_defect(now, defect, is_present);
+}
+
 std::vector<PeerAddress> LinkLayer::take_silent_neighbors() {
   return std::exchange(state_->context.silent_neighbors, {});
 }

@@ -57,8 +57,16 @@ class LinkLayer {
   /// Like report_user_traffic, for a host that only has the kernel's total of transmitted packets.
   /// The link layer subtracts its own packets. Call it every 1 to 2 s.
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
+  /// Reports the recent bytes per second of the interface, in its busier direction.
+  void report_load(InterfaceIndex index, std::int64_t byte_rate);
   /// Reports a packet of the host that the transmit counter includes, and that is not user traffic.
   void report_control_packet(InterfaceIndex index);
+  /// Charges `size` bytes that the host itself has sent to `neighbor` to the budget of control traffic.
+  void charge_host_packet(Instant now, NeighborId neighbor, std::size_t size);
+  /// Reports that the kernel of `neighbor` answers echo requests, so report_stall would show a stall.
+  void report_echo_support(NeighborId neighbor);
+  /// The link is suspect while it has any defect.
+  void set_defect(Instant now, NeighborId neighbor, LinkDefect defect, bool is_present);
   /// Returns the neighbors that have missed a probe since the last call. The host sends one packet to
   /// the kernel of each.
   std::vector<PeerAddress> take_silent_neighbors();

@@ -1,6 +1,7 @@
 #include "link/link_quality.hpp"
 
 #include <cmath>
+#include <utility>
 
 namespace vento::link_detail {
 namespace {
@@ -27,6 +28,9 @@ constexpr Duration kMaxCongestedAckDelay = 900ms;
 constexpr Duration kMinimumPeriod = 30s;
 constexpr std::uint32_t kMinimumPeriodSampleCount = 16;
 constexpr float kLossDecayPerUpdate = 31.0F / 32;
+/// Loss has ended after a run of packets that is this improbable, and has lasted about 20 s.
+constexpr float kMaxEndedRunProbability = 1e-5F;
+constexpr int kMinLossFreeUpdateCount = 4;
 
 Duration to_congestion_delay(Duration round_trip) {
   return std::clamp(round_trip - kUncongestedRoundTrip, Duration::zero(), kMaxRetransmissionTimeout);
@@ -42,6 +46,21 @@ void LossEstimator::record_change(const WindowChange& change) {
   if (sent_count_ > history_size_) {
     scale_history(0.75F);
   }
+  if (std::cmp_greater(change.sent_count, change.arrived_count)) {
+    run_ = {.initial_ratio = get_ratio_lower_bound()};
+    return;
+  }
+  for (std::uint64_t count = 0; count < change.sent_count; ++count)
+    run_.probability *= 1 - run_.initial_ratio;
+}
+
+bool LossEstimator::discard_ended_loss() {
+  run_.update_count = std::min(run_.update_count + 1, kMinLossFreeUpdateCount);
+  if (run_.update_count < kMinLossFreeUpdateCount || run_.probability > kMaxEndedRunProbability) return false;
+  lost_count_ = 0;
+  sent_count_ = std::min(sent_count_, kMinLossSampleCount);
+  run_ = {};
+  return true;
 }
 
 void LossEstimator::age_history() { scale_history(kLossDecayPerUpdate); }
@@ -85,8 +104,9 @@ void LinkQuality::record_congestion_sample(Duration sample) {
   latest_round_trip_ = sample;
 }
 
-void LinkQuality::record_round_trip(Instant now, Duration sample) {
+void LinkQuality::record_round_trip(Instant now, Duration sample, bool is_loaded) {
   current_minimum_ = std::min(current_minimum_, sample);
+  if (is_loaded) return;
   ++period_sample_count_;
   const Duration period = now - minimum_period_start_;
   // The samples of the first seconds may all come from a host that a mass start overloads.
@@ -104,8 +124,10 @@ void LinkQuality::record_round_trip(Instant now, Duration sample) {
 void LinkQuality::age_estimates(Instant now) {
   if (now - aged_at_ < kEstimateUpdateInterval) return;
   aged_at_ = now;
-  inbound_loss_.age_history();
-  outbound_loss_.age_history();
+  for (LossEstimator* estimator : {&inbound_loss_, &outbound_loss_}) {
+    estimator->age_history();
+    estimator->discard_ended_loss();
+  }
 }
 
 Duration LinkQuality::get_queue_margin() const {

@@ -20,6 +20,11 @@ class LossEstimator {
   void record_change(const WindowChange& change);
   /// Call once per kEstimateUpdateInterval, so that an idle link forgets too.
   void age_history();
+  /// Call once per kEstimateUpdateInterval. Discards the losses, and returns true, if the packets since the
+  /// latest one show that the loss has ended.
+  bool discard_ended_loss();
+  /// The probability that the packets since the latest loss all arrive, at the loss ratio before them.
+  [[nodiscard]] float get_run_probability() const { return run_.probability; }
   [[nodiscard]] float get_ratio() const;
   /// The ratio less one packet and one standard deviation.
   [[nodiscard]] float get_ratio_lower_bound() const;
@@ -27,8 +32,16 @@ class LossEstimator {
   [[nodiscard]] float get_lost_count() const { return lost_count_; }
 
  private:
+  /// The packets since the latest loss.
+  struct LossFreeRun {
+    float initial_ratio = 0;
+    float probability = 1;
+    int update_count = 0;
+  };
+
   void scale_history(float factor);
 
+  LossFreeRun run_;
   float history_size_;
   float sent_count_ = 0;
   float lost_count_ = 0;
@@ -40,15 +53,16 @@ class LinkQuality {
 
   /// `sample` includes the time that either process waited for a CPU. It sets the retransmission timeout.
   void record_response_time(Duration sample);
-  /// `sample` is the time on the link alone.
-  void record_round_trip(Instant now, Duration sample);
+  /// `sample` is the time on the link alone. With `is_loaded` it may include a standing queue, so the minimum
+  /// does not rise.
+  void record_round_trip(Instant now, Duration sample, bool is_loaded = false);
   /// The same, for a round trip during which this process was not stalled.
   void record_congestion_sample(Duration sample);
   void record_inbound(const WindowChange& change) { inbound_loss_.record_change(change); }
   void record_outbound(const WindowChange& change) { outbound_loss_.record_change(change); }
   void age_estimates(Instant now);
 
-  /// Returns whether get_min_round_trip has had samples from after a mass start.
+  /// Returns whether get_min_round_trip has had samples from after a mass start, and without load.
   [[nodiscard]] bool has_round_trip_estimate() const { return has_round_trip_estimate_; }
   [[nodiscard]] Duration get_min_round_trip() const { return std::min(current_minimum_, previous_minimum_); }
   [[nodiscard]] Duration get_latest_round_trip() const { return latest_round_trip_; }

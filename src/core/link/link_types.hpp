@@ -120,6 +120,12 @@ struct NeighborEntryChange {
   std::optional<MacAddress> mac_address;
 };
 
+/// A failure of a link that small packets with control priority do not show.
+enum class LinkDefect : std::uint8_t {
+  kSmallMtu,        ///< It drops packets of 1,280 bytes.
+  kBestEffortLoss,  ///< It drops all packets without control priority.
+};
+
 struct NeighborStatus {
   NeighborId id = 0;
   NeighborInfo info;
@@ -132,6 +138,15 @@ struct NeighborStatus {
   std::size_t queued_byte_count = 0;
   /// The interface carries user traffic, so liveness is probed at the short interval.
   bool is_busy = false;
+  /// The latest round trip included a queue, and the load of the interface explains that.
+  bool has_queue = false;
+  /// See LinkLayer::is_saturated.
+  bool is_saturated = false;
+  /// The pacer's bucket is nearly full.
+  bool has_spare_budget = false;
+  std::vector<LinkDefect> defects;
+
+  [[nodiscard]] PeerAddress get_peer_address() const { return {info.interface_index, info.address}; }
 };
 
 enum class RejectionReason : std::uint8_t { kOtherKey, kOtherGroupSizes, kOtherVersion, kOneWay };

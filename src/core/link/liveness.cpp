@@ -35,6 +35,12 @@ constexpr Duration kVerificationTime = 1s;
 constexpr Duration kMaxBeaconTimeout = 14s;
 constexpr Duration kBeaconMargin = 1s;
 constexpr int kMaxMissedBeaconCount = 3;
+/// A total silence ends the adjacency within 12 s, whatever the failure timeout, if the capacity allows
+/// enough retries from kFinalRetrySilence on.
+constexpr Duration kMaxTotalSilence = 11500ms;
+constexpr Duration kFinalRetrySilence = 8s;
+/// One of those retries for this many bytes of capacity takes less than 10%.
+constexpr std::int64_t kBytesPerFinalRetry = 1000;
 constexpr Duration kMinUnresponsiveTime = 200ms;
 constexpr Duration kInboundTrafficInterval = 400ms;
 /// How long one inbound frame postpones the failure, in addition to the congestion delay.
@@ -54,6 +60,7 @@ constexpr Duration kRestartTimeout = 4500ms;
 
 void Liveness::record_reception(Instant now, const ChannelFields& fields) {
   ++reception_count_;
+  heard_at_ = now;
   if (fields.is_probe && retry_count_ == 0)
     previous_probe_arrival_ = std::exchange(latest_probe_arrival_, now);
   if (fields.has_traffic_report && is_waiting()) {
@@ -67,7 +74,7 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
 
 void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
   if (!is_waiting()) return;
-  inbound_traffic_at_ = now;
+  heard_at_ = inbound_traffic_at_ = now;
   const bool is_daemon_running =
       kind == TrafficKind::kMesh && has_kernel_answered_ && kernel_answer_count_ < kStallAnswerCount;
   const Instant limit = waiting_since_ + (is_daemon_running ? kQueueTimeFactor : 1) * max_stall_time_;
@@ -97,7 +104,9 @@ bool Liveness::has_beacons(Instant now) const {
   return now < beacon_at_ + kMaxMissedBeaconCount * beacon_timeout_;
 }
 
-void Liveness::set_capacity(std::int64_t capacity) {
+void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
+  final_retry_interval_ =
+      std::max(Duration(1s) * kBytesPerFinalRetry * share_count / capacity, kRapidProbeInterval);
   capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
 }
 
@@ -160,10 +169,15 @@ void Liveness::record_probe(Instant now) {
   retry_at_ =
       now + std::min(backoff,
                      std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
+  const Duration silence = get_total_silence(now);
+  final_retry_count_ = silence >= kFinalRetrySilence ? final_retry_count_ + 1 : 0;
+  if (silence > 0s)
+    retry_at_ = std::min(retry_at_, now + std::max(final_retry_interval_, kFinalRetrySilence - silence));
 }
 
 void Liveness::record_kernel_answer(Instant now) {
   has_kernel_answered_ = true;
+  heard_at_ = now;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);
   // Earlier, the probes were more likely lost.
@@ -201,7 +215,15 @@ Duration Liveness::get_advertised_interval(Instant now) const {
   return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link_ ? interval : 0s;
 }
 
+Duration Liveness::get_total_silence(Instant now) const {
+  if (is_on_standby_ || (quality_.get_congestion_delay() > 0s && !is_loaded_)) return {};
+  return now - std::max(get_alive_time(), heard_at_);
+}
+
 bool Liveness::has_failed(Instant now) const {
+  if (final_retry_count_ >= kMinRetryCount && get_total_silence(now) >= kMaxTotalSilence &&
+      retry_count_ >= 2 * get_suspicion_probe_count(quality_.get_round_trip_loss()))
+    return true;
   return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout() &&
          !is_failure_postponed(now);
 }

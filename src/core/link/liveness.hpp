@@ -52,8 +52,10 @@ class Liveness {
   /// Records a fresh beacon, which announces the next within `interval`.
   void record_beacon(Instant now, Duration interval);
   void record_round_trip(Instant now, Duration sample) { suspicion_.record_round_trip(now, sample); }
-  /// `capacity` is in bytes per second.
-  void set_capacity(std::int64_t capacity);
+  /// `capacity` is in bytes per second, and `share_count` neighbors share it.
+  void set_capacity(std::int64_t capacity, std::int64_t share_count);
+  /// Sets whether the traffic of this interface explains a queue, so that record_inbound_traffic shows it.
+  void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
@@ -70,6 +72,8 @@ class Liveness {
   /// Postpones the suspicion, and the failure until after the next kernel probes, but not beyond
   /// `max_stall_time_` after the first unanswered packet.
   void record_kernel_answer(Instant now);
+  /// See LinkLayer::report_echo_support.
+  void record_echo_support() { has_kernel_answered_ = true; }
   /// Records that the neighbor has no daemon. That holds until the next progress, and limits the stall to the
   /// time of a restart.
   void record_exit() { has_exited_ = true; }
@@ -102,6 +106,9 @@ class Liveness {
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
+  /// Returns for how long nothing has arrived from the neighbor. It is 0 if other hosts' traffic may have
+  /// delayed everything, and on standby.
+  [[nodiscard]] Duration get_total_silence(Instant now) const;
   /// Returns whether a stalled daemon or a queue explains the lack of progress.
   [[nodiscard]] bool is_failure_postponed(Instant now) const;
 
@@ -127,6 +134,12 @@ class Liveness {
   std::uint32_t stall_retry_limit_ = 0;
   Instant stall_deadline_ = Instant::min();
   Duration max_stall_time_{};
+  /// The latest link packet, echo reply or other frame of the neighbor.
+  Instant heard_at_ = Instant::min();
+  /// The interval and the count of the retries shortly before the detection limit.
+  Duration final_retry_interval_ = kIdleProbeInterval;
+  std::uint32_t final_retry_count_ = 0;
+  bool is_loaded_ = false;
   /// Counts from `waiting_since_`.
   std::uint32_t kernel_answer_count_ = 0;
   /// Until these times, a queue towards this end, or towards the neighbor, explains the lack of progress.

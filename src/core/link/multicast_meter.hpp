@@ -28,6 +28,8 @@ class MulticastMeter {
   }
   /// Forgets the position in the sequence, so that the next gap does not count.
   void skip_gap() { next_index_.reset(); }
+  /// See LossEstimator::discard_ended_loss.
+  void discard_ended_loss() { loss_.discard_ended_loss(); }
   [[nodiscard]] float get_loss() const { return loss_.get_ratio_lower_bound(); }
 
  private:

@@ -21,7 +21,10 @@ class Pacer {
   /// For acknowledgments and probes, which never wait. They take at most half of the tokens that a low bucket
   /// gains, or a neighbor with a higher rate could stop all messages of this end.
   void charge_unpaced_packet(Instant now, std::size_t size);
+  /// Continues the bucket of an earlier adjacency, which is full at `full_time`.
+  void restore_full_time(Instant full_time) { full_at_ = std::max(full_at_, full_time); }
 
+  [[nodiscard]] Instant get_full_time() const { return full_at_; }
   /// Returns the earliest time at which a packet of `priority` may be sent.
   [[nodiscard]] Instant get_release_time(Priority priority) const;
   /// Returns the unacknowledged byte count at which `priority` stops sending.

@@ -224,6 +224,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .accepts_standby = handshake.accepts_standby};
   session_ = std::make_unique<Session>(now, neighbor, tokens, info, interface_->get_policy(), context_);
   session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
+  session_->channel.resume_pacer(now, pacer_full_time_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
   session_->info.cost = get_cost();
@@ -243,6 +244,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   ++context_.local.counters.neighbor_down_count;
   context_.listener.handle_neighbor_down(session_->id);
   context_.neighbors.erase(session_->id);
+  pacer_full_time_ = session_->channel.get_pacer_full_time();
   closed_node_id_ = session_->info.node_id;
   closed_incarnation_ = session_->info.incarnation;
   context_.total_queue_size -= session_->queue_size;
@@ -358,7 +360,7 @@ void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
     const bool is_marginal = session_->channel.get_link_cost().is_marginal();
-    const bool is_suspect = session_->channel.get_liveness().is_suspect();
+    const bool is_suspect = session_->channel.get_liveness().is_suspect() || !session_->defects.empty();
     const bool has_suspicion_changed = std::exchange(session_->info.is_suspect, is_suspect) != is_suspect;
     if (has_suspicion_changed && is_suspect) {
       ++context_.local.counters.suspicion_count;
@@ -373,6 +375,12 @@ void Peer::refresh_state(Instant now) {
     }
   }
   update_deadline(now);
+}
+
+void Peer::set_defect(Instant now, LinkDefect defect, bool is_present) {
+  const bool was_present = std::erase(session_->defects, defect) > 0;
+  if (is_present) session_->defects.push_back(defect);
+  if (is_present != was_present) refresh_state(now);
 }
 
 void Peer::update_deadline(Instant now) {
@@ -401,8 +409,10 @@ void Peer::set_neighbor_entry(const MacAddress& mac_address) {
 }
 
 NeighborStatus Peer::get_status(Instant now) const {
-  NeighborStatus status{
-      .id = session_->id, .info = session_->info, .established_at = session_->established_at};
+  NeighborStatus status{.id = session_->id,
+                        .info = session_->info,
+                        .established_at = session_->established_at,
+                        .defects = session_->defects};
   session_->channel.fill_status(now, status);
   return status;
 }

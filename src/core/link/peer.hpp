@@ -50,6 +50,8 @@ class Peer {
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
   void refresh_state(Instant now);
   void update_deadline(Instant now);
+  /// Requires a session.
+  void set_defect(Instant now, LinkDefect defect, bool is_present);
 
   [[nodiscard]] const PeerKey& get_key() const { return key_; }
   [[nodiscard]] const std::optional<MacAddress>& get_neighbor_entry() const { return neighbor_entry_; }
@@ -104,6 +106,7 @@ class Peer {
     Channel channel;
     /// Channel::get_queue_size at the latest update_deadline, which follows every change.
     std::size_t queue_size = 0;
+    std::vector<LinkDefect> defects;
     bool is_closing = false;
   };
 
@@ -142,6 +145,7 @@ class Peer {
   NodeId closed_node_id_ = 0;
   Incarnation closed_incarnation_ = 0;
   Instant session_closed_at_ = Instant::min();
+  Instant pacer_full_time_ = Instant::min();
   std::optional<MacAddress> neighbor_entry_;
   /// That of the latest session.
   MacAddress proven_mac_address_{};

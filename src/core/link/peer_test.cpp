@@ -100,6 +100,23 @@ TEST_P(PeerTest, ReplayedPacketsChangeNothing) {
   EXPECT_TRUE(exchange_message(network));
 }
 
+TEST_P(PeerTest, RepeatedAdjacenciesShareOneControlBudget) {
+  constexpr std::uint32_t kRateKbit = 64;
+  Network network(GetParam(), {.delay = 5ms, .rate_kbit = kRateKbit});
+  for (int adjacency_count = 0; adjacency_count < 3; ++adjacency_count) {
+    for (Host& host : network.hosts) {
+      host.interface.rate_kbit = kRateKbit;
+      host.link->remove_interface(network.now, kInterface);
+      host.link->set_interface(network.now, host.interface);
+    }
+    ASSERT_TRUE(network.wait_for_adjacency());
+    network.left.send_messages(Priority::kRouting, 100, 200);
+    network.run_for(1500ms);
+  }
+  // 20% of 5 s.
+  EXPECT_LE(network.left.get_peak_byte_count(), kRateKbit * 1000 / 8);
+}
+
 TEST_P(PeerTest, RecordingOfADepartedPeerOpensNoSession) {
   Network network(GetParam());
   network.run_for(100ms);

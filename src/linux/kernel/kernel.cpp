@@ -21,7 +21,7 @@ constexpr Duration kPeriodicReconcileInterval = 10min;
 constexpr Duration kRouteVerificationDelay = 200ms;
 /// Inherited routes use the neighbor entries of the previous daemon until the adjacencies are up again.
 constexpr Duration kInheritedNeighborLifetime = 60s;
-/// Settings are polled at the first wakeup after this interval. Only twice the interval causes a wakeup.
+/// The checks of the nftables tables also rely on this wakeup, to repair a table within 2 s.
 constexpr Duration kSettingsPollInterval = 1s;
 constexpr std::uint32_t kNotificationGroups =
     RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_IFADDR |
@@ -160,7 +160,7 @@ bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
 
 Instant Kernel::get_next_deadline() const {
   return std::min({reconcile_at_, verify_routes_at_, locator_table_.get_substitution_time(),
-                   neighbor_cache_.get_next_deadline(), settings_polled_at_ + 2 * kSettingsPollInterval});
+                   neighbor_cache_.get_next_deadline(), settings_polled_at_ + kSettingsPollInterval});
 }
 
 void Kernel::schedule_reconciliation(Instant now, Duration max_delay) {

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <array>
 #include <cstdlib>
 
 #include "os/file_descriptor.hpp"
@@ -12,8 +13,8 @@ namespace vento {
 namespace {
 
 constexpr std::size_t kMaxFileSize = 16 << 20;
-/// Eight receive columns and the transmitted bytes precede it.
-constexpr int kTransmittedPacketsColumn = 10;
+/// Eight receive columns precede the transmit columns. Both start with the bytes and the packets.
+constexpr std::size_t kFirstTransmitColumn = 8;
 
 std::string get_setting_path(const char* family, const std::string& interface_name,
                              const std::string& setting) {
@@ -44,19 +45,21 @@ void write_ipv4_setting(const std::string& interface_name, const std::string& se
   write_setting(get_setting_path("ipv4", interface_name, setting), value);
 }
 
-std::map<std::string, std::uint64_t> read_transmit_counters() {
+std::map<std::string, InterfaceCounters> read_interface_counters() {
   const std::string table = read_file("/proc/self/net/dev", kMaxFileSize);
-  std::map<std::string, std::uint64_t> counters;
+  std::map<std::string, InterfaceCounters> counters;
   // Each row is "NAME: COLUMN...", and a name contains neither a colon nor white space.
   for (auto colon = table.find(':'); colon != std::string::npos; colon = table.find(':', colon + 1)) {
     const std::size_t name_start = table.find_last_of(" \n", colon) + 1;
-    std::uint64_t& counter = counters[table.substr(name_start, colon - name_start)];
+    std::array<std::uint64_t, kFirstTransmitColumn + 2> columns{};
     const char* cursor = &table[colon + 1];
-    for (int column = 0; column < kTransmittedPacketsColumn; ++column) {
+    for (std::uint64_t& counter : columns) {
       char* end = nullptr;
       counter = std::strtoull(cursor, &end, 10);
       cursor = end;
     }
+    counters[table.substr(name_start, colon - name_start)] = {columns[0], columns[kFirstTransmitColumn],
+                                                              columns[kFirstTransmitColumn + 1]};
   }
   return counters;
 }

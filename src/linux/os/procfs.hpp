@@ -14,8 +14,14 @@ void write_ipv6_setting(const std::string& interface_name, const std::string& se
 int read_ipv4_setting(const std::string& interface_name, const std::string& setting);
 void write_ipv4_setting(const std::string& interface_name, const std::string& setting, int value);
 
-/// Returns the transmitted packets by interface name. Unlike a netlink dump, it takes no host-wide lock.
-std::map<std::string, std::uint64_t> read_transmit_counters();
+struct InterfaceCounters {
+  std::uint64_t received_byte_count = 0;
+  std::uint64_t transmitted_byte_count = 0;
+  std::uint64_t transmitted_packet_count = 0;
+};
+
+/// Returns the counters by interface name. Unlike a netlink dump, it takes no host-wide lock.
+std::map<std::string, InterfaceCounters> read_interface_counters();
 /// Returns the number of IPv6 UDP sockets that are bound to `port`.
 int count_udp_sockets(std::uint16_t port);
 

@@ -1,0 +1,195 @@
+#include "best_effort_prober.hpp"
+
+#include <netinet/icmp6.h>
+#include <sodium.h>
+
+#include <bit>
+#include <set>
+
+#include "os/link_socket.hpp"
+
+namespace vento {
+namespace {
+
+/// Between the requests on one interface. A stopped queue makes the interface look idle.
+constexpr Duration kBusyEchoInterval = 2s;
+constexpr Duration kIdleEchoInterval = 6s;
+constexpr Duration kEchoRetryInterval = 200ms;
+constexpr Duration kEchoPollInterval = 1s;
+/// The bytes of a request and its reply.
+constexpr int kEchoExchangeSize = 124;
+/// First requests, and retries, are at least these multiples of compute_exchange_time apart.
+constexpr int kEchoSpacingFactor = 40;
+constexpr int kEchoRetrySpacingFactor = 4;
+/// Random loss of half of all round trips has this result once in 40 million retried requests.
+constexpr int kDefectReplyCount = 16;
+/// Behind a queue, most requests without priority may be dropped.
+constexpr int kQueuedDefectReplyCount = 40;
+constexpr Duration kMinEchoQueueDelay = 50ms;
+/// Retries end once they exceed four for each reply by this count.
+constexpr int kMaxUnansweredEchoCount = 8;
+/// The neighbor's replies may be in the stopped queue, where a few hundred of them block all its ICMPv6
+/// messages. The interval on a defective link is therefore this fraction of the age of the defect.
+constexpr int kDefectAgeDivisor = 8;
+constexpr Duration kMaxDefectEchoInterval = 5min;
+/// The unit of the send time in the sequence number, which wraps after 131 s.
+constexpr Duration kEchoTimeUnit = 2ms;
+/// Holds a reply of each of 600 neighbors.
+constexpr int kEchoReplyBufferSize = 512 << 10;
+constexpr int kMaxEchoRepliesPerPoll = 2048;
+
+using EchoHeader = std::array<std::uint8_t, sizeof(icmp6_hdr)>;
+
+FileDescriptor open_best_effort_socket() {
+  FileDescriptor socket = open_icmp_socket({ICMP6_ECHO_REPLY});
+  set_socket_option(socket, SOL_SOCKET, SO_TIMESTAMP, 1);
+  set_buffer_sizes(socket, kEchoReplyBufferSize);
+  return socket;
+}
+
+FileDescriptor open_priority_echo_socket() {
+  FileDescriptor socket = open_icmp_socket({});
+  set_control_priority(socket);
+  return socket;
+}
+
+std::uint16_t encode_send_time(Instant time) {
+  return static_cast<std::uint16_t>(time.time_since_epoch() / kEchoTimeUnit);
+}
+
+/// Returns how long a request and its reply take at the pacing rate.
+Duration compute_exchange_time(const NeighborStatus& neighbor) {
+  return Duration(8ms) * kEchoExchangeSize / std::max(neighbor.pacing_rate_kbit, 1U);
+}
+
+/// Returns whether the link layer's probes have found a failure or a queue, which requests would only load.
+bool is_link_layer_affected(const NeighborStatus& neighbor) {
+  return neighbor.is_saturated || (neighbor.info.is_suspect && neighbor.defects.empty());
+}
+
+}  // namespace
+
+BestEffortProber::BestEffortProber(LinkLayer& link_layer)
+    : link_layer_(link_layer),
+      socket_(open_best_effort_socket),
+      priority_socket_(open_priority_echo_socket),
+      identifier_(static_cast<std::uint16_t>(1 + randombytes_uniform(UINT16_MAX - 1))) {}
+
+void BestEffortProber::poll(Instant now) {
+  if (now < poll_at_) return;
+  const std::vector<NeighborStatus> neighbors = link_layer_.get_neighbors();
+  update_links(neighbors);
+  receive_replies(now);
+  is_awaiting_reply_ = false;
+  for (const NeighborStatus& neighbor : neighbors)
+    poll_link(now, neighbor, links_.at(neighbor.get_peer_address()));
+  poll_interfaces(now, neighbors);
+  poll_at_ = now + (is_awaiting_reply_ ? kEchoRetryInterval : kEchoPollInterval);
+}
+
+void BestEffortProber::update_links(const std::vector<NeighborStatus>& neighbors) {
+  std::map<PeerAddress, Link> previous = std::exchange(links_, {});
+  for (const NeighborStatus& neighbor : neighbors) {
+    auto entry = previous.extract(neighbor.get_peer_address());
+    if (entry && entry.mapped().established_at == neighbor.established_at) {
+      links_.insert(std::move(entry));
+    } else {
+      links_.emplace(neighbor.get_peer_address(),
+                     Link{.established_at = neighbor.established_at, .answered_at = neighbor.established_at});
+    }
+  }
+}
+
+void BestEffortProber::receive_replies(Instant now) {
+  for (int count = 0; count < kMaxEchoRepliesPerPoll; ++count) {
+    EchoHeader buffer{};
+    const std::optional<Datagram> reply = receive_datagram(socket_.get_descriptor(), buffer);
+    if (!reply) return;
+    const auto entry = links_.find({reply->interface_index, reply->source});
+    if (entry == links_.end()) continue;
+    Link& link = entry->second;
+    const auto header = std::bit_cast<icmp6_hdr>(buffer);
+    if (header.icmp6_id == identifier_ + 1 && link.request_count > 0) ++link.priority_reply_count;
+    if (header.icmp6_id != identifier_) continue;
+    link.answered_at = now;
+    link.round_trip_time =
+        kEchoTimeUnit * static_cast<std::int16_t>(encode_send_time(reply->arrival_time) - header.icmp6_seq);
+    link.request_count = link.priority_reply_count = 0;
+  }
+}
+
+void BestEffortProber::poll_link(Instant now, const NeighborStatus& neighbor, Link& link) {
+  if (link.answered_at != link.established_at) link_layer_.report_echo_support(neighbor.id);
+  const Duration queue_delay = link.round_trip_time - neighbor.info.round_trip_time;
+  link.is_defective = link.priority_reply_count >=
+                          (queue_delay > kMinEchoQueueDelay ? kQueuedDefectReplyCount : kDefectReplyCount) &&
+                      now - link.answered_at > 2 * queue_delay;
+  link_layer_.set_defect(now, neighbor.id, LinkDefect::kBestEffortLoss, link.is_defective);
+  if (link.is_defective) {
+    const Duration interval =
+        std::clamp((now - link.answered_at) / kDefectAgeDivisor, kBusyEchoInterval, kMaxDefectEchoInterval);
+    if (now >= link.probed_at + interval) send_requests(now, neighbor, link);
+  } else if (link.request_count > 0 &&
+             link.request_count <= kMaxUnansweredEchoCount + 4 * link.priority_reply_count &&
+             !is_link_layer_affected(neighbor)) {
+    is_awaiting_reply_ = true;
+    const Duration reply_timeout =
+        link.request_count == 1 ? link_layer_.get_retransmission_timeout(neighbor.id) : 0s;
+    if (now >=
+        link.probed_at + std::max(kEchoRetrySpacingFactor * compute_exchange_time(neighbor), reply_timeout))
+      send_requests(now, neighbor, link);
+  }
+}
+
+void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborStatus>& neighbors) {
+  std::erase_if(interface_probe_times_,
+                [&](const auto& entry) { return now >= entry.second + kMaxDefectEchoInterval; });
+  // The first sign of a defect on an interface has all its neighbors probed, since they may share the queue.
+  std::set<InterfaceIndex> suspect_indexes;
+  for (const auto& [peer, link] : links_) {
+    if (link.priority_reply_count >= kDefectReplyCount / 4 && !link.is_defective)
+      suspect_indexes.insert(peer.first);
+  }
+  std::map<InterfaceIndex, const NeighborStatus*> next_neighbors;
+  for (const NeighborStatus& neighbor : neighbors) {
+    const InterfaceIndex index = neighbor.info.interface_index;
+    Link& link = links_.at(neighbor.get_peer_address());
+    if (link.is_defective || neighbor.info.is_marginal || is_link_layer_affected(neighbor) ||
+        now < std::max(link.established_at, link.probed_at) + kBusyEchoInterval)
+      continue;
+    if (suspect_indexes.contains(index)) {
+      send_requests(now, neighbor, link);
+      continue;
+    }
+    const auto probe_time = interface_probe_times_.find(index);
+    const Duration interval = std::max(neighbor.is_busy ? kBusyEchoInterval : kIdleEchoInterval,
+                                       kEchoSpacingFactor * compute_exchange_time(neighbor));
+    if (probe_time != interface_probe_times_.end() && now < probe_time->second + interval) continue;
+    const NeighborStatus*& next = next_neighbors[index];
+    if (next == nullptr || link.probed_at < links_.at(next->get_peer_address()).probed_at) next = &neighbor;
+  }
+  for (const auto& [index, neighbor] : next_neighbors) {
+    interface_probe_times_[index] = now;
+    send_requests(now, *neighbor, links_.at(neighbor->get_peer_address()));
+  }
+}
+
+void BestEffortProber::send_requests(Instant now, const NeighborStatus& neighbor, Link& link) {
+  const auto send_request = [&](DatagramSocket& socket, int identifier) {
+    icmp6_hdr header{.icmp6_type = ICMP6_ECHO_REQUEST};
+    header.icmp6_id = static_cast<std::uint16_t>(identifier);
+    header.icmp6_seq = encode_send_time(now);
+    const auto request = std::bit_cast<EchoHeader>(header);
+    // A failed send is a lost packet.
+    if (socket.send_datagram({neighbor.info.interface_index, {}, neighbor.info.address, request}, 0) != 0)
+      return;
+    link_layer_.report_control_packet(neighbor.info.interface_index);
+    link_layer_.charge_host_packet(now, neighbor.id, kEchoExchangeSize);
+  };
+  send_request(socket_, identifier_);
+  if (++link.request_count > 1 && !link.is_defective) send_request(priority_socket_, identifier_ + 1);
+  link.probed_at = now;
+  is_awaiting_reply_ = true;
+}
+
+}  // namespace vento

@@ -1,0 +1,56 @@
+// Detects links that deliver only packets with control priority, such as a radio whose best-effort queue has
+// stopped. The link layer's own probes have that priority, and user packets do not.
+//
+// Each neighbor gets ICMPv6 echo requests without priority. While one is unanswered, each retry is paired
+// with a request that has priority. The link is defective once many of those are answered and none of the
+// others. A cut, random loss or a firewall that drops echo requests affects both alike.
+#pragma once
+
+#include <map>
+
+#include "link/link_layer.hpp"
+#include "os/datagram_socket.hpp"
+
+namespace vento {
+
+class BestEffortProber {
+ public:
+  explicit BestEffortProber(LinkLayer& link_layer);
+
+  void poll(Instant now);
+  [[nodiscard]] Instant get_next_deadline() const { return is_awaiting_reply_ ? poll_at_ : kNever; }
+
+ private:
+  struct Link {
+    Instant established_at;
+    Instant probed_at{};
+    /// The time of the latest reply to a request without priority, and its round trip.
+    Instant answered_at{};
+    Duration round_trip_time{};
+    /// Both count from `answered_at`.
+    int request_count = 0;
+    int priority_reply_count = 0;
+    bool is_defective = false;
+  };
+
+  void update_links(const std::vector<NeighborStatus>& neighbors);
+  void receive_replies(Instant now);
+  /// Updates the defect of the link, and repeats an unanswered request if that is due.
+  void poll_link(Instant now, const NeighborStatus& neighbor, Link& link);
+  /// Probes the least recently probed neighbor of each interface that is due.
+  void poll_interfaces(Instant now, const std::vector<NeighborStatus>& neighbors);
+  void send_requests(Instant now, const NeighborStatus& neighbor, Link& link);
+
+  LinkLayer& link_layer_;
+  /// It receives the replies to the requests of both sockets.
+  DatagramSocket socket_;
+  DatagramSocket priority_socket_;
+  /// The ICMPv6 identifier of the requests without priority. The others have the next one.
+  std::uint16_t identifier_;
+  std::map<PeerAddress, Link> links_;
+  std::map<InterfaceIndex, Instant> interface_probe_times_;
+  Instant poll_at_{};
+  bool is_awaiting_reply_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,12 @@
+# Load raised a link's cost
+
+**Found by** the model tester of links. A minute of overload raised the cost of a loss-free bridge from 16 to 61, and a longer one made it marginal.
+
+**Cause.** The minimum round trip covered only the latest minute. A standing queue then counted as delay, and its drops as link loss.
+
+**Fix.** The daemon reports each interface's byte rate in both directions, since the receiver of a flow may send nothing. Above a quarter of the link's rate, round trips can only lower the minimum.
+An adjacency that begins under load has no delay cost, and takes a long round trip for a queue, until it has been measured without load.
+
+**Limits.** A real increase of the delay counts only once the load falls. A queue that only other hosts' traffic fills still looks like delay.
+
+**Test.** `LinkCostTest.IgnoresAStandingQueueThatOutlastsTheMinimumRoundTrip`.

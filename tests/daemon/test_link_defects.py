@@ -1,0 +1,111 @@
+"""Links that deliver the link layer's probes, but not all user packets."""
+
+import re
+import time
+
+import pytest
+from daemon_network import start_mesh, wait_until
+
+FAULT_TIMEOUT_S = 12
+
+
+def get_route(source, target):
+    return source.run_command(f"ip -6 route get {target.get_locator()}", check=False).stdout
+
+
+def list_problems(host, check):
+    return [
+        row["detail"] for row in host.get_report("doctor") if row["check"] == check and row["result"] != "ok"
+    ]
+
+
+def add_link_with_mtu(network, mtu):
+    """Returns two hosts whose link silently drops larger packets."""
+    hosts = network.add_chain(2)
+    for host in hosts:
+        host.add_firewall_rule("prerouting", f'iifname "mesh*" meta length > {mtu} drop')
+    return hosts
+
+
+@pytest.mark.parametrize(
+    "match, check, expected_detail",
+    [
+        ("ip6 dscp != cs6", "peers", "delivers only packets with priority"),
+        ("meta length > 1000", "mtu", "drops packets of 1280 bytes"),
+    ],
+    ids=["best_effort", "below_minimum_mtu"],
+)
+def test_routes_avoid_a_defective_link_until_it_recovers(network, match, check, expected_detail):
+    source, _, target = hosts = network.add_chain(3)
+    network.add_link(source, target)
+    start_mesh(hosts, "--interface-rate=mesh*=100000")
+    arguments = f"-s 1100 {target.get_locator()}"
+    source.start_process(["ping", "-q", "-i", "0.05", *arguments.split()])
+    wait_until(lambda: "dev mesh-2" in get_route(source, target))
+    target.add_firewall_rule("prerouting", f"iifname mesh-0 {match} drop")
+    wait_until(lambda: source.send_ping(arguments), FAULT_TIMEOUT_S)
+    wait_until(lambda: any(expected_detail in detail for detail in list_problems(source, check)))
+    target.run_command("nft delete table inet test")
+    wait_until(lambda: "dev mesh-2" in get_route(source, target) and not list_problems(source, check))
+    assert not source.get_events("neighbor_lost")
+
+
+def test_filtered_echo_requests_are_no_defect(pair):
+    first, second = pair
+    first.start_process(["ping", "-q", "-i", "0.05", second.get_locator()])
+    second.add_firewall_rule("input", "ip6 daddr fe80::/10 icmpv6 type echo-request drop")
+    time.sleep(FAULT_TIMEOUT_S)
+    [neighbor] = first.get_report("neighbors")
+    assert not neighbor["drops_best_effort"] and not neighbor["is_below_minimum_mtu"]
+
+
+def test_reduced_mtu_outlives_a_carrier_loss(network):
+    first, second = hosts = add_link_with_mtu(network, 1300)
+    start_mesh(hosts)
+    wait_until(lambda: "mtu lock 1300" in get_route(first, second))
+    # A new search cannot succeed.
+    second.add_firewall_rule("input", "icmpv6 type echo-request drop")
+    second.run_command("ip link set mesh-0 down")
+    time.sleep(3)
+    second.run_command("ip link set mesh-0 up")
+    assert wait_until(lambda: first.get_report("neighbors"))[0]["reduced_mtu"] == 1300
+
+
+def test_inherited_mtu_does_not_exceed_that_of_the_interface(network):
+    first, second = hosts = add_link_with_mtu(network, 1400)
+    start_mesh(hosts)
+    wait_until(lambda: "mtu lock 1400" in get_route(first, second))
+    first.stop_daemon()
+    first.run_command("ip link set mesh-1 mtu 1280")
+    first.start_daemon()
+    wait_until(lambda: "mtu lock" not in first.run_command("ip -6 route show protocol 118").stdout, 3)
+
+
+def test_mtu_search_stays_within_the_control_budget(network):
+    rate_kbit, window_s = 128, 5
+    first, _ = hosts = add_link_with_mtu(network, 1400)
+    first.add_firewall_rule("postrouting", "oifname mesh-1 counter")
+    start_mesh(hosts, f"--interface-rate=mesh*={rate_kbit}")
+    # The times before and after each reading, and the bytes with Ethernet headers.
+    samples = []
+    while not samples or samples[-1][0] < samples[0][0] + 15:
+        start_time = time.monotonic()
+        counters = re.search(
+            r"packets (\d+) bytes (\d+)", first.run_command("nft list table inet test").stdout
+        )
+        samples.append((start_time, time.monotonic(), 14 * int(counters[1]) + int(counters[2])))
+        time.sleep(0.2)
+    peak_byte_count = max(
+        end_count - start_count
+        for start_time, _, start_count in samples
+        for _, end_time, end_count in samples
+        if end_time - start_time <= window_s
+    )
+    assert peak_byte_count * 8 <= 0.2 * rate_kbit * 1000 * window_s
+    assert wait_until(lambda: first.get_report("neighbors")[0]["reduced_mtu"]) <= 1400
+
+
+def test_doctor_reports_a_small_ipv6_mtu_setting(pair):
+    pair[0].run_command("sysctl net.ipv6.conf.mesh-1.mtu=1280")
+    [problem] = list_problems(pair[0], "mtu")
+    assert "MTU 1280 in net.ipv6.conf.mesh-1.mtu" in problem
