@@ -32,6 +32,14 @@ TunnelDriver::TunnelDriver(Directory& directory, const Config& config, Kernel& k
     event_loop_.set_watch(fragmenter_.get_descriptor(), POLLIN, [this] { receive_tunnel_errors(); });
 }
 
+TunnelDriver::~TunnelDriver() {
+  try {
+    if (is_active()) table_.hold_first_packets();
+  } catch (const std::system_error& error) {
+    logger_.log_warning(std::string("first packets are dropped until the next start: ") + error.what());
+  }
+}
+
 void TunnelDriver::poll(Instant now) {
   discard_stale_packets(now);
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
@@ -91,6 +99,11 @@ void TunnelDriver::configure_kernel() {
   table_.check_tunnel_device();
   update_address();
   table_.capture_stable_space();
+  const Instant release_time = read_clock();
+  if (const Duration age = table_.release_first_packets(); age > Duration{}) {
+    backlog_count_ = kLookupQueueLength;
+    backlog_time_ = release_time - age;
+  }
   std::map<Ipv6Prefix, std::optional<Ipv6Address>> adopted_routes;
   for (const auto& [prefix, locator] : table_.read_routes()) {
     directory_.adopt_route(prefix, locator);

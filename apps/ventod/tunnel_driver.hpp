@@ -21,6 +21,10 @@ class TunnelDriver {
   /// Throws std::system_error if the directory's UDP port is in use.
   TunnelDriver(Directory& directory, const Config& config, Kernel& kernel, EventLoop& event_loop,
                Logger& logger);
+  TunnelDriver(const TunnelDriver&) = delete;
+  TunnelDriver& operator=(const TunnelDriver&) = delete;
+  /// Makes the kernel hold first packets for the next daemon.
+  ~TunnelDriver();
 
   /// The LAN interface gets its address only while the edge firewall protects its hosts.
   void set_lan_protected(bool is_protected) {

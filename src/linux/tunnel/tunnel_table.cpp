@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "os/procfs.hpp"
+
 namespace vento {
 namespace {
 
@@ -13,6 +15,9 @@ constexpr std::uint32_t kMetric = 512;
 constexpr std::uint16_t kReplaceFlags = NLM_F_CREATE | NLM_F_REPLACE;
 /// The VXLAN network identifier, as a big-endian 64-bit tunnel ID.
 constexpr std::array<std::uint8_t, 8> kTunnelId{0, 0, 0, 0, 0, 0, 0, kVxlanNetworkId};
+/// A next hop on the lookup device. While its neighbor entry is unresolved, the kernel queues the packets to
+/// it.
+constexpr Ipv6Address kHoldingNextHop{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 
 }  // namespace
 
@@ -29,6 +34,37 @@ void TunnelTable::capture_stable_space() {
   queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName));
   queue_label(RTM_NEWADDRLABEL);
   execute_requests(client_, "cannot route the stable space", EEXIST);
+}
+
+void TunnelTable::hold_first_packets() {
+  // The device loses its carrier with its reader. This setting exists since Linux 5.16.
+  write_ipv6_setting(kLookupDeviceName, "ndisc_evict_nocarrier", 0);
+  queue_holding_entry(RTM_NEWNEIGH, NUD_NONE);
+  put_attribute(queue_route(RTM_NEWROUTE, kStableSpace, lookup_index_), RTA_GATEWAY, kHoldingNextHop);
+  execute_requests(client_, "cannot add the neighbor entry and its route");
+}
+
+Duration TunnelTable::release_first_packets() {
+  std::optional<Duration> age;
+  queue_holding_entry(RTM_GETNEIGH, NUD_NONE);
+  client_.send_query([&](const nlmsghdr& reply) {
+    const auto times = NetlinkAttributes(reply, sizeof(ndmsg)).get_value<nda_cacheinfo>(NDA_CACHEINFO);
+    // The first packet makes the entry incomplete.
+    const bool has_packets = times && get_header<ndmsg>(reply).ndm_state == NUD_INCOMPLETE;
+    age = has_packets ? Duration(1s) * (times->ndm_updated + 1) / sysconf(_SC_CLK_TCK) : Duration{};
+  });
+  if (!age) return {};
+  queue_holding_entry(RTM_NEWNEIGH, NUD_NOARP);
+  queue_holding_entry(RTM_DELNEIGH, NUD_NONE);
+  client_.send_requests();
+  return *age;
+}
+
+void TunnelTable::queue_holding_entry(std::uint16_t type, std::uint16_t state) {
+  const ndmsg header{
+      .ndm_family = AF_INET6, .ndm_ifindex = static_cast<int>(lookup_index_), .ndm_state = state};
+  put_attribute(client_.queue_request(type, type == RTM_NEWNEIGH ? kReplaceFlags : 0, header), NDA_DST,
+                kHoldingNextHop);
 }
 
 std::vector<AddressEntry> TunnelTable::set_address(const Ipv6Address& address, InterfaceIndex lan_index) {

@@ -16,6 +16,12 @@ class TunnelTable {
   void check_tunnel_device();
   /// Routes the stable space to the lookup device. Call it after `set_address`.
   void capture_stable_space();
+  /// Makes the kernel hold the packets that have no route until release_first_packets, because a TUN device
+  /// without a reader drops them. The kernel rejects them 3 s after the first one.
+  void hold_first_packets();
+  /// Moves the held packets to the lookup device, and returns the age of the oldest. Call it after
+  /// capture_stable_space.
+  Duration release_first_packets();
   /// Puts `address` on both devices. Removes it from all other interfaces but `lan_index`, and former stable
   /// addresses from all. Returns the entries that it has removed from other interfaces than its devices.
   std::vector<AddressEntry> set_address(const Ipv6Address& address, InterfaceIndex lan_index);
@@ -31,6 +37,7 @@ class TunnelTable {
 
  private:
   nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index);
+  void queue_holding_entry(std::uint16_t type, std::uint16_t state);
   void queue_label(std::uint16_t type);
   std::vector<AddressEntry> read_own_addresses(const Ipv6Address& address);
   [[nodiscard]] bool is_on_own_device(const AddressEntry& entry) const {
