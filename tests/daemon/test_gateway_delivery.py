@@ -16,7 +16,15 @@ from edge_network import (
     send_datagram,
     transfer_bytes,
 )
-from edge_traffic import SERVERS, UdpFlow, Uplink, get_states, repeat_in_background, start_announcing
+from edge_traffic import (
+    CHECKED_GATEWAY,
+    SERVERS,
+    UdpFlow,
+    Uplink,
+    get_states,
+    repeat_in_background,
+    start_announcing,
+)
 
 FIXED_PREFIX = "2001:db8:9::/48"
 FIXED_GATEWAY = f'announce = "{FIXED_PREFIX}"\nhealth-check = "{SERVER}"\n'
@@ -314,3 +322,24 @@ def test_doctor_fails_if_a_firewall_blocks_only_ipv4(network, pair):
     wait_until(lambda: get_states(gateway) == {"::/0": "announced", "0.0.0.0/0": "no_forwarding"})
     result = gateway.run_ventoctl("doctor")
     assert result.returncode == 1 and "own transit" in result.stdout
+
+
+@pytest.mark.parametrize("has_second_gateway", [False, True])
+@pytest.mark.parametrize("role", ["relay", "gateway"])
+def test_restart_loses_no_traffic_to_a_fixed_prefix(network, role, has_second_gateway):
+    gateway, relay, client, _, _, far = nodes = network.start_chain(6)
+    uplink = Uplink(gateway, 1)
+    Uplink(far, 2)
+    start_announcing(gateway, FIXED_GATEWAY)
+    start_announcing(far, FIXED_GATEWAY if has_second_gateway else CHECKED_GATEWAY)
+    flow = UdpFlow(client, SERVER)
+    uplink.wait_for_flows([flow])
+    node = relay if role == "relay" else gateway
+    with repeat_in_background(lambda: flow.query_source(5)) as sources:
+        time.sleep(2)
+        node.stop_daemon()
+        time.sleep(1.5)
+        node.start_daemon()
+        wait_until_settled(nodes)
+        time.sleep(4)
+    assert set(sources) == {uplink.addresses[SERVER]}
