@@ -6,6 +6,7 @@ import threading
 import time
 from contextlib import contextmanager, suppress
 from ipaddress import IPv6Network
+from pathlib import Path
 
 from daemon_network import wait_until
 from edge_network import IPV4_SERVER, SERVER, run_script, start_server
@@ -61,6 +62,8 @@ def repeat_in_background(function, interval_s=0.02):
     finally:
         stop_event.set()
         thread.join()
+        # join returns before the kernel's task exits, and setns(CLONE_NEWNS) fails until then.
+        wait_until(lambda: not Path(f"/proc/self/task/{thread.native_id}").exists())
 
 
 class Uplink:
