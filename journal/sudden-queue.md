@@ -20,3 +20,7 @@ management traffic, a dead neighbor would stay. Resuming a closed session would 
 leave it as early as before. The systemd unit allows `AF_PACKET`. Both ends need the fix; version 0.2.0 ignores the flag.
 
 **Tests.** `test_burst_of_user_traffic_does_not_end_the_adjacency` and `QueueToleranceTest`.
+
+**Still open.** If an access point has one FIFO queue for all stations, a burst to one delivers nothing to the others. They cannot tell that from a cut, which
+they must detect within the failure timeout, so their adjacencies end. Control priority in that queue avoids it.
+`test_burst_to_another_station_does_not_end_the_adjacency` is expected to fail.

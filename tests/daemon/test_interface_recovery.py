@@ -1,5 +1,7 @@
 """An interface or tunnel that becomes usable again gets all its kernel state back within 3 s."""
 
+import time
+
 from daemon_network import start_mesh, wait_until
 
 REPAIR_TIMEOUT_S = 3
@@ -38,3 +40,16 @@ def test_tunnel_returns_with_ipv6_disabled_by_default(network):
     wait_until(lambda: first.get_report("status")["stable_address_error"])
     first.run_command("ip link delete foreign")
     wait_until(lambda: first.send_ping(second.get_report("status")["stable_address"]), REPAIR_TIMEOUT_S)
+
+
+def test_deleted_table_is_restored_within_two_seconds(network):
+    host = network.add_host()
+    start_mesh([host])
+    delays_s = []
+    # Each deletion follows a check, which is the worst case. The shortest delay excludes stalls of the host.
+    for _ in range(6):
+        start_time = time.monotonic()
+        host.run_command("nft delete table inet vento")
+        wait_until(lambda: host.run_command("nft list table inet vento", check=False).returncode == 0)
+        delays_s.append(time.monotonic() - start_time)
+    assert min(delays_s[-3:]) < 1.7

@@ -40,6 +40,8 @@ constexpr std::size_t kHandshakeSize = 400;
 constexpr Duration kRecoveryProbeInterval = 500ms;
 /// A radio may deliver only this fraction of the rate that a train has measured.
 constexpr int kLoadedRateDivisor = 4;
+/// TCP senders pause for many seconds behind a long queue. A delay that lasts longer is that of the link.
+constexpr Duration kMaxQueueDrainTime = 1min;
 
 }  // namespace
 
@@ -131,6 +133,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   }
   train_meter_.record_packet(arrived_at, fields.packet_size, fields.continues_train && change.sent_count > 0,
                              change.sent_count > 1);
+  update_load(now);
   quality_.record_inbound(change);
   liveness_.record_reception(now, fields);
   schedule_acknowledgment(now, fields, change.sent_count > 1);
@@ -138,7 +141,6 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   cost_.record_inbound(change);
   capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
   liveness_.set_capacity(get_capacity(), policy_.share_count);
-  liveness_.set_loaded(is_loaded());
   update_pacer(now);
   // An empty bucket would delay the transmission that starts a trial. A further padded packet replaces it.
   if (flight_.empty() && may_be_fast() && pacer_.get_release_time(Priority::kRouting) > now &&
@@ -206,8 +208,8 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
     if (packet->number == acknowledged_.largest && fields.ack_delay < kMaxEncodedAckDelay) {
       const Duration min_ack_delay = fields.ack_delay * (100 - kMaxClockDriftPercent) / 100;
       const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
-      quality_.record_round_trip(now, round_trip, is_loaded());
-      cost_.record_round_trip(round_trip, get_capacity(), is_loaded());
+      quality_.record_round_trip(now, round_trip, is_loaded_);
+      cost_.record_round_trip(round_trip, get_capacity(), is_loaded_);
       if (packet->sent_at >= stall_end_) {
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
@@ -235,10 +237,16 @@ std::int64_t Channel::get_capacity() const {
                   cost_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
 
-bool Channel::is_loaded() const {
+void Channel::update_load(Instant now) {
   const std::int64_t rate =
       policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate();
-  return policy_.load * kLoadedRateDivisor >= (rate != 0 ? std::min(rate, kReferenceRate) : kDefaultCapacity);
+  if (policy_.load * kLoadedRateDivisor >= (rate != 0 ? std::min(rate, kReferenceRate) : kDefaultCapacity)) {
+    loaded_at_ = now;
+    is_loaded_ = true;
+  } else if (!cost_.has_queue() || now >= loaded_at_ + kMaxQueueDrainTime) {
+    is_loaded_ = false;
+  }
+  liveness_.set_loaded(is_loaded_);
 }
 
 Instant Channel::get_recovery_probe_time() const {
@@ -537,7 +545,7 @@ bool Channel::is_saturated(Instant now) const {
 void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.loss_percent = static_cast<std::uint32_t>(std::lrint(100 * quality_.get_round_trip_loss()));
   status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
-  status.has_queue = cost_.has_queue() && is_loaded();
+  status.has_queue = cost_.has_queue() && is_loaded_;
   status.is_saturated = is_saturated(now);
   status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;
   status.is_busy = now < policy_.probing.busy_until;

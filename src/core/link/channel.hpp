@@ -107,8 +107,7 @@ class Channel {
   [[nodiscard]] Instant get_measurement_time() const;
   /// Returns when LinkCost::is_recovering calls for the next probe.
   [[nodiscard]] Instant get_recovery_probe_time() const;
-  /// Returns whether the interface carries enough traffic to keep a queue on the link.
-  [[nodiscard]] bool is_loaded() const;
+  void update_load(Instant now);
   [[nodiscard]] bool may_be_fast() const;
   void detect_stall(Instant now);
   void update_pacer(Instant now);
@@ -148,6 +147,7 @@ class Channel {
   Instant stall_end_ = Instant::min();
   /// When the latest packet with segments was sent, if it had free space.
   Instant partial_packet_time_ = Instant::min();
+  Instant loaded_at_{};
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;
@@ -179,6 +179,8 @@ class Channel {
   bool is_hello_report_due_ = false;
   bool has_stream_error_ = false;
   bool is_compact_ = false;
+  /// The interface had enough traffic at `loaded_at_` to keep a queue on the link, and that may still stand.
+  bool is_loaded_ = false;
 };
 
 }  // namespace vento::link_detail
