@@ -29,15 +29,19 @@ void UniquenessCheck::update_node(NodeIndex node) {
 void UniquenessCheck::update_groups(const GroupsEntry& entry, PrefixKey address) {
   if (context_.clock.tolerance > 0s)
     pending_groups_[{entry.node, address}].push_back({context_.clock.now, entry.group_ids});
-  if (node_claims_[entry.node].contains({address, entry.node})) update_node(entry.node);
+  ChangeTime time = get_current_time();
+  time.logged_locator = {address, entry.node};
+  if (node_claims_[entry.node].contains(*time.logged_locator))
+    update_claims(entry.node, context_.mesh.get_kernel(entry.node).get_locators(), time);
 }
 
 void UniquenessCheck::update_address(const AddressEntry& entry, PrefixKey address) {
   const Locators& locators = context_.mesh.get_kernel(entry.node).get_locators();
-  ChangeTime time{context_.clock.now - entry.delay, context_.clock.now, entry.is_ordered};
+  ChangeTime time{context_.clock.now - entry.delay, context_.clock.now, entry.is_ordered, true};
   auto& pending = pending_groups_[{entry.node, address}];
   if (!entry.present) {
     std::erase_if(pending, [&](const LoggedGroups& groups) { return groups.time <= time.earliest; });
+    widen_logged_times({address, entry.node}, time);
   } else if (!pending.empty() && !node_claims_[entry.node].contains({address, entry.node})) {
     while (pending.size() > 1 && pending[1].time <= time.earliest) pending.erase(pending.begin());
     // If the daemon logged several group IDs during the delay, the locator may have had each of them in turn.
@@ -46,6 +50,7 @@ void UniquenessCheck::update_address(const AddressEntry& entry, PrefixKey addres
     for (const LoggedGroups& groups : pending) {
       if (&groups != pending.data()) time = {groups.time, context_.clock.now};
       locator->owner_ids = groups.group_ids;
+      check_existing_claims(entry.node, *locator, time);
       update_claims(entry.node, earlier_locators, time);
     }
     pending.erase(pending.begin());
@@ -54,7 +59,31 @@ void UniquenessCheck::update_address(const AddressEntry& entry, PrefixKey addres
   update_claims(entry.node, locators, time);
 }
 
-void UniquenessCheck::update_claims(NodeIndex node, const Locators& locators, const ChangeTime& time) {
+void UniquenessCheck::check_existing_claims(NodeIndex node, const KernelModel::HeldLocator& locator,
+                                            const ChangeTime& start) {
+  for (const Claim& claim : list_claims(node, {&locator, 1})) {
+    const auto existing = node_claims_[node].find(claim);
+    if (existing != node_claims_[node].end() && existing->second.earliest > start.earliest)
+      check_recent_releases(node, claim, start);
+  }
+}
+
+void UniquenessCheck::widen_logged_times(const Claim& locator, const ChangeTime& removal) {
+  const auto widen_time = [&](ChangeTime& time) {
+    if (time.logged_locator == locator && time.earliest > removal.earliest)
+      time = {removal.earliest, removal.latest};
+  };
+  for (auto& [claim, start] : node_claims_[locator.second]) widen_time(start);
+  for (auto& [prefix, overlap] : unreported_overlaps_) {
+    for (ClaimInterval& interval : overlap.ended_claims) {
+      widen_time(interval.start);
+      widen_time(interval.end);
+    }
+  }
+}
+
+std::vector<UniquenessCheck::Claim> UniquenessCheck::list_claims(
+    NodeIndex node, std::span<const KernelModel::HeldLocator> locators) {
   std::vector<Claim> claims;
   for (const auto& locator : locators) {
     claims.emplace_back(locator.address, node);
@@ -64,6 +93,11 @@ void UniquenessCheck::update_claims(NodeIndex node, const Locators& locators, co
     }
   }
   std::ranges::sort(claims);
+  return claims;
+}
+
+void UniquenessCheck::update_claims(NodeIndex node, const Locators& locators, const ChangeTime& time) {
+  const std::vector<Claim> claims = list_claims(node, locators);
   for (auto entry = node_claims_[node].begin(); entry != node_claims_[node].end();) {
     const Claim claim = (entry++)->first;
     if (!std::ranges::binary_search(claims, claim)) remove_claim(node, claim, time);
@@ -130,15 +164,18 @@ void UniquenessCheck::add_claim(NodeIndex node, const Claim& claim, const Change
 
 void UniquenessCheck::check_recent_releases(NodeIndex node, const Claim& claim, const ChangeTime& start) {
   for (const auto& [other_claim, release] : select_prefix(recent_releases_, claim.first)) {
-    if (other_claim != claim && release.node != node && release.time > start.earliest)
+    const bool is_known_earlier = release.node == node && release.time.is_address_change;
+    if (other_claim != claim && !is_known_earlier && release.time.latest > start.earliest) {
       report_inconclusive(describe_overlap(node, claim, release.node, other_claim));
+      return;
+    }
   }
 }
 
 void UniquenessCheck::remove_claim(NodeIndex node, const Claim& claim, const ChangeTime& end) {
   const ChangeTime start = node_claims_[node].extract(claim).mapped();
   decrement_count(claimant_counts_, claim);
-  if (!end.is_ordered && context_.clock.tolerance > 0s) recent_releases_[claim] = {end.latest, node};
+  if (!end.is_ordered && context_.clock.tolerance > 0s) recent_releases_.insert({claim, {end, node}});
   const auto overlap = unreported_overlaps_.find(claim.first);
   if (overlap == unreported_overlaps_.end()) return;
   overlap->second.ended_claims.push_back({claim, start, end});
@@ -156,7 +193,8 @@ void UniquenessCheck::check_deadlines() {
   });
   if (last_pruning_time_ >= certain_until) return;
   last_pruning_time_ = context_.clock.now;
-  std::erase_if(recent_releases_, [&](const auto& entry) { return entry.second.time < certain_until; });
+  std::erase_if(recent_releases_,
+                [&](const auto& entry) { return entry.second.time.latest < certain_until; });
 }
 
 void UniquenessCheck::report_overlap(const Overlap& overlap, bool is_violation) {

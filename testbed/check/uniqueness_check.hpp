@@ -6,6 +6,7 @@
 #pragma once
 
 #include <map>
+#include <span>
 
 #include "check/check_context.hpp"
 
@@ -40,6 +41,10 @@ class UniquenessCheck {
     Duration latest{};
     /// The record has all such changes in their true order.
     bool is_ordered = false;
+    /// The record has the address changes of one node in their true order, but not relative to its log.
+    bool is_address_change = false;
+    /// For a `groups` entry, the level-0 claim of its locator.
+    std::optional<Claim> logged_locator;
   };
 
   struct LoggedGroups {
@@ -68,7 +73,7 @@ class UniquenessCheck {
 
   /// The end of a claim by an unordered change. An earlier addition may follow it in the record.
   struct Release {
-    Duration time{};
+    ChangeTime time;
     NodeIndex node = 0;
   };
 
@@ -78,6 +83,13 @@ class UniquenessCheck {
   [[nodiscard]] NodeIndex find_claimant(const Claim& claim) const;
   [[nodiscard]] Overlap describe_overlap(NodeIndex node, const Claim& claim, NodeIndex other_node,
                                          const Claim& other_claim) const;
+  [[nodiscard]] static std::vector<Claim> list_claims(NodeIndex node,
+                                                      std::span<const KernelModel::HeldLocator> locators);
+  /// Checks the claims of an added locator that its node already has: they may have started later.
+  void check_existing_claims(NodeIndex node, const KernelModel::HeldLocator& locator,
+                             const ChangeTime& start);
+  /// The `groups` entries of `locator` after `removal.earliest` may belong to its next addition.
+  void widen_logged_times(const Claim& locator, const ChangeTime& removal);
   void update_claims(NodeIndex node, const Locators& locators, const ChangeTime& time);
   void add_claim(NodeIndex node, const Claim& claim, const ChangeTime& start);
   void remove_claim(NodeIndex node, const Claim& claim, const ChangeTime& end);
@@ -93,7 +105,7 @@ class UniquenessCheck {
   /// The `groups` entries for which the locator may yet be added, oldest first.
   std::map<std::pair<NodeIndex, PrefixKey>, std::vector<LoggedGroups>> pending_groups_;
   /// Within the timestamp uncertainty.
-  std::map<Claim, Release> recent_releases_;
+  std::multimap<Claim, Release> recent_releases_;
   Duration last_pruning_time_{};
   std::map<PrefixKey, Overlap> unreported_overlaps_;
   Duration observed_until_ = Duration::max();
