@@ -113,12 +113,19 @@ Scenario parse_scenario(std::string_view text) {
   return scenario;
 }
 
-Scenario load_scenario(const std::filesystem::path& path) {
+void read_scenario_file(const std::filesystem::path& path,
+                        const std::function<void(std::string_view)>& parse_text) {
   try {
-    return parse_scenario(read_file(path));
+    parse_text(read_file(path));
   } catch (const InputError& error) {
     throw InputError(fmt::format("{}: {}", path.string(), error.what()));
   }
+}
+
+Scenario load_scenario(const std::filesystem::path& path) {
+  Scenario scenario;
+  read_scenario_file(path, [&](std::string_view text) { scenario = parse_scenario(text); });
+  return scenario;
 }
 
 std::string format_scenario(const Scenario& scenario) {

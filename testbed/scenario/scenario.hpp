@@ -4,6 +4,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <optional>
 #include <stdexcept>
 #include <string>
@@ -112,6 +113,9 @@ inline bool is_link_operation(OperationKind kind) { return kind >= OperationKind
 /// Both throw InputError.
 Scenario parse_scenario(std::string_view text);
 Scenario load_scenario(const std::filesystem::path& path);
+/// Reads `path` once, so it may be a pipe. Adds `path` to the message of an InputError from `parse_text`.
+void read_scenario_file(const std::filesystem::path& path,
+                        const std::function<void(std::string_view)>& parse_text);
 
 /// Returns `scenario` as one line of JSON with every default filled in. parse_scenario accepts it.
 std::string format_scenario(const Scenario& scenario);

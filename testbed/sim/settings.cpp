@@ -1,8 +1,6 @@
 #include "sim/settings.hpp"
 
 #include <bit>
-#include <fstream>
-#include <sstream>
 
 #include "scenario/json_field.hpp"
 
@@ -40,12 +38,8 @@ Settings parse_settings(std::string_view text) {
 RunInput parse_run_input(std::string_view text) { return {parse_scenario(text), parse_settings(text)}; }
 
 RunInput load_run_input(const std::filesystem::path& path) {
-  RunInput input{load_scenario(path), {}};
-  // A pipe cannot be read twice.
-  if (!std::filesystem::is_regular_file(path)) return input;
-  std::ostringstream text;
-  text << std::ifstream(path).rdbuf();
-  input.settings = parse_settings(text.view());
+  RunInput input;
+  read_scenario_file(path, [&](std::string_view text) { input = parse_run_input(text); });
   return input;
 }
 
