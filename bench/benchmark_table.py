@@ -64,6 +64,9 @@ def _list_case_rows(
         "runs that passed": lambda run: run.exit_status == 0
         and (includes_saturated or not _is_saturated(case, run)),
         "runs within the strict limits": lambda run: run.report.get("strict_checks", {}).get("held", False),
+        "runs with an inconclusive promise": lambda run: any(
+            promise["status"] == "inconclusive" for promise in run.report.get("promises", {}).values()
+        ),
         "runs on a saturated host": lambda run: _is_saturated(case, run),
     }
     for name, get_outcome in outcomes.items() if not case.run_experiment else ():

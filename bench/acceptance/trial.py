@@ -47,6 +47,8 @@ class Trial:
     link_profile: str = "radio"
     measurements: list[Measurement] = field(default_factory=list)
     violations: list[str] = field(default_factory=list)
+    # What the checker could not judge. These miss no target.
+    unjudged_findings: list[str] = field(default_factory=list)
     resources: ExitStack = field(default_factory=ExitStack)
 
     def __post_init__(self) -> None:
@@ -89,6 +91,13 @@ class Trial:
             self.add_measurement("run_failure_count", 1, "= 0")
         violation_count = sum(verdict["violation_count"] for verdict in verdicts.values())
         self.add_measurement("violation_count", violation_count, "= 0")
+        self.unjudged_findings += [
+            f"{name} is inconclusive at {finding['t']} s: {finding['message']}"
+            for name, verdict in verdicts.items()
+            for finding in verdict["inconclusive"]
+        ]
+        if report["flows"] and not report["stable_addresses_tested"]:
+            self.unjudged_findings.append("stable addresses are untested: no flow was sent to one")
         if self.runner == "lab":
             for name in ("host_cpu_peak_percent", "rtnl_wait_max_s"):
                 self.add_measurement(name, report[name])

@@ -17,6 +17,8 @@ constexpr std::size_t kProgressSeedCount = 500;
 struct CampaignResults {
   std::size_t passed_count = 0;
   std::size_t failed_count = 0;
+  /// By seed. These seeds count neither as passed nor as failed.
+  std::multimap<std::uint64_t, std::string> inconclusive_messages;
   /// The smallest scenario first.
   std::map<std::string, std::vector<TrialResult>> failures_by_class;
   std::map<std::string, std::size_t> fault_counts_by_step;
@@ -44,7 +46,9 @@ CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
   };
   run_trials(options.count_seeds(), options.limits, get_trial, [&](TrialResult result) {
     for (const std::string& step : result.fault_steps) ++results.fault_counts_by_step[step];
-    if (result.verdict.failure_class.empty()) {
+    if (!result.verdict.inconclusive_message.empty()) {
+      results.inconclusive_messages.emplace(result.replay.settings.seed, result.verdict.inconclusive_message);
+    } else if (result.verdict.failure_class.empty()) {
       ++results.passed_count;
     } else {
       ++results.failed_count;
@@ -52,7 +56,8 @@ CampaignResults run_seeds(const CampaignOptions& options, std::ostream& log) {
       auto& failures = results.failures_by_class[result.verdict.failure_class];
       failures.push_back(std::move(result));
     }
-    if (const std::size_t count = results.passed_count + results.failed_count;
+    if (const std::size_t count =
+            results.passed_count + results.inconclusive_messages.size() + results.failed_count;
         count % kProgressSeedCount == 0) {
       log << fmt::format("{} of {} seeds run, {} failed\n", count, options.count_seeds(),
                          results.failed_count)
@@ -110,6 +115,8 @@ bool run_campaign(const CampaignOptions& options, std::ostream& log) {
   const CampaignResults results = run_seeds(options, log);
   for (const auto& [step, count] : results.fault_counts_by_step)
     log << fmt::format("faults injected at {}: {}\n", step, count);
+  for (const auto& [seed, message] : results.inconclusive_messages)
+    log << fmt::format("inconclusive: seed {}: {}\n", seed, message);
   for (const auto& [failure_class, failures] : results.failures_by_class) {
     log << fmt::format("{}: {} of {} seeds\n", failure_class, failures.size(), options.count_seeds());
     for (const TrialResult& failure :
@@ -120,7 +127,8 @@ bool run_campaign(const CampaignOptions& options, std::ostream& log) {
   if (results.failed_count > 0)
     log << "replay files: " << options.output_directory.string() << "/CLASS-SEED.json\n" << std::flush;
   shrink_smallest_failures(results, options, log);
-  log << fmt::format("campaign: {} passed, {} failed\n", results.passed_count, results.failed_count);
+  log << fmt::format("campaign: {} passed, {} failed, {} inconclusive\n", results.passed_count,
+                     results.failed_count, results.inconclusive_messages.size());
   return results.failed_count == 0;
 }
 

@@ -30,7 +30,7 @@ struct CampaignOptions {
   }
 };
 
-/// Writes progress and the summary to `log`. Returns true if every seed passed.
+/// Writes progress and the summary to `log`. Returns true if no seed failed.
 bool run_campaign(const CampaignOptions& options, std::ostream& log);
 
 }  // namespace vento::sim

@@ -107,5 +107,14 @@ TEST(Verdict, RanksDuplicatesThenAbortsThenTheEarliestViolation) {
   EXPECT_EQ(classify_report(report).failure_class, "unique_addresses");
 }
 
+TEST(Verdict, NamesAnInconclusiveObservationOfARunWithoutViolations) {
+  Report report =
+      Report::parse(R"({"passed": true, "promises": {"group_connectivity": {"inconclusive": []}}})");
+  EXPECT_EQ(classify_report(report).inconclusive_message, "");
+  report["promises"]["group_connectivity"]["inconclusive"].push_back({{"t", 9}, {"message", "split"}});
+  EXPECT_EQ(classify_report(report).inconclusive_message, "group_connectivity: split");
+  EXPECT_EQ(classify_report(report).failure_class, "");
+}
+
 }  // namespace
 }  // namespace vento::sim

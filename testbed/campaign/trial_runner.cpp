@@ -19,7 +19,9 @@ void run_trial_in_child(const Trial& trial, std::FILE* output) {
     write_line({{"step", fault.step}, {"replay", format_run_input(replay)}});
   });
   const Verdict verdict = classify_report(simulation.run_scenario());
-  write_line({{"class", verdict.failure_class}, {"message", verdict.message}});
+  write_line({{"class", verdict.failure_class},
+              {"message", verdict.message},
+              {"inconclusive", verdict.inconclusive_message}});
 }
 
 TrialResult parse_task_result(const Trial& trial, const TaskResult& task) {
@@ -33,16 +35,24 @@ TrialResult parse_task_result(const Trial& trial, const TaskResult& task) {
       result.replay = parse_run_input(line["replay"].get<std::string>());
       result.fault_steps.push_back(line["step"]);
     } else {
-      result.verdict = {line["class"], line["message"]};
+      result.verdict = {line["class"], line["message"], line["inconclusive"]};
     }
   }
   return result;
 }
 
+std::string describe_inconclusive_observation(const Report& report) {
+  for (const auto& [name, check] : report.at("promises").items()) {
+    if (const Report& observations = check.at("inconclusive"); !observations.empty())
+      return fmt::format("{}: {}", name, observations.front().at("message").get<std::string>());
+  }
+  return {};
+}
+
 }  // namespace
 
 Verdict classify_report(const Report& report) {
-  if (report.at("passed")) return {};
+  if (report.at("passed")) return {.inconclusive_message = describe_inconclusive_observation(report)};
   Report checks = report.at("promises");
   checks["end_conditions"] = report.at("end_conditions");
   Verdict verdict{"unclassified", "the report lists no violation"};

@@ -12,6 +12,8 @@ struct Verdict {
   /// or "end_conditions".
   std::string failure_class;
   std::string message;
+  /// The first inconclusive observation of a run without a violation, with its promise. Empty if it has none.
+  std::string inconclusive_message;
 };
 
 struct TrialResult {

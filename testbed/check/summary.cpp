@@ -46,10 +46,10 @@ std::string format_verdict(const std::string& name, const Report& verdict) {
   std::string text =
       fmt::format("{:<28} {} ({} checks, {} violations)\n", name, verdict.at("status").get<std::string>(),
                   verdict.at("check_count").dump(), verdict.at("violation_count").dump());
-  const Report& violations = verdict.at("violations");
-  for (std::size_t index = 0; index < std::min(violations.size(), kMaxPrintedViolationCount); ++index) {
-    text += fmt::format("  at {:.3f} s: {}\n", violations[index].at("t").get<double>(),
-                        violations[index].at("message").get<std::string>());
+  const Report& findings = verdict.at(verdict.at("held") ? "inconclusive" : "violations");
+  for (std::size_t index = 0; index < std::min(findings.size(), kMaxPrintedViolationCount); ++index) {
+    text += fmt::format("  at {:.3f} s: {}\n", findings[index].at("t").get<double>(),
+                        findings[index].at("message").get<std::string>());
   }
   return text;
 }
@@ -73,7 +73,10 @@ std::string format_summary(const Report& report) {
     text += "The host's CPU was saturated, so every time may be too long.\n";
   text += "\n";
   for (const auto& [name, verdict] : report.at("promises").items()) text += format_verdict(name, verdict);
-  return text + format_verdict("end_conditions", report.at("end_conditions"));
+  text += format_verdict("end_conditions", report.at("end_conditions"));
+  if (!report.value("stable_addresses_tested", true))
+    text += fmt::format("{:<28} untested (no flow was sent to one)\n", "stable_addresses");
+  return text;
 }
 
 }  // namespace vento

@@ -255,7 +255,11 @@ void TrafficCheck::finish_run(Report& report) {
                     {"outage_packet_count", flow.outage_packet_count},
                     {"max_outage_s", to_seconds(flow.max_outage)}});
   }
-  if (is_stable_ && std::ranges::none_of(flows_, &FlowState::has_started)) return;
+  if (is_stable_) {
+    const bool is_tested = std::ranges::any_of(flows_, &FlowState::has_started);
+    report["stable_addresses_tested"] = is_tested;
+    if (!is_tested) return;
+  }
   const std::string prefix = is_stable_ ? "stable_" : "";
   report[prefix + "worst_flow_loss_percent"] = worst_loss_percent;
   report[prefix + "lost_packet_count"] = total_lost_count;

@@ -22,6 +22,20 @@ TEST_F(TrafficTest, LossUnderOnePercentPasses) {
   EXPECT_EQ(report["lost_packet_count"], 9);
 }
 
+TEST_F(TrafficTest, StableAddressesAreUntestedWithoutAFlowToOne) {
+  add_entry(4s, FlowEntry{0, 500, 0});
+  finish_run(20s);
+  EXPECT_EQ(report["stable_addresses_tested"], false);
+  EXPECT_PRED_FORMAT2(testing::IsSubstring, "no flow was sent", format_summary(report));
+}
+
+TEST_F(TrafficTest, StableAddressesAreTestedByAFlowToOne) {
+  add_entry(4s, FlowEntry{.sent_count = 500, .is_stable = true});
+  finish_run(20s);
+  EXPECT_EQ(report["stable_addresses_tested"], true);
+  EXPECT_PRED_FORMAT2(testing::IsNotSubstring, "no flow was sent", format_summary(report));
+}
+
 TEST_F(TrafficTest, LossInEveryEntryFails) {
   for (Duration time = 4s; time < 10s; time += 1s) add_entry(time, FlowEntry{0, 100, 5});
   finish_run(10s);
