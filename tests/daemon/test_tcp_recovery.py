@@ -1,0 +1,50 @@
+"""TCP connections between stable addresses resume soon after an outage."""
+
+import select
+import socket
+import struct
+import time
+from contextlib import ExitStack
+
+import pytest
+from daemon_network import wait_until
+from known_issues import expect_known_issue, mark_known_issue
+
+PORT = 7000
+# With exponential backoff, Linux retransmits after about 13, 26 and 53 s.
+OUTAGE_S = 15
+RETRANSMISSION_MARGIN_S = 10
+
+
+@pytest.fixture
+def connection(chain):
+    """The client socket on the first host, and the server socket on the last."""
+    with ExitStack() as sockets:
+        with chain[-1].namespace.enter():
+            listener = sockets.enter_context(socket.create_server(("::", PORT), family=socket.AF_INET6))
+        with chain[0].namespace.enter():
+            client = sockets.enter_context(socket.socket(socket.AF_INET6))
+        address = chain[-1].get_report("status")["stable_address"]
+        wait_until(lambda: chain[0].send_ping(address))
+        client.connect((address, PORT))
+        yield client, sockets.enter_context(listener.accept()[0])
+
+
+def get_retransmission_timeout_s(client):
+    return struct.unpack("8xI", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 12))[0] / 1e6
+
+
+@mark_known_issue("TCP backs off during an outage, so one later loss stalls it", is_intermittent=True)
+def test_connection_resumes_after_an_outage_and_one_lost_segment(chain, connection):
+    client, server = connection
+    chain[1].run_command("ip link set mesh-2 down")
+    start_time = time.monotonic()
+    client.send(b"x")
+    chain[2].add_firewall_rule("input", f"tcp dport {PORT} limit rate 1/hour burst 1 packets drop")
+    time.sleep(OUTAGE_S)
+    chain[1].run_command("ip link set mesh-2 up")
+    wait_until(lambda: chain[0].send_ping(client.getpeername()[0]))
+    timeout_s = time.monotonic() - start_time + RETRANSMISSION_MARGIN_S
+    is_readable = bool(select.select([server], [], [], timeout_s)[0])
+    with expect_known_issue():
+        assert is_readable, f"the retransmission timeout is {get_retransmission_timeout_s(client)} s"
