@@ -9,7 +9,7 @@
 | `mixed` 8101569, 8102965, 93001384; `radio` 91000086, 93000060, 93000061; `move-restarts` 93000828 | The hold ended after 1.5 s, often with only two updates sent and both lost. A lost reverse query inflated the round trip, and with it the retry interval | The hold lasts until the acknowledgment, and updates are repeated every 200 or 400 ms meanwhile | `DrainIsHeldThroughManyLostUpdates...`, `StallOfTheMoverDoesNotEndTheHold` |
 | `mixed` 93002990 | A cut lost both copies of a publication, and the path was the same afterwards | Replicas acknowledge publications, and the owner repeats them | `PublicationThatIsLostInACutIsRepeated` |
 | `move-restarts` 93000127 | A restarted daemon did not know a sender that it had not published, although it acknowledged that sender's updates | The sender of an update becomes a correspondent | `SenderOfAnUpdateBecomesACorrespondent` |
-| `mixed` 8109801 | The sender replaced a working locator with one in a network that it had no route to | It ignores such a record, which is repeated | |
+| `mixed` 8109801 | The sender replaced a working locator with one in a network that it had no route to | It ignores such a record, which is repeated | `SenderKeepsARoutedLocatorUntilTheNewOneHasARoute` |
 | `radio` 93000136 | A marginal link lost every confirmation for 120 s, so the entry and its working route expired | Queries every 250 ms in the last 30 s | `RouteIsConfirmedRepeatedlyBeforeItsEntryExpires` |
 | `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
 

@@ -110,6 +110,7 @@ void TunnelDriver::configure_kernel() {
     if (!fragmenter_.has_route(prefix)) adopted_routes[prefix] = locator;
   }
   table_.change_routes(adopted_routes);
+  directory_.adopt_correspondents(table_.read_routes(kCorrespondentTable));
   has_failed_ = false;
   error_.clear();
 }
@@ -207,7 +208,10 @@ void TunnelDriver::receive_tunnel_errors() {
 
 void TunnelDriver::apply_output(const DirectoryOutput& output) {
   try {
-    if (is_active()) table_.change_routes(output.routes);
+    if (is_active()) {
+      table_.change_routes(output.routes);
+      table_.change_routes(output.correspondents, kCorrespondentTable);
+    }
     if (filter_)
       filter_->set_locator_deadline(read_clock(), kernel_.get_locator_table().get_preferred_deadline());
   } catch (const std::system_error& error) {

@@ -1,22 +1,32 @@
 #include "sim/model_tunnel.hpp"
 
 namespace vento::sim {
+namespace {
+
+void apply_changes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& changes,
+                   std::map<Ipv6Prefix, Ipv6Address>& locators) {
+  for (const auto& [prefix, locator] : changes) {
+    if (locator) {
+      locators[prefix] = *locator;
+    } else {
+      locators.erase(prefix);
+    }
+  }
+}
+
+}  // namespace
 
 void ModelTunnel::attach_directory(Directory& directory) {
   is_configured_ = true;
   address_ = get_stable_address(directory.get_id());
   for (const auto& [prefix, locator] : routes_) directory.adopt_route(prefix, locator);
+  directory.adopt_correspondents(correspondents_);
 }
 
 void ModelTunnel::apply_output(const Directory& directory, DirectoryOutput output) {
   if (output.new_node_key) address_ = get_stable_address(directory.get_id());
-  for (const auto& [prefix, locator] : output.routes) {
-    if (locator) {
-      routes_[prefix] = *locator;
-    } else {
-      routes_.erase(prefix);
-    }
-  }
+  apply_changes(output.routes, routes_);
+  apply_changes(output.correspondents, correspondents_);
   // A datagram needs a locator as its source.
   if (kernel_.get_locators().empty()) return;
   for (DirectDatagram& datagram : output.datagrams)
@@ -33,6 +43,7 @@ void ModelTunnel::forward_datagram(RoutedDatagram datagram) {
 void ModelTunnel::clear_state() {
   is_configured_ = false;
   routes_.clear();
+  correspondents_.clear();
 }
 
 std::optional<Ipv6Address> ModelTunnel::find_locator(const Ipv6Address& address) const {

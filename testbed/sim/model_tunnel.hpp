@@ -34,6 +34,7 @@ class ModelTunnel {
   bool is_configured_ = false;
   std::optional<Ipv6Address> address_;
   std::map<Ipv6Prefix, Ipv6Address> routes_;
+  std::map<Ipv6Prefix, Ipv6Address> correspondents_;
 };
 
 }  // namespace vento::sim

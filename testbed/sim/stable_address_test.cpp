@@ -4,6 +4,8 @@
 #include <fmt/core.h>
 #include <gtest/gtest.h>
 
+#include <bit>
+
 #include "names/name_service.hpp"
 #include "sim/mesh.hpp"
 
@@ -102,6 +104,26 @@ TEST_P(StableChain, PublicationThatIsLostInACutIsRepeated) {
       mesh.apply_operation({kind, {kOwner}});
     run_for(400s);
   }
+}
+
+TEST_P(StableChain, SenderKeepsARoutedLocatorUntilTheNewOneHasARoute) {
+  Host& host = mesh.get_host(0);
+  Host& neighbor = mesh.get_host(1);
+  ASSERT_EQ(send_first_packet(0, 1), wait_for_locator(1));
+  const NodeStatus status = neighbor.get_node()->get_status();
+  RecordSigner signer(std::bit_cast<NodeKey>(std::array<NodeId, 4>{status.node_id}), status.incarnation, {});
+  const auto send_update = [&](const Ipv6Address& locator) {
+    // The sequence number has to exceed that of the running daemon.
+    for (int count = 0; count < 10; ++count) signer.set_locator(locator);
+    host.run_command([&](Node& daemon) {
+      daemon.get_directory().receive_datagram(host.get_local_time(),
+                                              encode_message(DirectMessage{.update = signer.get_record()}));
+    });
+    run_for(1ms);
+    return host.get_tunnel().find_locator(get_address(1));
+  };
+  EXPECT_EQ(send_update({0xfd, 0x76, 1}), wait_for_locator(1));
+  EXPECT_EQ(send_update(wait_for_locator(2)), wait_for_locator(2));
 }
 
 }  // namespace

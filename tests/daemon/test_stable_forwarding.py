@@ -186,6 +186,16 @@ def test_sender_finds_a_rebooted_node_that_recovers_no_correspondent(network):
     assert "counter packets 0 " not in server.run_command("nft list table inet test").stdout
 
 
+def test_daemon_that_restarts_with_its_replicas_remembers_a_one_way_sender(chain):
+    client, _, server = chain
+    wait_until(lambda: client.get_report("resolve", get_stable_address(server))["state"] == "resolved")
+    server.stop_daemon(signal.SIGKILL)
+    # Neither a replica nor the client tells the new daemon.
+    server.add_firewall_rule("input", "udp dport 26902 drop")
+    server.start_daemon()
+    wait_until(lambda: server.get_report("status")["correspondent_count"] == 1, timeout_s=10)
+
+
 def test_directory_receives_the_datagrams_that_a_node_sends_to_itself(pair):
     """A node that is a replica of its own record sends itself its correspondents and the clone hints."""
     host = pair[0]

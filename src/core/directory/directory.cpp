@@ -29,6 +29,21 @@ void Directory::adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator
     endpoint_.output.routes[prefix] = std::nullopt;
 }
 
+void Directory::adopt_correspondents(const std::map<Ipv6Prefix, Ipv6Address>& locators) {
+  for (const auto& [prefix, locator] : locators) {
+    const std::optional<StableId> id = parse_stable_id(prefix.address);
+    const bool is_known = id && resolver_.find_locator(*id);
+    if (!id || !is_locator_address(locator) || !resolver_.adopt_correspondent(*id, locator)) {
+      endpoint_.output.correspondents[prefix] = std::nullopt;
+    } else if (!is_known) {
+      move_notifier_.add_correspondent(*id, context_.now);
+    }
+  }
+  for (const StableId id : resolver_.list_correspondents()) {
+    if (!locators.contains(get_stable_prefix(id))) resolver_.store_correspondent(id);
+  }
+}
+
 void Directory::set_address_active(bool is_active) {
   if (is_active == endpoint_.signer.is_address_active()) return;
   endpoint_.signer.set_address_active(is_active);

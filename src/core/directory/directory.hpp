@@ -30,6 +30,8 @@ class Directory {
 
   // Inputs from the host, which polls the node afterwards.
   void adopt_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
+  /// `locators` has all stored DirectoryOutput::correspondents. Call it after adopt_route.
+  void adopt_correspondents(const std::map<Ipv6Prefix, Ipv6Address>& locators);
   /// While the host delivers no packets for the stable address, the node answers no query for it.
   void set_address_active(bool is_active);
   /// Replaces a temporary key with the stored `key`.

@@ -19,6 +19,8 @@ struct DirectoryOutput {
   std::optional<NodeKey> new_node_key;
   /// The locator to encapsulate to, by stable prefix. No value removes the route.
   std::map<Ipv6Prefix, std::optional<Ipv6Address>> routes;
+  /// The locator of each correspondent, which the host stores for the next daemon. No value removes it.
+  std::map<Ipv6Prefix, std::optional<Ipv6Address>> correspondents;
   /// The stable IDs of the correspondents with a new locator, whether or not they have a route.
   std::vector<std::uint64_t> moved_ids;
   std::vector<DirectDatagram> datagrams;

@@ -30,6 +30,21 @@ bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
   return true;
 }
 
+bool Resolver::adopt_correspondent(StableId id, const Ipv6Address& locator) {
+  Entry* entry = find_or_add_entry(id);
+  if (entry == nullptr) return false;
+  if (std::exchange(entry->is_stored, true) || find_locator(id)) return true;
+  entry->claimed_locator = locator;
+  entry->expiry = entry->claim_expiry = context_.now + kCorrespondentLifetime;
+  has_reached(entry->expiry);
+  return true;
+}
+
+void Resolver::store_correspondent(StableId id) {
+  entries_.at(id).is_stored = true;
+  endpoint_.output.correspondents[get_stable_prefix(id)] = find_locator(id);
+}
+
 void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
   const std::optional<StableId> id = parse_destination(packet);
   if (!id) return;
@@ -81,6 +96,7 @@ void Resolver::handle_query(const Query& query) {
     entry->answer_time = context_.now;
     entry->claimed_locator = query.requester_locator;
     entry->claim_expiry = context_.now + kMaxConfirmInterval;
+    if (!entry->is_stored) store_correspondent(query.requester);
     if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
       entry->expiry = context_.now + kCorrespondentLifetime;
     } else {
@@ -195,6 +211,7 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
   entry.locator = record.locator;
   entry.incarnation = record.incarnation;
   entry.sequence = record.sequence;
+  store_correspondent(id);
   endpoint_.proven_correspondents.push_back({id, record.locator});
   if (entry.lookup) entry.lookup->hint = record.locator;
   if (entry.route_expiry != kNever || !entry.packets.empty()) install_route(id, entry);
@@ -282,11 +299,18 @@ Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
     });
     if (victim->second.route_expiry != kNever) return nullptr;
     endpoint_.counters.dropped_packet_count += take_packets(victim->second).size();
-    entries_.erase(victim);
+    erase_entry(victim);
   }
   Entry& entry = entries_[id];
   entry.expiry = context_.now;
   return &entry;
+}
+
+std::map<StableId, Resolver::Entry>::iterator Resolver::erase_entry(
+    std::map<StableId, Entry>::iterator entry) {
+  if (entry->second.is_stored)
+    endpoint_.output.correspondents[get_stable_prefix(entry->first)] = std::nullopt;
+  return entries_.erase(entry);
 }
 
 Resolver::Entry* Resolver::request_entry(StableId id) {
@@ -407,7 +431,7 @@ void Resolver::poll() {
   if (context_.now >= next_deadline_) {
     next_deadline_ = kNever;
     for (auto entry = entries_.begin(); entry != entries_.end();)
-      entry = poll_entry(entry->first, entry->second) ? std::next(entry) : entries_.erase(entry);
+      entry = poll_entry(entry->first, entry->second) ? std::next(entry) : erase_entry(entry);
   }
   send_searches();
 }

@@ -29,6 +29,10 @@ class Resolver {
   /// Takes over a kernel route of a previous daemon. It stays in use while it is confirmed.
   /// Returns false if the cache cannot take it.
   bool adopt_route(StableId id, const Ipv6Address& locator);
+  /// Takes over a correspondent that the host has stored. Returns false if the cache cannot take it.
+  bool adopt_correspondent(StableId id, const Ipv6Address& locator);
+  /// Makes the host store the correspondent `id` until its entry expires.
+  void store_correspondent(StableId id);
   /// `age` is the time for which `packet` may have waited for the daemon.
   void handle_user_packet(ByteSpan packet, Duration age = {});
   /// Answers `query`, whose target is this node.
@@ -130,11 +134,13 @@ class Resolver {
     /// Of the latest search that was sent.
     Instant search_time{};
     bool is_silent = false;
+    bool is_stored = false;
     Instant unrouted_end{};
   };
 
   /// Returns null if the cache is full of entries that are in use.
   Entry* find_or_add_entry(StableId id);
+  std::map<StableId, Entry>::iterator erase_entry(std::map<StableId, Entry>::iterator entry);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
   Entry* request_entry(StableId id);
   [[nodiscard]] static bool is_unreachable(const Entry& entry);

@@ -107,23 +107,27 @@ std::vector<AddressEntry> TunnelTable::read_own_addresses(const Ipv6Address& add
   return entries;
 }
 
-std::map<Ipv6Prefix, Ipv6Address> TunnelTable::read_routes() {
+std::map<Ipv6Prefix, Ipv6Address> TunnelTable::read_routes(std::uint8_t table) {
   std::map<Ipv6Prefix, Ipv6Address> locators;
   client_.queue_request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET6});
   client_.send_query([&](const nlmsghdr& reply) {
     const auto route = RouteEntry::parse_message(reply);
     const NetlinkAttributes encapsulation(NetlinkAttributes(reply, sizeof(rtmsg)).get_bytes(RTA_ENCAP));
     const auto locator = encapsulation.get_value<Ipv6Address>(LWTUNNEL_IP6_DST);
-    if (route && route->protocol == kTunnelRouteProtocol && locator) locators[route->prefix] = *locator;
+    if (route && route->table == table && route->protocol == kTunnelRouteProtocol && locator)
+      locators[route->prefix] = *locator;
   });
   return locators;
 }
 
-void TunnelTable::change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators) {
+void TunnelTable::change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators,
+                                std::uint8_t table) {
   if (locators.empty()) return;
   for (const auto& [prefix, locator] : locators) {
-    const InterfaceIndex index = fragmenter_.update_route(prefix, locator) ? lookup_index_ : tunnel_index_;
-    nlmsghdr& message = queue_route(locator ? RTM_NEWROUTE : RTM_DELROUTE, prefix, locator ? index : 0);
+    const InterfaceIndex index =
+        table == RT_TABLE_MAIN && fragmenter_.update_route(prefix, locator) ? lookup_index_ : tunnel_index_;
+    nlmsghdr& message =
+        queue_route(locator ? RTM_NEWROUTE : RTM_DELROUTE, prefix, locator ? index : 0, table);
     if (!locator) continue;
     // The lookup device ignores the encapsulation, which stores the locator for the next daemon.
     put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
@@ -136,11 +140,12 @@ void TunnelTable::change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Add
   execute_requests(client_, "cannot set an encapsulating route (needs CONFIG_LWTUNNEL)", ESRCH);
 }
 
-nlmsghdr& TunnelTable::queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index) {
+nlmsghdr& TunnelTable::queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index,
+                                   std::uint8_t table) {
   nlmsghdr& message = client_.queue_request(type, type == RTM_NEWROUTE ? kReplaceFlags : 0,
                                             rtmsg{.rtm_family = AF_INET6,
                                                   .rtm_dst_len = prefix.length,
-                                                  .rtm_table = RT_TABLE_MAIN,
+                                                  .rtm_table = table,
                                                   .rtm_protocol = kTunnelRouteProtocol,
                                                   .rtm_type = RTN_UNICAST});
   put_attribute(message, RTA_DST, prefix.address);

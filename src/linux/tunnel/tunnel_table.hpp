@@ -8,6 +8,9 @@
 
 namespace vento {
 
+/// Stores the correspondents for the next daemon, as routes. No rule selects this table.
+inline constexpr std::uint8_t kCorrespondentTable = 119;
+
 class TunnelTable {
  public:
   TunnelTable(NetlinkClient& client, Fragmenter& fragmenter) : client_(client), fragmenter_(fragmenter) {}
@@ -29,14 +32,16 @@ class TunnelTable {
   /// check_tunnel_device, and ignores what the kernel refuses.
   std::vector<AddressEntry> remove_tunnel(const Ipv6Address& address);
   /// Returns the locator of each installed route.
-  std::map<Ipv6Prefix, Ipv6Address> read_routes();
+  std::map<Ipv6Prefix, Ipv6Address> read_routes(std::uint8_t table = RT_TABLE_MAIN);
   /// No value removes a route. A route that requires fragmentation leads to the lookup device.
-  void change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators);
+  void change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& locators,
+                     std::uint8_t table = RT_TABLE_MAIN);
   [[nodiscard]] InterfaceIndex get_tunnel_index() const { return tunnel_index_; }
   [[nodiscard]] InterfaceIndex get_lookup_index() const { return lookup_index_; }
 
  private:
-  nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index);
+  nlmsghdr& queue_route(std::uint16_t type, const Ipv6Prefix& prefix, InterfaceIndex index,
+                        std::uint8_t table = RT_TABLE_MAIN);
   void queue_holding_entry(std::uint16_t type, std::uint16_t state);
   void queue_label(std::uint16_t type);
   std::vector<AddressEntry> read_own_addresses(const Ipv6Address& address);
