@@ -1,6 +1,29 @@
 # TCP stalls after an outage
 
-**Open.** The model that audited real daemons found it: TCP connections stalled for 19 to over 127 s while UDP worked.
+The model that audited real daemons found it: TCP connections between stable addresses stalled for 19 to over 127 s while UDP worked.
 
-Three daemons show it. After an outage of 15 s and one lost segment, the retransmission timeout is 26 s.
-`tests/daemon/test_tcp_recovery.py` is expected to fail.
+## Cause
+
+Three daemons show it. After an outage of 15 s and one lost segment, the retransmission timeout was 26 s, and nothing had arrived after 41 s.
+
+Linux reverts one doubling of that timeout for each ICMPv6 "no route" error (RFC 6069; `tcp_v6_err`). The tunnel hid those errors. Without a local route,
+the kernel drops the encapsulated packet silently, and a router's error is for the outer packet. So every outage looked like congestion.
+
+Path MTU discovery was a suspect. The audit's links have an MTU of 1,500, which fits the tunnel, and no daemon in two audit runs logged a smaller one.
+Those runs had no TCP finding, so no stall of the audit itself was traced.
+
+## Fix
+
+Once a second, `NoRouteNotifier` looks for correspondents whose locator has no route or has drawn an error. A packet socket on the tunnel device reads the
+TCP segments to those, and each data segment that repeats after 0.7 s or more gets the error. A SYN gets none, because that would abort its connection.
+In the same case the timeout stays at 0.8 s, and the data arrives 1.6 s after the outage.
+
+Diverting the route to the daemon would need no packet socket, but traffic would stop if the daemon did.
+
+The cost is up to 64 route queries a second on a node with correspondents, and about one retransmission a second for each stalled connection.
+
+`test_connection_resumes_after_an_outage_and_one_lost_segment` in `tests/daemon/test_tcp_recovery.py` fails without the fix.
+
+## Open
+
+TCP still backs off if the sender's daemon is stopped, or learns nothing of the outage, as when only the return path fails. A test in the same file is expected to fail for that.

@@ -9,6 +9,7 @@
 #include "os/service_notifier.hpp"
 #include "reports.hpp"
 #include "stall_prober.hpp"
+#include "tunnel/no_route_notifier.hpp"
 
 namespace vento {
 
@@ -59,6 +60,7 @@ class Daemon {
   BestEffortProber best_effort_prober_{node_.get_link_layer()};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
+  NoRouteNotifier no_route_notifier_{tunnel_driver_.get_fragmenter(), event_loop_};
   DnsServer dns_server_{event_loop_, node_.get_name_service()};
   GatewayDriver gateway_driver_{
       node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};

@@ -34,17 +34,43 @@ def get_retransmission_timeout_s(client):
     return struct.unpack("8xI", client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 12))[0] / 1e6
 
 
-@mark_known_issue("TCP backs off during an outage, so one later loss stalls it", is_intermittent=True)
-def test_connection_resumes_after_an_outage_and_one_lost_segment(chain, connection):
+@pytest.mark.parametrize("fault", ["no_local_route", "error_from_a_router"])
+def test_connection_resumes_after_an_outage_and_one_lost_segment(chain, connection, fault):
     client, server = connection
-    chain[1].run_command("ip link set mesh-2 down")
+    if fault == "no_local_route":
+        chain[1].run_command("ip link set mesh-2 down")
+    else:
+        chain[1].add_firewall_rule("forward", "limit rate 30/minute reject with icmpv6 no-route; drop")
     start_time = time.monotonic()
     client.send(b"x")
     chain[2].add_firewall_rule("input", f"tcp dport {PORT} limit rate 1/hour burst 1 packets drop")
     time.sleep(OUTAGE_S)
-    chain[1].run_command("ip link set mesh-2 up")
+    chain[1].run_command(
+        "ip link set mesh-2 up" if fault == "no_local_route" else "nft delete table inet test"
+    )
     wait_until(lambda: chain[0].send_ping(client.getpeername()[0]))
     timeout_s = time.monotonic() - start_time + RETRANSMISSION_MARGIN_S
     is_readable = bool(select.select([server], [], [], timeout_s)[0])
+    assert is_readable, f"the retransmission timeout is {get_retransmission_timeout_s(client)} s"
+
+
+def test_connection_attempt_survives_an_outage(chain, connection):
+    chain[1].run_command("ip link set mesh-2 down")
+    with chain[0].namespace.enter():
+        client = socket.socket(socket.AF_INET6, socket.SOCK_STREAM | socket.SOCK_NONBLOCK)
+    with client:
+        client.connect_ex(connection[0].getpeername())
+        time.sleep(5)
+        chain[1].run_command("ip link set mesh-2 up")
+        assert select.select([], [client], [], 40)[1]
+        assert client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
+
+
+@mark_known_issue("TCP backs off while its packets are lost without an error")
+def test_connection_does_not_back_off_while_only_its_return_path_fails(chain, connection):
+    client, _ = connection
+    chain[1].add_firewall_rule("forward", "iifname mesh-2 drop")
+    client.send(b"x")
+    time.sleep(OUTAGE_S)
     with expect_known_issue():
-        assert is_readable, f"the retransmission timeout is {get_retransmission_timeout_s(client)} s"
+        assert get_retransmission_timeout_s(client) < 5

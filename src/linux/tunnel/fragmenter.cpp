@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstring>
 
+#include "os/clock.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -38,13 +39,17 @@ FileDescriptor open_data_socket() {
 
 }  // namespace
 
-std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
+std::optional<std::uint32_t> query_path_mtu(const Ipv6Address& locator) {
   const FileDescriptor query_socket(socket(AF_INET6, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   std::uint32_t path_mtu = 0;
   socklen_t size = sizeof(path_mtu);
   const bool has_route = connect_socket(query_socket, make_ipv6_address(locator, kTunnelPort)) == 0 &&
                          getsockopt(query_socket.get(), IPPROTO_IPV6, IPV6_MTU, &path_mtu, &size) == 0;
-  return has_route ? path_mtu - kTunnelOverhead : kTunnelMtu;
+  return has_route ? std::optional(path_mtu) : std::nullopt;
+}
+
+std::uint32_t query_inner_mtu(const Ipv6Address& locator) {
+  return query_path_mtu(locator).value_or(kTunnelMtu + kTunnelOverhead) - kTunnelOverhead;
 }
 
 Fragmenter::Fragmenter()
@@ -89,6 +94,7 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const Route
     if (route == routes_.end()) continue;
     const auto [prefix, entry] = *route;
     if (error->payload[0] == ICMP6_DST_UNREACH) {
+      route->second.unreachable_time = read_clock();
       report_unreachable(prefix, entry.locator);
       continue;
     }
@@ -103,11 +109,16 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const Route
 void Fragmenter::relay_error(ByteSpan packet, std::uint32_t inner_mtu) {
   ip6_hdr inner_header{};
   std::memcpy(&inner_header, packet.data(), sizeof(inner_header));
-  if (sizeof(inner_header) + ntohs(inner_header.ip6_plen) <= inner_mtu ||
-      IN6_IS_ADDR_MULTICAST(&inner_header.ip6_src))
-    return;
-  icmp6_hdr header{.icmp6_type = ICMP6_PACKET_TOO_BIG};
-  header.icmp6_mtu = htonl(inner_mtu);
+  if (sizeof(inner_header) + ntohs(inner_header.ip6_plen) > inner_mtu)
+    send_error(ICMP6_PACKET_TOO_BIG, inner_mtu, packet);
+}
+
+void Fragmenter::send_error(std::uint8_t type, std::uint32_t parameter, ByteSpan packet) {
+  ip6_hdr inner_header{};
+  std::memcpy(&inner_header, packet.data(), sizeof(inner_header));
+  if (IN6_IS_ADDR_MULTICAST(&inner_header.ip6_src)) return;
+  icmp6_hdr header{.icmp6_type = type};
+  header.icmp6_data32[0] = htonl(parameter);
   Bytes error(sizeof(header) + packet.size());
   std::memcpy(error.data(), &header, sizeof(header));
   std::ranges::copy(packet, &error[sizeof(header)]);

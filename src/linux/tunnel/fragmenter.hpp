@@ -12,11 +12,20 @@
 
 namespace vento {
 
+/// Returns the kernel's path MTU, or no value if `locator` has no route.
+std::optional<std::uint32_t> query_path_mtu(const Ipv6Address& locator);
 /// Returns the kernel's path MTU less the tunnel's headers, or kTunnelMtu if `locator` has no route.
 std::uint32_t query_inner_mtu(const Ipv6Address& locator);
 
 class Fragmenter {
  public:
+  struct Route {
+    Ipv6Address locator{};
+    bool is_fragmented = false;
+    /// When the latest ICMPv6 Destination Unreachable error for `locator` arrived.
+    std::optional<Instant> unreachable_time;
+  };
+
   using RouteHandler = std::function<void(const Ipv6Prefix& prefix, const Ipv6Address& locator)>;
 
   /// Throws std::system_error if it cannot open a UDP socket.
@@ -27,6 +36,7 @@ class Fragmenter {
   bool update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6Address>& locator);
   void clear_routes() { routes_.clear(); }
   [[nodiscard]] bool has_route(const Ipv6Prefix& prefix) const { return routes_.contains(prefix); }
+  [[nodiscard]] const std::map<Ipv6Prefix, Route>& get_routes() const { return routes_; }
   /// Returns false, and sends nothing, unless the route of the IPv6 `packet` requires fragmentation.
   bool send_packet(ByteSpan packet);
 
@@ -36,13 +46,10 @@ class Fragmenter {
   /// `reinstall_route` for a route that has begun to require fragmentation. The latter go to
   /// `report_unreachable`.
   void receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable);
+  /// Sends the ICMPv6 error `type` with code 0 to the source of `packet`, which has a complete IPv6 header.
+  void send_error(std::uint8_t type, std::uint32_t parameter, ByteSpan packet);
 
  private:
-  struct Route {
-    Ipv6Address locator{};
-    bool is_fragmented = false;
-  };
-
   void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
   DatagramSocket data_socket_;

@@ -1,0 +1,135 @@
+#include "tunnel/no_route_notifier.hpp"
+
+#include <linux/filter.h>
+#include <linux/if_ether.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip6.h>
+#include <netpacket/packet.h>
+
+#include <algorithm>
+#include <cstring>
+
+#include "os/clock.hpp"
+
+namespace vento {
+namespace {
+
+constexpr Duration kRouteCheckInterval = 1s;
+constexpr std::size_t kMaxRoutesPerCheck = 64;
+constexpr int kMaxSegmentsPerCheck = 256;
+/// A router may limit its errors to one per second for each source.
+constexpr Duration kFailureLifetime = 5s;
+/// Closing a packet socket waits for an RCU grace period, which must not delay the repair of the same fault.
+constexpr Duration kSocketLifetime = 120s;
+constexpr std::size_t kMaxFailedPrefixCount = 512;
+constexpr std::size_t kMaxSegmentCount = 1024;
+/// A sender backs off to this timeout, which limits the load of its retransmissions.
+constexpr Duration kMinRetransmissionTimeout = 700ms;
+
+constexpr std::size_t kTcpHeaderSize = 20;
+constexpr std::size_t kSegmentQuoteSize = sizeof(ip6_hdr) + kTcpHeaderSize;
+constexpr std::size_t kTcpDataOffsetIndex = sizeof(ip6_hdr) + 12;
+constexpr std::size_t kTcpFlagsIndex = sizeof(ip6_hdr) + 13;
+constexpr std::uint8_t kTcpSynFlag = 2;
+/// The second word of a stable prefix consists only of hash bits.
+constexpr std::size_t kPrefixWordOffset = 4;
+
+/// An error for a SYN would abort its connection. Segments without data repeat their sequence number.
+bool is_data_segment(ByteSpan packet) {
+  if (packet.size() < kSegmentQuoteSize || packet[0] >> 4 != 6) return false;
+  const ByteSpan length = packet.subspan(offsetof(ip6_hdr, ip6_plen));
+  return (packet[kTcpFlagsIndex] & kTcpSynFlag) == 0 &&
+         (length[0] << 8 | length[1]) > 4 * (packet[kTcpDataOffsetIndex] >> 4);
+}
+
+}  // namespace
+
+void NoRouteNotifier::record_failure(Instant now, const Ipv6Prefix& prefix) {
+  if (prefix.length == 0) return;
+  last_failure_time_ = now;
+  if (failure_times_.size() < kMaxFailedPrefixCount || failure_times_.contains(prefix))
+    failure_times_[prefix] = now;
+}
+
+void NoRouteNotifier::poll(Instant now, InterfaceIndex tunnel_index) {
+  if (now < next_check_) return;
+  next_check_ = now + kRouteCheckInterval;
+  const bool had_failures = !failure_times_.empty();
+  const auto check_count = static_cast<int>(fragmenter_.get_routes().size() / kMaxRoutesPerCheck);
+  const Duration lifetime = kFailureLifetime + 2 * check_count * kRouteCheckInterval;
+  std::erase_if(failure_times_, [&](const auto& entry) { return now >= entry.second + lifetime; });
+  find_unrouted_prefixes(now);
+  if (tunnel_index != bound_index_ || now >= last_failure_time_ + kSocketLifetime) close_socket();
+  if (tunnel_index == 0 || (!had_failures && failure_times_.empty())) return;
+  if (socket_.is_open()) {
+    attach_filter();
+  } else {
+    open_socket(tunnel_index);
+  }
+  read_count_ = 0;
+  if (socket_.is_open()) event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_segments(); });
+}
+
+void NoRouteNotifier::find_unrouted_prefixes(Instant now) {
+  const auto& routes = fragmenter_.get_routes();
+  auto route = routes.upper_bound(checked_prefix_);
+  for (std::size_t count = std::min(routes.size(), kMaxRoutesPerCheck); count > 0; --count, ++route) {
+    if (route == routes.end()) route = routes.begin();
+    checked_prefix_ = route->first;
+    const std::optional<Instant>& error_time = route->second.unreachable_time;
+    if ((error_time && now < *error_time + kFailureLifetime) || !query_path_mtu(route->second.locator))
+      record_failure(now, route->first);
+  }
+}
+
+void NoRouteNotifier::open_socket(InterfaceIndex tunnel_index) {
+  socket_ = FileDescriptor(socket(AF_PACKET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  bound_index_ = tunnel_index;
+  attach_filter();
+  bind_socket(socket_, sockaddr_ll{.sll_family = AF_PACKET,
+                                   .sll_protocol = htons(ETH_P_ALL),
+                                   .sll_ifindex = static_cast<int>(tunnel_index)});
+}
+
+void NoRouteNotifier::close_socket() {
+  event_loop_.remove_watch(socket_.get());
+  socket_ = FileDescriptor();
+  segment_times_.clear();
+}
+
+void NoRouteNotifier::attach_filter() {
+  std::vector<sock_filter> program{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(ip6_hdr, ip6_nxt)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 1, 0), BPF_STMT(BPF_RET | BPF_K, 0),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(ip6_hdr, ip6_dst) + kPrefixWordOffset)};
+  for (const auto& [prefix, time] : failure_times_) {
+    std::uint32_t word = 0;
+    std::memcpy(&word, &prefix.address[kPrefixWordOffset], sizeof(word));
+    program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(word), 0, 1));
+    program.push_back(BPF_STMT(BPF_RET | BPF_K, kSegmentQuoteSize));
+  }
+  program.push_back(BPF_STMT(BPF_RET | BPF_K, 0));
+  set_socket_option(socket_, SOL_SOCKET, SO_ATTACH_FILTER,
+                    sock_fprog{static_cast<std::uint16_t>(program.size()), program.data()});
+}
+
+void NoRouteNotifier::receive_segments() {
+  std::array<std::uint8_t, kSegmentQuoteSize> buffer{};
+  for (; read_count_ < kMaxSegmentsPerCheck; ++read_count_) {
+    const ssize_t size = recv(socket_.get(), buffer.data(), buffer.size(), 0);
+    if (size < 0) return;
+    handle_segment(read_clock(), ByteSpan(buffer).first(size));
+  }
+  event_loop_.remove_watch(socket_.get());
+}
+
+void NoRouteNotifier::handle_segment(Instant now, ByteSpan packet) {
+  if (!is_data_segment(packet)) return;
+  SegmentId id{};
+  std::ranges::copy(packet.subspan(offsetof(ip6_hdr, ip6_src), id.size()), id.begin());
+  if (segment_times_.size() == kMaxSegmentCount) segment_times_.clear();
+  const Instant previous_time = std::exchange(segment_times_.try_emplace(id, now).first->second, now);
+  if (now >= previous_time + kMinRetransmissionTimeout) fragmenter_.send_error(ICMP6_DST_UNREACH, 0, packet);
+}
+
+}  // namespace vento

@@ -1,0 +1,52 @@
+// Tells TCP senders that their segments to a stable address find no route.
+//
+// The kernel drops an encapsulated packet without an error to the sender of the inner one. TCP takes that for
+// congestion, and doubles its retransmission timeout up to 120 s. An ICMPv6 "no route" error for a
+// retransmission reverts one doubling (RFC 6069). A packet socket reads the segments, so no route changes.
+#pragma once
+
+#include "os/event_loop.hpp"
+#include "tunnel/fragmenter.hpp"
+
+namespace vento {
+
+class NoRouteNotifier {
+ public:
+  NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop)
+      : fragmenter_(fragmenter), event_loop_(event_loop) {}
+  NoRouteNotifier(const NoRouteNotifier&) = delete;
+  NoRouteNotifier& operator=(const NoRouteNotifier&) = delete;
+  ~NoRouteNotifier() { close_socket(); }
+
+  /// Call at least every 1.5 s. Without CAP_NET_RAW it sends no errors.
+  void poll(Instant now, InterfaceIndex tunnel_index);
+
+ private:
+  /// The addresses, ports and sequence number of a segment.
+  using SegmentId = std::array<std::uint8_t, 40>;
+
+  void record_failure(Instant now, const Ipv6Prefix& prefix);
+  void find_unrouted_prefixes(Instant now);
+  void open_socket(InterfaceIndex tunnel_index);
+  void close_socket();
+  void attach_filter();
+  void receive_segments();
+  void handle_segment(Instant now, ByteSpan packet);
+
+  Fragmenter& fragmenter_;
+  EventLoop& event_loop_;
+  FileDescriptor socket_;
+  InterfaceIndex bound_index_ = 0;
+  /// The prefixes whose segments are read, and the last time at which each had no route.
+  std::map<Ipv6Prefix, Instant> failure_times_;
+  Instant last_failure_time_{};
+  /// When the latest copy of each segment was read.
+  std::map<SegmentId, Instant> segment_times_;
+  /// The next check continues after this prefix.
+  Ipv6Prefix checked_prefix_;
+  Instant next_check_{};
+  /// Since the last check.
+  int read_count_ = 0;
+};
+
+}  // namespace vento
