@@ -259,7 +259,7 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
                                      ? firewall->read_traffic_counts(client.is_ipv4)
                                      : TrafficCounts{};
     const TrafficCounts previous = std::exchange(client.traffic_counts, counts);
-    // A replacement of the table resets the counters.
+    // The counts are zero while the firewall is not installed.
     const auto has_increased = [&](std::uint64_t TrafficCounts::*count) {
       return counts.*count != previous.*count && counts.*count != 0;
     };

@@ -219,6 +219,21 @@ def test_idle_home_contacts_its_gateway_only_after_a_restart(network, pair):
     assert "packets 0 " in router.run_command("nft list table inet test").stdout
 
 
+def test_packet_before_a_replacement_of_the_firewall_starts_a_session(network, pair):
+    router, gateway = pair
+    add_gateway(network, gateway)
+    setting = add_lan(network, router)[1]
+    router.reload_daemon(setting)
+    wait_until(lambda: router.get_report("status")["ipv4_address"] and router.query_ip("route show default"))
+    wait_until(lambda: "sent_ipv6" in router.run_command("nft list counters").stdout)
+    router.daemon.send_signal(signal.SIGSTOP)
+    router.send_ping(SERVER)
+    router.config_path.write_text(setting + 'expose = "::5"')
+    router.daemon.send_signal(signal.SIGHUP)
+    router.daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: router.get_report("status")["ipv6_gateway"], 10)
+
+
 @pytest.mark.parametrize("fault", ["power", "carrier", "upstream"])
 def test_new_connections_work_after_a_gateway_fails(network, fault):
     near, router, _, far = network.start_chain(4)

@@ -58,12 +58,17 @@ void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
   replace_guard_table(policy);
   // A transaction is slow on a host with many namespaces, and most nodes need no table.
   if (const bool is_present = table_.is_present(); policy || is_present) {
+    // The replacement resets the counters.
+    if (policy_ && policy_->has_counters) {
+      for (const bool is_ipv4 : {false, true}) read_traffic_counts(is_ipv4);
+    }
     table_.begin_transaction();
     if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
     if (policy) queue_table(*policy);
     table_.commit_transaction();
     table_.record_content(kMeshSet);
     stale_packet_count_ = 0;
+    kernel_counts_ = {};
   }
   policy_ = policy;
   is_installed_ = true;
@@ -135,9 +140,17 @@ void EdgeFirewall::remove_stale_translations() {
 }
 
 TrafficCounts EdgeFirewall::read_traffic_counts(bool is_ipv4) {
-  return {table_.read_packet_count(kSentCounters.at(is_ipv4 ? 1 : 0)),
-          table_.read_packet_count(kReceivedCounters.at(is_ipv4 ? 1 : 0)),
-          table_.read_packet_count(kGatewayCounters.at(is_ipv4 ? 1 : 0))};
+  const int family = is_ipv4 ? 1 : 0;
+  const auto add_count = [&](std::uint64_t TrafficCounts::*member, const char* counter) {
+    const std::uint64_t count = table_.read_packet_count(counter);
+    const std::uint64_t previous = std::exchange(kernel_counts_.at(family).*member, count);
+    // Another program may have reset the counter.
+    total_counts_.at(family).*member += count >= previous ? count - previous : count;
+  };
+  add_count(&TrafficCounts::sent, kSentCounters.at(family));
+  add_count(&TrafficCounts::received, kReceivedCounters.at(family));
+  add_count(&TrafficCounts::received_from_gateway, kGatewayCounters.at(family));
+  return total_counts_.at(family);
 }
 
 std::uint64_t EdgeFirewall::read_probe_count(bool is_ipv4) {

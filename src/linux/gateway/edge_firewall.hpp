@@ -52,6 +52,9 @@ class EdgeFirewall {
   /// Without any translation chain, the kernel would reset the translated connections.
   std::optional<NftablesTable> guard_table_;
   std::optional<EdgePolicy> policy_;
+  /// For IPv6 and IPv4: the counters at their last read, and their totals over all replacements of the table.
+  std::array<TrafficCounts, 2> kernel_counts_{};
+  std::array<TrafficCounts, 2> total_counts_{};
   bool is_installed_ = false;
   std::uint64_t stale_packet_count_ = 0;
 };
