@@ -7,7 +7,7 @@
 **Cause.** Only a lookup compared a recorded conflict with the other router's present name.
 
 **Fix.** The search that a router makes for its own name already reaches every replica. It also ends the conflicts that records with another name have with that router.
-That needs no memory of the former name, so it covers a renaming by restart. The search is complete only once each member has applied it, and is repeated until then.
-After a renaming by reload it starts in 3 s. After a restart it is spread with the searches of all starting routers, since the daemon cannot tell that its name is new.
+The search is complete only once each member has applied it, and is repeated until then.
+After a renaming it starts in 3 s. The state file has the name, so that a restarted daemon can tell.
 
 **Tests.** `NamedChain.RenamingEndsAConflictWithoutALookup` and `NamedChain.RestartWithAnotherNameEndsAConflictWithoutALookup` (simulated).

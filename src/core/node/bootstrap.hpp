@@ -7,6 +7,7 @@
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
+#include "names/name_service.hpp"
 #include "node/founder_election.hpp"
 #include "node/join_timer.hpp"
 
@@ -15,9 +16,10 @@ namespace vento {
 struct RestartHint {
   Ipv6Address locator{};
   GroupId group = 0;
+  std::optional<StoredName> name;
 
   bool operator==(const RestartHint&) const = default;
-  VENTO_FIELDS(locator, group)
+  VENTO_FIELDS(locator, group, name)
 };
 
 class Bootstrap {
