@@ -15,3 +15,6 @@
 
 **Cost.** A correspondent that has died unnoticed, and whose locator still has a next hop, delays one drain by 8 s, or 12 s in a merge. Later ones wait 1.5 s.
 Each publication causes two acknowledgments. Replicas of version 0.2.0 send none, so each publication to them is repeated about 15 times in 30 min.
+
+**Failed attempt.** The route check first computed the routes when a record arrived. Between the loss of a neighbor and the next pass that throws,
+which ended 3 of 700 `move-restarts` seeds. It reads the installed entries instead.

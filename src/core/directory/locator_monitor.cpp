@@ -1,20 +1,20 @@
 #include "directory/locator_monitor.hpp"
 
 namespace vento {
-namespace {
 
-/// `entries` is sorted by prefix, so the longest match is the last one that does not follow `locator`.
-bool has_next_hop(const std::vector<KernelTable::Entry>& entries, const Ipv6Prefix& locator) {
-  const auto end = std::ranges::upper_bound(
-      entries, locator, {}, [](const KernelTable::Entry& entry) { return entry.route.prefix; });
+// The entries are sorted by prefix, so the longest match is the last one that does not follow `locator`.
+bool LocatorMonitor::has_next_hop(const Ipv6Address& locator) const {
+  const std::vector<ForwardingEntry>& entries = kernel_table_.get_entries();
+  const Ipv6Prefix prefix{locator, 128};
+  const auto end = std::ranges::upper_bound(entries, prefix, {},
+                                            [](const ForwardingEntry& entry) { return entry.route.prefix; });
   const auto match =
-      std::find_if(std::reverse_iterator(end), entries.rend(),
-                   [&](const KernelTable::Entry& entry) { return entry.route.prefix.contains(locator); });
+      std::find_if(std::reverse_iterator(end), entries.rend(), [&](const ForwardingEntry& entry) {
+        return entry.route.prefix.contains(prefix) && (entry.expiry == kNever || entry.is_inherited);
+      });
   return match != entries.rend() && kLocatorSpace.contains(match->route.prefix) &&
          match->route.interface_index != 0;
 }
-
-}  // namespace
 
 void LocatorMonitor::handle_route_change() {
   if (!resolver_.is_empty()) next_check_ = std::min(next_check_, context_.now + kLocatorCheckInterval);
@@ -22,19 +22,17 @@ void LocatorMonitor::handle_route_change() {
 
 bool LocatorMonitor::is_premature(const LocatorRecord& record) const {
   const std::optional<Ipv6Address> locator = resolver_.find_locator(record.get_owner());
-  if (!locator || locator == record.locator) return false;
-  const std::vector<KernelTable::Entry> entries = kernel_table_.compute_routes();
-  return has_next_hop(entries, {*locator, 128}) && !has_next_hop(entries, {record.locator, 128});
+  return locator && has_next_hop(*locator) && !has_next_hop(record.locator);
 }
 
 void LocatorMonitor::poll() {
   if (context_.now < next_check_) return;
   next_check_ = kNever;
-  const std::vector<StableId> correspondents = resolver_.list_correspondents();
-  if (correspondents.empty()) return;
-  const std::vector<KernelTable::Entry> entries = kernel_table_.compute_routes();
-  for (const StableId id : correspondents) {
-    if (has_next_hop(entries, {*resolver_.find_locator(id), 128})) continue;
+  for (const StableId id : resolver_.list_correspondents()) {
+    if (has_next_hop(*resolver_.find_locator(id))) {
+      resolver_.handle_routed_locator(id);
+      continue;
+    }
     resolver_.handle_unreachable_locator(id);
     next_check_ = context_.now + kLocatorCheckInterval;
   }

@@ -21,6 +21,9 @@ class LocatorMonitor {
   [[nodiscard]] Instant get_next_deadline() const { return next_check_; }
 
  private:
+  /// Ignores withdrawn routes.
+  [[nodiscard]] bool has_next_hop(const Ipv6Address& locator) const;
+
   Context& context_;
   const KernelTable& kernel_table_;
   Resolver& resolver_;

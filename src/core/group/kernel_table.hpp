@@ -28,6 +28,9 @@ class KernelTable {
   void collect_changes(std::vector<KernelRoute>& replaced_routes, std::vector<Ipv6Prefix>& removed_routes);
   /// Returns the current routes, sorted by prefix, without the stale ones.
   [[nodiscard]] std::vector<Entry> compute_routes() const;
+  /// Returns the routes of the last collect_changes, sorted by prefix. Unlike compute_routes, it is also
+  /// valid between an input and the next pass.
+  [[nodiscard]] const std::vector<ForwardingEntry>& get_entries() const { return entries_; }
   /// Returns whether the kernel forwards to locators by a route that was withdrawn or is only inherited.
   [[nodiscard]] bool has_stale_routes() const {
     return std::ranges::any_of(entries_, [](const ForwardingEntry& entry) {
