@@ -7,11 +7,14 @@ void ExportDrains::record_acknowledgment(std::uint64_t id, NeighborId neighbor) 
     drain->second.pending_peers.erase(neighbor);
 }
 
-void ExportDrains::remove_peer(NeighborId neighbor) {
+bool ExportDrains::remove_peer(NeighborId neighbor) {
+  std::vector<std::uint64_t> ids;
   for (auto& [id, drain] : drains_) {
     drain.pending_peers.erase(neighbor);
-    if (drain.next_hop == neighbor) drain.pending_peers.clear();
+    if (drain.next_hop == neighbor) ids.push_back(id);
   }
+  for (const std::uint64_t id : ids) remove_drain(id);
+  return !ids.empty();
 }
 
 NeighborId ExportDrains::remove_drain(std::uint64_t id) {

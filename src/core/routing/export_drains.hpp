@@ -27,7 +27,8 @@ class ExportDrains {
 
   void add_drain(Drain drain) { drains_[drain.id] = std::move(drain); }
   void record_acknowledgment(std::uint64_t id, NeighborId neighbor);
-  void remove_peer(NeighborId neighbor);
+  /// Returns whether a drain has ended.
+  bool remove_peer(NeighborId neighbor);
   /// Removes the drain `id`. Returns its next hop, or 0 if there was none.
   NeighborId remove_drain(std::uint64_t id);
 

@@ -108,7 +108,7 @@ bool RouteScope::remove_peer(NeighborId neighbor) {
     // Even without a path of its own, the peer may have contradicted another.
     select_route(destination, *entry);
   }
-  export_drains_.remove_peer(neighbor);
+  if (export_drains_.remove_peer(neighbor)) ++export_version_;
   return true;
 }
 

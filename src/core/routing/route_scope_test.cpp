@@ -111,6 +111,13 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
+TEST_F(RouteScopeTest, NoDrainOutlastsItsNextHopUntilThePoll) {
+  scope.apply_update(peers[0].id, {.exports = {{{DestinationKind::kExport, 1}}}});
+  scope.admit_exports([](const Route&) { return true; });
+  scope.remove_peer(peers[0].id);
+  EXPECT_TRUE(scope.get_export_drains().get_drains().empty());
+}
+
 TEST_F(RouteScopeTest, DrainingExportsAreBounded) {
   std::uint64_t key = 0;
   std::size_t drain_count = 0;
