@@ -19,6 +19,8 @@ constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return 
 void visit_exports(const RouteScope& scope, const std::function<void(const Route&)>& visit) {
   for (const Route* route : scope.list_routes(DestinationKind::kExport)) visit(*route);
   for (const auto& [id, drain] : scope.get_export_drains().get_drains()) {
+    // Such a drain ends in the next pass, and its neighbor may be gone already.
+    if (drain.pending_peers.empty() && !scope.get_peers().contains(drain.next_hop)) continue;
     visit({.destination = {DestinationKind::kExport, id},
            .value = drain.value,
            .is_suspect = true,

@@ -129,6 +129,12 @@ TEST_F(ExportDrainTest, AWithdrawnExportStaysUntilEveryPeerHasAcknowledged) {
   EXPECT_TRUE(take_acknowledgment());
 }
 
+// A report may ask for the routes before the next pass, when the link layer has forgotten the neighbor.
+TEST_F(ExportDrainTest, ADrainHasNoRouteThroughALostNeighbor) {
+  groups.remove_neighbor(neighbor);
+  EXPECT_EQ(std::ranges::count(table.compute_routes(), true, &KernelTable::Entry::is_export), 0);
+}
+
 TEST_F(ExportDrainTest, ASuspectOverlappingExportDrainsUntilTheTimeout) {
   route.is_suspect = route.is_overlapping = true;
   EXPECT_FALSE(is_removed_after(neighbor, {.exports = {route}}));
