@@ -17,12 +17,16 @@ Those runs had no TCP finding, so no stall of the audit itself was traced.
 Once a second, `NoRouteNotifier` looks for correspondents whose locator has no route or has drawn an error. A packet socket on the tunnel device reads the
 TCP segments to those, and each data segment that repeats after 0.7 s or more gets the error. A SYN gets none, because that would abort its connection.
 In the same case the timeout stays at 0.8 s, and the data arrives 1.6 s after the outage.
+After a partition of 70 s, the data arrives in 0.5 s instead of 38 s.
+
+That alone left a stall of 37 s after a partition of 200 s. The correspondent expires after 120 s, and a failed lookup returned "address unreachable",
+which reverts nothing. A TCP data segment therefore gets "no route" there too.
 
 Diverting the route to the daemon would need no packet socket, but traffic would stop if the daemon did.
 
 The cost is up to 64 route queries a second on a node with correspondents, and about one retransmission a second for each stalled connection.
 
-`test_connection_resumes_after_an_outage_and_one_lost_segment` in `tests/daemon/test_tcp_recovery.py` fails without the fix.
+`test_connection_resumes_after_an_outage_and_one_lost_segment` and `test_connection_does_not_back_off_while_lookups_fail` in `tests/daemon/test_tcp_recovery.py` fail without the fix.
 
 ## Open
 

@@ -7,7 +7,7 @@ import time
 from contextlib import ExitStack
 
 import pytest
-from daemon_network import wait_until
+from daemon_network import wait_for_tunnels, wait_until
 from known_issues import expect_known_issue, mark_known_issue
 
 PORT = 7000
@@ -52,6 +52,19 @@ def test_connection_resumes_after_an_outage_and_one_lost_segment(chain, connecti
     timeout_s = time.monotonic() - start_time + RETRANSMISSION_MARGIN_S
     is_readable = bool(select.select([server], [], [], timeout_s)[0])
     assert is_readable, f"the retransmission timeout is {get_retransmission_timeout_s(client)} s"
+
+
+def test_connection_does_not_back_off_while_lookups_fail(chain, connection):
+    """The restart empties the sender's cache, as an outage of two minutes does."""
+    client, _ = connection
+    chain[1].run_command("ip link set mesh-2 down")
+    chain[0].stop_daemon()
+    chain[0].run_command("ip -6 route flush proto 119 dev vento-stable")
+    chain[0].start_daemon()
+    wait_for_tunnels(chain[:1])
+    client.send(b"x")
+    time.sleep(OUTAGE_S)
+    assert get_retransmission_timeout_s(client) < 10
 
 
 def test_connection_attempt_survives_an_outage(chain, connection):

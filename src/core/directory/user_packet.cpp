@@ -12,6 +12,7 @@ constexpr std::size_t kIcmpHeaderSize = 8;
 constexpr std::size_t kMinimumMtu = 1280;
 constexpr std::uint8_t kIcmpProtocol = 58;
 constexpr std::uint8_t kDestinationUnreachable = 1;
+constexpr std::uint8_t kNoRouteCode = 0;
 constexpr std::uint8_t kAddressUnreachable = 3;
 constexpr std::uint8_t kFirstInformationalType = 128;
 
@@ -33,6 +34,17 @@ std::optional<StableId> parse_destination(ByteSpan packet) {
   return parse_stable_id(read_address(packet, kDestinationOffset));
 }
 
+bool is_tcp_data_segment(ByteSpan packet) {
+  constexpr std::uint8_t kTcpProtocol = 6;
+  constexpr std::size_t kDataOffsetIndex = kHeaderSize + 12;
+  constexpr std::size_t kFlagsIndex = kHeaderSize + 13;
+  constexpr std::uint8_t kSynFlag = 2;
+  if (packet.size() < kHeaderSize + kMinTcpHeaderSize || packet[0] >> 4 != 6) return false;
+  const int payload_size = packet[kLengthOffset] << 8 | packet[kLengthOffset + 1];
+  return packet[kNextHeaderOffset] == kTcpProtocol && (packet[kFlagsIndex] & kSynFlag) == 0 &&
+         payload_size > 4 * (packet[kDataOffsetIndex] >> 4);
+}
+
 Bytes make_unreachable_error(const Ipv6Address& sender, ByteSpan packet) {
   const Ipv6Address source = read_address(packet, kSourceOffset);
   const bool is_error = packet[kNextHeaderOffset] == kIcmpProtocol &&
@@ -47,7 +59,7 @@ Bytes make_unreachable_error(const Ipv6Address& sender, ByteSpan packet) {
   std::ranges::copy(sender, &error[kSourceOffset]);
   std::ranges::copy(source, &error[kDestinationOffset]);
   error[kHeaderSize] = kDestinationUnreachable;
-  error[kHeaderSize + 1] = kAddressUnreachable;
+  error[kHeaderSize + 1] = is_tcp_data_segment(packet) ? kNoRouteCode : kAddressUnreachable;
   std::ranges::copy(quote, &error[kHeaderSize + kIcmpHeaderSize]);
 
   std::size_t sum = payload_size + kIcmpProtocol;

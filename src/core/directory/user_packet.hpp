@@ -5,11 +5,17 @@
 
 namespace vento {
 
+inline constexpr std::size_t kMinTcpHeaderSize = 20;
+
 /// Returns no value unless `packet` is an IPv6 packet to the stable space.
 std::optional<StableId> parse_destination(ByteSpan packet);
 
+/// Returns whether the IPv6 `packet`, which may be truncated, has TCP data and no SYN flag.
+bool is_tcp_data_segment(ByteSpan packet);
+
 /// Returns the ICMPv6 "address unreachable" error from `sender` for `packet`, which parse_destination has
 /// accepted. Returns no bytes where RFC 4443 forbids an error.
+/// A TCP data segment gets "no route", the only code that reverts its sender's backoff (RFC 6069).
 Bytes make_unreachable_error(const Ipv6Address& sender, ByteSpan packet);
 
 }  // namespace vento

@@ -1,1 +1,1 @@
-vento_add_module(tunnel vento_kernel)
+vento_add_module(tunnel vento_directory vento_kernel)

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "directory/user_packet.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
@@ -26,21 +27,9 @@ constexpr std::size_t kMaxSegmentCount = 1024;
 /// A sender backs off to this timeout, which limits the load of its retransmissions.
 constexpr Duration kMinRetransmissionTimeout = 700ms;
 
-constexpr std::size_t kTcpHeaderSize = 20;
-constexpr std::size_t kSegmentQuoteSize = sizeof(ip6_hdr) + kTcpHeaderSize;
-constexpr std::size_t kTcpDataOffsetIndex = sizeof(ip6_hdr) + 12;
-constexpr std::size_t kTcpFlagsIndex = sizeof(ip6_hdr) + 13;
-constexpr std::uint8_t kTcpSynFlag = 2;
+constexpr std::size_t kSegmentQuoteSize = sizeof(ip6_hdr) + kMinTcpHeaderSize;
 /// The second word of a stable prefix consists only of hash bits.
 constexpr std::size_t kPrefixWordOffset = 4;
-
-/// An error for a SYN would abort its connection. Segments without data repeat their sequence number.
-bool is_data_segment(ByteSpan packet) {
-  if (packet.size() < kSegmentQuoteSize || packet[0] >> 4 != 6) return false;
-  const ByteSpan length = packet.subspan(offsetof(ip6_hdr, ip6_plen));
-  return (packet[kTcpFlagsIndex] & kTcpSynFlag) == 0 &&
-         (length[0] << 8 | length[1]) > 4 * (packet[kTcpDataOffsetIndex] >> 4);
-}
 
 }  // namespace
 
@@ -124,7 +113,7 @@ void NoRouteNotifier::receive_segments() {
 }
 
 void NoRouteNotifier::handle_segment(Instant now, ByteSpan packet) {
-  if (!is_data_segment(packet)) return;
+  if (!is_tcp_data_segment(packet)) return;
   SegmentId id{};
   std::ranges::copy(packet.subspan(offsetof(ip6_hdr, ip6_src), id.size()), id.begin());
   if (segment_times_.size() == kMaxSegmentCount) segment_times_.clear();
