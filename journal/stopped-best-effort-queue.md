@@ -10,6 +10,7 @@ interfaces, because one whose queue has stopped transmits no user traffic and so
 **Alternatives.** Link probes without priority would give up the purpose of that priority, and would count the drops of a full queue as link loss.
 Unanswered requests alone cannot tell this defect from a firewall.
 
-**Cost.** About 20 B/s in each direction of an idle link, and 60 B/s on a busy one. On a shared segment the neighbors take turns, so a queue that stops for only one of N is found up to N times later.
+**Cost.** About 20 B/s in each direction of an idle link, and 60 B/s on a busy one. In one run each with 40 real daemons, `cold-start` had 82 B/s of idle traffic per
+link direction (the target is 75), and `idle-segment` 22 frames a second instead of 8.9. On a shared segment the neighbors take turns, so a queue that stops for only one of N is found up to N times later.
 
 **Tests.** `test_routes_avoid_a_defective_link_until_it_recovers[best_effort]` and `test_filtered_echo_requests_are_no_defect`.

@@ -1,5 +1,6 @@
 """An interface or tunnel that becomes usable again gets all its kernel state back within 3 s."""
 
+import statistics
 import time
 
 from daemon_network import start_mesh, wait_until
@@ -46,10 +47,11 @@ def test_deleted_table_is_restored_within_two_seconds(network):
     host = network.add_host()
     start_mesh([host])
     delays_s = []
-    # Each deletion follows a check, which is the worst case. The shortest delay excludes stalls of the host.
-    for _ in range(6):
+    # Each deletion follows a check, which is the worst case. The median excludes stalls of the host.
+    for _ in range(9):
         start_time = time.monotonic()
         host.run_command("nft delete table inet vento")
         wait_until(lambda: host.run_command("nft list table inet vento", check=False).returncode == 0)
         delays_s.append(time.monotonic() - start_time)
-    assert min(delays_s[-3:]) < 1.7
+    print(delays_s)
+    assert statistics.median(delays_s) < 1.7

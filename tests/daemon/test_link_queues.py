@@ -23,7 +23,7 @@ def limit_rate(host, interface):
 
 
 def transfer_burst(source, receiver):
-    """Queues 8 s of traffic at 512 kbit/s, which exceeds the failure timeout of both a busy and an idle link."""
+    """Queues 8 s of traffic at 512 kbit/s, which exceeds the failure timeout of busy and idle links."""
     destination = (receiver.get_locator(), 9)
     # Replies would make the receiver probe sooner.
     receiver.add_firewall_rule("input", "udp dport 9 counter drop")
