@@ -9,4 +9,7 @@
 **Fix.** After a timeout, the penalty includes twice the cost of the longest path of a peer to the anchor, which bounds every bypass. It has to stay below the cost that marks a split,
 so a bypass that is longer by 48 links of the highest configurable cost still keeps the identity.
 
+**Cost.** The model tester of the core showed that a flow between two members then moves to the bypass, and loses packets if that is too slow for it. We keep the retirement:
+an identity may stay only while the group needs it, and traffic inside a group takes the group's own links in every other case too.
+
 **Test.** `tests/daemon/test_daemon_retirement.py`.

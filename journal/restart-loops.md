@@ -16,10 +16,14 @@ with delays of up to 60 ms and up to 15% loss, and walked all pairs after every 
 | Neighbors wait, and the new daemon synchronizes first | 3,536 | 3 |
 | No switch to a path through the previous daemon; an echo request with each retry to an exited neighbor | 3,536 | 1 |
 
+The rest came from the new adjacency's first measurements. It was briefly unproven, which changed its cost, or marginal, which put it on standby. The new daemon therefore
+also waits until its links are proven, and neither end starts a standby during a restart. After a crash of the coordinator, an election over links of 60 ms took 5 s, so
+a node keeps trying to reclaim for up to 10 s while its group has a quorum.
+
 A first version sent views to a retained peer before its clock was known, so their leases arrived expired.
 
 **Cost.** A daemon that exits for good, while its kernel stays up, is noticed after 4.5 s instead of about 1 s. Messages that it would relay, and an election after its crash, wait that long.
-Routes that are flushed within that time drop transit traffic for the rest of it. Neighbors with an earlier version, a filtered echo, or a lease below 72 s still reroute during the downtime.
+Routes that are flushed within that time drop transit traffic for the rest of it. Neighbors with an earlier version, a filtered echo, or a lease below 18 s still reroute during the downtime.
 `NodeSummary` and `FormerMemberships` have new fields, which earlier versions skip.
 
 **Test.** `RollingRestart.LosesNoLocatorAndNoRoute` in `testbed/sim/restart_test.cpp`.

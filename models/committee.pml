@@ -25,11 +25,13 @@
 typedef Proposal {
   byte term;
   byte voters;
+  bool is_paired;
   byte ancestors  /* Includes the proposal itself. */
 }
 Proposal proposals[8];
 byte last_proposal = 1;
 byte committed;
+byte exited;  /* The incarnations whose exit a partner has learned of. */
 
 #define FOLLOWER 0
 #define CANDIDATE 1
@@ -66,6 +68,7 @@ inline propose_table(toggled_voters) {
   proposals[last_proposal].term = own.term;
   proposals[last_proposal].voters = VOTERS(self) ^ (toggled_voters);
   proposals[last_proposal].ancestors = proposals[own.stored].ancestors | BIT(last_proposal);
+  proposals[last_proposal].is_paired = proposals[own.stored].is_paired && (toggled_voters) == 0;
   own.stored = last_proposal;
   own.role = PROPOSING;
   own.replies = BIT(self)
@@ -102,6 +105,17 @@ inline handle_append(proposal) {
 #else
 #define MAY_PROPOSE (own.role == COMMITTED && last_proposal < MAX_PROPOSAL)
 #endif
+#define IS_PAIRED proposals[own.stored].is_paired
+#ifdef CHANGES_PAIRED_VOTERS
+#define MAY_TOGGLE MAY_PROPOSE
+#else
+#define MAY_TOGGLE (MAY_PROPOSE && !IS_PAIRED)
+#endif
+#ifdef REMOVES_RUNNING_PARTNER
+#define RECORD_EXIT(node) skip
+#else
+#define RECORD_EXIT(node) ADD(exited, node)
+#endif
 #ifdef VOTES_FOR_STALE_CANDIDATE
 #define IS_UP_TO_DATE(node) true
 #else
@@ -123,15 +137,21 @@ inline handle_append(proposal) {
   :: d_step { replicas[node].role == CANDIDATE && HAS(VOTERS(node), self) && IS_UP_TO_DATE(node) && \
               replicas[node].term >= own.term + own.has_voted -> \
        observe_term(replicas[node].term); own.has_voted = true; ADD(replicas[node].replies, self) } \
-  :: d_step { MAY_PROPOSE && node != self && node < INCARNATION_COUNT -> propose_table(BIT(node)) }
+  :: d_step { IS_PAIRED && node != self && VOTERS(self) == (BIT(self) | BIT(node)) && own.term < MAX_TERM && \
+              last_proposal < MAX_PROPOSAL -> \
+       RECORD_EXIT(node); own.term++; own.has_voted = true; propose_table(BIT(node)) } \
+  :: d_step { MAY_TOGGLE && node != self && node < INCARNATION_COUNT -> propose_table(BIT(node)) }
 
-proctype Incarnation(byte self) {
+proctype Incarnation(byte self) provided (!HAS(exited, _pid - 1)) {
 end:
   do
   :: d_step { own.role == PROPOSING && HAS_MAJORITY -> commit_table() }
   :: d_step { own.role == CANDIDATE && HAS_MAJORITY && last_proposal < MAX_PROPOSAL -> propose_table(0) }
   STEPS_WITH(0) STEPS_WITH(1) STEPS_WITH(2) STEPS_WITH(3)
   :: d_step { MAY_PROPOSE -> propose_table(0) }
+  #ifdef PAIRS
+  :: d_step { MAY_PROPOSE && COUNT(VOTERS(self)) == 2 -> propose_table(0); IS_PAIRED = !IS_PAIRED }
+#endif
   START_ELECTION(2) START_ELECTION(3) START_ELECTION(4)
   RECEIVE_APPEND(1) RECEIVE_APPEND(2) RECEIVE_APPEND(3) RECEIVE_APPEND(4)
   RECEIVE_APPEND(5) RECEIVE_APPEND(6) RECEIVE_APPEND(7)

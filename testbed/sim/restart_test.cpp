@@ -102,6 +102,29 @@ TEST_P(RollingRestart, LosesNoLocatorAndNoRoute) {
 class Restart : public testing::TestWithParam<std::uint64_t> {};
 INSTANTIATE_TEST_SUITE_P(Seeds, Restart, testing::Range<std::uint64_t>(1, 4));
 
+TEST_P(Restart, GroupsOfOneAndTwoKeepTheirPrefixes) {
+  for (const std::uint16_t size : {std::uint16_t{1}, std::uint16_t{2}}) {
+    RunInput input = build_mesh(Shape::kRing, 6, GetParam());
+    input.settings.group_sizes.front() = size;
+    append_rolling_restart(input, kStop, 4s);
+    expect_continuous_routes(input);
+  }
+}
+
+TEST_P(Restart, FounderOfAGroupOfOneCanBeItsDeputy) {
+  RunInput input = build_mesh(Shape::kChain, 4, 2 * GetParam() + 1);
+  input.settings.group_sizes.front() = 1;
+  input.scenario.duration = 200ms;
+  append_rolling_restart(input, kStop, 2s);
+  expect_continuous_routes(input);
+}
+
+TEST_P(Restart, GroupOfTwoSurvivesTheCrashOfEitherDaemon) {
+  RunInput input = build_mesh(Shape::kChain, 2, GetParam());
+  for (int round = 0; round < 3; ++round) append_rolling_restart(input, kKill, 5s);
+  expect_continuous_routes(input);
+}
+
 TEST_P(Restart, AttachesToNoGroupThatThePreviousDaemonWasNotIn) {
   RunInput input = build_mesh(Shape::kChain, 12, 6 * GetParam() + 1);
   append_rolling_restart(input, kStop, 2s);

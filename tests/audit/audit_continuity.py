@@ -8,7 +8,6 @@ from audit_traffic import MAX_ROUND_TRIP_S
 from audit_verdicts import SPLIT_LIMIT_S
 
 MAX_INTERRUPTION_S = 3.5  # The documented 4 s include the start of the new daemon.
-MAX_UNDETECTED_ABSENCE_S = 1  # A busy link fails after about 1.1 s, so no neighbor detects a split earlier.
 STALL_LEASE_FRACTION = 1 / 16  # A paused daemon keeps its adjacencies for this part of the lease.
 RENEWAL_LEASE_FRACTION = 1 / 2
 RETRANSMISSION_MARGIN_S = 10
@@ -56,7 +55,7 @@ class RestartJudge:
             self.repair_deadline, self.return_times = time + SPLIT_LIMIT_S, {}
 
     def finish_operation(self, entry):
-        """Call this after the mesh model applies entry. An absence that makes a group fail is not judged."""
+        """Call this after the mesh model applies entry. A long absence may make a group fail."""
         if self.return_operation is None or entry is self.return_operation:
             return
         if entry["op"] == "pause" and self.lossless_nodes:
@@ -65,9 +64,12 @@ class RestartJudge:
         group_ids = {
             group_id for address in mesh.locators[node] for group_id in mesh.group_ids[node, address]
         }
-        is_detectable = self.return_operation["t"] - entry["t"] > MAX_UNDETECTED_ABSENCE_S
-        has_lost_quorum = any(len(members[group_id]) <= 1 for group_id in group_ids)
-        if has_lost_quorum or (is_detectable and mesh.find_split_groups()):
+        member_count = min((len(members[group_id]) for group_id in group_ids), default=math.inf)
+        if self.lossless_nodes:
+            has_failed = entry["op"] == "kill" and member_count == 0  # The only slot table is lost.
+        else:
+            has_failed = member_count <= 1 or mesh.find_split_groups()
+        if has_failed:
             self.lossless_nodes, self.kept_locators, self.has_failed_groups = frozenset(), set(), True
 
     def has_intact_groups(self, node):

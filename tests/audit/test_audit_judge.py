@@ -140,7 +140,7 @@ CORRECT_RECORDS = {
     "restart": restart_node(0, "empty") + add_locator(12, 0, 1, position=9),
     "lookup_finds_a_later_clone": deliver_to_clone(10.5) + set_stable_address(20, 4, "fc04"),
     "reclaim": restart_daemon(1) + send_flow(0) + add_locator(100, 0, 1) + add_locator(170, 0, 1),
-    "new_locator_after_a_split": restart_daemon(3, node=1) + replace_locator(14, node=1),
+    "new_locator_after_a_split": restart_daemon(20, node=1) + replace_locator(31, node=1),
     "new_locator_after_another_fault": restart_daemon(1)
     + make_operation(12, "kill", nodes=[4])
     + make_entry(13, "identities", node=3, identities=[])
@@ -218,6 +218,8 @@ PLANTED_ERRORS = [
     ("restart_safety.overlap", restart_node(0, "cloned") + add_locator(12, 0, 1, position=1)),
     ("restart_safety.corrupt", restart_node(0, "corrupt")),
     ("restart_safety.reclaim", restart_daemon(3) + replace_locator(14)),
+    ("restart_safety.reclaim", restart_daemon(3, node=1) + replace_locator(14, node=1)),
+    ("restart_safety.lossless", restart_daemon(3, node=2) + send_flow(1, time=12)),
     ("restart_safety.reclaim", restart_daemon(20) + replace_locator(31)),
     ("restart_safety.reclaim", pause_node(10, 1) + replace_locator(11, node=1)),
     ("restart_safety.reclaim", restart_daemon(1, node=1) + replace_locator(12, node=1)),

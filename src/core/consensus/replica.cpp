@@ -62,6 +62,7 @@ void Replica::handle_message(Incarnation sender, const ReplicaMessage& message) 
         stamp_ = message.stamp;
         newer_voters_.clear();
         voters_ = message.voters;
+        is_paired_ = message.is_paired;
         // Copy assignment would keep the capacity of a larger previous value.
         if (!message.value.empty()) value_ = Bytes(message.value);
       }
@@ -154,6 +155,7 @@ void Replica::apply_patch(const ReplicaMessage& patch) {
   value_.shrink_to_fit();
   stamp_ = patch.stamp;
   voters_ = patch.voters;
+  is_paired_ = patch.is_paired;
   newer_voters_.clear();
   step_down();
   role_ = Role::kFollower;
@@ -167,7 +169,21 @@ void Replica::propose_value(Bytes value) {
   context_.request_pass();
 }
 
+void Replica::set_paired(bool is_paired) {
+  assert_invariant(voters_.size() == 2, "only a committee of two is paired");
+  is_paired_ = is_paired;
+  propose_value(value_);
+}
+
+void Replica::remove_exited_partner(Incarnation node) {
+  if (!is_paired_ || node == context_.self || !contains(voters_, node) || !contains(voters_, context_.self))
+    return;
+  is_paired_ = false;
+  found_committee(value_);
+}
+
 void Replica::toggle_voter(Incarnation node) {
+  assert_invariant(!is_paired_, "the voters of a paired committee do not change");
   if (std::erase(voters_, node) == 0) {
     voters_.push_back(node);
     add_learner(node);
@@ -214,6 +230,7 @@ bool Replica::has_caught_up(Incarnation node) const {
 void Replica::send_message(Incarnation receiver, ReplicaMessage message) {
   message.term = term_;
   message.stamp = stamp_;
+  message.is_paired = is_paired_;
   outbox_.emplace_back(receiver, std::move(message));
 }
 

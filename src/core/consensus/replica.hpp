@@ -36,10 +36,12 @@ struct ReplicaMessage {
   std::uint32_t suffix_size = 0;
   /// For kHandOver: by how much slow paths may delay the election of the successor.
   Duration election_delay{};
+  /// Part of the state, like `voters`. See Replica::set_paired.
+  bool is_paired = false;
 
   [[nodiscard]] bool is_valid() const { return voters.size() <= kMaxVoters; }
   VENTO_FIELDS(kind, term, stamp.first, stamp.second, voters, value, is_dismissal, base_index, prefix_size,
-               suffix_size, election_delay)
+               suffix_size, election_delay, is_paired)
 };
 
 class Replica {
@@ -56,6 +58,8 @@ class Replica {
   /// Starts a new replicated value with this node as its only voter.
   void found_committee(Bytes value);
   void start_election();
+  /// Makes this node the only voter if it is paired with `node`. The caller has proof that `node` has exited.
+  void remove_exited_partner(Incarnation node);
   /// Reports a term that was learned outside the consensus messages.
   void observe_term(std::uint64_t term);
   /// Gives up leadership or candidacy.
@@ -65,10 +69,13 @@ class Replica {
   void poll();
   std::vector<std::pair<Incarnation, ReplicaMessage>> take_messages() { return std::exchange(outbox_, {}); }
 
-  // These five require is_committed(). `value` is never empty.
+  // These six require is_committed(). `value` is never empty.
   void propose_value(Bytes value);
-  /// Adds `node` to the voters, or removes it if it is one. `node` is not the leader.
+  /// Adds `node` to the voters, or removes it if it is one. `node` is not the leader. Requires !is_paired().
   void toggle_voter(Incarnation node);
+  /// A paired committee has two voters, which change only after both have stored that it is unpaired. A voter
+  /// with a paired state therefore has every committed one.
+  void set_paired(bool is_paired);
   void add_learner(Incarnation node);
   void dismiss_learner(Incarnation node);
   /// Returns ReplicaMessage::election_delay.
@@ -80,6 +87,7 @@ class Replica {
   [[nodiscard]] bool has_follower(Incarnation node) const { return followers_.contains(node); }
   /// Returns false if `voter` has a newer state, and so will not elect this node.
   [[nodiscard]] bool may_get_vote(Incarnation voter) const { return !newer_voters_.contains(voter); }
+  [[nodiscard]] bool is_paired() const { return is_paired_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] const Bytes& get_value() const { return value_; }
@@ -115,6 +123,7 @@ class Replica {
   Incarnation voted_for_ = 0;
   Stamp stamp_;
   std::vector<Incarnation> voters_;
+  bool is_paired_ = false;
   Bytes value_;
   std::vector<Incarnation> received_votes_;
   /// The voters that are known to have a stamp above stamp_.

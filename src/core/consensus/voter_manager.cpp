@@ -143,7 +143,11 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   // A small group is cheap to renumber, and its committee would be most of its control traffic.
   const std::uint64_t node_count = tree.get_vertices()[0].weight / kWeightScale;
   const std::size_t max_count = std::min<std::uint64_t>(kMaxVoters, 3 + node_count / 6);
-  std::vector<std::size_t> selected = select_voters(tree, std::move(candidates), max_count);
+  std::vector<std::size_t> selected = select_voters(tree, candidates, max_count);
+  // The table of a stable group of two must outlive the crash of either daemon. A second voter costs no
+  // availability, since neither node alone outnumbers the other.
+  if (candidates.size() == 2 && group.view.node_count == 2 && (!keeps_incumbents || replica_.is_paired()))
+    selected.push_back(candidates[candidates.front().vertex == selected.front() ? 1 : 0].vertex);
 
   if (!selected.empty() && keeps_role) {
     if (std::erase(selected, 0) == 0) selected.pop_back();
@@ -199,7 +203,10 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
                                 [&](Incarnation voter) { return voter != removal && is_reachable(voter); }) >=
       std::ssize(voters);
   assert_invariant(replica_.is_committed(), "the voters change by one for each committed round");
-  if (addition != 0 && voters.size() < kMaxVoters) {
+  if (const bool is_pair = voters.size() == 2 && selected_paths_.size() == 2 && !has_learner;
+      is_pair != replica_.is_paired()) {
+    replica_.set_paired(is_pair);
+  } else if (addition != 0 && voters.size() < kMaxVoters) {
     replica_.toggle_voter(addition);
   } else if (removal != 0 && keeps_quorum && (addition != 0 || !has_learner)) {
     replica_.toggle_voter(removal);
@@ -227,7 +234,10 @@ void VoterManager::dismiss_former_voters(const RouteScope& routes) {
 }
 
 bool VoterManager::is_deputy_available(const Membership& group) const {
-  return has_peer(group, groups_.get_deputy()) && !excluded_nodes_.contains(groups_.get_deputy());
+  // It may be in excluded_nodes_, from a time when it was an ordinary identity.
+  const Route* voter = group.routes.find_route({DestinationKind::kVoter, groups_.get_deputy()});
+  return has_peer(group, groups_.get_deputy()) &&
+         (voter == nullptr || !VoterState::from_value(voter->value).is_departing);
 }
 
 bool VoterManager::is_selected(Incarnation node) const {

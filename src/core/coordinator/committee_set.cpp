@@ -14,6 +14,7 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
       add_entry(message.group).member.handle_message(message.body, return_path);
   });
   relay.set_handler<SlotRequest>([this](const SlotRequest& request, const Path& return_path) {
+    if (handle_partner_reclaim(request, return_path)) return;
     if (Coordinator* coordinator = find_coordinator(request.group)) {
       coordinator->handle_request(request, return_path);
     } else if (request.is_join()) {
@@ -38,6 +39,33 @@ CommitteeSet::CommitteeSet(const Services& services) : services_(services), cont
   relay.set_handler<ReservationReply>([=](const ReservationReply& reply, const Path& return_path) {
     pass_to_planner(reply.search, reply, return_path);
   });
+}
+
+// A reclaim that names the partner's grant comes from a later daemon on the partner's kernel, as in
+// SlotAllocator::reclaim_slot.
+bool CommitteeSet::handle_partner_reclaim(const SlotRequest& request, const Path& return_path) {
+  if (request.operation != SlotRequest::Operation::kReclaim || !request.previous_locator ||
+      !is_committee_member(request.group))
+    return false;
+  const Replica& replica = entries_.at(request.group).member.get_replica();
+  const Membership* group = services_.groups.find_group(request.group);
+  const auto locator = Prefix::from_ipv6({*request.previous_locator, 128});
+  if (!replica.is_paired() || group == nullptr || !locator || !group->has_locator_prefix(*locator))
+    return false;
+  const std::vector<Slot> slots = list_slots(request.group);
+  const auto slot = std::ranges::find(slots, locator->get_position(0), &Slot::position);
+  if (slot == slots.end() || slot->holder == request.holder || slot->holder == context_.self ||
+      !contains(replica.get_voters(), slot->holder))
+    return false;
+  if (request.replaced_grant == slot->grant) {
+    for (auto& [id, entry] : entries_) entry.member.get_replica().remove_exited_partner(slot->holder);
+  }
+  // The sender repeats its request at once, for the new coordinator.
+  services_.relay.send_message(return_path, SlotReply{.result = SlotReply::Result::kOccupied,
+                                                      .holder = request.holder,
+                                                      .grant = request.grant,
+                                                      .current_grant = slot->grant});
+  return true;
 }
 
 // Consensus tolerates the loss of any message, but not a voter that forgets its votes early.

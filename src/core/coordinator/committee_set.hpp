@@ -40,6 +40,8 @@ class CommitteeSet final : public CoordinatorHost {
   /// Returns false if `message` could exceed kMaxCommitteeMemberships or kReplicaValueBudget.
   [[nodiscard]] bool has_capacity_for(const ConsensusMessage& message) const;
   Entry& add_entry(GroupId group);
+  /// Returns whether `request` reclaims the slot of the other voter of a paired committee.
+  bool handle_partner_reclaim(const SlotRequest& request, const Path& return_path);
   void poll_member(GroupId id, Entry& entry);
 
   Services services_;

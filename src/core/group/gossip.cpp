@@ -107,8 +107,14 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   state.remote_time =
       std::max(message->clock, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)));
   state.local_time = context_.now;
-  if (!message->views.empty() &&
-      context_.now - state.last_send_time > context_.lease_duration / kRenewalsPerLease / 2) {
+  // The neighbor shortens each deadline by the possible drift since it last read this clock.
+  Duration lease = context_.lease_duration;
+  for (const GroupView& view : message->views) {
+    if (const Binding* active = view.holder.find_binding(BindingState::kActive);
+        active != nullptr && active->deadline > context_.now)
+      lease = std::min(lease, 2 * std::min(active->deadline - context_.now, lease));
+  }
+  if (!message->views.empty() && context_.now - state.last_send_time > lease / kRenewalsPerLease / 2) {
     state.needs_clock = true;
     links_.request_transmission(neighbor);
   }

@@ -40,6 +40,20 @@ struct Member : TestLayers {
   std::int64_t drift_ppm;
 };
 
+TEST(Gossip, ReceiverOfAShorterLeaseSendsItsClockSooner) {
+  for (const Duration lease : {Duration(30s), TestLayers::kLease}) {
+    Member sender(1h, 0);
+    Member receiver(2h, 0);
+    Duration time{};
+    sender.send_gossip(receiver, time, 1ms);
+    receiver.send_gossip(sender, time, 10s);
+    receiver.context.now = receiver.read_clock(time);
+    sender.publish_lease(1, 1, sender.read_clock(time) + lease);
+    sender.send_gossip(receiver, time, 1ms);
+    EXPECT_EQ(receiver.gossip.produce_message(receiver.neighbor).empty(), lease == TestLayers::kLease);
+  }
+}
+
 TEST(Gossip, SummaryMarksAGroupWhoseCoordinatorIsBehindASaturatedLink) {
   for (const bool is_saturated : {false, true}) {
     TestLayers node;

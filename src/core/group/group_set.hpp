@@ -38,6 +38,9 @@ class GroupSet : public GroupHierarchy {
   /// RestartFilter.
   void begin_synchronization() { synchronization_ = Synchronization::kRunning; }
   void end_synchronization();
+  [[nodiscard]] bool has_retained_routes(NeighborId neighbor) const {
+    return retention_ends_.contains(neighbor);
+  }
   [[nodiscard]] bool is_synchronizing() const { return synchronization_ != Synchronization::kNone; }
 
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.

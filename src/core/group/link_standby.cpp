@@ -78,6 +78,10 @@ void LinkStandby::update_network() {
 }
 
 bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
+  // A few losses make a new adjacency look marginal, and the routes from before a restart may use it.
+  const bool is_restarting =
+      (!has_address_ && groups_.has_inherited_locators()) || groups_.has_retained_routes(neighbor);
+  if (is_restarting && !is_standby_epoch(state.local.epoch)) return true;
   const bool is_in_anchor_tree = std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
     const Route* anchor = entry.second.routes.find_route(kAnchorDestination);
     return anchor != nullptr && anchor->next_hop == neighbor && serves_nodes(entry.second, 1);

@@ -112,6 +112,11 @@ struct Membership {
   [[nodiscard]] bool is_holder() const { return holder_time != kNever; }
   [[nodiscard]] bool is_failed() const { return health >= GroupHealth::kFailed; }
   [[nodiscard]] bool is_empty() const { return health >= GroupHealth::kEmpty; }
+  /// Returns whether this may be a group of two whose committee waits for the reclaim of an exited voter's
+  /// slot.
+  [[nodiscard]] bool may_await_reclaim() const {
+    return view.node_count == 2 && !routes.has_quorum() && routes.find_highest_voter() != nullptr;
+  }
   [[nodiscard]] bool is_forwarding() const { return is_ready && health != GroupHealth::kAbandoned; }
   /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only
   /// connects.

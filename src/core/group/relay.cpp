@@ -196,7 +196,8 @@ bool Relay::deliver_envelope(Envelope& envelope) {
     const Membership* group = groups_.find_group(envelope.options.coordinator_of);
     const Route* coordinator = group != nullptr ? group->routes.find_coordinator() : nullptr;
     // In a failed or unknown group there is no coordinator to wait for, so this node may refuse a request.
-    if (coordinator == nullptr && group != nullptr && !group->is_failed()) return false;
+    if (coordinator == nullptr && group != nullptr && !group->is_failed() && !group->may_await_reclaim())
+      return false;
     if (coordinator != nullptr && !coordinator->path.empty()) {
       envelope.forward_path = coordinator->path;
       if (envelope.redirect_count++ < kMaxRedirects) forward_envelope(std::move(envelope));

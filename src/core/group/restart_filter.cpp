@@ -32,9 +32,7 @@ bool RestartFilter::poll() {
     if (group.is_ready) continue;
     for (const auto& [neighbor, peer] : group.routes.get_peers()) pending_peers_.insert(neighbor);
   }
-  if (state_ != State::kRejoining || !have_next_hops_returned() ||
-      (!pending_peers_.empty() && !no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)))
-    return pending_peers_ != previous_peers;
+  if (state_ != State::kRejoining || !has_rejoined()) return pending_peers_ != previous_peers;
   state_ = State::kLearning;
   return true;
 }
@@ -47,7 +45,7 @@ bool RestartFilter::poll_synchronization() {
       contact_timer_.has_lasted(context_, kSynchronizationTimeout))
     return false;
   return !have_next_hops_returned() || !std::ranges::all_of(summaries, [&](const auto& entry) {
-    return has_all_routes(entry.first, entry.second);
+    return has_all_routes(entry.first, entry.second) && !links_.get_neighbor(entry.first).is_unproven;
   });
 }
 
@@ -63,11 +61,16 @@ bool RestartFilter::has_all_routes(NeighborId neighbor, const NodeSummary& summa
   });
 }
 
-bool RestartFilter::have_next_hops_returned() {
+bool RestartFilter::has_rejoined() {
   const auto& summaries = groups_.get_summaries();
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
   no_new_neighbor_timer_.update(context_, !summaries.empty());
   if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
+  return pending_peers_.empty() && have_next_hops_returned();
+}
+
+bool RestartFilter::have_next_hops_returned() const {
+  const auto& summaries = groups_.get_summaries();
   if (summaries.empty()) return false;
   std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
   for (const auto& [neighbor, summary] : summaries) {

@@ -29,8 +29,9 @@ class RestartFilter {
     kFinished,
   };
 
-  /// Returns whether each next hop of an inherited route is a neighbor again, or is taken to be gone.
-  bool have_next_hops_returned();
+  /// Returns whether each next hop of an inherited route is a neighbor again.
+  [[nodiscard]] bool have_next_hops_returned() const;
+  bool has_rejoined();
   [[nodiscard]] bool has_all_routes(NeighborId neighbor, const NodeSummary& summary) const;
 
   Context& context_;

@@ -55,6 +55,8 @@ constexpr std::uint32_t kStallAnswerCount = 6;
 constexpr Duration kBusyProbeWindow = 1500ms;
 /// A daemon may take 4 s to restart, and the handshake follows that.
 constexpr Duration kRestartTimeout = 4500ms;
+/// Limits that to this multiple of `max_stall_time_`, which is a quarter of a short lease.
+constexpr int kRestartTimeFactor = 4;
 
 }  // namespace
 
@@ -89,9 +91,11 @@ bool Liveness::is_unresponsive(Instant now) const {
 }
 
 bool Liveness::is_failure_postponed(Instant now) const {
-  const bool is_stalled = is_kernel_answering() && now < stall_deadline_;
-  if (has_exited_) return is_stalled && now - waiting_since_ < kRestartTimeout;
-  return is_stalled || now < std::max(inbound_queue_deadline_, outbound_queue_deadline_);
+  if (has_exited_)
+    return is_kernel_answering() &&
+           now - waiting_since_ < std::min(kRestartTimeout, kRestartTimeFactor * max_stall_time_);
+  return (is_kernel_answering() && now < stall_deadline_) ||
+         now < std::max(inbound_queue_deadline_, outbound_queue_deadline_);
 }
 
 void Liveness::record_beacon(Instant now, Duration interval) {

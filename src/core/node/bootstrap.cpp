@@ -63,7 +63,8 @@ void Bootstrap::poll() {
     return;
   }
 
-  if (join_timer_.poll(groups_.get_own_addresses().empty() && !mover_.was_refused())) {
+  if (join_timer_.poll(groups_.get_own_addresses().empty() && !mover_.was_refused()) &&
+      !is_reclaim_possible()) {
     mover_.abandon_move();
     found_network();
     is_join_stalled_ = true;
@@ -126,20 +127,37 @@ void Bootstrap::restore_memberships() {
   }
 }
 
+// An election over slow links can take longer than a request.
+bool Bootstrap::is_reclaim_possible() const {
+  if (inherited_locators_.empty() || contact_time_ == kNever || has_had_binding_) return false;
+  const Locator& locator = inherited_locators_.front();
+  return !context_.has_reached(
+             std::min(contact_time_ + kRepairHoldTime, locator.deadline - kRepairLeaseMargin)) &&
+         std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
+           const Membership& group = entry.second;
+           return group.has_locator_prefix(to_prefix(locator)) && group.routes.has_quorum() &&
+                  !group.is_failed() && groups_.get_ancestry(group.id).is_complete();
+         });
+}
+
 bool Bootstrap::try_reclaim() {
-  if (inherited_locators_.empty() || has_tried_reclaim_) return false;
+  if (inherited_locators_.empty() || (has_tried_reclaim_ && !is_reclaim_possible())) return false;
   for (const auto& [id, group] : groups_.get_memberships()) {
-    if (group.level != 1 || !group.is_ready || group.is_failed() ||
-        group.routes.find_coordinator() == nullptr || !groups_.get_ancestry(id).is_complete())
-      continue;
+    const bool is_working = !group.is_failed() && group.routes.find_coordinator() != nullptr &&
+                            groups_.get_ancestry(id).is_complete();
+    // The other voter of a paired committee regains the quorum through this request.
+    const Route* partner = group.view.node_count == 2 ? group.routes.find_highest_voter() : nullptr;
+    if (group.level != 1 || !group.is_ready || (!is_working && !group.may_await_reclaim())) continue;
     for (const Locator& locator : inherited_locators_) {
       if (!group.has_locator_prefix(to_prefix(locator))) continue;
       has_tried_reclaim_ = true;
       mover_.set_previous_locator({locator.address, locator.deadline});
-      mover_.handle_order({MoveReason::kJoin, context_.self, 0, id}, {});
+      mover_.handle_order(
+          {MoveReason::kJoin, context_.self, 0, id, partner != nullptr ? partner->path : Path()}, {});
       return true;
     }
   }
+  if (is_reclaim_possible()) return true;
   // The time without a neighbor counts too, since nobody may route the inherited locators any more.
   return contact_time_ != kNever &&
          !context_.has_reached(

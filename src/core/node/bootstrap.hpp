@@ -50,6 +50,8 @@ class Bootstrap {
   void restore_memberships();
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();
+  /// Returns whether a working group routes the inherited locator, and may still grant its slot.
+  [[nodiscard]] bool is_reclaim_possible() const;
 
   Context& context_;
   GroupSet& groups_;

@@ -4,9 +4,9 @@ namespace vento {
 namespace {
 
 // A marginal link must not attract traffic in the moment before it goes on standby.
-std::uint32_t get_routing_cost(const NeighborInfo& info) {
+std::uint32_t get_routing_cost(const NeighborInfo& info, bool was_retained) {
   constexpr std::uint32_t kUnprovenPenalty = 256;
-  return info.cost + (info.is_unproven ? kUnprovenPenalty : 0);
+  return info.cost + (info.is_unproven && !was_retained ? kUnprovenPenalty : 0);
 }
 
 /// Every holder of every export ends an origination, and many exports can end together.
@@ -75,7 +75,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
   Peer& peer = peers_[neighbor] = {.handle = handle,
                                    .incarnation = info.incarnation,
                                    .previous_incarnation = previous_incarnation,
-                                   .link_cost = get_routing_cost(info),
+                                   .link_cost = get_routing_cost(info, is_retained),
                                    .is_suspect = info.is_suspect,
                                    .route_size = route_size,
                                    .preceding_query = last_query_};
@@ -129,7 +129,7 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
   const NeighborInfo& info = links_.get_neighbor(neighbor);
-  peer->second.link_cost = get_routing_cost(info);
+  peer->second.link_cost = get_routing_cost(info, peer->second.previous_incarnation != 0);
   peer->second.is_suspect = info.is_suspect;
   for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }

@@ -1,0 +1,19 @@
+# A restart renumbered a group of one or two
+
+**Found by** the independent check, in runs 81201 to 81204. It was then taught to skip such restarts, and those of cut vertices.
+
+**Symptom.** In a group of two, a crash of 0.1 s renumbered both nodes. A node that was alone in its group was renumbered by a clean restart too.
+
+**Cause.** Such a group had one voter, and its slot table ended with that daemon.
+
+**Fix.** A node that stops alone hands the table to a neighbor. A stable group of two has two voters. Each has every committed table, and removes the other once a reclaim
+names the other's grant, which only a later daemon on that kernel can do. `models/committee.pml` shows that this needs the `is_paired` flag: without it, the exited voter may have
+changed the committee and committed alone. The independent check judges these restarts again.
+
+**Still open.** A node that is alone in its group gets another locator if its daemon crashes, or if it has no neighbor. So do both nodes of a group of two if one crashes within about 2 s after it has
+formed or recovered. We rejected two designs by reasoning. A table on disk would make uniqueness depend on stored state, which may be stale or cloned.
+A permanent voter outside the group would be an identity that never retires.
+
+**Cost.** `ReplicaMessage` and `NodeSummary` have one more field each. A lone member whose chosen neighbor runs an earlier version takes 2 s to stop.
+
+**Test.** `Restart.GroupsOfOneAndTwoKeepTheirPrefixes`, `Restart.GroupOfTwoSurvivesTheCrashOfEitherDaemon` and `tests/daemon/test_daemon_small_groups.py`.
