@@ -20,7 +20,7 @@ In the same case the timeout stays at 0.8 s, and the data arrives 1.6 s after th
 After a partition of 70 s, the data arrives in 0.5 s instead of 38 s.
 
 That alone left a stall of 37 s after a partition of 200 s. The correspondent expires after 120 s, and a failed lookup returned "address unreachable",
-which reverts nothing. A TCP data segment therefore gets "no route" there too.
+which reverts nothing. A TCP data segment therefore gets "no route" there too, which shortens that stall to 0.8 s.
 
 Diverting the route to the daemon would need no packet socket, but traffic would stop if the daemon did.
 

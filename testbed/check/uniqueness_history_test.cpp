@@ -54,7 +54,9 @@ std::string check_history(std::vector<RecordEntry> entries, bool is_ordered) {
     entry.time = kStallEnd + offset + (is_ordered ? 0 : change->node) * 1ms;
     change->delay = entry.time - kStallStart;
   }
-  std::ranges::stable_sort(entries, {}, &RecordEntry::time);
+  std::ranges::sort(entries, {}, [](const RecordEntry& entry) {
+    return std::pair(entry.time, std::holds_alternative<AddressEntry>(entry.body));
+  });
   const Scenario scenario = RingFixture::make_scenario();
   Checker checker(scenario);
   checker.add_entry({0s, RunEntry{.uncertainty = 1s}});
