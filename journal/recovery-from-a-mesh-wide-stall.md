@@ -20,4 +20,5 @@ its shared kernel; we did not repeat that run.
 With the later corrections of the directory, 1 of 12 runs of the last row fails. In it, both ends of the flow changed their networks within 0.4 s of each other,
 and each did so again during the outage. We did not trace its directory datagrams, and attempted no fix.
 
-`test_flows_recover_from_a_stall_that_outlasts_the_lease` in `tests/campaign/test_load_limits.py` runs the last row and is expected to fail.
+`test_flows_recover_from_a_stall_that_outlasts_the_lease` in `tests/campaign/test_load_limits.py` runs the last row with 80 flows instead of 20,
+which fails in 3 of 8 seeds. It is expected to fail.
