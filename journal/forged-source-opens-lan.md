@@ -15,3 +15,7 @@ the mesh.
 
 **Tests.** `test_forged_source_opens_no_connection`, `test_forged_source_gets_no_reply_from_the_internet_to_the_lan`,
 `test_flow_ends_with_the_exposure_of_its_host`.
+
+**Follow-up.** The model tester of the edge fixes found that requiring a mesh source cut off sites with routed public addresses.
+The Internet chain refuses only non-public sources and those of the gateway's own site
+(`test_only_the_public_addresses_of_other_sites_reach_the_internet`).

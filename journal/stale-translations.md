@@ -12,3 +12,7 @@ alone. Cost: a node with a LAN or an announcement wakes twice a second, and its 
 
 **Tests.** `test_lan_flows_follow_the_own_uplink_and_the_mesh`, `test_flows_that_precede_the_masquerading_get_it`,
 `test_flow_follows_a_prefix_change`.
+
+**Follow-up.** The model tester of the edge fixes found that an unnumbered uplink kept a removed address. Its flows are compared
+with the addresses of all interfaces, or with the local routing table if there are many
+(`test_flow_through_an_unnumbered_uplink_follows_a_prefix_change`).

@@ -13,3 +13,8 @@ the other router's own address is not handed back. On a LAN that also has an ord
 advertisements.
 
 **Tests.** `test_host_uses_either_prefix_through_either_of_two_routers`.
+
+**Follow-up.** The model tester of the edge fixes found that the packets were dropped if the first router was the other's gateway,
+since it had tracked them on their way out. They pass untracked.
+Hosts also kept the prefix of a failed router for 30 min. Ending the hand-over did not help, since the replies had no route to the
+LAN. The other router probes it with neighbor solicitations, and deprecates its prefix. The case `gateway` of the test covers both.

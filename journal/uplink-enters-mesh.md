@@ -10,3 +10,6 @@ every other interface, since an uplink without a default route is one of them. C
 connections to the mesh has to be listed in `expose`.
 
 **Tests.** `test_uplink_host_enters_the_mesh_only_if_it_is_admitted`.
+
+**Follow-up.** The model tester of the edge fixes found that this dropped an operator's port forward, which is admitted too
+(`test_port_forward_reaches_an_exposed_host`).

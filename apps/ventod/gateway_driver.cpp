@@ -101,12 +101,13 @@ void GatewayDriver::poll_inputs() {
 }
 
 void GatewayDriver::poll_gateway_prefixes() {
-  std::vector<Ipv6Prefix> fixed_prefixes;
-  if (config_.is_masquerading && !config_.lan_interface.empty())
-    std::ranges::transform(list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links()),
-                           back_inserter(fixed_prefixes), &IpRoute::prefix);
-  fixed_prefixes.resize(std::min(fixed_prefixes.size(), kMaxTranslatedPrefixes));
-  needs_firewall_ |= std::exchange(fixed_prefixes_, fixed_prefixes) != fixed_prefixes;
+  std::set<Ipv6Prefix> fixed_prefixes;
+  if (config_.is_masquerading && !config_.lan_interface.empty()) {
+    for (const IpRoute& route : list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links()))
+      fixed_prefixes.insert(route.prefix);
+  }
+  uplink_table_.set_learned_prefixes(std::move(fixed_prefixes));
+  if (uplink_table_.is_stale()) needs_tables_ = needs_firewall_ = true;
 
   std::vector<GatewayPrefix> prefixes;
   if (config_.has_stable_address) prefixes = node_.find_gateways(false).prefixes;
@@ -140,14 +141,15 @@ void GatewayDriver::update_firewall() {
   policy.has_counters = has_counters_;
   policy.uncounted_prefixes = learned_prefixes_;
   policy.gateway_prefixes = gateway_prefixes_;
-  policy.fixed_prefixes = fixed_prefixes_;
+  update_listener(policy);
+  tunnel_driver_.set_failed_lan_prefixes(advertisement_listener_.list_failed_prefixes(policy.stable_prefix));
+  policy.lan_router_prefixes = advertisement_listener_.list_lan_prefixes(policy.stable_prefix);
   policy.locator = locator_;
   policy.gateway_locators = gateway_locators_;
   set_forwarding_interfaces(policy, links,
                             ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces));
   firewall_->set_policy(has_edge_ || has_counters_ || policy.has_translations() ? std::optional(policy)
                                                                                 : std::nullopt);
-  update_listener(policy);
   for (ForwardingProbe& probe : probes_) probe.restart_probes();
   needs_firewall_ = false;
 }
@@ -169,8 +171,8 @@ void GatewayDriver::poll(Instant now) {
     needs_routes_ = needs_announcement_ = true;
   session_driver_.poll(now, firewall_ && firewall_error_.empty() ? &*firewall_ : nullptr);
   apply_routes(now);
-  if (monitor_.poll(now,
-                    {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true)})) {
+  if (monitor_.poll(now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true),
+                          has_tunnel_ ? tunnel_driver_.get_table().get_tunnel_index() : 0})) {
     needs_routes_ = needs_announcement_ = true;
   }
   update_availability(now);

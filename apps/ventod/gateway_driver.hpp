@@ -87,7 +87,6 @@ class GatewayDriver {
   bool is_ipv4_router_ = false;
   std::vector<Ipv6Prefix> learned_prefixes_;
   std::vector<GatewayPrefix> gateway_prefixes_;
-  std::vector<Ipv6Prefix> fixed_prefixes_;
   Ipv6Address locator_{};
   std::array<Ipv6Address, 2> gateway_locators_{};
   std::vector<IpRoute> fixed_prefix_routes_;

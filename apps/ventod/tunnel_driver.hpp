@@ -26,6 +26,9 @@ class TunnelDriver {
   /// Makes the kernel hold first packets for the next daemon.
   ~TunnelDriver();
 
+  void set_failed_lan_prefixes(std::vector<Ipv6Prefix> prefixes) {
+    lan_table_.set_failed_prefixes(std::move(prefixes));
+  }
   /// The LAN interface gets its address only while the edge firewall protects its hosts.
   void set_lan_protected(bool is_protected) {
     needs_setup_ |= std::exchange(is_lan_protected_, is_protected) != is_protected;

@@ -218,12 +218,16 @@ def test_interface_added_with_a_restart_ignores_advertisements(network, setting)
     assert router.query_ip("route show default") == []
 
 
-def test_operators_accept_ra_on_a_mesh_interface_survives_restarts(network):
+@pytest.mark.parametrize("accepts_router", [0, 1])
+def test_operators_accept_ra_on_a_mesh_interface_survives_restarts(network, accepts_router):
     router, peer = network.add_chain(2)
     setting = f"ipv6.conf.mesh-{peer.name}.accept_ra"
-    router.run_command(f"sysctl net.ipv6.conf.all.forwarding=0 net.{setting}=2")
+    router.run_command(
+        f"sysctl net.ipv6.conf.all.forwarding=0 net.{setting}=2 net.{setting}_defrtr={accepts_router}"
+    )
     for _ in range(2):
         router.start_daemon()
+        router.get_locator()
         router.stop_daemon()
         assert read_sysctl(router, setting) == 2
 
@@ -305,8 +309,8 @@ def test_dhcp_host_route_blocks_no_public_address(network, pair):
     wait_until(lambda: send_datagram(host, IPV4_SERVER), 15)
 
 
-@pytest.mark.parametrize("is_peer_uplink", [False, True])
-def test_host_uses_either_prefix_through_either_of_two_routers(network, is_peer_uplink):
+@pytest.mark.parametrize("role", ["home", "peer_uplink", "gateway"])
+def test_host_uses_either_prefix_through_either_of_two_routers(network, role):
     first, gateway, second = nodes = network.add_chain(3)
     host = network.add_host()
     host.run_command("ip link add lan up type bridge mcast_snooping 0")
@@ -324,10 +328,11 @@ def test_host_uses_either_prefix_through_either_of_two_routers(network, is_peer_
     start_mesh(nodes)
     for router in (first, second):
         router.reload_daemon(f'lan-interface = "lan-{host.name}"')
-    if is_peer_uplink:
+    if role == "peer_uplink":
         second.run_command(f"ip route add default via fe80::1 dev lan-{host.name} metric 1")
-    Uplink(gateway, 1)
-    start_announcing(gateway)
+    exit_router = first if role == "gateway" else gateway
+    Uplink(exit_router, 1)
+    start_announcing(exit_router, exit_router.config_path.read_text() + '\nannounce = "default"')
     start_server(gateway)
     sources = [get_lan_address(router) for router in (first, second)]
     run_script(host, *(f"ip address add {source}/64 dev lan nodad" for source in sources))
@@ -336,6 +341,25 @@ def test_host_uses_either_prefix_through_either_of_two_routers(network, is_peer_
         for source in sources:
             for destination in (SERVER, get_stable_address(gateway)):
                 wait_until(lambda: send_datagram(host, destination, source=source), 20)
+    if role == "gateway":
+        host.run_command("ip route replace default via fe80::1 dev lan")
+        wait_until(UdpFlow(host, SERVER, sources[1]).query_source)
+        host.run_command(f"ip link set lan-{second.name} down")
+        run_script(
+            host,
+            "ip -6 address flush dev lan scope global",
+            "sysctl net.ipv6.conf.lan.accept_ra=1",
+            "ip token set ::5 dev lan",
+            f"ip address replace {sources[1]}/64 dev lan nodad valid_lft 1800 preferred_lft 1800",
+        )
+
+        def is_deprecated():
+            return sources[1] in host.run_command("ip -6 address show deprecated").stdout
+
+        wait_until(is_deprecated)
+        wait_until(lambda: send_datagram(host, SERVER))
+        host.run_command(f"ip link set lan-{second.name} up")
+        wait_until(lambda: not is_deprecated())
 
 
 def test_flush_of_the_ruleset_neither_opens_the_lan_nor_ends_translations(network, pair):
@@ -368,3 +392,20 @@ def test_saved_ruleset_loads_at_boot_and_beside_the_daemon(network, chain):
         for target in (network.add_host(), node):
             target.run_command("nft -f -", stdin_text=ruleset)
     wait_until(lambda: all(send_datagram(host, server) for server in SERVERS))
+
+
+def test_port_forward_reaches_an_exposed_host(network):
+    [router] = network.start_chain(1)
+    uplink = Uplink(router, 1)
+    add_lan_server(network, router, 'expose = "::5"')
+    rule = f"type nat hook prerouting priority -100; tcp dport {PORT} dnat to {get_lan_address(router)}"
+    router.run_command(["nft", f"table ip6 own {{ chain port {{ {rule}; }}; }}"])
+    assert transfer_bytes(uplink.upstream, uplink.addresses[SERVER], timeout_s=10)
+
+
+def test_only_the_public_addresses_of_other_sites_reach_the_internet(pair, site_uplink):
+    client = pair[1]
+    for source in ("2001:db8:101:1::5", "2001:db8:700::5"):
+        send_forged_datagram(client, source, (SERVER, PORT))
+    wait_until(lambda: "2001:db8:700::5" in list_sources(site_uplink.upstream), 10)
+    assert "2001:db8:101:1::5" not in list_sources(site_uplink.upstream)

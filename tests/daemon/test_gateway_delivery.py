@@ -343,3 +343,42 @@ def test_restart_loses_no_traffic_to_a_fixed_prefix(network, role, has_second_ga
         wait_until_settled(nodes)
         time.sleep(4)
     assert set(sources) == {uplink.addresses[SERVER]}
+
+
+def test_learned_prefix_changes_no_source_towards_an_own_subnet_inside_it(network, pair):
+    router, gateway = pair
+    uplink = Uplink(router, 1, ["2001:db8:9::/64"])
+    uplink.upstream.run_command("ip route add default via fe80::2 dev wan1")
+    Uplink(gateway, 2)
+    start_announcing(gateway, FIXED_GATEWAY)
+    wait_until(lambda: router.query_ip(f"route show {FIXED_PREFIX}"))
+    assert wait_until(UdpFlow(add_home(network, router), SERVER).query_source).startswith("fc")
+
+
+@pytest.mark.parametrize("address_count", [1, 5])
+def test_flow_through_an_unnumbered_uplink_follows_a_prefix_change(pair, address_count):
+    client, gateway = pair
+    uplink = Uplink(gateway, 1)
+    uplink.upstream.run_command("ip route add 2001:db8:a00::/40 via fe80::2 dev wan1")
+    run_script(gateway, "ip -6 address flush dev wan1 scope global", "ip address add 2001:db8:a00::1 dev lo")
+    start_announcing(gateway, 'announce = "::/0"')
+    flow = UdpFlow(client, SERVER)
+    wait_until(flow.query_source)
+    run_script(
+        gateway,
+        *(f"ip address add 2001:db8:a01::1:{index} dev lo" for index in range(address_count)),
+        "ip address delete 2001:db8:a00::1/128 dev lo",
+    )
+    wait_until(lambda: (flow.query_source() or "").startswith("2001:db8:a01:"), RECOVERY_TIMEOUT_S)
+
+
+def test_health_check_follows_routing_rules(network):
+    [gateway] = network.start_chain(1)
+    plain, vpn = Uplink(gateway, 1), Uplink(gateway, 2, ["::/0 table 9", "0.0.0.0/0 table 9"])
+    for rule in ("not fwmark 9 table 9", "table main suppress_prefixlength 0"):
+        run_script(gateway, *(f"ip -{version} rule add {rule}" for version in (4, 6)))
+    plain.upstream.add_firewall_rule("input", "drop")
+    start_announcing(gateway)
+    plain.upstream.run_command("nft flush ruleset")
+    vpn.upstream.add_firewall_rule("input", "drop")
+    wait_until(lambda: set(get_states(gateway).values()) == {"no_reply"}, RECOVERY_TIMEOUT_S)

@@ -18,6 +18,8 @@ constexpr Ipv6Address kAllRouters{0xff, 2, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0
 constexpr int kMaxSolicitationCount = 3;
 constexpr Duration kSolicitationInterval = 4s;
 constexpr Duration kAdoptedPrefixLifetime = 9000s;
+constexpr Duration kRouterProbeInterval = 1s;
+constexpr int kMaxUnansweredProbes = 5;
 
 /// A Prefix Information or Route Information option.
 struct PrefixOption {
@@ -48,7 +50,9 @@ std::vector<PrefixOption> parse_prefix_options(ByteSpan advertisement) {
 
 AdvertisementListener::AdvertisementListener(EventLoop& event_loop)
     : socket_(event_loop, ND_ROUTER_ADVERT,
-              [this](const Datagram& datagram) { apply_advertisement(read_clock(), datagram); }) {}
+              [this](const Datagram& datagram) { apply_advertisement(read_clock(), datagram); }),
+      neighbor_socket_(event_loop, ND_NEIGHBOR_ADVERT,
+                       [this](const Datagram& datagram) { record_answer(datagram); }) {}
 
 void AdvertisementListener::adopt_routes(Instant now, const std::vector<IpRoute>& routes) {
   for (IpRoute route : routes) {
@@ -83,7 +87,50 @@ bool AdvertisementListener::poll(Instant now) {
   }
   for (EntryMap* entries : {&site_prefixes_, &lan_routers_})
     has_changed_ |= std::erase_if(*entries, [&](const auto& item) { return item.second.expiry <= now; }) != 0;
+  neighbor_socket_.set_open(lan_index_ != 0 && !lan_routers_.empty());
+  if (now >= next_probe_) {
+    next_probe_ = now + kRouterProbeInterval;
+    probe_lan_routers();
+  }
   return std::exchange(has_changed_, false);
+}
+
+void AdvertisementListener::probe_lan_routers() {
+  for (auto& [prefix, entry] : lan_routers_) {
+    if (entry.route.interface_index != lan_index_) continue;
+    std::array<std::uint8_t, sizeof(nd_neighbor_solicit)> probe{ND_NEIGHBOR_SOLICIT};
+    std::ranges::copy(entry.route.next_hop, &probe[sizeof(icmp6_hdr)]);
+    neighbor_socket_.send_message({lan_index_, {}, entry.route.next_hop, probe});
+    if (entry.unanswered_count < kMaxUnansweredProbes)
+      has_changed_ |= ++entry.unanswered_count == kMaxUnansweredProbes;
+  }
+}
+
+void AdvertisementListener::record_answer(const Datagram& datagram) {
+  for (auto& [prefix, entry] : lan_routers_) {
+    if (entry.route.interface_index != datagram.interface_index || entry.route.next_hop != datagram.source ||
+        std::exchange(entry.unanswered_count, 0) < kMaxUnansweredProbes)
+      continue;
+    has_changed_ = true;
+    // Its advertisement undoes the withdrawal of its prefix.
+    if (lan_index_ != 0) solicitations_[lan_index_] = {};
+  }
+}
+
+std::vector<Ipv6Prefix> AdvertisementListener::list_lan_prefixes(const Ipv6Prefix& own_prefix) const {
+  std::vector<Ipv6Prefix> prefixes;
+  for (const auto& [prefix, entry] : lan_routers_) {
+    if (prefix != own_prefix && entry.route.interface_index == lan_index_) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
+std::vector<Ipv6Prefix> AdvertisementListener::list_failed_prefixes(const Ipv6Prefix& own_prefix) const {
+  std::vector<Ipv6Prefix> prefixes = list_lan_prefixes(own_prefix);
+  std::erase_if(prefixes, [this](const Ipv6Prefix& prefix) {
+    return lan_routers_.at(prefix).unanswered_count < kMaxUnansweredProbes;
+  });
+  return prefixes;
 }
 
 void AdvertisementListener::apply_advertisement(Instant now, const Datagram& datagram) {
@@ -108,7 +155,10 @@ void AdvertisementListener::apply_advertisement(Instant now, const Datagram& dat
                           .metric = kAdvertisedRouteMetric,
                           .interface_index = lan_index_,
                           .next_hop = datagram.source};
-      set_entry(now, lan_routers_, prefix, route, lifetime);
+      // A third router withdraws the prefix while it gets no answer from the owner.
+      const auto known = lan_routers_.find(prefix);
+      if (lifetime != Duration::zero() || (known != lan_routers_.end() && known->second.route == route))
+        set_entry(now, lan_routers_, prefix, route, lifetime);
     }
   }
 }
@@ -118,7 +168,9 @@ void AdvertisementListener::set_entry(Instant now, EntryMap& entries, const Ipv6
   if (lifetime == Duration::zero()) {
     has_changed_ |= entries.erase(prefix) != 0;
   } else if (entries.size() < kMaxAdvertisedPrefixes || entries.contains(prefix)) {
-    has_changed_ |= std::exchange(entries[prefix], {route, now + lifetime}).route != route;
+    Entry& entry = entries[prefix];
+    entry.expiry = now + lifetime;
+    has_changed_ |= std::exchange(entry.route, route) != route;
   }
 }
 
@@ -134,20 +186,17 @@ void AdvertisementListener::append_site_routes(std::vector<IpRoute>& routes) con
 
 bool AdvertisementListener::append_lan_routes(const Ipv6Prefix& own_prefix,
                                               std::vector<IpRoute>& routes) const {
-  const std::size_t previous_count = routes.size();
-  for (const auto& [prefix, entry] : lan_routers_) {
-    if (prefix == own_prefix || entry.route.interface_index != lan_index_) continue;
-    routes.push_back(entry.route);
+  const std::vector<Ipv6Prefix> prefixes = list_lan_prefixes(own_prefix);
+  for (const Ipv6Prefix& prefix : prefixes) {
+    routes.push_back(lan_routers_.at(prefix).route);
     // If that router uses this node as its uplink, it masquerades the packets and sends them back.
-    Ipv6Prefix router_address{prefix.address, 128};
-    router_address.address.back() = 1;
-    routes.push_back({.source = router_address,
+    routes.push_back({.source = get_router_address(prefix),
                       .table = kLanRouterTable,
                       .metric = kAdvertisedRouteMetric,
                       .interface_index = kLoopbackIndex,
                       .type = RTN_THROW});
   }
-  return routes.size() != previous_count;
+  return !prefixes.empty();
 }
 
 }  // namespace vento

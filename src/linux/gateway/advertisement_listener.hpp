@@ -16,6 +16,12 @@ namespace vento {
 /// Has a source-specific default route for each other mesh router on the LAN.
 inline constexpr std::uint8_t kLanRouterTable = 124;
 
+/// Returns the host prefix of the router that owns `stable_prefix`.
+inline Ipv6Prefix get_router_address(Ipv6Prefix stable_prefix) {
+  stable_prefix.address.back() = 1;
+  return {stable_prefix.address, 128};
+}
+
 class AdvertisementListener {
  public:
   explicit AdvertisementListener(EventLoop& event_loop);
@@ -30,6 +36,10 @@ class AdvertisementListener {
   [[nodiscard]] std::set<Ipv6Prefix> list_site_prefixes() const;
   /// Appends the routes that store the site prefixes for the next daemon.
   void append_site_routes(std::vector<IpRoute>& routes) const;
+  /// Returns the stable prefixes of the other routers on the LAN.
+  [[nodiscard]] std::vector<Ipv6Prefix> list_lan_prefixes(const Ipv6Prefix& own_prefix) const;
+  /// Returns those of them whose router does not answer.
+  [[nodiscard]] std::vector<Ipv6Prefix> list_failed_prefixes(const Ipv6Prefix& own_prefix) const;
   /// Appends the routes of kLanRouterTable, and returns whether there are any.
   bool append_lan_routes(const Ipv6Prefix& own_prefix, std::vector<IpRoute>& routes) const;
 
@@ -37,6 +47,8 @@ class AdvertisementListener {
   struct Entry {
     IpRoute route;
     Instant expiry;
+    /// The consecutive neighbor solicitations to a router on the LAN.
+    int unanswered_count = 0;
   };
   using EntryMap = std::map<Ipv6Prefix, Entry>;
 
@@ -45,12 +57,16 @@ class AdvertisementListener {
     Instant next_time{};
   };
 
+  void probe_lan_routers();
+  void record_answer(const Datagram& datagram);
   void apply_advertisement(Instant now, const Datagram& datagram);
   /// A `lifetime` of zero removes the entry.
   void set_entry(Instant now, EntryMap& entries, const Ipv6Prefix& prefix, const IpRoute& route,
                  Duration lifetime);
 
   IcmpSocket socket_;
+  IcmpSocket neighbor_socket_;
+  Instant next_probe_{};
   std::set<InterfaceIndex> uplink_indexes_;
   InterfaceIndex lan_index_ = 0;
   std::map<InterfaceIndex, Solicitation> solicitations_;

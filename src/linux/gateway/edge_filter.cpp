@@ -1,5 +1,6 @@
 #include "gateway/edge_filter.hpp"
 
+#include "gateway/advertisement_listener.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "tunnel/devices.hpp"
@@ -12,6 +13,7 @@ constexpr const char* kEstablishedChain = "from_known_connection";
 constexpr const char* kOutsideChain = "from_outside";
 constexpr const char* kMeshChain = "from_mesh";
 constexpr const char* kIpv4Chain = "from_ipv4_client";
+constexpr const char* kExternalSourceChain = "from_external_source";
 constexpr const char* kLanChain = "to_lan";
 constexpr const char* kInternetChain = "to_internet";
 /// An encapsulated segment fits the smallest IPv6 MTU, so no connection depends on path MTU discovery.
@@ -37,10 +39,21 @@ void queue_ipv4_chain(NftablesTable& table) {
 
 void queue_internet_chain(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kInternetChain); };
+  // Another node's site may have public addresses. One of this site would open its router's firewall.
+  table.queue_chain(kExternalSourceChain);
+  table.queue_rule(kExternalSourceChain)
+      .match_prefix(AddressField::kSource, kGlobalSpace, NFT_CMP_NEQ)
+      .drop_packet();
+  for (const auto* prefixes : {&policy.local_prefixes, &policy.site_prefixes}) {
+    for (const Ipv6Prefix& prefix : *prefixes) {
+      if (kGlobalSpace.contains(prefix))
+        table.queue_rule(kExternalSourceChain).match_prefix(AddressField::kSource, prefix).drop_packet();
+    }
+  }
   table.queue_chain(kInternetChain);
   // A packet of any other state would leave without translation.
   add_rule().match_connection_states(~(kNewState | kReplyStates)).drop_packet();
-  match_external_address(add_rule(), AddressField::kSource).drop_packet();
+  match_external_address(add_rule(), AddressField::kSource).set_verdict(NFT_JUMP, kExternalSourceChain);
   add_rule().match_prefix(AddressField::kDestination, kGlobalSpace, NFT_CMP_NEQ).drop_packet();
   for (const Ipv6Prefix& prefix : policy.site_prefixes)
     add_rule().match_prefix(AddressField::kDestination, prefix).drop_packet();
@@ -145,6 +158,8 @@ void queue_outside_chain(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kOutsideChain); };
   const auto add_external_rule = [&] { return match_external_address(add_rule(), AddressField::kSource); };
   table.queue_chain(kOutsideChain);
+  // A port forward of the operator.
+  add_external_rule().match_connection_status(IPS_DST_NAT, IPS_DST_NAT).accept_packet();
   for (const Ipv6Prefix& prefix : policy.admitted_prefixes)
     add_external_rule().match_prefix(AddressField::kSource, prefix).match_reverse_path().accept_packet();
   for (const std::string& name : policy.admitted_uplinks)
@@ -214,9 +229,23 @@ void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
   add_rule().match_family(NFPROTO_IPV6).set_verdict(NFT_GOTO, kOutsideChain);
 }
 
+/// The other router may send such a packet to this node as its gateway, which must see a new connection.
+void queue_lan_router_chain(NftablesTable& table, const EdgePolicy& policy) {
+  table.queue_base_chain("to_lan_router", NF_INET_PRE_ROUTING, kRawPriority);
+  for (const Ipv6Prefix& prefix : policy.lan_router_prefixes) {
+    table.queue_rule("to_lan_router")
+        .match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface))
+        .match_prefix(AddressField::kSource, prefix)
+        .match_prefix(AddressField::kSource, get_router_address(prefix), NFT_CMP_NEQ)
+        .match_prefix(AddressField::kDestination, policy.stable_prefix, NFT_CMP_NEQ)
+        .skip_tracking();
+  }
+}
+
 }  // namespace
 
 void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope) {
+  if (!policy.lan_router_prefixes.empty()) queue_lan_router_chain(table, policy);
   queue_connection_chains(table);
   queue_mesh_chain(table, policy);
   queue_outside_chain(table, policy);

@@ -39,6 +39,10 @@ Translation make_masquerading(const LinkEntry& link, const Ipv6Prefix& prefix,
                               const UplinkTable& uplink_table) {
   std::vector<Ipv6Address> addresses =
       uplink_table.list_preferred_addresses(link.index, is_ipv4_prefix(prefix) ? kIpv4Space : kGlobalSpace);
+  // An unnumbered uplink borrows the address of another interface.
+  if (!is_ipv4_prefix(prefix) && addresses.empty() &&
+      uplink_table.list_preferred_addresses(link.index, kUniqueLocalSpace).empty())
+    addresses = uplink_table.list_preferred_addresses(0, kGlobalSpace);
   if (addresses.size() > kMaxAddressesPerRule) addresses.clear();
   return {.interface_name = link.name, .prefix = prefix, .preferred_addresses = std::move(addresses)};
 }
@@ -67,6 +71,7 @@ void add_translations(EdgePolicy& policy, const Config& config, const LinkMap& l
     if (!applies_to_mesh(*route))
       policy.translations.back().address = uplink_table.find_source_address(*route);
   }
+  policy.fixed_prefixes = uplink_table.list_overridden_prefixes();
   if (!translates_uplinks) return;
   // Policy routing may select any uplink, and the LAN uses the node's own.
   for (const auto& [index, link] : links) {

@@ -17,6 +17,8 @@ struct Translation {
   std::optional<Ipv6Address> address;
   /// For a public destination, it selects one of these. Empty if that is unknown.
   std::vector<Ipv6Address> preferred_addresses;
+  /// A flow that gets replies without the translation continues without it.
+  bool spares_answered_flows = false;
 
   bool operator==(const Translation&) const = default;
 };
@@ -65,6 +67,8 @@ struct EdgePolicy {
   std::set<MacAddress> bridge_addresses;
   std::set<std::string> uplinks;
   std::string lan_interface;
+  /// The stable prefixes of the other routers on the LAN, to which this node hands the packets from them.
+  std::vector<Ipv6Prefix> lan_router_prefixes;
   /// Both accept connections from the mesh. An announced prefix that encloses the LAN's does not expose it.
   std::vector<Ipv6Prefix> exposed_prefixes;
   std::vector<Ipv6Prefix> announced_prefixes;
@@ -79,7 +83,7 @@ struct EdgePolicy {
   std::vector<Ipv6Prefix> admitted_prefixes;
   std::set<std::string> admitted_uplinks;
   std::vector<Translation> translations;
-  /// Learned prefixes. The LAN is masqueraded if an own route takes its packets to one out of the mesh.
+  /// The learned prefixes that an own route overrides. The LAN is masqueraded to them.
   std::vector<Ipv6Prefix> fixed_prefixes;
   /// Learned prefixes, inner ones first. The node translates its stable prefix to `locator` for those that
   /// need it.

@@ -9,6 +9,7 @@
 #include <bit>
 
 #include "gateway/internet_checksum.hpp"
+#include "gateway/ipv4_lease_table.hpp"
 #include "os/clock.hpp"
 #include "os/sockets.hpp"
 
@@ -76,7 +77,7 @@ bool GatewayMonitor::poll(Instant now, const HostState& host) {
     for (Target& target : targets_) extend_deadline(target.reply_deadline);
     extend_deadline(start_end_);
     probe_at_ = now + kCheckInterval;
-    send_probes();
+    send_probes(host.tunnel_index);
   }
   if (start_end_ == kNever) start_end_ = now + kReplyTimeout;
   if (!is_starting(now)) adopted_prefixes_.clear();
@@ -95,7 +96,29 @@ bool GatewayMonitor::poll(Instant now, const HostState& host) {
   return std::exchange(announcements_, announcements) != announcements;
 }
 
-void GatewayMonitor::send_probes() {
+std::optional<InterfaceIndex> GatewayMonitor::find_policy_uplink(const RouteQuery& client_packet) {
+  std::vector<IpRoute> routes = uplink_table_.list_default_routes();
+  std::erase_if(routes, [](const IpRoute& route) { return route.table == RT_TABLE_MAIN; });
+  if (routes.empty()) return std::nullopt;
+  const std::optional<IpRoute> selected = query_route(client_, client_packet);
+  const auto is_selected = [&](const IpRoute& route) {
+    return selected && route.prefix == selected->prefix &&
+           route.interface_index == selected->interface_index && route.next_hop == selected->next_hop;
+  };
+  const auto route = std::ranges::find_if(routes, is_selected);
+  if (route == routes.end()) return std::nullopt;
+  // A rule may apply only to forwarded packets. Without a route, a bound IPv4 socket sends on the link.
+  const bool is_ipv4 = is_ipv4_prefix(route->prefix);
+  const std::optional<IpRoute> own_route =
+      query_route(client_, {.destination = client_packet.destination,
+                            .source = is_ipv4 ? Ipv6Address{} : client_packet.source,
+                            .output_index = route->interface_index});
+  const bool is_usable = own_route ? own_route->interface_index == route->interface_index
+                                   : is_ipv4 && route->next_hop == Ipv6Address{};
+  return is_usable ? std::optional(route->interface_index) : std::nullopt;
+}
+
+void GatewayMonitor::send_probes(InterfaceIndex tunnel_index) {
   const Ipv6Address source = get_source_();
   ++request_.identifier;
   const ByteSpan payload(reinterpret_cast<const std::uint8_t*>(&request_), sizeof(request_));
@@ -103,12 +126,15 @@ void GatewayMonitor::send_probes() {
     const IpRoute* route = uplink_table_.find_route(target.prefix);
     if (route == nullptr) continue;
     const FileDescriptor& socket = target.prefix == kIpv4Space ? ipv4_echo_socket_ : echo_socket_;
+    const Ipv6Address client_source = target.prefix == kIpv4Space ? kIpv4LeaseSpace.address : source;
+    const InterfaceIndex index =
+        find_policy_uplink({target.address, client_source, tunnel_index}).value_or(route->interface_index);
     // With a given source address, only this binding keeps the kernel from using another gateway.
-    set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, route->interface_index);
+    set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, index);
     if (target.prefix == kIpv4Space) {
       send_ipv4_probe(target.address);
     } else if (source != Ipv6Address{}) {
-      send_datagram(socket, {route->interface_index, source, target.address, payload}, 0);
+      send_datagram(socket, {index, source, target.address, payload}, 0);
     }
     set_socket_option(socket, SOL_SOCKET, SO_BINDTOIFINDEX, 0);
   }

@@ -29,6 +29,8 @@ class GatewayMonitor {
     /// The packets of clients do not reach the uplink.
     bool blocks_ipv6 = false;
     bool blocks_ipv4 = false;
+    /// 0 without a tunnel.
+    InterfaceIndex tunnel_index = 0;
   };
 
   /// `get_source` returns a mesh address of this node, or all zero if it has none.
@@ -72,7 +74,10 @@ class GatewayMonitor {
     Instant reply_deadline{};
   };
 
-  void send_probes();
+  /// Returns the interface of the default route that a rule selects for `client_packet` from another table
+  /// than the main one, if this node's own packets can take it.
+  std::optional<InterfaceIndex> find_policy_uplink(const RouteQuery& client_packet);
+  void send_probes(InterfaceIndex tunnel_index);
   void send_ipv4_probe(const Ipv6Address& address);
   void receive_replies();
   void receive_ipv4_replies();
@@ -88,6 +93,7 @@ class GatewayMonitor {
   /// Open only with a health check address of their IP version.
   FileDescriptor echo_socket_;
   FileDescriptor ipv4_echo_socket_;
+  NetlinkClient client_{NETLINK_ROUTE};
   EchoMessage request_;
   std::set<Ipv6Prefix> prefixes_;
   bool is_masquerading_ = true;

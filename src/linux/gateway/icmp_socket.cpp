@@ -8,7 +8,8 @@ void IcmpSocket::set_open(bool is_open) {
   socket_ = is_open ? open_icmp_socket({type_}) : FileDescriptor();
   if (!socket_.is_open()) return;
   // Neighbor discovery requires this value.
-  set_socket_option(socket_, IPPROTO_IPV6, IPV6_MULTICAST_HOPS, 255);
+  for (const int option : {IPV6_MULTICAST_HOPS, IPV6_UNICAST_HOPS})
+    set_socket_option(socket_, IPPROTO_IPV6, option, 255);
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_messages(); });
 }
 

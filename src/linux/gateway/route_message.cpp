@@ -86,6 +86,19 @@ std::optional<IpAddress> parse_interface_address(const nlmsghdr& message) {
                    static_cast<std::uint8_t>(length)};
 }
 
+std::optional<IpRoute> query_route(NetlinkClient& client, const RouteQuery& query) {
+  const std::uint8_t family = is_ipv4_prefix({query.destination, 128}) ? AF_INET : AF_INET6;
+  nlmsghdr& message =
+      client.queue_request(RTM_GETROUTE, 0, rtmsg{.rtm_family = family, .rtm_flags = RTM_F_FIB_MATCH});
+  put_ip_address(message, RTA_DST, query.destination);
+  if (query.source != Ipv6Address{}) put_ip_address(message, RTA_SRC, query.source);
+  put_attribute(message, RTA_IIF, query.input_index);
+  put_attribute(message, RTA_OIF, query.output_index);
+  std::vector<IpRoute> routes;
+  client.send_query([&](const nlmsghdr& reply) { routes = parse_routes(reply); });
+  return routes.empty() ? std::nullopt : std::optional(routes.front());
+}
+
 void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route) {
   const bool is_ipv4 = is_ipv4_prefix(route.prefix);
   const int scope = route.type == RTN_LOCAL ? RT_SCOPE_HOST : RT_SCOPE_UNIVERSE;

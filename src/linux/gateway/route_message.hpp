@@ -43,6 +43,17 @@ struct IpAddress {
 std::vector<IpRoute> parse_routes(const nlmsghdr& message);
 std::optional<IpAddress> parse_interface_address(const nlmsghdr& message);
 
+/// A field of zero is unspecified.
+struct RouteQuery {
+  Ipv6Address destination{};
+  Ipv6Address source{};
+  InterfaceIndex input_index = 0;
+  InterfaceIndex output_index = 0;
+};
+
+/// Returns the route that the kernel's rules and tables select, without its table.
+std::optional<IpRoute> query_route(NetlinkClient& client, const RouteQuery& query);
+
 /// `type` is RTM_NEWROUTE or RTM_DELROUTE.
 void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRoute& route);
 /// `type` is RTM_NEWADDR or RTM_DELADDR.

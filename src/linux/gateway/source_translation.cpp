@@ -53,14 +53,6 @@ void append_ipv6_cases(const EdgePolicy& policy, std::vector<TranslationCase>& c
       cases.back().translation = {.source = policy.stable_prefix, .address = policy.locator};
   }
   cases.push_back({[&](const RuleWriter& rule) { return match_mesh_next_hop(rule, policy); }});
-  // The packets that go to another mesh router on a LAN that is also an uplink.
-  if (policy.uplinks.contains(policy.lan_interface)) {
-    cases.push_back({[&](const RuleWriter& rule) {
-      return match_both_interfaces(rule, policy.lan_interface)
-          .match_connection_mark(kTranslatedBit, 0)
-          .match_prefix(kSource, policy.stable_prefix, NFT_CMP_NEQ);
-    }});
-  }
   for (const Translation& translation : policy.translations) {
     cases.push_back({[&](RuleWriter rule) {
                        return rule.match_metadata(NFT_META_OIFNAME, pad_name(translation.interface_name))
@@ -73,7 +65,7 @@ void append_ipv6_cases(const EdgePolicy& policy, std::vector<TranslationCase>& c
                        return match_mesh_interface(rule, NFT_META_OIFNAME, NFT_CMP_NEQ)
                            .match_prefix(kDestination, prefix);
                      },
-                     Translation{.source = policy.stable_prefix}});
+                     Translation{.source = policy.stable_prefix, .spares_answered_flows = true}});
   }
   cases.push_back({[](RuleWriter rule) { return rule.match_family(NFPROTO_IPV6); }});
 }
@@ -122,7 +114,7 @@ void queue_check_rules(NftablesTable& table, const TranslationCase& entry) {
   std::vector<Ipv6Address> valid_sources;
   if (const auto& translation = entry.translation) {
     match_untranslated_packet(add_rule().match_connection_mark(kTranslatedBit, 0), entry)
-        .match_connection_status(IPS_SRC_NAT, 0)
+        .match_connection_status(IPS_SRC_NAT | (translation->spares_answered_flows ? IPS_SEEN_REPLY : 0), 0)
         .set_verdict(NFT_GOTO, kStaleChain);
     valid_sources =
         translation->address ? std::vector{*translation->address} : translation->preferred_addresses;
@@ -135,6 +127,11 @@ void queue_check_rules(NftablesTable& table, const TranslationCase& entry) {
     if (entry.translation && !entry.translation->address && !is_ipv4_prefix(entry.translation->prefix))
       rule.match_prefix(AddressField::kDestination, kGlobalSpace);
     rule.set_verdict(NFT_GOTO, kStaleChain);
+  } else {
+    // The kernel ends a masquerading with its address only if that was on the output interface.
+    entry.match_packet(add_rule().match_connection_mark(kTranslatedBit, kTranslatedBit))
+        .match_local_source(NFT_CMP_NEQ)
+        .set_verdict(NFT_GOTO, kStaleChain);
   }
   entry.match_packet(add_rule()).accept_packet();
 }

@@ -58,6 +58,17 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
   ++version_;
 }
 
+void UplinkTable::set_learned_prefixes(std::set<Ipv6Prefix> prefixes) {
+  is_stale_ |= prefixes != learned_prefixes_;
+  learned_prefixes_ = std::move(prefixes);
+}
+
+std::vector<Ipv6Prefix> UplinkTable::list_overridden_prefixes() const {
+  std::vector<Ipv6Prefix> prefixes;
+  std::ranges::transform(overriding_routes_, back_inserter(prefixes), &IpRoute::prefix);
+  return prefixes;
+}
+
 void UplinkTable::clear_routes() {
   for (auto* routes : list_route_sets()) routes->clear();
   shared_routes_.clear();
@@ -153,6 +164,7 @@ void UplinkTable::add_route(const IpRoute& route) {
   if (leads_to_internet(route.prefix) || std::ranges::any_of(announced_prefixes_, covers_announcement))
     insert_route(uplink_routes_);
   add_shared_route(route);
+  if (learned_prefixes_.contains(route.prefix)) insert_route(overriding_routes_);
   if (leads_to_internet(route.prefix)) return;
   if (is_automatic_route(route)) {
     // A DHCP client adds host routes through the router to its DNS and NTP servers, which may be public.
@@ -224,7 +236,8 @@ std::vector<Ipv6Address> UplinkTable::list_preferred_addresses(InterfaceIndex in
                                                                const Ipv6Prefix& space) const {
   std::vector<Ipv6Address> addresses;
   for (const auto& [entry, is_preferred] : addresses_) {
-    if (is_preferred && entry.interface_index == index && space.contains({entry.address, 128}))
+    if (is_preferred && (index == 0 || entry.interface_index == index) &&
+        space.contains({entry.address, 128}))
       addresses.push_back(entry.address);
   }
   return addresses;

@@ -25,6 +25,10 @@ class UplinkTable {
   void apply_notification(const nlmsghdr& message);
   /// Sets the site prefixes that only router advertisements name.
   void set_advertised_prefixes(std::set<Ipv6Prefix> prefixes) { advertised_prefixes_ = std::move(prefixes); }
+  /// A change makes the table stale.
+  void set_learned_prefixes(std::set<Ipv6Prefix> prefixes);
+  /// Returns those of them to which another program has a route too.
+  [[nodiscard]] std::vector<Ipv6Prefix> list_overridden_prefixes() const;
   /// The kernel may have removed routes without a notification.
   [[nodiscard]] bool is_stale() const { return is_stale_; }
   /// Changes with the content.
@@ -37,6 +41,7 @@ class UplinkTable {
   [[nodiscard]] const IpRoute* find_route(const Ipv6Prefix& prefix) const;
   /// Returns whether a route such as `unreachable` overrides `route` for all of `prefix`.
   [[nodiscard]] bool is_rejected(const Ipv6Prefix& prefix, const IpRoute& route) const;
+  /// An `index` of 0 selects all interfaces.
   [[nodiscard]] std::vector<Ipv6Address> list_preferred_addresses(InterfaceIndex index,
                                                                   const Ipv6Prefix& space) const;
   /// Returns the address of this node that the source-specific `route` applies to.
@@ -70,8 +75,8 @@ class UplinkTable {
   void apply_address_message(const nlmsghdr& message);
   void clear_routes();
   auto list_route_sets() {
-    return std::array{&uplink_routes_, &automatic_local_routes_, &static_local_routes_, &reject_routes_,
-                      &subnet_routes_};
+    return std::array{&uplink_routes_, &automatic_local_routes_, &static_local_routes_,
+                      &reject_routes_, &subnet_routes_,          &overriding_routes_};
   }
   void add_route(const IpRoute& route);
   void add_shared_route(const IpRoute& route);
@@ -80,6 +85,7 @@ class UplinkTable {
   const KernelInterfaceTable& interface_table_;
   std::vector<Ipv6Prefix> announced_prefixes_;
   std::set<Ipv6Prefix> advertised_prefixes_;
+  std::set<Ipv6Prefix> learned_prefixes_;
   /// The routes to the Internet, and those that cover an announced prefix.
   std::set<IpRoute> uplink_routes_;
   /// The routes to local prefixes. A table full of static ones cannot displace those of the kernel.
@@ -89,6 +95,8 @@ class UplinkTable {
   std::set<IpRoute> reject_routes_;
   /// Static routes through a router to a prefix of the size of a site or a subnet.
   std::set<IpRoute> subnet_routes_;
+  /// The routes to exactly one of `learned_prefixes_`.
+  std::set<IpRoute> overriding_routes_;
   /// The routes of other programs through routers on mesh interfaces.
   std::map<InterfaceFamily, RouteSample> shared_routes_;
   /// Those with ignore_routes_with_linkdown. Other routes stay in use without carrier.

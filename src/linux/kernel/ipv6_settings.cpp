@@ -27,6 +27,17 @@ bool is_advertised_default_route(const LinkEntry& link, const RouteEntry& route)
   return route.interface_index == link.index && route.protocol == RTPROT_RA && route.prefix == kDefaultPrefix;
 }
 
+/// Before the first reconciliation, that means that `link` was a mesh or LAN interface of the previous
+/// daemon.
+bool has_daemon_address(const LinkEntry& link, const std::vector<RouteEntry>& routes) {
+  return std::ranges::any_of(routes, [&](const RouteEntry& route) {
+    const bool is_router_address =
+        kStableSpace.contains(route.prefix) && boost::endian::load_big_u64(&route.prefix.address[8]) == 1;
+    return route.interface_index == link.index && route.type == RTN_LOCAL &&
+           (is_router_address || kDaemonLinkLocalSpace.contains(route.prefix));
+  });
+}
+
 }  // namespace
 
 bool KernelIpv6Settings::has_advertised_route(const LinkEntry& link,
@@ -85,7 +96,8 @@ void KernelIpv6Settings::reconcile_settings(const std::vector<LinkEntry>& links,
     if (update_link(link)) non_forwarding_names.push_back(link.name);
     if (!link.ipv6 || link.is_port || !is_routed(link) || link.ipv6->accept_ra != kAcceptAlways) continue;
     const bool was_raised = previous_uplinks.contains(link.index) ||
-                            (is_restart && owns_forwarding_ == true && !is_accept_ra_intended(link.name));
+                            (is_restart && owns_forwarding_ == true && !is_accept_ra_intended(link.name) &&
+                             !has_daemon_address(link, routes));
     if (was_raised && !has_advertised_route(link, routes)) {
       replace_setting(link.name, "accept_ra", kAcceptAlways, kAcceptUnlessForwarding);
       for (const RouteEntry& route : routes) {

@@ -67,7 +67,7 @@ class RuleWriter {
   /// Matches if a route to the source address leads through the input interface.
   RuleWriter& match_reverse_path();
   /// Matches if the source address is one of this host.
-  RuleWriter& match_local_source();
+  RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ);
   RuleWriter& match_tcp_syn();
 
   /// These two keep the other bits of the mark.

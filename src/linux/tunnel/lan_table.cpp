@@ -11,8 +11,9 @@ namespace vento {
 namespace {
 
 constexpr std::uint8_t kSubnetLength = 64;
-/// That many prefixes and resolvers fit an advertisement of 1,280 bytes.
+/// Together, that many prefixes and resolvers fit an advertisement of 1,280 bytes.
 constexpr std::size_t kMaxPrefixCount = 16;
+constexpr std::size_t kMaxFailedRouterCount = 4;
 constexpr std::size_t kMaxPrefixFileSize = 4096;
 /// MAX_FINAL_RTR_ADVERTISEMENTS of RFC 4861.
 constexpr int kFinalAdvertisementCount = 3;
@@ -61,6 +62,11 @@ void LanTable::set_lan(Instant now, std::string interface_name, std::optional<Ip
   update_interfaces(now);
 }
 
+void LanTable::set_failed_prefixes(std::vector<Ipv6Prefix> prefixes) {
+  prefixes.resize(std::min(prefixes.size(), kMaxFailedRouterCount));
+  if (std::exchange(failed_prefixes_, prefixes) != prefixes) update_at_ = {};
+}
+
 void LanTable::update_interfaces(Instant now) {
   update_at_ = kNever;
   lan_index_ = 0;
@@ -72,7 +78,7 @@ void LanTable::update_interfaces(Instant now) {
 
   // Two names may denote one interface.
   std::map<InterfaceIndex, LinkEntry> links;
-  std::map<InterfaceIndex, std::vector<Ipv6Prefix>> former_prefixes;
+  std::map<InterfaceIndex, std::vector<Ipv6Prefix>> former_prefixes{{configured_index, failed_prefixes_}};
   for (auto& [key, expiry] : expiries_) {
     const std::optional<LinkEntry> link = find_link(client_, key.first.c_str());
     const bool is_lan = link && link->index == configured_index;
