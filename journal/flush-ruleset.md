@@ -13,3 +13,6 @@ another table and still loads. Cost: a second transaction for each change. A ker
 stopped, has no protection.
 
 **Tests.** `test_flush_of_the_ruleset_neither_opens_the_lan_nor_ends_translations`.
+
+**Follow-up.** The model tester of the edge fixes found that a flush also reset the connections through a former gateway. Their
+marking rules have such a table too (`test_flush_of_the_ruleset_keeps_connections_on_the_former_gateway`).

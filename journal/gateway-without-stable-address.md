@@ -10,3 +10,8 @@ connections end when the client is renumbered. Earlier versions pass the bit on;
 `accept-gateways` does not match such a gateway.
 
 **Tests.** `test_gateway_without_a_stable_address_serves_clients_that_have_one`.
+
+**Follow-up.** The model tester of the edge fixes found that a client's restart, or a short outage, removed its only translation
+chain and so reset its connections. A node that has translated keeps the chain, across restarts too
+(`test_translation_to_the_locator_outlasts_its_route_and_a_restart`).
+Table 126 stores the prefixes and the locator, so that new flows pass during a restart too.

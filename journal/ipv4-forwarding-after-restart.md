@@ -11,3 +11,7 @@ interface on which that fails stays filtered. Cost: an operator's own per-interf
 an earlier version has already left behind is unknown, and ends with a reboot.
 
 **Tests.** `test_ipv4_forwarding_ends_with_its_filter_after_a_restart`.
+
+**Follow-up.** The model tester of the edge fixes found that the record is missing after a `flush ruleset` while the daemon is
+stopped. That flush also removes the filter itself, which no running process then restores. This is open
+(`test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`).

@@ -4,6 +4,7 @@
 
 #include "gateway/edge_routes.hpp"
 #include "os/clock.hpp"
+#include "protocol/constants.hpp"
 
 namespace vento {
 namespace {
@@ -31,6 +32,8 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
   session_driver_.adopt_routes(read_clock(), routes);
   advertisement_listener_.adopt_routes(read_clock(), routes);
   monitor_.adopt_prefixes(list_announced_prefixes(routes));
+  std::tie(gateway_prefixes_, locator_) = parse_translation_records(routes);
+  adoption_end_ = read_clock() + kStaleRouteLifetime;
   kernel_.set_observer([this](const nlmsghdr& message) {
     if (has_edge_) uplink_table_.apply_notification(message);
     route_table_.apply_notification(message);
@@ -116,6 +119,7 @@ void GatewayDriver::poll_gateway_prefixes() {
     prefixes.erase(prefixes.begin(), prefixes.end() - kMaxTranslatedPrefixes);
   const Ipv6Address locator = prefixes.empty() ? Ipv6Address{} : get_locator();
   if (locator == Ipv6Address{}) prefixes.clear();
+  if (prefixes.empty() && config_.has_stable_address && read_clock() < adoption_end_) return;
   needs_firewall_ |= std::exchange(gateway_prefixes_, prefixes) != prefixes;
   needs_firewall_ |= std::exchange(locator_, locator) != locator;
 }
@@ -133,6 +137,7 @@ void GatewayDriver::update_firewall() {
   if (!firewall_) {
     EdgeFirewall firewall;
     ipv4_forwarding_.adopt_interfaces(firewall.read_forwarding_interfaces());
+    has_locator_translations_ = firewall.read_locator_translation_flag();
     firewall_ = std::move(firewall);
   }
   uplink_table_.set_advertised_prefixes(advertisement_listener_.list_site_prefixes());
@@ -145,6 +150,9 @@ void GatewayDriver::update_firewall() {
   tunnel_driver_.set_failed_lan_prefixes(advertisement_listener_.list_failed_prefixes(policy.stable_prefix));
   policy.lan_router_prefixes = advertisement_listener_.list_lan_prefixes(policy.stable_prefix);
   policy.locator = locator_;
+  has_locator_translations_ =
+      config_.has_stable_address && (has_locator_translations_ || !gateway_prefixes_.empty());
+  policy.has_locator_translations = has_locator_translations_;
   policy.gateway_locators = gateway_locators_;
   set_forwarding_interfaces(policy, links,
                             ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces));
@@ -251,6 +259,7 @@ void GatewayDriver::update_routes() {
     if (prefix == kDefaultPrefix) advertisement_listener_.append_site_routes(routes);
     append_uplink_routes(prefix, monitor_.is_announced(prefix), uplink_table_, routes);
   }
+  append_translation_records(gateway_prefixes_, locator_, routes);
   append_transit_routes(fixed_prefix_routes_, config_, routes);
   std::vector<RuleEntry> rules;
   if (!fixed_prefix_routes_.empty()) {

@@ -83,11 +83,14 @@ class GatewayDriver {
   StableId id_ = 0;
   std::uint32_t epoch_ = 0;
   bool has_tunnel_ = false;
+  bool has_locator_translations_ = false;
   bool has_counters_ = false;
   bool is_ipv4_router_ = false;
   std::vector<Ipv6Prefix> learned_prefixes_;
   std::vector<GatewayPrefix> gateway_prefixes_;
   Ipv6Address locator_{};
+  /// Until then, these two are the previous daemon's, unless the core has learned such prefixes.
+  Instant adoption_end_{};
   std::array<Ipv6Address, 2> gateway_locators_{};
   std::vector<IpRoute> fixed_prefix_routes_;
   /// Without an edge, `uplink_table_` is not maintained.

@@ -337,18 +337,18 @@ def test_host_uses_either_prefix_through_either_of_two_routers(network, role):
     sources = [get_lan_address(router) for router in (first, second)]
     run_script(host, *(f"ip address add {source}/64 dev lan nodad" for source in sources))
     for next_hop in ("fe80::1", "fe80::2"):
-        host.run_command(f"ip route replace default via {next_hop} dev lan")
+        host.run_command(f"ip route replace default via {next_hop} dev lan metric 1")
         for source in sources:
             for destination in (SERVER, get_stable_address(gateway)):
                 wait_until(lambda: send_datagram(host, destination, source=source), 20)
     if role == "gateway":
-        host.run_command("ip route replace default via fe80::1 dev lan")
+        host.run_command("ip route replace default via fe80::1 dev lan metric 1")
         wait_until(UdpFlow(host, SERVER, sources[1]).query_source)
         host.run_command(f"ip link set lan-{second.name} down")
         run_script(
             host,
             "ip -6 address flush dev lan scope global",
-            "sysctl net.ipv6.conf.lan.accept_ra=1",
+            "sysctl net.ipv6.conf.lan.accept_ra=2",
             "ip token set ::5 dev lan",
             f"ip address replace {sources[1]}/64 dev lan nodad valid_lft 1800 preferred_lft 1800",
         )
@@ -409,3 +409,16 @@ def test_only_the_public_addresses_of_other_sites_reach_the_internet(pair, site_
         send_forged_datagram(client, source, (SERVER, PORT))
     wait_until(lambda: "2001:db8:700::5" in list_sources(site_uplink.upstream), 10)
     assert "2001:db8:101:1::5" not in list_sources(site_uplink.upstream)
+
+
+@mark_known_issue("nothing restores the edge firewall while the daemon is stopped")
+def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network):
+    [router] = network.start_chain(1)
+    uplink = Uplink(router, 1)
+    host, _ = add_lan_server(network, router)
+    uplink.upstream.run_command(f"ip route add 192.168.1.0/24 via {uplink.addresses[IPV4_SERVER]}")
+    wait_until(lambda: send_datagram(host, IPV4_SERVER))
+    router.stop_daemon()
+    router.run_command("nft flush ruleset")
+    with expect_known_issue():
+        assert not transfer_bytes(uplink.upstream, LAN_HOST, timeout_s=10)

@@ -25,6 +25,7 @@ from edge_traffic import (
     repeat_in_background,
     start_announcing,
 )
+from test_daemon_sessions import finish_downloads, start_downloads
 
 FIXED_PREFIX = "2001:db8:9::/48"
 FIXED_GATEWAY = f'announce = "{FIXED_PREFIX}"\nhealth-check = "{SERVER}"\n'
@@ -382,3 +383,37 @@ def test_health_check_follows_routing_rules(network):
     plain.upstream.run_command("nft flush ruleset")
     vpn.upstream.add_firewall_rule("input", "drop")
     wait_until(lambda: set(get_states(gateway).values()) == {"no_reply"}, RECOVERY_TIMEOUT_S)
+
+
+def test_translation_to_the_locator_outlasts_its_route_and_a_restart(chain):
+    client, relay, gateway = chain
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway, 'announce = "::/0"\nno-stable-address = true')
+    flow = UdpFlow(client, SERVER, get_stable_address(client))
+    uplink.wait_for_flows([flow])
+    [route] = client.query_ip("route show default")
+    client.run_command(f"ip route add {SERVER} via {route['gateway']} dev {route['dev']}")
+    client.stop_daemon()
+    relay.add_firewall_rule("output", f'oifname "mesh-{client.name}" udp dport 26901 drop')
+    client.start_daemon()
+    assert flow.query_source(5) == uplink.addresses[SERVER]
+
+
+def test_flush_of_the_ruleset_keeps_connections_on_the_former_gateway(chain):
+    near, client, far = chain
+    _, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near)
+    flow = UdpFlow(client, SERVER)
+    wait_until(lambda: flow.query_source() and client.get_report("status")["ipv6_gateway"])
+    start_announcing(far)
+    downloads = start_downloads(client, [SERVER])
+    for hook, key in (("prerouting", "iifname"), ("postrouting", "oifname")):
+        near.add_firewall_rule(hook, f'{key} "mesh*" drop')
+    far_uplink.wait_for_flows([flow])
+    near.run_command("nft delete table inet test")
+    wait_until_settled(chain)
+    client.daemon.send_signal(signal.SIGSTOP)
+    client.run_command("nft flush ruleset")
+    time.sleep(3)
+    client.daemon.send_signal(signal.SIGCONT)
+    finish_downloads(downloads)

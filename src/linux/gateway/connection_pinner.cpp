@@ -39,6 +39,11 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
   if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && table_.has_changed())) {
     stable_prefix_.reset();
     replace_table(state, stable_prefix);
+    if (state[0].has_former_gateway || state[1].has_former_gateway) {
+      guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
+    } else {
+      guard_table_.remove_table();
+    }
     if (state[1] != state_[1]) remove_stale_connections(state[1]);
     state_ = state;
     stable_prefix_ = stable_prefix;
@@ -55,23 +60,30 @@ void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stabl
   if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
   if (state != State{}) {
     table_.queue_creation();
-    // On a node without an edge, this table is what enables connection tracking.
-    table_.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
-    table_.queue_rule("raw")
-        .match_udp_ports(kTunnelPort, kTunnelPort)
-        .match_prefix(AddressField::kDestination, kLocatorSpace)
-        .skip_tracking();
-    table_.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
-    table_.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
+    queue_chains(table_, state, stable_prefix);
   }
+  table_.commit_transaction();
+  table_.record_content();
+}
+
+void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
+                                    const Ipv6Prefix& stable_prefix) {
+  // On a node without an edge, this table is what enables connection tracking.
+  table.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
+  table.queue_rule("raw")
+      .match_udp_ports(kTunnelPort, kTunnelPort)
+      .match_prefix(AddressField::kDestination, kLocatorSpace)
+      .skip_tracking();
+  table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
+  table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
   for (const bool is_ipv4 : {false, true}) {
     const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
     if (slots == GatewaySlots{}) continue;
     const char* chain = is_ipv4 ? "pin_ipv4" : "pin_ipv6";
-    queue_slot_chain(chain, is_ipv4, slots);
-    queue_reply_rules(is_ipv4, slots);
+    queue_slot_chain(table, chain, is_ipv4, slots);
+    queue_reply_rules(table, is_ipv4, slots);
     const auto add_rule = [&](const char* hook_chain) {
-      return RuleWriter(table_.queue_rule(hook_chain)
+      return RuleWriter(table.queue_rule(hook_chain)
                             .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
                             .match_prefix(AddressField::kSource, is_ipv4 ? kIpv4Space : stable_prefix)
                             .match_prefix(AddressField::kDestination, is_ipv4 ? kIpv4Space : kGlobalSpace));
@@ -84,13 +96,11 @@ void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stabl
       add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
     }
   }
-  table_.commit_transaction();
-  table_.record_content();
 }
 
-void ConnectionPinner::queue_reply_rules(bool is_ipv4, const GatewaySlots& slots) {
+void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots) {
   const auto add_rule = [&] {
-    return RuleWriter(table_.queue_rule("prerouting")
+    return RuleWriter(table.queue_rule("prerouting")
                           .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
                           .match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6)
                           .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}));
@@ -102,21 +112,22 @@ void ConnectionPinner::queue_reply_rules(bool is_ipv4, const GatewaySlots& slots
   add_rule().accept_packet();
 }
 
-void ConnectionPinner::queue_slot_chain(const char* chain, bool is_ipv4, const GatewaySlots& slots) {
-  table_.queue_chain(chain);
-  table_.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
-  table_.queue_rule(chain).match_tcp_syn().set_connection_mark(
+void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
+                                        const GatewaySlots& slots) {
+  table.queue_chain(chain);
+  table.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
+  table.queue_rule(chain).match_tcp_syn().set_connection_mark(
       kSlotBit | kHandshakeBit | kIpv4Bit, slots.slot * kSlotBit | (is_ipv4 ? kHandshakeBit | kIpv4Bit : 0));
   for (const std::uint32_t slot : {0, 1}) {
     if (slots.has_former_gateway)
-      table_.queue_rule(chain)
+      table.queue_rule(chain)
           .match_connection_mark(kSlotBit, slot * kSlotBit)
           .set_packet_mark_bits(get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
   }
   const std::uint32_t address = slots.ipv4_addresses.at(slots.slot);
   if (address == 0) return;
-  table_.queue_base_chain("translate", NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
-  table_.queue_rule("translate")
+  table.queue_base_chain("translate", NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
+  table.queue_rule("translate")
       .match_connection_mark(kIpv4Bit, kIpv4Bit)
       .match_metadata(NFT_META_OIFNAME, pad_name(kTunnelDeviceName))
       .translate_source(make_ipv4_host_prefix(address).address);

@@ -5,8 +5,8 @@
 // copies the slot to the packets, and a rule selects the routing table of that slot.
 #pragma once
 
+#include "gateway/guard_table.hpp"
 #include "gateway/route_message.hpp"
-#include "os/nftables.hpp"
 
 namespace vento {
 
@@ -42,13 +42,16 @@ class ConnectionPinner {
 
  private:
   void replace_table(const State& state, const Ipv6Prefix& stable_prefix);
-  void queue_reply_rules(bool is_ipv4, const GatewaySlots& slots);
-  void queue_slot_chain(const char* chain, bool is_ipv4, const GatewaySlots& slots);
+  static void queue_chains(NftablesTable& table, const State& state, const Ipv6Prefix& stable_prefix);
+  static void queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots);
+  static void queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
+                               const GatewaySlots& slots);
   void set_rules(bool is_ipv4, bool are_present);
   /// Removes the IPv4 connections whose translation `slots` makes useless.
   void remove_stale_connections(const GatewaySlots& slots) const;
 
   NftablesTable table_;
+  GuardTable guard_table_{"vento_pins_guard "};
   State state_{};
   /// No value until the table is known to match `state_`.
   std::optional<Ipv6Prefix> stable_prefix_;

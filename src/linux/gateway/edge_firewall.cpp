@@ -25,8 +25,8 @@ constexpr std::array kProbeCounters{"probes_ipv6", "probes_ipv4"};
 constexpr std::uint32_t kMacAddressType = 9;
 constexpr std::uint32_t kMarkType = 19;
 
-/// nft(8) ignores the space when it loads a saved ruleset, which would fail if it named an owned table.
-constexpr const char* kGuardTableName = "vento_guard ";
+/// This set has an element if EdgePolicy::has_locator_translations, for the next daemon.
+constexpr const char* kLocatorTranslationSet = "locator_translations";
 
 void queue_shared_sets(NftablesTable& table, const EdgePolicy& policy) {
   table.queue_set(kMeshSet, kInterfaceNameType, sizeof(PaddedName), true);
@@ -75,23 +75,19 @@ void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
 }
 
 void EdgeFirewall::replace_guard_table(const std::optional<EdgePolicy>& policy) {
-  // Closing its socket removes the table.
-  std::optional<NftablesTable> table = std::exchange(guard_table_, std::nullopt);
-  if (!policy || !policy->has_edge) return;
-  const bool is_present = table.has_value();
-  if (!table) table.emplace(kGuardTableName, "cannot install the guard table");
-  table->begin_transaction();
-  if (is_present) table->queue_request(NFT_MSG_DELTABLE);
-  table->queue_creation(NFT_TABLE_F_OWNER);
-  queue_shared_sets(*table, *policy);
-  if (policy->has_translations()) queue_translation_chain(*table, *policy);
-  queue_filter_chains(*table, *policy, FilterScope::kFirstPackets);
-  try {
-    table->commit_transaction();
-  } catch (const std::system_error&) {
-    return;  // Tables have owners since Linux 5.13. Any other failure recurs with the main table.
+  if (!policy || (!policy->has_edge && !policy->has_translations())) {
+    guard_table_.remove_table();
+    return;
   }
-  guard_table_ = std::move(table);
+  guard_table_.replace_content([&content = *policy](NftablesTable& table) {
+    queue_shared_sets(table, content);
+    if (content.has_translations()) queue_translation_chain(table, content);
+    if (content.has_edge) queue_filter_chains(table, content, FilterScope::kFirstPackets);
+  });
+}
+
+bool EdgeFirewall::read_locator_translation_flag() {
+  return table_.is_present() && !table_.read_elements(kLocatorTranslationSet).empty();
 }
 
 bool EdgeFirewall::check_table() {
@@ -108,6 +104,10 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   if (policy.has_translations()) {
     queue_translation_chain(table_, policy);
     queue_translation_checks(table_, policy);
+  }
+  if (policy.has_locator_translations) {
+    table_.queue_set(kLocatorTranslationSet, kMarkType, sizeof(std::uint32_t), true);
+    table_.queue_element(NFT_MSG_NEWSETELEM, kLocatorTranslationSet, std::uint32_t{1});
   }
   if (!policy.has_edge) return;
   table_.queue_set(kForwardingSet, kMarkType, sizeof(InterfaceIndex), true);

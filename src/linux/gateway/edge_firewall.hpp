@@ -6,7 +6,7 @@
 #pragma once
 
 #include "gateway/edge_policy.hpp"
-#include "os/nftables.hpp"
+#include "gateway/guard_table.hpp"
 
 namespace vento {
 
@@ -31,6 +31,8 @@ class EdgeFirewall {
   bool check_table();
   /// Returns Ipv4Policy::forwarding_interfaces of the kernel's table, which may be a previous daemon's.
   std::set<InterfaceIndex> read_forwarding_interfaces();
+  /// The same for EdgePolicy::has_locator_translations.
+  bool read_locator_translation_flag();
   [[nodiscard]] bool has_translations() const { return policy_ && policy_->has_translations(); }
   /// Call periodically. See source_translation.hpp.
   void remove_stale_translations();
@@ -48,9 +50,9 @@ class EdgeFirewall {
   void replace_guard_table(const std::optional<EdgePolicy>& policy);
 
   NftablesTable table_;
-  /// Filters and translates new connections like `table_`. This process owns it, so `flush ruleset` skips it.
+  /// Filters and translates new connections like `table_`.
   /// Without any translation chain, the kernel would reset the translated connections.
-  std::optional<NftablesTable> guard_table_;
+  GuardTable guard_table_{"vento_guard "};
   std::optional<EdgePolicy> policy_;
   /// For IPv6 and IPv4: the counters at their last read, and their totals over all replacements of the table.
   std::array<TrafficCounts, 2> kernel_counts_{};

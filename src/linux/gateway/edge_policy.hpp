@@ -89,12 +89,14 @@ struct EdgePolicy {
   /// need it.
   std::vector<GatewayPrefix> gateway_prefixes;
   Ipv6Address locator{};
+  /// Such connections may exist. They need a translation chain even while their route is absent.
+  bool has_locator_translations = false;
   Ipv4Policy ipv4;
   bool is_gateway = false;
   bool is_default_gateway = false;
 
   [[nodiscard]] bool has_translations() const {
-    return is_gateway || !lan_interface.empty() || !gateway_prefixes.empty();
+    return is_gateway || !lan_interface.empty() || has_locator_translations;
   }
   bool operator==(const EdgePolicy&) const = default;
 };

@@ -8,6 +8,10 @@ namespace {
 constexpr std::uint32_t kEdgeRouteMetric = 1024;
 /// Identifies the `throw` routes of announced prefixes.
 constexpr std::uint32_t kAnnouncementMetric = 1;
+/// No rule refers to this table. The metric of a route says what it records.
+constexpr std::uint32_t kTranslationRecordTable = 126;
+constexpr std::uint32_t kTranslatedPrefixMetric = 1;
+constexpr std::uint32_t kUntranslatedPrefixMetric = 2;
 
 IpRoute make_throw_route(const Ipv6Prefix& prefix, std::uint32_t metric) {
   return {.prefix = prefix,
@@ -80,6 +84,29 @@ std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes)
       prefixes.insert(route.prefix);
   }
   return prefixes;
+}
+
+void append_translation_records(const std::vector<GatewayPrefix>& prefixes, const Ipv6Address& locator,
+                                std::vector<IpRoute>& routes) {
+  for (const auto& [prefix, needs_locator] : prefixes) {
+    IpRoute& route = routes.emplace_back(
+        make_throw_route(prefix, needs_locator ? kTranslatedPrefixMetric : kUntranslatedPrefixMetric));
+    route.source = {locator, 128};
+    route.table = kTranslationRecordTable;
+  }
+}
+
+std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
+    const std::vector<IpRoute>& routes) {
+  std::vector<GatewayPrefix> prefixes;
+  Ipv6Address locator{};
+  for (const IpRoute& route : routes) {
+    if (route.table != kTranslationRecordTable) continue;
+    prefixes.push_back({route.prefix, route.metric == kTranslatedPrefixMetric});
+    locator = route.source.address;
+  }
+  std::ranges::sort(prefixes, std::greater(), &GatewayPrefix::prefix);
+  return {prefixes, locator};
 }
 
 RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table) {

@@ -21,6 +21,12 @@ void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, cons
                            std::vector<IpRoute>& routes);
 /// Returns the prefixes that the daemon which installed `routes` announced.
 std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes);
+/// Appends the routes that store `prefixes` and `locator` of the EdgePolicy for the next daemon.
+void append_translation_records(const std::vector<GatewayPrefix>& prefixes, const Ipv6Address& locator,
+                                std::vector<IpRoute>& routes);
+/// Returns what append_translation_records has stored in `routes`.
+std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
+    const std::vector<IpRoute>& routes);
 /// Returns the rule that selects `table` for packets from mesh addresses that arrive on `interface_name`.
 RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table);
 
