@@ -12,6 +12,7 @@ an earlier version has already left behind is unknown, and ends with a reboot.
 
 **Tests.** `test_ipv4_forwarding_ends_with_its_filter_after_a_restart`.
 
-**Follow-up.** The model tester of the edge fixes found that the record is missing after a `flush ruleset` while the daemon is
-stopped. That flush also removes the filter itself, which no running process then restores. This is open
+**Follow-up.** The model tester of the edge fixes found that the record is missing in an upgrade, and after a `flush ruleset`
+while the daemon is stopped. If the tunnel forwards IPv4, a daemon without a record takes over the present uplinks. Until it
+starts, such a flush leaves forwarding without a filter, which no process can restore. That is open
 (`test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`).

@@ -136,7 +136,9 @@ void GatewayDriver::update_firewall() {
   needs_routes_ = true;
   if (!firewall_) {
     EdgeFirewall firewall;
-    ipv4_forwarding_.adopt_interfaces(firewall.read_forwarding_interfaces());
+    const std::set<InterfaceIndex> indexes = firewall.read_forwarding_interfaces();
+    ipv4_forwarding_.adopt_interfaces(indexes);
+    if (indexes.empty()) ipv4_forwarding_.adopt_uplinks(uplink_table_);
     has_locator_translations_ = firewall.read_locator_translation_flag();
     firewall_ = std::move(firewall);
   }

@@ -98,7 +98,7 @@ def test_icmp_errors_reach_a_lan_host(network, pair):
 
 
 @pytest.mark.parametrize(
-    "change", ["route", "route_while_stopped", "reload", "config_while_stopped", "rename"]
+    "change", ["route", "route_while_stopped", "reload", "config_while_stopped", "rename", "config_and_flush"]
 )
 def test_ipv4_forwarding_ends_with_its_filter_after_a_restart(network, change):
     [router] = network.start_chain(1)
@@ -109,7 +109,9 @@ def test_ipv4_forwarding_ends_with_its_filter_after_a_restart(network, change):
     router.stop_daemon()
     if change == "route_while_stopped":
         uplink.change_routes("delete")
-    if change == "config_while_stopped":
+    if change == "config_and_flush":
+        router.run_command("nft flush ruleset")
+    if change.startswith("config"):
         router.config_path.write_text("")
     if change == "rename":
         run_script(router, "ip link set wan1 down", "ip link set wan1 name wan2", "ip link set wan2 up")

@@ -27,6 +27,15 @@ const std::set<InterfaceIndex>& Ipv4Forwarding::set_interfaces(const std::set<In
   return owned_indexes_;
 }
 
+void Ipv4Forwarding::adopt_uplinks(const UplinkTable& uplink_table) {
+  const auto is_tunnel = [](const auto& entry) { return entry.second.name == kTunnelDeviceName; };
+  if (std::ranges::none_of(links_, is_tunnel)) return;
+  for (const IpRoute& route : uplink_table.list_default_routes()) {
+    if (is_ipv4_prefix(route.prefix) && read_ipv4_setting(kTunnelDeviceName, "forwarding") != 0)
+      owned_indexes_.insert(route.interface_index);
+  }
+}
+
 bool Ipv4Forwarding::disable_forwarding(InterfaceIndex index) const {
   try {
     if (!is_ipv4_router()) set_ipv4_forwarding(links_, index, 0);

@@ -19,6 +19,9 @@ class Ipv4Forwarding {
   void adopt_interfaces(const std::set<InterfaceIndex>& indexes) {
     owned_indexes_.insert(indexes.begin(), indexes.end());
   }
+  /// Takes over the uplinks if a previous daemon has forwarded IPv4. For use without a record of its
+  /// interfaces.
+  void adopt_uplinks(const UplinkTable& uplink_table);
   /// Disables forwarding on the owned interfaces that are not in `indexes`. Returns the owned interfaces,
   /// which include those on which that has failed.
   const std::set<InterfaceIndex>& set_interfaces(const std::set<InterfaceIndex>& indexes);
