@@ -13,6 +13,10 @@ five ways in which a move took a timer or a partial result for the fact that the
 
 `DrainGuard` holds all the conditions of a drain. The run on the saturated host was not repeated, so we do not know which of these it hit.
 
+Campaign seed 388 then showed two more faults. During a long drain, a node can be a member of a failed old parent that never becomes ready, which blocked its own Announce wave.
+And when that step timed out after the node's old lease had ended, abandoning the move removed its only locator. Waves do not wait for such a group, and such a node switches instead:
+`MoverTest.AnnounceDoesNotWaitForAFailedGroupThatTheDestinationIsLeaving`, `MoverTest.ATimeoutDoesNotRemoveTheOnlyLocator`.
+
 ## Costs
 
 - A group that has lost a member within 20 s of its move keeps two locators for up to 20 s. Its old slot could not be released without that member anyway.

@@ -180,7 +180,9 @@ void Coordinator::found_parent() {
       {.slots = {{0, group_.id, child.grant, to_lease_seconds(lease), split_detector_.get_reported_counts()}},
        .holder = {{{.network_id = child.network_id, .grant = context_.random.draw_id()}}},
        .next_position = 1,
-       .longest_lease_seconds = to_lease_seconds(lease)});
+       .longest_lease_seconds = to_lease_seconds(lease),
+       .decided_lost_count =
+           std::min(table_.decided_lost_count, split_detector_.get_reported_counts().lost)});
 }
 
 void Coordinator::redirect_requests() {

@@ -15,6 +15,20 @@ bool needs_all_answers(const WaveRequest& request) {
   return request.kind == WaveKind::kSwitch || request.kind == WaveKind::kNetworkChange;
 }
 
+/// Returns whether this node is in a child that has switched from `group` to another parent. The reports of
+/// that child omit it.
+bool is_leaving_group(const GroupSet& groups, const Membership& group) {
+  bool has_leaving_child = false;
+  for (const auto& [id, child] : groups.get_memberships()) {
+    for (const Binding& binding : child.view.holder.bindings) {
+      if (!child.is_real() || binding.parent != group.id) continue;
+      if (binding.state == BindingState::kActive || binding.state == BindingState::kAnnounced) return false;
+      has_leaving_child = true;
+    }
+  }
+  return has_leaving_child;
+}
+
 std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
@@ -217,10 +231,12 @@ bool Waves::can_forward(const WaveRequest& request) const {
     const Route* route = required->routes.find_route({DestinationKind::kChild, request.position});
     if (route == nullptr || route->value != request.holder) return false;
   }
+  // A failed group that an ancestor is leaving may never become ready.
   return required == nullptr ||
          std::ranges::all_of(groups_.list_ancestors(*required), [&](const Membership* group) {
            return group->is_ready ||
-                  (group->is_failed() && group != required && group->routes.get_peers().empty());
+                  (group->is_failed() && group != required &&
+                   (group->routes.get_peers().empty() || groups_.get_ancestry(required->id).is_complete()));
          });
 }
 
@@ -230,8 +246,10 @@ void Waves::forward_wave(Wave& wave) {
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kCount) {
     if (group->is_detour) return;
-    wave.result.holder_count = group->is_holder() ? 1 : 0;
-    wave.result.former_holder_count = group->holder_time <= context_.now - wave.request.age ? 1 : 0;
+    const bool is_counted = group->is_holder() && !is_leaving_group(groups_, *group);
+    wave.result.holder_count = is_counted ? 1 : 0;
+    wave.result.former_holder_count =
+        is_counted && group->holder_time <= context_.now - wave.request.age ? 1 : 0;
     const auto& former = groups_.get_former_memberships();
     if (!former || !contains(former->groups, group->id))
       wave.result.joiner_count = wave.result.holder_count - wave.result.former_holder_count;

@@ -256,5 +256,18 @@ TEST_F(WavesTest, ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally) {
   EXPECT_FALSE(take_queued_results().at(0).is_provisional);
 }
 
+TEST_F(WavesTest, ACountOmitsTheMembersOfAChildThatHasSwitchedToAnotherParent) {
+  add_working_group(9, 2, {.network_id = 5, .grant = 1});
+  Membership& child = add_working_group(8, 1, {.parent = 9, .grant = 2});
+  groups.get_own_state().add_binding({.parent = 8, .grant = 3, .deadline = context.now + kLease});
+  for (const BindingState state : {BindingState::kActive, BindingState::kDraining}) {
+    child.view.holder.bindings.front().state = state;
+    groups.poll();
+    const WaveId count = waves.start_count(9, context.now);
+    waves.poll();
+    EXPECT_EQ(waves.take_result(count).value().former_holder_count, state == BindingState::kActive ? 1U : 0U);
+  }
+}
+
 }  // namespace
 }  // namespace vento

@@ -42,20 +42,23 @@ bool DrainGuard::poll(std::uint32_t lost_count) {
   return is_switch_confirmed_ && !awaits_members;
 }
 
+bool DrainGuard::has_old_fault_age(Duration age) const {
+  return std::ranges::any_of(holder_.state.bindings, [&](const Binding& binding) {
+    const Membership* parent = groups_.find_group(binding.parent);
+    return binding.state == BindingState::kDraining && parent != nullptr &&
+           groups_.has_fault_age(*parent, age);
+  });
+}
+
 bool DrainGuard::can_wait() const {
   const HolderState& state = holder_.state;
   // A sealed root binding gives the same prefix as its successor.
   const auto has_old_prefix = [](const Binding& binding) {
     return binding.state == BindingState::kDraining && !binding.is_sealed;
   };
-  const auto is_overdue = [&](const Binding& binding) {
-    const Membership* parent = has_old_prefix(binding) ? groups_.find_group(binding.parent) : nullptr;
-    return parent != nullptr && groups_.has_fault_age(*parent, kMaxRepairHoldTime);
-  };
   // A holder with kMaxBindings could not leave a failed group.
   return state.find_binding(BindingState::kActive) != nullptr && state.bindings.size() < kMaxBindings &&
-         std::ranges::any_of(state.bindings, has_old_prefix) &&
-         std::ranges::none_of(state.bindings, is_overdue) &&
+         std::ranges::any_of(state.bindings, has_old_prefix) && !has_old_fault_age(kMaxRepairHoldTime) &&
          !context_.has_reached(switch_time_ + context_.lease_duration);
 }
 

@@ -40,6 +40,8 @@ class DrainGuard {
   /// `lost_count` is the number of the holder's members that are cut off.
   bool poll(std::uint32_t lost_count);
 
+  /// Returns whether a group that the holder is leaving has failed through a fault that may be `age` old.
+  [[nodiscard]] bool has_old_fault_age(Duration age) const;
   /// See WaveResult::has_established_member. True unless every member has answered.
   [[nodiscard]] bool has_established_member() const { return has_established_member_; }
 

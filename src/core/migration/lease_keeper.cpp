@@ -106,6 +106,9 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
                                  ? counts.lost
                                  : std::min(lease.earlier_lost_count, counts.lost);
   counts.lost -= lease.earlier_lost_count;
+  // The nodes count in the new parent. A coordinator takes a count of 0 for a missing report.
+  if (binding.state == BindingState::kDraining || binding.state == BindingState::kRemoving)
+    counts.reachable = std::min(counts.reachable, 1U);
   const Membership* parent = groups_.find_group(binding.parent);
   const Route* coordinator = parent != nullptr ? parent->routes.find_coordinator() : nullptr;
   if (coordinator == nullptr) {

@@ -92,5 +92,12 @@ TEST_F(LeaseKeeperTest, LetsTheSlotExpireIfAMemberIsAbsent) {
   EXPECT_TRUE(state.bindings.empty());
 }
 
+TEST_F(LeaseKeeperTest, AGroupThatHasSwitchedCountsOnlyInItsNewParent) {
+  counts = {26, 3};
+  state.change_state(BindingState::kActive, BindingState::kDraining);
+  advance_time(kLazyPublishDelay);
+  EXPECT_EQ(request.counts, (NodeCounts{1, 3}));
+}
+
 }  // namespace
 }  // namespace vento

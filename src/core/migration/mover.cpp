@@ -203,9 +203,10 @@ void Mover::poll_announcement() {
                           groups_.get_own_addresses().size() == 1 &&
                           groups_.is_address_expiring(holder_.id, kLastRepairMargin / 2) &&
                           context_.has_reached(state_time_ + kFailureDelay);
-  // A network of its own is the last resort of a repair.
+  const bool is_last_resort = binding != nullptr && !has_failed && has_no_alternative(*binding);
   const bool has_timed_out =
-      context_.has_reached(deadline_) || (order_.reason != MoveReason::kSplit && is_repair_overdue());
+      !is_last_resort &&
+      (context_.has_reached(deadline_) || (order_.reason != MoveReason::kSplit && is_repair_overdue()));
   if (binding == nullptr || is_overdue || (state_ != State::kNotify && has_timed_out) ||
       failure_timer_.has_lasted(context_, kRejoinDelay)) {
     abandon_move();
@@ -221,14 +222,23 @@ void Mover::poll_announcement() {
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
   if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
-  if (state_ == State::kNotify && !has_failed &&
-      ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
-       is_notification_overdue())) {
+  const bool can_switch = state_ == State::kNotify && !has_failed &&
+                          ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
+                           is_notification_overdue());
+  // Members that keep stalling delay each wave. They get the new prefix with the view.
+  if (can_switch || (is_last_resort && is_notification_overdue())) {
+    if (!can_switch) drain_guard_.repeat_notification();
     drain_guard_.adopt_notification(notifier_);
     holder_.state.change_state(BindingState::kActive, BindingState::kDraining);
     holder_.state.change_state(BindingState::kAnnounced, BindingState::kActive);
     enter_state(State::kSwitch);
   }
+}
+
+bool Mover::has_no_alternative(const Binding& binding) const {
+  if (binding.is_root()) return !groups_.get_ancestry(holder_.id).is_complete();
+  return holder_.level == 0 && state_ != State::kAttach && !groups_.get_own_addresses().empty() &&
+         holder_.state.find_binding(BindingState::kActive) == nullptr;
 }
 
 // While the old address works, nothing is gained by preferring one that some node cannot reach.
@@ -269,7 +279,10 @@ void Mover::poll_switch() {
   // An isolated node has notified nobody, so its drain must not last until a neighbor appears.
   const bool is_isolated = groups_.get_global_routes().get_peers().empty();
   if (active == nullptr || is_isolated || (parent != nullptr && parent->is_failed()) ||
-      drain_guard_.poll_switch_wave() || context_.has_reached(deadline_)) {
+      drain_guard_.poll_switch_wave() ||
+      (drain_guard_.has_old_fault_age(kMaxRepairTime) &&
+       context_.has_reached(state_time_ + kMinRepairHoldTime)) ||
+      context_.has_reached(deadline_)) {
     begin_drain(get_drain_time());
     enter_state(State::kIdle);
   }

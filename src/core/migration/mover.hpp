@@ -84,6 +84,9 @@ class Mover {
   [[nodiscard]] bool is_repair_overdue() const;
   /// `destination` is null for a new network.
   [[nodiscard]] bool can_prefer(const Membership* destination) const;
+  /// Returns whether the announced `binding` is the last resort of a repair, or the node's old slot has
+  /// expired.
+  [[nodiscard]] bool has_no_alternative(const Binding& binding) const;
   /// Returns whether the holder has to switch without the missing answers of kNotify.
   [[nodiscard]] bool is_notification_overdue() const;
   void poll_switch();

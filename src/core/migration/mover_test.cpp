@@ -289,5 +289,43 @@ TEST_F(MergingMoverTest, GivesUpTheLocatorOfAFailedGroupWithinTheRepairLimit) {
   EXPECT_EQ(get_parent(kDropped), kSource);
 }
 
+TEST_F(MoverTest, ARepairEndsWithinItsLimitAlthoughAMemberAnswersNoWave) {
+  HolderState& group_state = destination.view.holder;
+  Mover group_mover{services, {kDestination, 1, group_state}};
+  groups.find_group(kRoot)->view.is_closed = true;
+  const Instant fault_time = context.now - kMaxDetectionDelay;
+  advance_time({});
+  context.now += kRepairHoldTime + kMaxFoundingDelay;
+  group_mover.found_network();
+  group_state.bindings.back().deadline = context.now + kLease;
+  while (context.now < fault_time + 58s) {
+    context.request_pass();
+    advance_time(100ms);
+    group_mover.poll({2});
+  }
+  EXPECT_TRUE(group_state.is_root());
+  EXPECT_EQ(group_state.find_binding(kDraining), nullptr);
+}
+
+TEST_F(MoverTest, ATimeoutDoesNotRemoveTheOnlyLocator) {
+  order_move();
+  answer_request(Result::kGranted);
+  state.bindings.erase(state.bindings.begin());
+  advance_time(kMoveTimeout);
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
+TEST_F(MoverTest, AnnounceDoesNotWaitForAFailedGroupThatTheDestinationIsLeaving) {
+  constexpr GroupId kFailedGroup = 10;
+  destination.view.holder.add_binding(
+      {.parent = kFailedGroup, .grant = 7, .state = kDraining, .deadline = context.now + kLease});
+  groups.set_summary(neighbor, {{{kDestination, 1, 1}, {kFailedGroup, 2, 2}}});
+  advance_time({});
+  advance_time(kFailureDelay);
+  order_move();
+  answer_request(Result::kGranted);
+  EXPECT_EQ(mover.get_state(), Mover::State::kConfirm);
+}
+
 }  // namespace
 }  // namespace vento

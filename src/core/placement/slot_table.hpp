@@ -27,8 +27,13 @@ struct SlotTable {
   bool is_closed = false;
   /// The longest lease that any coordinator of the group has known of. A successor may lack their views.
   std::uint32_t longest_lease_seconds = 0;
-  /// After a large loss, the number of nodes before it, plus those counted as joiners since. Otherwise 0.
+  /// After a large loss, the number of nodes before it, plus those counted as joiners since. Otherwise the
+  /// most nodes that were present at the same time, or 0 unless lost nodes have returned.
   std::uint32_t baseline = 0;
+  /// For how long the coordinators have been unable to prove a majority after a large loss.
+  std::uint32_t hold_seconds = 0;
+  /// The number of lost nodes despite which a count has proved a majority, or 0.
+  std::uint32_t decided_lost_count = 0;
 
   /// Returns the first slot whose `member` equals `value`, or null.
   template <typename Value>
@@ -38,7 +43,8 @@ struct SlotTable {
   }
 
   bool operator==(const SlotTable&) const = default;
-  VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds, baseline)
+  VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds, baseline, hold_seconds,
+               decided_lost_count)
 };
 
 inline std::uint32_t to_lease_seconds(Duration lease) {

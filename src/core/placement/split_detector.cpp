@@ -58,37 +58,48 @@ void SplitDetector::update_returned_count() {
     peak_count = std::max(previous->reachable + previous->lost, known_count) - returned_count_;
   } else {
     inherited_baseline_ = table_.baseline;
+    min_returned_count_ = counts_.lost;
   }
   returned_count_ = std::min(total_count - std::min(peak_count, total_count), counts_.lost);
 }
 
 void SplitDetector::poll() {
-  const std::uint32_t previous_lost_count = counts_.lost;
   update_counts();
+  // The children forget their losses after kLostNodeLifetime, which a delayed decision outlasts.
+  if (std::chrono::seconds(table_.hold_seconds) >= kMinRepairHoldTime)
+    counts_.lost = std::max(counts_.lost, table_.baseline - std::min(table_.baseline, counts_.reachable));
   update_returned_count();
   counts_.lost += count_arriving_nodes();
-  if (table_.is_closed) return;
   const std::uint32_t peak_count = counts_.reachable + counts_.lost - returned_count_;
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);
-  min_returned_count_ = has_large_loss && counts_.lost == previous_lost_count
+  min_returned_count_ = has_large_loss && state_ != State::kMajority
                             ? std::min(min_returned_count_, returned_count_)
                             : returned_count_;
+  if (table_.is_closed) return;
   if (!has_large_loss) {
     state_ = State::kIntact;
-    inherited_baseline_ = 0;
+    inherited_baseline_ = table_.hold_seconds = table_.decided_lost_count = 0;
     table_.baseline = returned_count_ > 0 ? peak_count : 0;
     return;
   }
   examined_lost_count_ = std::min(examined_lost_count_, counts_.lost);
   switch (state_) {
     case State::kIntact:
-      // The count takes the nodes that have joined during kCountDelay for former holders.
-      if (loss_timer_.has_lasted(context_, kCountDelay))
+      if (counts_.lost <= table_.decided_lost_count) {
+        // Another count would miss the nodes that have moved to other groups since the predecessor's.
+        state_ = State::kMajority;
+        examined_lost_count_ = counts_.lost;
+      } else if (loss_timer_.has_lasted(context_, std::chrono::seconds(table_.hold_seconds) > kCountDelay
+                                                      ? Duration{}
+                                                      : kCountDelay)) {
+        // The count takes the nodes that have joined during kCountDelay for former holders.
         begin_hold(std::max(inherited_baseline_, peak_count + returned_count_ - min_returned_count_));
+      }
       break;
     case State::kMajority:
       table_.baseline = peak_count;
+      table_.decided_lost_count = examined_lost_count_;
       if (counts_.lost > examined_lost_count_ && context_.has_reached(baseline_time_ + kCountDelay))
         begin_hold(peak_count);
       break;
@@ -100,12 +111,23 @@ void SplitDetector::poll() {
       poll_count();
       break;
   }
+  if (is_undecided()) update_hold_seconds();
+}
+
+void SplitDetector::update_hold_seconds() {
+  const Instant hold_start = hold_end_ - kRepairHoldTime;
+  while (std::chrono::seconds(table_.hold_seconds) < kRepairHoldTime + kCountTimeout &&
+         context_.has_reached(hold_start + std::chrono::seconds(table_.hold_seconds + 1)))
+    ++table_.hold_seconds;
 }
 
 void SplitDetector::begin_hold(std::uint32_t baseline) {
   table_.baseline = baseline_ = baseline;
   baseline_time_ = context_.now;
-  hold_end_ = context_.now + group_.hold.get_remaining_time(context_.now) - kCountDelay;
+  table_.decided_lost_count = 0;
+  // A successor continues the hold of its predecessor.
+  hold_end_ = context_.now + std::min<Duration>(group_.hold.get_remaining_time(context_.now) - kCountDelay,
+                                                kRepairHoldTime - std::chrono::seconds(table_.hold_seconds));
   start_count(State::kCounting);
 }
 
@@ -117,7 +139,8 @@ void SplitDetector::start_count(State state) {
 
 void SplitDetector::poll_count() {
   const auto result = waves_.take_result(wave_);
-  const bool is_overdue = context_.has_reached(hold_end_ + kCountTimeout);
+  const bool is_overdue =
+      context_.has_reached(std::max(hold_end_ + kCountTimeout, baseline_time_ + kCountDelay));
   if (!result) {
     if (is_overdue && counts_.lost >= counts_.reachable) close_group();
     return;
@@ -133,6 +156,8 @@ void SplitDetector::poll_count() {
   context_.request_pass();
   if (holder_count_ > missing_count_ + result->joiner_count) {
     state_ = State::kMajority;
+    table_.hold_seconds = 0;
+    table_.decided_lost_count = examined_lost_count_;
   } else if (state_ == State::kCounting) {
     state_ = State::kMinority;
   } else if (result->has_failed && !is_overdue) {

@@ -28,7 +28,7 @@ class SplitDetector {
   [[nodiscard]] NodeCounts get_counts() const { return counts_; }
   /// Returns the counts for the parent. A lost node that is reachable again in another child counts once.
   [[nodiscard]] NodeCounts get_reported_counts() const {
-    return {counts_.reachable, counts_.lost - returned_count_};
+    return {counts_.reachable, counts_.lost - min_returned_count_};
   }
   [[nodiscard]] std::size_t count_reachable_children() const { return reachable_child_count_; }
   /// Returns whether the group may still have to close. Nodes that it moves out would count as missing.
@@ -55,6 +55,7 @@ class SplitDetector {
   void update_returned_count();
   [[nodiscard]] std::uint32_t count_arriving_nodes() const;
   void begin_hold(std::uint32_t baseline);
+  void update_hold_seconds();
   void start_count(State state);
   void poll_count();
   void close_group();
@@ -76,7 +77,8 @@ class SplitDetector {
 
   State state_ = State::kIntact;
   ConditionTimer loss_timer_;
-  /// The lowest `returned_count_` since a large `counts_.lost` last changed.
+  /// The lowest `returned_count_` since the group was last intact or a proved majority.
+  /// Until the next verdict, a joiner replaces no lost node.
   std::uint32_t min_returned_count_ = 0;
   /// The baseline of the previous coordinator, while its loss lasts. Otherwise 0.
   std::uint32_t inherited_baseline_ = 0;

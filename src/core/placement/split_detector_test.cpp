@@ -53,6 +53,11 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
     answer_count(holder_count, former_count);
   }
 
+  void replace_coordinator() {
+    std::destroy_at(&detector);
+    std::construct_at(&detector, services, group, table, allocator);
+  }
+
   bool has_count_request() { return !services.waves.take_batch(neighbor).requests.empty(); }
 
   Membership& group = *groups.found_group(7, 1);
@@ -128,8 +133,7 @@ TEST_F(SplitDetectorTest, JoinersReplaceNoMissingNodesAtASuccessor) {
   add_children(20, 40);
   advance_time(kCountDelay);
   answer_count(35, 20);
-  std::destroy_at(&detector);
-  std::construct_at(&detector, services, group, table, allocator);
+  replace_coordinator();
   answer_both_counts(35, 35, 35);
   EXPECT_TRUE(table.is_closed);
 }
@@ -197,8 +201,7 @@ TEST_F(SplitDetectorTest, ASuccessorCountsReturnedNodesOnce) {
   answer_count(34, 34);
   table.slots.front().counts = {56};
   advance_time(1s);
-  std::destroy_at(&detector);
-  std::construct_at(&detector, services, group, table, allocator);
+  replace_coordinator();
   table.slots.front().counts = {34, 22};
   advance_time(kCountDelay);
   answer_count(34, 34);
@@ -211,6 +214,50 @@ TEST_F(SplitDetectorTest, JoinersThatAreFirstReportedAsLostRaiseTheBaseline) {
   table.slots.front().counts = {20, 18};
   advance_time(kCountDelay);
   EXPECT_EQ(table.baseline, 43U);
+}
+
+TEST_F(SplitDetectorTest, ASuccessorContinuesTheHold) {
+  add_children(20, 40);
+  advance_time(kCountDelay);
+  answer_count(20, 20);
+  advance_time(kRepairHoldTime - kCountDelay - 2s);
+  replace_coordinator();
+  advance_time(kCountDelay);
+  answer_count(20, 20);
+  advance_time(1s);
+  answer_count(20, 20);
+  EXPECT_TRUE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, AMinorityClosesAlthoughItsChildrenHaveForgottenTheirLosses) {
+  add_children(20, 0);
+  table.slots.front().counts = {20, 40};
+  advance_time(kCountDelay);
+  answer_count(20, 20);
+  advance_time(kRepairHoldTime);
+  table.slots.front().counts = {20};
+  advance_time(kCountTimeout);
+  EXPECT_TRUE(table.is_closed);
+}
+
+TEST_F(SplitDetectorTest, ASuccessorKeepsAProvedMajority) {
+  add_children(30, 60);
+  advance_time(kCountDelay);
+  answer_count(50, 50);
+  replace_coordinator();
+  advance_time(kRepairHoldTime);
+  EXPECT_FALSE(has_count_request());
+  table.slots.front().counts = {25, 5};
+  advance_time(kCountDelay);
+  EXPECT_TRUE(has_count_request());
+}
+
+TEST_F(SplitDetectorTest, JoinersHideNoUndecidedLossFromTheParent) {
+  add_children(3, 7);
+  advance_time(100ms);
+  table.slots.front().counts = {5};
+  advance_time(100ms);
+  EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{5, 7}));
 }
 
 }  // namespace
