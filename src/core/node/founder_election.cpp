@@ -22,6 +22,14 @@ Duration draw_approach_timeout(Random& random) {
   return kMinApproachTimeout + slot * kSlotTime + Duration(random.draw_below(kSlotTime.count()));
 }
 
+/// Returns whether so many neighbors share a slow link that their ranks take longer than kFounderDelay.
+bool has_slow_segment(const LinkLayer& links) {
+  constexpr std::uint32_t kMinPacingRateKbit = 3;
+  return std::ranges::any_of(links.get_neighbors(), [](const NeighborStatus& neighbor) {
+    return neighbor.pacing_rate_kbit <= kMinPacingRateKbit;
+  });
+}
+
 }  // namespace
 
 void FounderElection::leave_election() {
@@ -63,7 +71,8 @@ bool FounderElection::poll_election() {
   // A failed network may yet recover, or repair itself.
   // The winner may have become a leaf since.
   if (founder << 1 == own_rank << 1 && networks.empty())
-    delay = summaries.empty() || silence_proximity > 0 ? kLoneFounderDelay : kFounderDelay;
+    delay = summaries.empty() || silence_proximity > 0 || has_slow_segment(links_) ? kLoneFounderDelay
+                                                                                   : kFounderDelay;
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
   if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;

@@ -68,6 +68,20 @@ TEST_F(FounderElectionTest, SilentInterfaceNearbyDefersFounding) {
   EXPECT_EQ(election.get_boot_state().silence_proximity, kSilenceRadius - 1);
 }
 
+TEST(FounderElection, SlowSegmentDefersFounding) {
+  TestLayers layers(9);
+  layers.network.left.interface.rate_kbit = 256;
+  layers.links.set_interface(layers.network.now, layers.network.left.interface);
+  layers.network.run_busy_for(2s);
+  FounderElection election(layers.context, layers.groups, layers.links);
+  layers.groups.set_summary(layers.neighbor, {.boot = {UINT64_MAX}});
+  ASSERT_FALSE(election.poll_election());
+  layers.context.now += kFounderDelay;
+  EXPECT_FALSE(election.poll_election());
+  layers.context.now += kLoneFounderDelay;
+  EXPECT_TRUE(election.poll_election());
+}
+
 TEST_F(FounderElectionTest, SlowFirstInterfaceDefersFoundingByAHundredTimesItsDelay) {
   context.now += 30ms;
   EXPECT_EQ(measure_founding_delay(), kLoneFounderDelay + 3s);
