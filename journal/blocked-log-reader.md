@@ -15,6 +15,8 @@ terminal or pipe may accept only a part of a line. Dropped lines are counted and
 | `poll` alone | A line longer than the free space still blocks |
 | A writer thread | The group IDs of a locator must be in the log before the locator is installed, also if the daemon is then killed |
 
+The model tester of the fix closed standard error. The signal descriptor then took its number, and lost its watch at each line. The daemon opens `/dev/null` first.
+
 **Cost.** Three more system calls for each line. A regular file on stalled storage still blocks, since the kernel does not interrupt such a write.
 
 **Test.** `tests/daemon/test_daemon_log.py`, with a pipe, a socket and a terminal.

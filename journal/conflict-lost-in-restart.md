@@ -4,13 +4,13 @@
 
 **Symptom.** While one of two routers with one name was cut off, the other crashed or rebooted. The name then resolved to it.
 
-**Cause.** The conflict was only in memory.
+**Cause.** The conflict is only in memory.
 
-**Fix.** It is part of the restart hint, whose unknown fields earlier versions skip, so the state file keeps format 1.
+**Attempt, undone.** The conflict became part of the restart hint, and only a requested restart of the daemon ended it. The model tester of that fix found
+two worse bugs. A state file that was copied while a replacement router ran under the same name brought back a conflict with a discarded key, and on
+read-only storage no restart ended one. In both, the only router with the name got `NXDOMAIN` without limit.
 
-A requested restart of the daemon still ends the conflict. That is the documented way to release the name of a router that has left for good, and the
-daemon has the same inputs in both cases: it cannot tell a partition from a departure.
+**Still open.** A daemon that starts with a stored conflict and cannot reach the other router has the same inputs after a partition, where the name must
+stay ambiguous, and after a departure or a restore, where it must resolve. The present answer is the only reachable router with the name.
 
-**Cost.** A write of the state file when the name or its conflict changes, and at a stop during a conflict. A reboot does not release a name.
-
-**Test.** `NamedChain.OnlyARequestedRestartEndsAConflictWithACutOffRouter` (simulated).
+**Test.** `test_shared_name_stays_ambiguous_after_a_crash_in_a_partition`, an expected failure.

@@ -7,8 +7,11 @@
 **Cause.** Any response counted as a success, and so did a query that a newer one displaced.
 
 **Fix.** A query goes on to the next server after such a response, an ICMP error or 1 s of silence, and still accepts a late answer of the first.
-The server that answers is asked first for 30 s. It is not preferred for good, because one failed name would otherwise override the operator's order. A displaced query counts as a failure.
+A server that has left 8 consecutive queries unanswered, displaced ones included, is asked last. One query in 5 s still goes to it first, and any response restores it.
 
-**Cost.** Up to three sockets for each of the 128 pending queries. While the first server is silent, the queries of one second in every 30 wait 1 s.
+The first fix preferred whichever server had answered, for 30 s. The model tester of that fix showed that one broken or slow name then sent all queries to a
+second server that knew no local names.
+
+**Cost.** Up to three sockets for each of the 128 pending queries. While the first server is silent, one query in 5 s waits 1 s.
 
 **Test.** `tests/daemon/test_daemon_dns_forwarding.py`.

@@ -151,7 +151,13 @@ void Daemon::handle_signals() {
 }
 
 std::optional<std::string> Daemon::handle_command(std::string_view command) {
-  if (command == "restart-settings") return serialize_json(list_restart_settings(config_));
+  if (command == "restart-settings") {
+    RestartSettings settings = list_restart_settings(config_);
+    // A flag replaces whatever the file has.
+    std::erase_if(settings,
+                  [this](const auto& entry) { return command_line_.values_by_option.contains(entry.first); });
+    return serialize_json(settings);
+  }
   if (command == "host") link_driver_.probe_firewall();
   if (auto report = build_mesh_report(command, node_)) return report;
   return build_report(command, {.config = config_,

@@ -1,4 +1,5 @@
 // ventod. It exits with 0 after a requested stop, 1 after a run-time failure and 2 for a bad configuration.
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sodium.h>
 
@@ -7,6 +8,10 @@
 #include "daemon.hpp"
 
 int main(int argument_count, char** arguments) {
+  // A socket that took the number of a closed standard error would get the log.
+  for (int descriptor = 0; descriptor <= STDERR_FILENO; ++descriptor) {
+    if (fcntl(descriptor, F_GETFD) < 0) open("/dev/null", O_RDWR);
+  }
   try {
     if (sodium_init() < 0) throw std::runtime_error("cannot initialize libsodium");
     auto command_line = vento::parse_command_line({arguments, arguments + argument_count}, VENTO_VERSION);

@@ -267,19 +267,6 @@ TEST_P(NamedChain, RestartWithAnotherNameEndsAConflictWithoutALookup) {
   EXPECT_TRUE(resolves_to_owner(1, "node0", 0));
 }
 
-TEST_P(NamedChain, OnlyARequestedRestartEndsAConflictWithACutOffRouter) {
-  create_conflict();
-  apply_link_operation(OperationKind::kLinkDown, kLastNode - 1);
-  for (const OperationKind kind : {OperationKind::kKill, OperationKind::kPowerOff, OperationKind::kStop}) {
-    mesh.apply_operation({kind, {0}});
-    run_for(3s);
-    start_node(0, "node0");
-    run_for(30s);
-    EXPECT_EQ(resolve_name(1, "node0").state,
-              kind == OperationKind::kStop ? State::kResolved : State::kAmbiguous);
-  }
-}
-
 class ParallelLinks : public NameTest {
  protected:
   ParallelLinks()

@@ -86,3 +86,11 @@ def test_service_manager_notifications(network):
         host.start_daemon(environment=[f"NOTIFY_SOCKET={manager.getsockname()}", "WATCHDOG_USEC=300000"])
         messages = [manager.recv(100) for _ in range(3)]
     assert sorted(messages) == [b"READY=1", b"WATCHDOG=1", b"WATCHDOG=1"]
+
+
+def test_reload_check_ignores_a_setting_that_the_daemon_has_as_a_flag(network):
+    host = network.add_host()
+    host.start_daemon("--lease-seconds=60")
+    command = [VENTOD, "--open", "--socket", host.socket_path, "--check-reload", "mesh0"]
+    assert "open: a change needs a restart" in host.run_command(command, check=False).stderr
+    host.run_command([VENTOD, "--key-file", host.key_path, *command[2:]])

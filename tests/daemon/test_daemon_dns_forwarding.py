@@ -82,3 +82,24 @@ def test_queued_queries_survive_the_check_for_another_server(network):
     lan.router.daemon.send_signal(signal.SIGSTOP)
     threading.Timer(2.5, lan.router.daemon.send_signal, [signal.SIGCONT]).start()
     assert len(lan.run_queries([NOERROR, NOERROR], 120, 0.02)) == 120
+
+
+@pytest.mark.parametrize("failure", [SERVFAIL, SILENT])
+def test_failure_of_one_name_keeps_the_order_of_the_servers(network, failure):
+    lan = Lan(network)
+    assert set(lan.run_queries([failure, NXDOMAIN], 3).values()) == {NXDOMAIN}
+    assert lan.run_queries([NOERROR, NXDOMAIN]) == {0: NOERROR}
+
+
+def test_port_is_yielded_to_a_server_that_changes_its_address(network):
+    lan = Lan(network)
+    for address in ("::1", "::"):
+        with lan.router.namespace.enter():
+            server = socket.socket(socket.AF_INET6, socket.SOCK_DGRAM)
+        with server:
+            server.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            server.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_V6ONLY, 1)
+            server.bind((address, 53))
+            time.sleep(8)
+            lan.client.sendto(b"query", lan.resolver)
+            assert bool(select.select([server], [], [], 1)[0]) == (address == "::")

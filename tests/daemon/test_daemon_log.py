@@ -90,3 +90,10 @@ def test_renumbering_is_logged_after_the_old_locator_has_expired(network):
     time.sleep(24)
     leaf.daemon.send_signal(signal.SIGCONT)
     wait_until(lambda: any(event.startswith(f"{old_locator} to ") for event in leaf.get_events("renumbered")))
+
+
+@pytest.mark.parametrize("redirections", ["2>&-", "<&- >&- 2>&-"])
+def test_daemon_answers_and_stops_without_standard_descriptors(network, redirections):
+    host = network.add_host()
+    host.start_daemon(environment=["sh", "-c", f'exec "$@" {redirections}', "sh"])
+    host.stop_daemon()

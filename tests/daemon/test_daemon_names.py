@@ -8,6 +8,7 @@ import time
 
 import pytest
 from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
+from known_issues import expect_known_issue, mark_known_issue
 
 LOCAL_SERVER = "@::1 -p 26905"
 # The forwarding options of docs/names.md, and OpenWrt's default filters.
@@ -119,6 +120,20 @@ def test_shared_name_stays_ambiguous_while_one_owner_is_cut_off(network):
     wait_until(lambda: query_dns(client, "openwrt.vento.internal AAAA") == get_address(twin))
     client.run_command("ip link set mesh-2 down")
     wait_until(lambda: query_dns(twin, "openwrt.vento.internal AAAA") == get_address(twin))
+
+
+@mark_known_issue("a daemon that restarts forgets who shares its name")
+def test_shared_name_stays_ambiguous_after_a_crash_in_a_partition(network):
+    twin, other_twin = hosts = network.add_chain(2)
+    start_named_hosts(hosts, ["roof", "roof"])
+    assert query_dns(twin, "roof.vento.internal AAAA") == "NXDOMAIN"
+    other_twin.run_command("ip link set mesh-0 down")
+    twin.stop_daemon(signal.SIGKILL)
+    twin.start_daemon()
+    answers = wait_until(lambda: {query_dns(twin, "roof.vento.internal AAAA")} - {"SERVFAIL"}, 60)
+    assert answers <= {"NXDOMAIN", get_address(twin)}
+    with expect_known_issue():
+        assert answers == {"NXDOMAIN"}
 
 
 def test_lan_host_resolves_names_with_and_without_dnsmasq(network):

@@ -88,7 +88,8 @@ def test_system_follows_only_a_valid_configuration(call_service, tmp_path):
 def test_system_does_not_follow_a_change_that_needs_a_restart(call_service, tmp_path):
     with closing(Network()) as network:
         host = network.add_host()
-        host.start_daemon("--lease-seconds=60")
+        host.config_path.write_text("lease-seconds = 60")
+        host.start_daemon()
         options = VALID_OPTIONS + f"option socket '{host.socket_path}'\n"
         directory = host.state_directory
         call_service("start", options, state_directory=directory)

@@ -20,25 +20,11 @@ NameService::NameService(Context& context, const LinkLayer& links, const GroupSe
 
 void NameService::set_host_name(const std::string& host_name) {
   if (host_name == get_host_name()) return;
-  const StoredName restored = std::exchange(restored_name_, {});
-  const std::string former_name = restored.host_name.empty() ? get_host_name() : restored.host_name;
-  if (!former_name.empty() && former_name != host_name) conflict_detector_.handle_renaming();
+  if (!former_name_.empty() && former_name_ != host_name) conflict_detector_.handle_renaming();
+  former_name_ = host_name;
   publisher_.set_host_name(host_name);
-  if (restored.conflicting_owner != 0)
-    publisher_.observe_name(restored.conflicting_owner, restored.host_name);
   for (const auto& [neighbor, name] : neighbor_names_) uninformed_neighbors_.push_back(neighbor);
   context_.request_pass();
-}
-
-void NameService::restore_name(StoredName name, bool is_restarted) {
-  if (is_restarted && name.was_stopped) name.conflicting_owner = 0;
-  restored_name_ = std::move(name);
-}
-
-std::optional<StoredName> NameService::get_stored_name(bool is_shutting_down) const {
-  if (get_host_name().empty()) return std::nullopt;
-  const StableId owner = publisher_.get_conflicting_owner();
-  return StoredName{get_host_name(), owner, is_shutting_down && owner != 0};
 }
 
 NameResolution NameService::resolve_name(Instant now, std::string_view name) {

@@ -6,17 +6,6 @@
 
 namespace vento {
 
-/// What the next daemon needs to know about this node's name.
-struct StoredName {
-  std::string host_name;
-  StableId conflicting_owner = 0;
-  /// The daemon was asked to stop while it had a conflict.
-  bool was_stopped = false;
-
-  bool operator==(const StoredName&) const = default;
-  VENTO_FIELDS(host_name, conflicting_owner, was_stopped)
-};
-
 class NameService {
  public:
   NameService(Context& context, const LinkLayer& links, const GroupSet& groups,
@@ -30,10 +19,8 @@ class NameService {
   NameResolution resolve_name(Instant now, std::string_view name);
   NameResolution resolve_owner(Instant now, StableId owner);
 
-  /// Precedes set_host_name. `is_restarted` is false after a reboot. Only a requested restart of the daemon
-  /// ends a conflict, which is how an operator releases the name of a router that has left.
-  void restore_name(StoredName name, bool is_restarted);
-  [[nodiscard]] std::optional<StoredName> get_stored_name(bool is_shutting_down) const;
+  /// Sets the name that the previous daemon had. Precedes set_host_name.
+  void set_former_name(std::string host_name) { former_name_ = std::move(host_name); }
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor) { neighbor_names_.erase(neighbor); }
@@ -53,8 +40,7 @@ class NameService {
   ConflictDetector conflict_detector_;
   std::map<NeighborId, std::string> neighbor_names_;
   std::vector<NeighborId> uninformed_neighbors_;
-  /// Of the previous daemon, until the first call of set_host_name.
-  StoredName restored_name_;
+  std::string former_name_;
 };
 
 }  // namespace vento

@@ -7,7 +7,6 @@
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
-#include "names/name_service.hpp"
 #include "node/founder_election.hpp"
 #include "node/join_timer.hpp"
 
@@ -16,10 +15,10 @@ namespace vento {
 struct RestartHint {
   Ipv6Address locator{};
   GroupId group = 0;
-  std::optional<StoredName> name;
+  std::string host_name;
 
   bool operator==(const RestartHint&) const = default;
-  VENTO_FIELDS(locator, group, name)
+  VENTO_FIELDS(locator, group, host_name)
 };
 
 class Bootstrap {
@@ -33,7 +32,7 @@ class Bootstrap {
         mover_(mover),
         election_(context_, groups_, links),
         join_timer_(context_, groups_),
-        hint_(hint),
+        hint_(std::move(hint)),
         inherited_locators_(std::move(inherited_locators)) {}
 
   /// Founds a network and moves the node into it.

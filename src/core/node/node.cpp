@@ -49,7 +49,7 @@ class Node::Components final : public LinkListener {
         directory->confirm_key_origin();
       names =
           std::make_unique<NameService>(context, links, groups, kernel_table, relay, directory->get_signer());
-      if (stored_hint && stored_hint->name) names->restore_name(*stored_hint->name, daemon.is_restarted);
+      if (stored_hint) names->set_former_name(stored_hint->host_name);
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);
       node_reporter = std::make_unique<NodeReporter>(context, links, groups, relay, *names, node_id);
       topology_collector = std::make_unique<TopologyCollector>(context, relay, *node_reporter);
@@ -164,7 +164,7 @@ class Node::Components final : public LinkListener {
     if (current.empty()) {
       current = bootstrap.get_inherited_locators();
     } else if (const RestartHint hint{current.front().address, current.front().group_ids.front(),
-                                      names ? names->get_stored_name(daemon.is_shutting_down) : std::nullopt};
+                                      names ? names->get_host_name() : ""};
                hint != stored_hint) {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);

@@ -154,7 +154,8 @@ RestartSettings list_restart_settings(const Config& config) {
 
 void check_reloadable(const RestartSettings& current, const Config& next) {
   for (const auto& [name, value] : list_restart_settings(next)) {
-    if (current.at(name) != value) throw ConfigError(fmt::format("{}: a change needs a restart", name));
+    if (current.contains(name) && current.at(name) != value)
+      throw ConfigError(fmt::format("{}: a change needs a restart", name));
   }
 }
 

@@ -15,7 +15,9 @@ namespace {
 constexpr Duration kNextServerDelay = 1s;
 /// Counts from the query to the last server.
 constexpr Duration kForwardingTimeout = 4s;
-constexpr Duration kServerPreferenceLifetime = 30s;
+/// More than the queries for one slow name. A later server may not know the names of an earlier one.
+constexpr std::uint64_t kSilentServerQueryCount = 8;
+constexpr Duration kSilentServerProbeInterval = 5s;
 constexpr std::size_t kMaxExchangeCount = 128;
 constexpr std::size_t kMaxOpenAttemptCount = 3;
 constexpr std::size_t kMaxResolverFileSize = 1 << 16;
@@ -59,16 +61,14 @@ DnsForwarder::~DnsForwarder() {
 bool DnsForwarder::forward_query(Instant now, ByteSpan query, DnsResponseHandler handler) {
   // Under load, the queries of a silent server are displaced before they reach the next one.
   if (exchanges_.size() == kMaxExchangeCount) {
-    const Exchange& oldest = exchanges_.front();
-    replace_preferred_server(now, oldest, oldest.first_server_index + 1);
-    end_exchange(exchanges_.begin(), oldest.failure_response);
+    record_silence(exchanges_.front());
+    end_exchange(exchanges_.begin(), exchanges_.front().failure_response);
   }
   std::vector<sockaddr_in6> servers = read_name_servers();
-  if (now >= preference_expiry_ || preferred_server_index_ >= servers.size()) preferred_server_index_ = 0;
+  std::vector<std::size_t> order = order_servers(now, servers.size());
   const auto exchange = exchanges_.insert(
       exchanges_.end(),
-      Exchange{
-          {query.begin(), query.end()}, std::move(handler), std::move(servers), preferred_server_index_});
+      Exchange{{query.begin(), query.end()}, std::move(handler), std::move(servers), std::move(order)});
   if (start_attempt(now, exchange)) return true;
   end_exchange(exchange, {});
   return false;
@@ -76,8 +76,7 @@ bool DnsForwarder::forward_query(Instant now, ByteSpan query, DnsResponseHandler
 
 bool DnsForwarder::start_attempt(Instant now, ExchangeList::iterator exchange) {
   while (exchange->tried_server_count < exchange->servers.size()) {
-    const std::size_t index =
-        (exchange->first_server_index + exchange->tried_server_count++) % exchange->servers.size();
+    const std::size_t index = exchange->server_order[exchange->tried_server_count++];
     FileDescriptor client(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     set_socket_option(client, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (connect_socket(client, exchange->servers[index]) < 0 ||
@@ -104,8 +103,8 @@ void DnsForwarder::receive_response(ExchangeList::iterator exchange, std::list<A
     const ByteSpan response = ByteSpan(buffer).first(size);
     if (size < NS_HFIXEDSZ || !std::ranges::equal(ByteSpan(exchange->query).first(2), response.first(2)))
       return;
+    silences_.erase(attempt->server_index);
     if (!is_server_failure(response)) {
-      replace_preferred_server(now, *exchange, attempt->server_index);
       end_exchange(exchange, response);
       return;
     }
@@ -127,17 +126,31 @@ void DnsForwarder::end_exchange(ExchangeList::iterator exchange, ByteSpan respon
   exchanges_.erase(exchange);
 }
 
-void DnsForwarder::replace_preferred_server(Instant now, const Exchange& exchange, std::size_t server_index) {
-  if (exchange.first_server_index != preferred_server_index_ || server_index == preferred_server_index_)
-    return;
-  preferred_server_index_ = server_index;
-  preference_expiry_ = now + kServerPreferenceLifetime;
+std::vector<std::size_t> DnsForwarder::order_servers(Instant now, std::size_t server_count) {
+  std::vector<std::size_t> order;
+  std::ptrdiff_t silent_count = 0;
+  for (std::size_t index = 0; index < server_count; ++index) {
+    Silence& silence = silences_[index];
+    if (now < silence.next_probe) {
+      order.push_back(index);
+      ++silent_count;
+      continue;
+    }
+    if (silence.query_count >= kSilentServerQueryCount) silence.next_probe = now + kSilentServerProbeInterval;
+    order.insert(order.end() - silent_count, index);
+  }
+  return order;
+}
+
+void DnsForwarder::record_silence(const Exchange& exchange) {
+  ++silences_[exchange.attempts.back().server_index].query_count;
 }
 
 void DnsForwarder::poll(Instant now) {
   for (auto next = exchanges_.begin(); next != exchanges_.end();) {
     const auto exchange = next++;
     if (now < exchange->deadline) continue;
+    record_silence(*exchange);
     if (exchange->tried_server_count == exchange->servers.size()) {
       end_exchange(exchange, exchange->failure_response);
     } else if (!start_attempt(now, exchange)) {

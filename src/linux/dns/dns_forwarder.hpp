@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <list>
+#include <map>
 
 #include "os/event_loop.hpp"
 #include "os/sockets.hpp"
@@ -35,7 +36,8 @@ class DnsForwarder {
     Bytes query;
     DnsResponseHandler handler;
     std::vector<sockaddr_in6> servers;
-    std::size_t first_server_index = 0;
+    /// The indexes of `servers`, in the order in which they are asked.
+    std::vector<std::size_t> server_order;
     std::size_t tried_server_count = 0;
     /// Those without a response, oldest first.
     std::list<Attempt> attempts;
@@ -43,6 +45,10 @@ class DnsForwarder {
     Bytes failure_response;
     /// Of the next attempt or, after the last, of the exchange.
     Instant deadline;
+  };
+  struct Silence {
+    std::uint64_t query_count = 0;
+    Instant next_probe{};
   };
   using ExchangeList = std::list<Exchange>;
 
@@ -52,15 +58,16 @@ class DnsForwarder {
   void end_attempt(Exchange& exchange, std::list<Attempt>::iterator attempt);
   /// Passes `response` to the client unless it is empty.
   void end_exchange(ExchangeList::iterator exchange, ByteSpan response);
-  /// Makes new queries start at `server_index`, if they start at the first server of `exchange`.
-  void replace_preferred_server(Instant now, const Exchange& exchange, std::size_t server_index);
+  /// Returns the configured order, with the silent servers last, except for one query every few seconds.
+  std::vector<std::size_t> order_servers(Instant now, std::size_t server_count);
+  /// Counts the newest attempt of `exchange` as unanswered.
+  void record_silence(const Exchange& exchange);
 
   EventLoop& event_loop_;
   /// Oldest first.
   ExchangeList exchanges_;
-  std::size_t preferred_server_index_ = 0;
-  /// From then on, queries start at the first server again.
-  Instant preference_expiry_{};
+  /// By the index of the server. Any response removes its entry.
+  std::map<std::size_t, Silence> silences_;
 };
 
 }  // namespace vento

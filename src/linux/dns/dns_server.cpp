@@ -36,7 +36,7 @@ DnsServer::DnsServer(EventLoop& event_loop, NameService& names)
 void DnsServer::set_lan_address(InterfaceIndex index, const Ipv6Address& address) {
   if (std::exchange(lan_address_, {index, address}) == std::pair(index, address)) return;
   next_socket_check_ = {};
-  dns_socket_count_ = 0;
+  server_addresses_.clear();
 }
 
 void DnsServer::poll(Instant now) {
@@ -65,18 +65,18 @@ void DnsServer::open_local_sockets() {
 // The bind is exclusive, so it fails if another server has the port. SO_REUSEADDR then lets one start later.
 // Closing the socket discards its queued queries, so it stays open while no other server comes or goes.
 void DnsServer::reopen_lan_socket() {
-  if (lan_socket_.is_open() && count_udp_sockets(NS_DEFAULTPORT) == dns_socket_count_) return;
+  if (lan_socket_.is_open() && list_udp_servers(NS_DEFAULTPORT) == server_addresses_) return;
   if (lan_socket_.is_open()) receive_queries(lan_socket_);
   event_loop_.remove_watch(lan_socket_.get());
   lan_socket_ = FileDescriptor();
   if (lan_address_.first == 0) return;
-  dns_socket_count_ = count_udp_sockets(NS_DEFAULTPORT) + 1;
   lan_socket_ = bind_dns_socket(lan_address_.second, NS_DEFAULTPORT, lan_address_.first);
   if (!lan_socket_.is_open() && errno != EADDRINUSE)
     error_ =
         fmt::format("cannot bind UDP port {} on lan-interface: {}", NS_DEFAULTPORT, describe_error(errno));
   set_socket_option(lan_socket_, SOL_SOCKET, SO_REUSEADDR, 1);
   watch_socket(lan_socket_);
+  if (lan_socket_.is_open()) server_addresses_ = list_udp_servers(NS_DEFAULTPORT);
 }
 
 void DnsServer::watch_socket(const FileDescriptor& socket) {

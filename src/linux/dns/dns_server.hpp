@@ -5,6 +5,8 @@
 // forwards other names.
 #pragma once
 
+#include <set>
+
 #include "dns/dns_tcp_server.hpp"
 #include "dns/dns_zones.hpp"
 
@@ -44,7 +46,7 @@ class DnsServer {
   std::list<std::pair<DnsQuery, DnsResponseHandler>> pending_queries_;
   Instant next_socket_check_;
   /// The sockets on port 53 when `lan_socket_` was bound, including that one.
-  int dns_socket_count_ = 0;
+  std::multiset<std::string> server_addresses_;
   std::string error_;
 };
 

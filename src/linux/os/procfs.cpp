@@ -64,14 +64,15 @@ std::map<std::string, InterfaceCounters> read_interface_counters() {
   return counters;
 }
 
-int count_udp_sockets(std::uint16_t port) {
+std::multiset<std::string> list_udp_servers(std::uint16_t port) {
   const std::string table = read_file("/proc/self/net/udp6", kMaxFileSize);
   // Each row is "INDEX: ADDRESS:PORT ADDRESS:PORT ...", and the remote address of a server is zero.
   const std::string pattern = fmt::format(":{:04X} {:032}", port, 0);
-  int count = 0;
+  constexpr std::size_t kAddressSize = 32;
+  std::multiset<std::string> addresses;
   for (auto match = table.find(pattern); match != std::string::npos; match = table.find(pattern, match + 1))
-    ++count;
-  return count;
+    addresses.insert(table.substr(match - kAddressSize, kAddressSize));
+  return addresses;
 }
 
 }  // namespace vento

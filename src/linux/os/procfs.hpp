@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <map>
+#include <set>
 #include <string>
 
 namespace vento {
@@ -22,7 +23,7 @@ struct InterfaceCounters {
 
 /// Returns the counters by interface name. Unlike a netlink dump, it takes no host-wide lock.
 std::map<std::string, InterfaceCounters> read_interface_counters();
-/// Returns the number of IPv6 UDP sockets that are bound to `port`.
-int count_udp_sockets(std::uint16_t port);
+/// Returns the local addresses, in the kernel's notation, of the IPv6 UDP servers on `port`.
+std::multiset<std::string> list_udp_servers(std::uint16_t port);
 
 }  // namespace vento
