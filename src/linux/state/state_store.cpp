@@ -1,9 +1,10 @@
 #include "state/state_store.hpp"
 
 #include <sodium.h>
-#include <sys/stat.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 
 #include "os/file_descriptor.hpp"
 #include "os/files.hpp"
@@ -29,10 +30,27 @@ struct StoredFile {
   std::string read_error;
 };
 
+std::string get_directory_prefix(const std::string& path) { return path.substr(0, path.rfind('/') + 1); }
+
+/// Returns the target of the symbolic link `path`, or else `path`.
+std::string resolve_link(const std::string& path) {
+  std::string target(PATH_MAX, '\0');
+  const ssize_t size = readlink(path.c_str(), target.data(), target.size());
+  if (size <= 0) return path;
+  target.resize(size);
+  return target.starts_with('/') ? target : get_directory_prefix(path) + target;
+}
+
+/// The target of a symbolic link is not missing if its directory is, because that may not be mounted yet.
+bool is_file_missing(const std::string& path) {
+  const std::string target = resolve_link(path);
+  return access(target.c_str(), F_OK) < 0 && errno == ENOENT &&
+         (target == path || access(get_directory_prefix(target).c_str(), F_OK) == 0);
+}
+
 StoredFile read_stored_file(const std::string& path) {
-  // An exception would make the unwinder and its tables resident, about 250 KiB. The target of a symbolic
-  // link may be on storage that is not mounted yet, so a dangling link is no missing file.
-  if (struct stat status{}; lstat(path.c_str(), &status) < 0 && errno == ENOENT) return {};
+  // An exception would make the unwinder and its tables resident, about 250 KiB.
+  if (is_file_missing(path)) return {};
   try {
     const std::string text = read_file_prefix(path, kMaxFileSize);
     const Bytes content(text.begin(), text.end());
@@ -111,11 +129,14 @@ void StateStore::flush_state() {
     error_ = file.read_error + (saved_state_ ? "" : kTemporaryKeyNotice);
     return;
   }
-  const bool has_other_key = file.state && file.state->node_key != state_.node_key;
+  bool has_other_key = file.state && file.state->node_key != state_.node_key;
   if (has_other_key && !saved_state_) {
+    Bytes hint = std::move(state_.restart_hint);
     adopt_state(*file.state);
     recovered_key_ = state_.node_key;
-    return;
+    if (hint.empty()) return;
+    state_.restart_hint = std::move(hint);
+    has_other_key = false;
   }
   if (has_other_key && file.state->node_key != saved_state_->node_key) {
     error_ = path_ + kOtherKeyNotice;
@@ -125,7 +146,7 @@ void StateStore::flush_state() {
     create_parent_directories(path_);
     if (file.content && (has_other_key || !file.state))
       save_backup(path_ + (has_other_key ? ".replaced" : ".damaged"), *file.content);
-    replace_file(path_, encode_state(state_));
+    replace_file(resolve_link(path_), encode_state(state_));
     saved_state_ = state_;
     error_.clear();
   } catch (const std::system_error& error) {

@@ -90,15 +90,25 @@ TEST(StateStore, KeepsTheKeyOfAnOversizedFile) {
 
 TEST(StateStore, UnreadableFileIsKeptAndLoadedOnceItIsReadable) {
   TemporaryDirectory directory;
-  std::filesystem::create_symlink("target", directory.get_path("state"));
+  std::filesystem::create_symlink("storage/target", directory.get_path("state"));
   StateStore store(kStart, directory.get_path());
   store.poll(kStart);
   EXPECT_TRUE(store.get_error().starts_with("cannot read"));
-  directory.write_file("target", encode_key(1));
+  std::filesystem::create_directory(directory.get_path("storage"));
+  directory.write_file("storage/target", encode_key(1));
   store.poll(kStart + 1s);
   EXPECT_EQ(store.get_state().node_key, NodeKey{1});
   EXPECT_EQ(load_key(directory), NodeKey{1});
   EXPECT_EQ(store.get_error(), "");
+}
+
+TEST(StateStore, WritesTheTargetOfASymbolicLink) {
+  const TemporaryDirectory directory;
+  std::filesystem::create_symlink("target", directory.get_path("state"));
+  StateStore store(kStart, directory.get_path());
+  store.poll(kStart);
+  EXPECT_EQ(load_key(directory), store.get_state().node_key);
+  EXPECT_TRUE(std::filesystem::is_symlink(directory.get_path("state")));
 }
 
 TEST(StateStore, FileThatIsRestoredAtRunTimeIsNotOverwritten) {
