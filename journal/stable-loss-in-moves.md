@@ -11,10 +11,22 @@
 | `move-restarts` 93000127 | A restarted daemon did not know a sender that it had not published, although it acknowledged that sender's updates | The sender of an update becomes a correspondent | `SenderOfAnUpdateBecomesACorrespondent` |
 | `mixed` 8109801 | The sender replaced a working locator with one in a network that it had no route to | It ignores such a record, which is repeated | `SenderKeepsARoutedLocatorUntilTheNewOneHasARoute` |
 | `radio` 93000136 | A marginal link lost every confirmation for 120 s, so the entry and its working route expired | Queries every 250 ms in the last 30 s | `RouteIsConfirmedRepeatedlyBeforeItsEntryExpires` |
+| `mixed` 5207670; probably 8109931 | A rebooted owner's only answer was lost, and both ends retried after 5 s | Recovery makes the reverse lookup of such a requester urgent | `RecoveryQueriesARequesterThatMayHaveLostTheAnswer` |
+| `mixed` 5400287 | The route to a split network led to its other part, so no search reached the owner | Repeated searches also go to the origins of exports | `RepeatedSearchReachesTheOriginOfAnExport` |
 | `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
+
+The other scenarios have their cause below the directory:
+
+| Scenarios | Cause |
+|---|---|
+| `move-timeouts` 93000474, `move-restarts` 93000308 | A split repair removed the old locator within 60 ms of the switch |
+| `mixed` 91000442, `move-restarts` 93000333 | The owner got its locator only 11 s after its start |
+| `radio` 5223110 | The sender's join stalled for 14 s among 160 networks, and the owner had no route for its answer |
+| `move-restarts` 91000421 | Searches took over 8 s to cross a merging mesh. Where they waited was not traced |
 
 **Cost.** A correspondent that has died unnoticed, and whose locator still has a next hop, delays one drain by 8 s, or 12 s in a merge. Later ones wait 1.5 s.
 Each publication causes two acknowledgments. Replicas of version 0.2.0 send none, so each publication to them is repeated about 15 times in 30 min.
 
 **Failed attempt.** The route check first computed the routes when a record arrived. Between the loss of a neighbor and the next pass that throws,
 which ended 3 of 700 `move-restarts` seeds. It reads the installed entries instead.
+For seed 5400287, neither the requester's own exports nor the failed groups of relays led to the owner: only nodes near the split know the exports.

@@ -14,3 +14,7 @@ Exiting after a failed read was rejected, because a rooftop router may be reacha
 **Cost.** One read per write and per `status`. After a late read, `node_id` and a gateway's IPv4 leases derive from the temporary key until the next start.
 
 **Tests.** `tests/daemon/test_node_key.py` and `state_store_test.cpp`.
+
+**Regressions.** The model tester of these fixes found two. A spare that read a copied key late counted as the older clone, because its daemon had run for longer;
+clones compare the time for which they have had the key. A symbolic link to a file that did not exist yet never got a key; it counts as unreadable only if
+the target's directory is missing, and writes replace the target.

@@ -12,7 +12,11 @@ Query CloneDetector::make_probe(std::uint8_t attempt) {
 
 void CloneDetector::handle_hint(const CloneHint& hint) {
   const Instant now = endpoint_.context.now;
-  if (probe_limiter_.take_token(now)) endpoint_.send_datagram(hint.locator, {.query = make_probe()});
+  std::erase_if(hint_times_, [now](const auto& entry) { return entry.second + kCloneHintInterval <= now; });
+  if (!hint_times_.contains(hint.locator) && probe_limiter_.take_token(now)) {
+    hint_times_[hint.locator] = now;
+    endpoint_.send_datagram(hint.locator, {.query = make_probe()});
+  }
   if (endpoint_.signer.get_uptime(now) >= kMaxRecoveryUptime || suspects_.size() >= kMaxCloneSuspects) return;
   suspects_.try_emplace(hint.locator, now + kCloneProbePeriod);
   next_repetition_ = std::min(next_repetition_, now + kCloneProbeInterval);
@@ -40,14 +44,14 @@ bool CloneDetector::handle_answer(const LocatorRecord& answer) {
       !endpoint_.verify_record(answer)) {
     return false;
   }
-  return endpoint_.signer.get_uptime(endpoint_.context.now) < answer.uptime ||
+  return endpoint_.signer.get_key_age(endpoint_.context.now) < answer.uptime ||
          add_sample(answer, probe->second);
 }
 
 bool CloneDetector::add_sample(const LocatorRecord& answer, Instant probe_time) {
   const Context& context = endpoint_.context;
   const RecordSigner& signer = endpoint_.signer;
-  const bool has_started_first = signer.get_uptime(probe_time) > answer.uptime;
+  const bool has_started_first = signer.get_key_age(probe_time) > answer.uptime;
   if (has_started_first && !signer.is_address_active()) return false;
   const auto known = comparisons_.find(answer.incarnation);
   // Probes that have waited together for a paused daemon are one sample.
@@ -61,7 +65,7 @@ bool CloneDetector::add_sample(const LocatorRecord& answer, Instant probe_time) 
   next_comparison_ = std::min(next_comparison_, context.now + kCloneComparisonInterval);
   if (const Duration round_trip = context.now - probe_time; round_trip < comparison.min_round_trip) {
     comparison.min_round_trip = round_trip;
-    comparison.estimated_lead = answer.uptime - signer.get_uptime(probe_time + round_trip / 2);
+    comparison.estimated_lead = answer.uptime - signer.get_key_age(probe_time + round_trip / 2);
   }
   if (has_started_first) return false;
   if (comparison.sample_count < kImmediateCloneSampleCount)

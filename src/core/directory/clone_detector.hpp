@@ -44,6 +44,8 @@ class CloneDetector {
   RateLimiter probe_limiter_ = kCloneProbeRate;
   /// By nonce.
   std::map<std::uint64_t, Instant> probe_times_;
+  /// When a hint last caused a probe of each locator.
+  std::map<Ipv6Address, Instant> hint_times_;
   /// The hinted locators that are probed again, with the end of their probes.
   std::map<Ipv6Address, Instant> suspects_;
   Instant next_repetition_ = kNever;

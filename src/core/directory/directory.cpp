@@ -55,6 +55,8 @@ void Directory::restore_key(Instant now, const NodeKey& key) {
   context_.now = now;
   is_key_stored_ = true;
   set_key(key);
+  endpoint_.signer.set_key_time(now);
+  endpoint_.tentative_end = now + kTentativePeriod;
   context_.log_event("key_loaded", "the state file has become readable; the stable address is " +
                                        format_address(get_stable_address(get_id())));
   if (!endpoint_.signer.has_locator()) return;

@@ -134,6 +134,9 @@ inline constexpr Duration kMaxSuccessionDelay = 1s;
 inline constexpr Duration kCloneProbeInterval = 3s;
 inline constexpr Duration kCloneProbePeriod = kMaxConfirmInterval;
 inline constexpr std::size_t kMaxCloneSuspects = 4;
+/// Hints of one locator share a probe for this long. After a reboot, every replica names the former locator,
+/// whose routes may loop.
+inline constexpr Duration kCloneHintInterval = 500ms;
 /// A proven clone is probed at this interval, until it has not answered for the timeout.
 inline constexpr Duration kCloneComparisonInterval = 1s;
 inline constexpr Duration kCloneComparisonTimeout = 10s;

@@ -74,7 +74,7 @@ void RecordSigner::set_locator(const Ipv6Address& locator) {
 LocatorRecord RecordSigner::sign_answer(Instant now, std::uint64_t nonce) const {
   LocatorRecord answer = record_;
   answer.nonce = nonce;
-  answer.uptime = get_uptime(now);
+  answer.uptime = get_key_age(now);
   sign_record(answer);
   return answer;
 }

@@ -46,6 +46,8 @@ class RecordSigner {
   RecordSigner(const NodeKey& key, Incarnation incarnation, Instant start_time);
 
   void set_key(const NodeKey& key);
+  /// Reports that the node has had its key only since `time`.
+  void set_key_time(Instant time) { key_time_ = time; }
   void set_locator(const Ipv6Address& locator);
   void set_address_active(bool is_active) { is_address_active_ = is_active; }
 
@@ -55,6 +57,8 @@ class RecordSigner {
   [[nodiscard]] bool has_locator() const { return record_.sequence != 0; }
   [[nodiscard]] const LocatorRecord& get_record() const { return record_; }
   [[nodiscard]] Duration get_uptime(Instant now) const { return now - start_time_; }
+  /// Returns the LocatorRecord::uptime of an answer, which decides between clones.
+  [[nodiscard]] Duration get_key_age(Instant now) const { return now - key_time_; }
   [[nodiscard]] LocatorRecord sign_answer(Instant now, std::uint64_t nonce) const;
   /// `content` must identify its type, so that the signature is valid for no other.
   [[nodiscard]] std::array<std::uint8_t, 64> sign_content(ByteSpan content) const;
@@ -66,6 +70,7 @@ class RecordSigner {
   StableId id_ = 0;
   LocatorRecord record_;
   Instant start_time_;
+  Instant key_time_ = start_time_;
   bool is_address_active_ = true;
 };
 

@@ -261,10 +261,12 @@ void Resolver::handle_unreachable_locator(StableId id) {
 
 bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant start_time) {
   Entry* entry = find_or_add_entry(correspondent.id);
-  if (entry == nullptr || entry->locator || entry->lookup) return false;
-  start_lookup(*entry, correspondent.locator);
+  if (entry == nullptr || entry->locator || is_unreachable(*entry)) return false;
+  // A requester that is not proven yet may have lost the answer, and its reverse lookup is slow.
+  const std::optional<Ipv6Address> claimed_locator = find_locator(correspondent.id);
+  start_lookup(*entry, claimed_locator.value_or(correspondent.locator));
   entry->lookup->next_attempt = start_time;
-  entry->is_silent = true;
+  entry->is_silent |= !claimed_locator;
   return true;
 }
 

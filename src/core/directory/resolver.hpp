@@ -46,7 +46,7 @@ class Resolver {
   /// Confirms the locator of `id` soon. Call repeatedly while packets to it find no route.
   void handle_unreachable_locator(StableId id);
   void handle_routed_locator(StableId id) { entries_.at(id).unrouted_end = {}; }
-  /// Starts a lookup at `start_time` and returns true, unless `correspondent` is known or being looked up.
+  /// Starts a lookup at `start_time` and returns true, unless `correspondent` is proven or has an urgent one.
   bool contact_correspondent(const Correspondent& correspondent, Instant start_time);
   /// Searches at once for every owner that has not answered, and returns whether there is one. Call when more
   /// nodes may be reachable.

@@ -533,6 +533,31 @@ TEST_F(ResolverTest, LaterCloneYieldsIfTheDelayHidesTheOrderOfTheStarts) {
   }
 }
 
+TEST_F(ResolverTest, CloneThatLoadedTheKeyLaterYieldsAlthoughItStartedFirst) {
+  TestNode clone(2, 9);
+  server.context.now += 10s;
+  clone.context.now += 1h;
+  clone.endpoint.signer.set_key_time(clone.context.now);
+  EXPECT_FALSE(run_clone_probe(server, clone, 1ms, 1ms));
+  EXPECT_TRUE(run_clone_probe(clone, server, 1ms, 1ms));
+}
+
+TEST_F(ResolverTest, HintsOfSeveralReplicasShareOneProbe) {
+  for (int count = 0; count < 6; ++count) server.clone_detector.handle_hint({make_locator(9)});
+  EXPECT_EQ(server.count_datagrams(1s), 1U);
+  server.clone_detector.handle_hint({make_locator(9)});
+  EXPECT_EQ(server.count_datagrams(0s), 1U);
+}
+
+TEST_F(ResolverTest, RecoveryQueriesARequesterThatMayHaveLostTheAnswer) {
+  CorrespondentRecovery recovery(server.context, server.resolver, server.notifier, server.clone_detector);
+  recovery.start_searches();
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  server.count_datagrams(1s);
+  recovery.handle_correspondents({{client.id, make_locator(1)}});
+  EXPECT_EQ(server.count_datagrams(900ms), 2U);
+}
+
 TEST_F(ResolverTest, OneOfTwoClonesThatStartedTogetherYields) {
   TestNode clone(2, 9);
   int yield_count = 0;

@@ -23,6 +23,7 @@ void SearchRouter::forward_search(const Search& search) {
   // Two adjacent clones would otherwise pass it back and forth forever.
   if (search.level == Search::kOwner) return;
   send_to_adjacent_owner(search.query);
+  if (search.level > 0 && search.query.attempt > 1) search_exporters(search.query);
   if (search.level == Search::kWholeNetwork) {
     // A network whose root has level 1 has no home group.
     if (const Membership* group = find_own_group(groups_, 1)) search_group(search.query, *group, true);
@@ -31,6 +32,15 @@ void SearchRouter::forward_search(const Search& search) {
              group != nullptr && group->level == search.level) {
     search_group(search.query, *group, true);
   }
+}
+
+// The route to a split network leads to one part only. Exports keep the locators of the others reachable.
+void SearchRouter::search_exporters(const Query& query) {
+  const auto routes = groups_.get_global_routes().list_routes(DestinationKind::kExport);
+  if (routes.empty()) return;
+  // One exporter for each attempt at most doubles the searches that this node sends.
+  const Path& path = routes[query.attempt % routes.size()]->path;
+  if (!path.empty()) send_search(path, Search{query, 0, Search::kOwner});
 }
 
 // No user waits for a node's search for its own clones.

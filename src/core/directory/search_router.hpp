@@ -18,6 +18,7 @@ class SearchRouter {
   void send_search(const Path& path, const Search& search);
   bool send_to_adjacent_owner(const Query& query);
   void search_nearby_groups(const Query& query);
+  void search_exporters(const Query& query);
   void search_network(const Query& query);
   void search_group(const Query& query, const Membership& group, bool includes_own_children);
 

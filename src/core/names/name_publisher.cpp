@@ -56,6 +56,7 @@ void NamePublisher::apply_notice(const ConflictNotice& notice) {
 void NamePublisher::update_signature() {
   if (record_.public_key == signer_.get_record().public_key) return;
   record_.public_key = signer_.get_record().public_key;
+  if (record_.conflicting_owner == signer_.get_id()) record_.conflicting_owner = 0;
   ++record_.sequence;
   record_.signature = signer_.sign_content(record_.encode_signed_content());
   replica_ = 0;
