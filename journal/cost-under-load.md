@@ -4,9 +4,12 @@
 
 **Cause.** The minimum round trip covered only the latest minute. A standing queue then counted as delay, and its drops as link loss.
 
-**Fix.** The daemon reports each interface's byte rate in both directions, since the receiver of a flow may send nothing. Above a quarter of the link's rate, round trips can only lower the minimum.
-An adjacency that begins under load has no delay cost, and takes a long round trip for a queue, until it has been measured without load.
+**Fix.** The daemon reports each interface's byte rate in both directions, since the receiver of a flow may send nothing. Above half of the link's rate, round trips can only lower the minimum.
+With a configured rate, an adjacency that begins under load has no delay cost, and takes a long round trip for a queue, until it has been measured without load.
 
-**Limits.** A real increase of the delay counts only once the load falls. A queue that only other hosts' traffic fills still looks like delay.
+**Failed attempt.** The first fix compared the load with a quarter of a rate that is capped at 8 Mbit/s. The model tester of the link fixes showed that 3 Mbit/s on a fast link then
+hid all loss after its delay had risen (`LinkCostTest.CountsLossAfterTheDelayRisesUnderPartialLoad`).
+
+**Limits.** Without a configured rate, an adjacency that begins behind a standing queue takes it for delay. A real increase of the delay counts only once the load falls. A queue that only other hosts' traffic fills still looks like delay.
 
 **Test.** `LinkCostTest.IgnoresAStandingQueueThatOutlastsTheMinimumRoundTrip`.

@@ -16,6 +16,10 @@ would wait too, so its limits are unchanged.
 **Alternatives.** The interface's receive counter needs no packet socket, but does not say who sent the traffic: on a shared segment, or with
 management traffic, a dead neighbor would stay. Resuming a closed session would come after addressing had seen the failure.
 
+**Failed attempt.** A packet socket sees frames before the firewall does. The model tester of the link fixes showed that a drop rule at the receiver then kept the adjacency for 57 s. Link packets are
+therefore sampled too, and three that the daemon does not get end the postponement (`test_traffic_does_not_keep_an_adjacency_that_the_receiver_filters`).
+The traffic of a rebooted neighbor kept its former adjacency as long, so a MAC address that a responsive neighbor has is not sampled.
+
 **Cost.** A silent cut of a link on which only one end probes at the busy interval ends the adjacency after up to 5.7 s instead of 1.1 s. Routes
 leave it as early as before. The systemd unit allows `AF_PACKET`. Both ends need the fix; version 0.2.0 ignores the flag.
 

@@ -14,6 +14,8 @@ namespace {
 /// Between the requests on one interface. A stopped queue makes the interface look idle.
 constexpr Duration kBusyEchoInterval = 2s;
 constexpr Duration kIdleEchoInterval = 6s;
+/// Between the requests to one neighbor of a busy shared interface, if its pacing rate allows that.
+constexpr Duration kMaxBusyNeighborEchoInterval = 6s;
 constexpr Duration kEchoRetryInterval = 200ms;
 constexpr Duration kEchoPollInterval = 1s;
 /// The bytes of a request and its reply.
@@ -26,6 +28,8 @@ constexpr int kDefectReplyCount = 16;
 /// Behind a queue, most requests without priority may be dropped.
 constexpr int kQueuedDefectReplyCount = 40;
 constexpr Duration kMinEchoQueueDelay = 50ms;
+/// A link that runs at its rate may queue a request for this long.
+constexpr Duration kMaxEchoQueueDelay = 1min;
 /// Retries end once they exceed four for each reply by this count.
 constexpr int kMaxUnansweredEchoCount = 8;
 /// The neighbor's replies may be in the stopped queue, where a few hundred of them block all its ICMPv6
@@ -94,8 +98,10 @@ void BestEffortProber::update_links(const std::vector<NeighborStatus>& neighbors
     if (entry && entry.mapped().established_at == neighbor.established_at) {
       links_.insert(std::move(entry));
     } else {
-      links_.emplace(neighbor.get_peer_address(),
-                     Link{.established_at = neighbor.established_at, .answered_at = neighbor.established_at});
+      const int reply_count = neighbor.has_defect(LinkDefect::kBestEffortLoss) ? kQueuedDefectReplyCount : 0;
+      links_[neighbor.get_peer_address()] = {.established_at = neighbor.established_at,
+                                             .answered_at = neighbor.established_at,
+                                             .priority_reply_count = reply_count};
     }
   }
 }
@@ -121,9 +127,10 @@ void BestEffortProber::receive_replies(Instant now) {
 void BestEffortProber::poll_link(Instant now, const NeighborStatus& neighbor, Link& link) {
   if (link.answered_at != link.established_at) link_layer_.report_echo_support(neighbor.id);
   const Duration queue_delay = link.round_trip_time - neighbor.info.round_trip_time;
+  const bool is_overloaded = neighbor.is_loaded && !neighbor.has_defect(LinkDefect::kBestEffortLoss);
   link.is_defective = link.priority_reply_count >=
                           (queue_delay > kMinEchoQueueDelay ? kQueuedDefectReplyCount : kDefectReplyCount) &&
-                      now - link.answered_at > 2 * queue_delay;
+                      now - link.answered_at > (is_overloaded ? kMaxEchoQueueDelay : 2 * queue_delay);
   link_layer_.set_defect(now, neighbor.id, LinkDefect::kBestEffortLoss, link.is_defective);
   if (link.is_defective) {
     const Duration interval =
@@ -146,7 +153,9 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
                 [&](const auto& entry) { return now >= entry.second + kMaxDefectEchoInterval; });
   // The first sign of a defect on an interface has all its neighbors probed, since they may share the queue.
   std::set<InterfaceIndex> suspect_indexes;
+  std::map<InterfaceIndex, int> neighbor_counts;
   for (const auto& [peer, link] : links_) {
+    ++neighbor_counts[peer.first];
     if (link.priority_reply_count >= kDefectReplyCount / 4 && !link.is_defective)
       suspect_indexes.insert(peer.first);
   }
@@ -157,13 +166,17 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
     if (link.is_defective || neighbor.info.is_marginal || is_link_layer_affected(neighbor) ||
         now < std::max(link.established_at, link.probed_at) + kBusyEchoInterval)
       continue;
-    if (suspect_indexes.contains(index)) {
+    const Duration min_interval = kEchoSpacingFactor * compute_exchange_time(neighbor);
+    const bool is_overdue =
+        neighbor.is_busy &&
+        now >= link.probed_at + std::max(kMaxBusyNeighborEchoInterval, neighbor_counts[index] * min_interval);
+    if (is_overdue || suspect_indexes.contains(index)) {
       send_requests(now, neighbor, link);
       continue;
     }
     const auto probe_time = interface_probe_times_.find(index);
-    const Duration interval = std::max(neighbor.is_busy ? kBusyEchoInterval : kIdleEchoInterval,
-                                       kEchoSpacingFactor * compute_exchange_time(neighbor));
+    const Duration interval =
+        std::max(neighbor.is_busy ? kBusyEchoInterval : kIdleEchoInterval, min_interval);
     if (probe_time != interface_probe_times_.end() && now < probe_time->second + interval) continue;
     const NeighborStatus*& next = next_neighbors[index];
     if (next == nullptr || link.probed_at < links_.at(next->get_peer_address()).probed_at) next = &neighbor;

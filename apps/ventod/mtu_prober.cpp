@@ -79,6 +79,7 @@ void MtuProber::update_links(Instant now, const std::vector<NeighborStatus>& nei
     if (interface == nullptr) continue;
     Link link{neighbor.id, std::clamp(interface->link.mtu, kMinIpv6Mtu, kMaxProbeSize),
               neighbor.established_at};
+    link.is_below_minimum = neighbor.has_defect(LinkDefect::kSmallMtu);
     const auto entry = previous.find(peer);
     if (entry != previous.end() && entry->second.neighbor == link.neighbor &&
         entry->second.interface_mtu == link.interface_mtu)
@@ -103,7 +104,7 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
                                     const Segment& segment) const {
   if (link.is_searching()) return link.probed_at + link.attempt_pacing_time;
   // The idle traffic of a shared segment must not grow with the number of pairs.
-  if (!neighbor.is_busy && !link.is_below_minimum && (link.search || segment.neighbor_count > 1))
+  if (!neighbor.is_busy && !neighbor.info.is_suspect && (link.search || segment.neighbor_count > 1))
     return kNever;
   const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
   const bool is_slow = has_long_round_trip && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
@@ -152,6 +153,7 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   link.probed_at = now;
   if (!link.search || !link.search->is_running()) {
     link.search.emplace(link.interface_mtu);
+    link.search_started_at = now;
     link.search_pacing_time = {};
     link.probe_round_trip_time = kMinReplyTimeout;
   }
@@ -205,10 +207,20 @@ void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
   link_layer_.charge_host_packet(now, link.neighbor, byte_count - attempt.size);
   link.attempt_pacing_time = compute_transmission_time(byte_count, attempt.neighbor.pacing_rate_kbit);
   link.search_pacing_time += link.attempt_pacing_time;
-  // A full queue with a limit in bytes also admits only small packets, and load must not move routes.
-  const bool is_ambiguous = !is_delivered && attempt.neighbor.has_queue &&
-                            link.search->get_state() == MtuSearch::State::kTestingMinimum;
-  link.search->record_attempt(is_ambiguous ? MtuSearch::Outcome::kBothLost : attempt.outcome);
+  MtuSearch::Outcome outcome = attempt.outcome;
+  if (outcome == MtuSearch::Outcome::kOnlyProbeLost &&
+      link.search->get_state() == MtuSearch::State::kTestingMinimum) {
+    if (attempt.neighbor.full_packet_sent_at >= link.search_started_at) {
+      // A firewall drops only large echo requests.
+      outcome = MtuSearch::Outcome::kDelivered;
+    } else if (attempt.neighbor.has_queue) {
+      // A full queue with a limit in bytes also admits only small packets, and load must not move routes.
+      outcome = MtuSearch::Outcome::kBothLost;
+    } else {
+      link_layer_.send_padded_probe(now, link.neighbor);
+    }
+  }
+  link.search->record_attempt(outcome);
   apply_result(attempt.peer, link, *link.search);
 }
 

@@ -35,6 +35,7 @@ class MtuProber {
     Duration probe_round_trip_time{};
     /// The latest search.
     std::optional<MtuSearch> search;
+    Instant search_started_at{};
     bool is_below_minimum = false;
     /// The routes have the lower bound of a search that has not completed.
     bool is_mtu_provisional = false;

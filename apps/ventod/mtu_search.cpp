@@ -15,14 +15,19 @@ MtuSearch::MtuSearch(std::uint32_t interface_mtu)
       upper_bound_(interface_mtu) {}
 
 std::uint32_t MtuSearch::get_probe_size() const {
+  if (state_ == State::kTestingMinimum) return kMinIpv6Mtu;
   return state_ == State::kTestingInterfaceMtu ? upper_bound_ : (lower_bound_ + upper_bound_ + 1) / 2;
 }
 
 void MtuSearch::record_attempt(Outcome outcome) {
   if (outcome == Outcome::kBothLost) {
-    if (++timeout_count_ == kMaxConsecutiveTimeouts)
-      state_ = state_ == State::kTestingMinimum ? State::kComplete : State::kInconclusive;
-    return;
+    if (++timeout_count_ < kMaxConsecutiveTimeouts) return;
+    if (state_ != State::kTestingMinimum) {
+      state_ = State::kInconclusive;
+      return;
+    }
+    // Without evidence, the link is assumed to deliver the minimum.
+    outcome = Outcome::kDelivered;
   }
   timeout_count_ = 0;
   if (outcome == Outcome::kDelivered) {
@@ -33,11 +38,12 @@ void MtuSearch::record_attempt(Outcome outcome) {
     upper_bound_ = get_probe_size() - 1;
   }
   probe_loss_count_ = 0;
-  if (lower_bound_ != upper_bound_) {
-    state_ = lower_bound_ < upper_bound_ ? State::kBisecting : State::kBelowMinimum;
+  if (state_ == State::kTestingInterfaceMtu && outcome != Outcome::kDelivered) {
+    state_ = State::kTestingMinimum;
+  } else if (upper_bound_ < lower_bound_) {
+    state_ = State::kBelowMinimum;
   } else {
-    const bool is_tested = lower_bound_ > kMinIpv6Mtu || state_ == State::kTestingMinimum;
-    state_ = is_tested ? State::kComplete : State::kTestingMinimum;
+    state_ = lower_bound_ == upper_bound_ ? State::kComplete : State::kBisecting;
   }
 }
 

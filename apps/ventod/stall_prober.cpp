@@ -14,6 +14,7 @@ constexpr Duration kIdleSocketTimeout = 2s;
 constexpr int kMaxAnswersPerPoll = 256;
 constexpr Duration kIdleSamplerTimeout = 1min;
 constexpr Duration kTrafficSampleInterval = 50ms;
+constexpr Duration kTrafficReportInterval = 400ms;
 constexpr std::array<std::uint8_t, sizeof(icmp6_hdr)> kEchoRequest{ICMP6_ECHO_REQUEST};
 
 /// An ICMPv6 message. An error quotes the headers of the packet that caused it.
@@ -63,13 +64,18 @@ void StallProber::receive_answers(Instant now) {
 
 void StallProber::sample_traffic(Instant now) {
   sample_at_ = now + kTrafficSampleInterval;
-  for (const auto& [peer, kind] : frame_sampler_.receive_samples())
+  for (const auto& [peer, kind] : frame_sampler_.receive_samples()) {
     link_layer_.report_inbound_traffic(now, peer, kind);
+    if (kind != TrafficKind::kLinkPacket) traffic_times_[peer] = now;
+  }
+  std::erase_if(traffic_times_,
+                [now](const auto& entry) { return now >= entry.second + kTrafficReportInterval; });
   FrameSampler::SenderMap senders;
   for (const NeighborInfo& neighbor : link_layer_.list_unresponsive_neighbors(now)) {
     active_at_ = now;
+    const PeerAddress peer{neighbor.interface_index, neighbor.address};
     if (senders.size() < FrameSampler::kMaxSenderCount)
-      senders[{neighbor.interface_index, neighbor.address}] = neighbor.mac_address;
+      senders[peer] = {neighbor.mac_address, traffic_times_.contains(peer)};
   }
   frame_sampler_.set_senders(std::move(senders));
 }

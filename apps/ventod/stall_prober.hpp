@@ -29,6 +29,8 @@ class StallProber {
   /// Open only while a neighbor is silent, since it gets a copy of every echo reply to this host.
   std::optional<DatagramSocket> socket_;
   FrameSampler frame_sampler_;
+  /// The recent samples of user traffic.
+  std::map<PeerAddress, Instant> traffic_times_;
   /// When a neighbor was last silent or unresponsive.
   Instant active_at_{};
   Instant sample_at_{};

@@ -109,3 +109,50 @@ def test_doctor_reports_a_small_ipv6_mtu_setting(pair):
     pair[0].run_command("sysctl net.ipv6.conf.mesh-1.mtu=1280")
     [problem] = list_problems(pair[0], "mtu")
     assert "MTU 1280 in net.ipv6.conf.mesh-1.mtu" in problem
+
+
+def test_filter_for_large_echo_requests_is_no_defect(network):
+    first, second = hosts = network.add_chain(2)
+    second.add_firewall_rule("input", "icmpv6 type echo-request meta length > 1000 drop")
+    start_mesh(hosts, "--interface-rate=mesh*=100000")
+    assert "delivers 1280 bytes" in wait_until(lambda: first.get_events("link_mtu"))[0]
+
+
+@pytest.mark.parametrize(
+    "match, field",
+    [("ip6 dscp != cs6", "drops_best_effort"), ("meta length > 1000", "is_below_minimum_mtu")],
+    ids=["best_effort", "below_minimum_mtu"],
+)
+def test_restarted_daemon_learns_of_a_defect_from_its_neighbor(network, match, field):
+    first, second = network.start_chain(2, "--interface-rate=mesh*=100000")
+    first.start_process(["ping", "-q", "-i", "0.05", second.get_locator()])
+    second.add_firewall_rule("prerouting", f"iifname mesh-0 {match} drop")
+    wait_until(lambda: first.get_report("neighbors")[0][field])
+    wait_until(lambda: second.get_report("neighbors")[0]["is_suspect"])
+    # The restarted daemon cannot find the defect itself.
+    first.add_firewall_rule("output", "icmpv6 type echo-request drop")
+    first.stop_daemon()
+    first.start_daemon()
+    time.sleep(3)
+    assert wait_until(lambda: first.get_report("neighbors"))[0]["is_suspect"]
+
+
+def test_defect_of_any_neighbor_on_a_busy_segment_is_found_in_time(network):
+    source, target, station = (network.add_host() for _ in range(3))
+    # Each interface of the station is one more neighbor of the source.
+    switch = network.add_segment([source, target] + [station] * 20)
+    start_mesh([source, target, station], "--interface-rate=mesh*=100000")
+    source.start_process(["ping", "-q", "-i", "0.05", station.get_locator()])
+    source_address, target_address = (
+        host.get_report("interfaces")[0]["address"] for host in (source, target)
+    )
+    match = f"iifname mesh1-{switch.name} ip6 saddr {source_address} ip6 dscp != cs6"
+    # The fault follows a request, which is the worst case.
+    target.add_firewall_rule("input", f"{match} icmpv6 type echo-request counter")
+    wait_until(lambda: "packets 0 " not in target.run_command("nft list table inet test").stdout, 60)
+    target.add_firewall_rule("prerouting", f"{match} drop")
+    wait_until(
+        lambda: [row["address"] for row in source.get_report("neighbors") if row["drops_best_effort"]]
+        == [target_address],
+        FAULT_TIMEOUT_S + 3,
+    )

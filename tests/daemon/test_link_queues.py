@@ -4,7 +4,7 @@ import socket
 import time
 
 import pytest
-from daemon_network import start_mesh
+from daemon_network import LINK_PORT, start_mesh, wait_until
 from known_issues import expect_known_issue, mark_known_issue
 
 
@@ -55,3 +55,13 @@ def test_burst_to_another_station_does_not_end_the_adjacency(network):
     transfer_burst(source, receiver)
     with expect_known_issue():
         assert not bystander.get_events("neighbor_lost")
+
+
+@pytest.mark.parametrize("match", ["", f"udp dport {LINK_PORT}"], ids=["all_packets", "link_packets"])
+def test_traffic_does_not_keep_an_adjacency_that_the_receiver_filters(chain, match):
+    source, sender, receiver = chain
+    source.start_process(["ping", "-q", "-i", "0.01", receiver.get_locator()])
+    # The longest postponement needs an earlier echo reply.
+    time.sleep(4)
+    receiver.add_firewall_rule("prerouting", f"iifname mesh-1 {match} drop")
+    wait_until(lambda: sender.get_events("neighbor_lost") and receiver.get_events("neighbor_lost"), 20)

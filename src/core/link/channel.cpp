@@ -39,7 +39,7 @@ constexpr Duration kUnbatchedBacklog = 3 * kBatchInterval;
 constexpr std::size_t kHandshakeSize = 400;
 constexpr Duration kRecoveryProbeInterval = 500ms;
 /// A radio may deliver only this fraction of the rate that a train has measured.
-constexpr int kLoadedRateDivisor = 4;
+constexpr int kLoadedRateDivisor = 2;
 /// TCP senders pause for many seconds behind a long queue. A delay that lasts longer is that of the link.
 constexpr Duration kMaxQueueDrainTime = 1min;
 
@@ -111,6 +111,11 @@ void Channel::request_probe(Instant now) {
     is_probe_due_ = true;
     flush_at_ = now;
   }
+}
+
+void Channel::request_padded_probe(Instant now) {
+  trial_packet_count_ = std::max(trial_packet_count_, 1);
+  flush_at_ = now;
 }
 
 void Channel::request_hello_report(Instant now) {
@@ -221,6 +226,8 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
                                           : fields.ack_delay;
       quality_.record_response_time(std::max(now - packet->sent_at - excluded_delay, Duration::zero()));
     }
+    if (packet->size >= kFullPacketSize && acknowledged_.contains(packet->number))
+      full_packet_sent_at_ = packet->sent_at;
     size_limiter_.record_outcome(now, packet->is_large, acknowledged_.contains(packet->number));
   }
   flight_.erase(flight_.begin(), packet);
@@ -239,8 +246,9 @@ std::int64_t Channel::get_capacity() const {
 
 void Channel::update_load(Instant now) {
   const std::int64_t rate =
-      policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate();
-  if (policy_.load * kLoadedRateDivisor >= (rate != 0 ? std::min(rate, kReferenceRate) : kDefaultCapacity)) {
+      policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_unlimited_rate();
+  if (rate != 0 && policy_.load * kLoadedRateDivisor >= rate) {
+    rate_meter_.record_load();
     loaded_at_ = now;
     is_loaded_ = true;
   } else if (!cost_.has_queue() || now >= loaded_at_ + kMaxQueueDrainTime) {
@@ -546,6 +554,8 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.loss_percent = static_cast<std::uint32_t>(std::lrint(100 * quality_.get_round_trip_loss()));
   status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
   status.has_queue = cost_.has_queue() && is_loaded_;
+  status.is_loaded = is_loaded_;
+  status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);
   status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;
   status.is_busy = now < policy_.probing.busy_until;

@@ -52,6 +52,7 @@ class Channel {
   bool request_batched_transmission(Instant now);
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);
+  void request_padded_probe(Instant now);
   void request_hello_report(Instant now);
   /// `full_time` is the get_pacer_full_time of the previous adjacency with this peer.
   void resume_pacer(Instant now, Instant full_time);
@@ -148,6 +149,8 @@ class Channel {
   /// When the latest packet with segments was sent, if it had free space.
   Instant partial_packet_time_ = Instant::min();
   Instant loaded_at_{};
+  /// See NeighborStatus::full_packet_sent_at.
+  Instant full_packet_sent_at_ = Instant::min();
   Instant exhaustion_start_{};
   Instant exhaustion_end_{};
   PriorityCredits credits_;

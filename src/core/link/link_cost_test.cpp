@@ -141,8 +141,11 @@ TEST_P(LinkCostTest, IgnoresAStandingQueueThatOutlastsTheMinimumRoundTrip) {
   Network network(GetParam(), {.delay = 3ms, .rate_kbit = 12'000, .max_queue_delay = 300ms});
   network.run_for(10s);
   for (int second = 0; second < 150; ++second) {
-    // The second adjacency never has a round trip without the queue.
-    if (second == 80) network.restart_host(network.right);
+    // The second adjacency never has a round trip without the queue, and cannot measure its rate.
+    if (second == 80) {
+      network.left.interface.rate_kbit = 12'000;
+      network.restart_host(network.left);
+    }
     for (Host& host : network.hosts) host.link->report_load(kInterface, 1'500'000);
     for (const Instant end = network.now + 1s; network.now < end;) {
       network.left.enqueue_frame(network.now, 1500);
@@ -152,6 +155,16 @@ TEST_P(LinkCostTest, IgnoresAStandingQueueThatOutlastsTheMinimumRoundTrip) {
       EXPECT_EQ(get_cost(network), kBaseCost) << second;
     }
   }
+}
+
+TEST_P(LinkCostTest, CountsLossAfterTheDelayRisesUnderPartialLoad) {
+  Network network(GetParam(), {.rate_kbit = 50'000});
+  network.run_for(10s);
+  for (Host& host : network.hosts) host.link->report_load(kInterface, 400'000);
+  network.run_busy_for(15s);
+  for (Host& host : network.hosts) host.conditions = {.delay = 15ms, .loss_percent = 20, .rate_kbit = 50'000};
+  network.run_busy_for(90s);
+  EXPECT_GT(get_cost(network), 3 * kBaseCost);
 }
 
 TEST_P(LinkCostTest, IgnoresAnOverloadedQueue) {

@@ -229,6 +229,13 @@ void LinkLayer::report_echo_support(NeighborId neighbor) {
   if (Peer* peer = state_->find_neighbor(neighbor)) peer->get_channel().get_liveness().record_echo_support();
 }
 
+void LinkLayer::send_padded_probe(Instant now, NeighborId neighbor) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().request_padded_probe(now);
+    peer->update_deadline(now);
+  }
+}
+
 void LinkLayer::set_defect(Instant now, NeighborId neighbor, LinkDefect defect, bool is_present) {
   state_->now = now;
   if (Peer* peer = state_->find_neighbor(neighbor)) peer->set_defect(now, defect, is_present);
@@ -251,7 +258,15 @@ void LinkLayer::report_stall(Instant now, const PeerAddress& address, bool is_st
 std::vector<NeighborInfo> LinkLayer::list_unresponsive_neighbors(Instant now) const {
   std::vector<NeighborInfo> neighbors;
   for (const auto& [id, peer] : state_->context.neighbors) {
-    if (peer->get_channel().get_liveness().is_unresponsive(now)) neighbors.push_back(peer->get_info());
+    if (!peer->get_channel().get_liveness().is_unresponsive(now)) continue;
+    const NeighborInfo& info = peer->get_info();
+    // After a reboot, the frames with this MAC address belong to an adjacency with another address.
+    bool is_superseded = false;
+    state_->visit_peers(info.interface_index, [&](Peer& other) {
+      is_superseded |= other.has_session() && other.get_info().mac_address == info.mac_address &&
+                       !other.get_channel().get_liveness().is_unresponsive(now);
+    });
+    if (!is_superseded) neighbors.push_back(info);
   }
   return neighbors;
 }

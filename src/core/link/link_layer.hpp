@@ -65,7 +65,9 @@ class LinkLayer {
   void charge_host_packet(Instant now, NeighborId neighbor, std::size_t size);
   /// Reports that the kernel of `neighbor` answers echo requests, so report_stall would show a stall.
   void report_echo_support(NeighborId neighbor);
-  /// The link is suspect while it has any defect.
+  /// Sends a link packet of 1,280 bytes. NeighborStatus::full_packet_sent_at shows whether it arrives.
+  void send_padded_probe(Instant now, NeighborId neighbor);
+  /// Both ends suspect the link while it has any defect.
   void set_defect(Instant now, NeighborId neighbor, LinkDefect defect, bool is_present);
   /// Returns the neighbors that have missed a probe since the last call. The host sends one packet to
   /// the kernel of each.
@@ -73,8 +75,7 @@ class LinkLayer {
   /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the link does not
   /// become suspect and the adjacency stays up, for a few more probes.
   void report_stall(Instant now, const PeerAddress& address, bool is_stalled);
-  /// Returns the neighbors whose acknowledgment is overdue, so that the host reports their traffic. It omits
-  /// those with a recent report, whose frames would otherwise displace the samples of the others.
+  /// Returns the neighbors whose acknowledgment is overdue, so that the host reports their traffic.
   [[nodiscard]] std::vector<NeighborInfo> list_unresponsive_neighbors(Instant now) const;
   /// Reports that a frame of an unresponsive neighbor has arrived. Its acknowledgment may be queued behind
   /// such frames, so the adjacency stays up at both ends.

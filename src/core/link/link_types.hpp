@@ -55,10 +55,11 @@ constexpr Duration get_max_stall_time(Duration lease_duration) {
 /// An interface, and the link-local address of a peer on it.
 using PeerAddress = std::pair<InterfaceIndex, Ipv6Address>;
 
-/// A unicast frame from a neighbor, other than a link packet or link-local ICMPv6.
+/// A unicast frame from a neighbor, other than link-local ICMPv6.
 enum class TrafficKind : std::uint8_t {
   kMesh,   ///< Its source or destination is a mesh address, so such frames stop with the neighbor's routes.
-  kOther,  ///< It may continue although the neighbor no longer uses the link.
+  kOther,  ///< It may continue although the neighbor has stopped using the link.
+  kLinkPacket,  ///< If the channel does not receive it, a filter explains the silence, and no queue.
 };
 
 struct InterfaceConfig {
@@ -144,8 +145,14 @@ struct NeighborStatus {
   bool is_saturated = false;
   /// The pacer's bucket is nearly full.
   bool has_spare_budget = false;
+  /// The load of the interface is near the rate of the link.
+  bool is_loaded = false;
+  /// When the latest acknowledged link packet of 1,280 bytes was sent.
+  Instant full_packet_sent_at = Instant::min();
+  /// Those that this end has found. They outlast the adjacency.
   std::vector<LinkDefect> defects;
 
+  [[nodiscard]] bool has_defect(LinkDefect defect) const { return std::ranges::count(defects, defect) > 0; }
   [[nodiscard]] PeerAddress get_peer_address() const { return {info.interface_index, info.address}; }
 };
 

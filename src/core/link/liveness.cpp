@@ -42,7 +42,7 @@ constexpr Duration kFinalRetrySilence = 8s;
 /// One of those retries for this many bytes of capacity takes less than 10%.
 constexpr std::int64_t kBytesPerFinalRetry = 1000;
 constexpr Duration kMinUnresponsiveTime = 200ms;
-constexpr Duration kInboundTrafficInterval = 400ms;
+constexpr std::uint32_t kMaxUnreceivedPacketCount = 3;
 /// How long one inbound frame postpones the failure, in addition to the congestion delay.
 constexpr Duration kInboundTrafficLifetime = 2s;
 /// Exceeds the longest interval between the probes that carry a traffic report.
@@ -62,6 +62,7 @@ constexpr int kRestartTimeFactor = 4;
 
 void Liveness::record_reception(Instant now, const ChannelFields& fields) {
   ++reception_count_;
+  unreceived_packet_count_ = 0;
   heard_at_ = now;
   if (fields.is_probe && retry_count_ == 0)
     previous_probe_arrival_ = std::exchange(latest_probe_arrival_, now);
@@ -76,7 +77,9 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
 
 void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
   if (!is_waiting()) return;
-  heard_at_ = inbound_traffic_at_ = now;
+  if (kind == TrafficKind::kLinkPacket) ++unreceived_packet_count_;
+  if (kind == TrafficKind::kLinkPacket || unreceived_packet_count_ >= kMaxUnreceivedPacketCount) return;
+  heard_at_ = now;
   const bool is_daemon_running =
       kind == TrafficKind::kMesh && has_kernel_answered_ && kernel_answer_count_ < kStallAnswerCount;
   const Instant limit = waiting_since_ + (is_daemon_running ? kQueueTimeFactor : 1) * max_stall_time_;
@@ -86,8 +89,7 @@ void Liveness::record_inbound_traffic(Instant now, TrafficKind kind) {
 }
 
 bool Liveness::is_unresponsive(Instant now) const {
-  return retry_count_ > 0 && now - waiting_since_ >= kMinUnresponsiveTime &&
-         now >= inbound_traffic_at_ + kInboundTrafficInterval && !has_exited_ && !is_on_standby_;
+  return retry_count_ > 0 && now - waiting_since_ >= kMinUnresponsiveTime && !has_exited_ && !is_on_standby_;
 }
 
 bool Liveness::is_failure_postponed(Instant now) const {

@@ -145,7 +145,8 @@ class Liveness {
   /// Until these times, a queue towards this end, or towards the neighbor, explains the lack of progress.
   Instant inbound_queue_deadline_ = Instant::min();
   Instant outbound_queue_deadline_ = Instant::min();
-  Instant inbound_traffic_at_ = Instant::min();
+  /// The link packets that the host has sampled since the latest reception.
+  std::uint32_t unreceived_packet_count_ = 0;
   /// The arrivals of the neighbor's latest two probes, other than during retries.
   Instant latest_probe_arrival_ = Instant::min();
   Instant previous_probe_arrival_ = Instant::min();

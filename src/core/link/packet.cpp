@@ -49,6 +49,7 @@ constexpr std::uint64_t kTrainFlag = 8;
 // The flags 16 and 32 are reserved.
 constexpr std::uint64_t kStandbySupportFlag = 64;
 constexpr std::uint64_t kTrafficReportFlag = 128;
+constexpr std::uint64_t kDefectReportFlag = 256;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
 /// Arithmetic on a decoded clock must not overflow.
@@ -284,6 +285,7 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   channel.is_probe |= (flags & kProbeFlag) != 0;
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   channel.has_traffic_report = (flags & kTrafficReportFlag) != 0;
+  channel.has_defect_report = (flags & kDefectReportFlag) != 0;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
   handshake.accepts_standby = (flags & kStandbySupportFlag) != 0;
   return is_valid;
@@ -323,6 +325,7 @@ Bytes encode_packet(const PacketFields& fields) {
                    (fields.channel.is_probe && !is_compact ? kProbeFlag : 0) |
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.channel.has_traffic_report ? kTrafficReportFlag : 0) |
+                   (fields.channel.has_defect_report ? kDefectReportFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
   if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);

@@ -109,6 +109,8 @@ struct ChannelFields {
   bool has_hello_report = false;
   /// The sender awaits an overdue acknowledgment, while the receiver's other traffic arrives.
   bool has_traffic_report = false;
+  /// The sender has found a LinkDefect.
+  bool has_defect_report = false;
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
   /// Only without segments: the index of the sender's latest hello, and how many of the receiver's it misses.

@@ -12,6 +12,8 @@ constexpr Duration kMaxChallengeDelay = 200ms;
 /// A peer that is heard for this long without answering a challenge is reported as one-way.
 constexpr Duration kOneWayTimeout = 3s;
 constexpr Duration kMaxHandshakeRoundTrip = 5s;
+/// Long enough for a restarted neighbor to find a defect again.
+constexpr Duration kDefectReportLifetime = 30s;
 constexpr std::uint32_t kReportedHelloCount = 3;
 
 Duration get_challenge_interval(Duration elapsed) {
@@ -136,6 +138,7 @@ void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
     ++context_.local.counters.replayed_packet_count;
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
   } else if (session_->channel.receive_packet(now, arrived_at, fields.channel)) {
+    session_->has_defect_report = fields.channel.has_defect_report;
     if (fields.channel.has_hello_report) interface_->record_hello_report(now, context_.random);
     if (session_->channel.needs_hellos(now)) interface_->request_hello(now);
   }
@@ -244,6 +247,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   ++context_.local.counters.neighbor_down_count;
   context_.listener.handle_neighbor_down(session_->id);
   context_.neighbors.erase(session_->id);
+  if (session_->has_defect_report) defect_report_end_ = now + kDefectReportLifetime;
   pacer_full_time_ = session_->channel.get_pacer_full_time();
   closed_node_id_ = session_->info.node_id;
   closed_incarnation_ = session_->info.incarnation;
@@ -329,6 +333,7 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
       fields.type = PacketType::kAccept;
       fields.handshake = make_handshake(now, session_->tokens);
     }
+    fields.channel.has_defect_report = !defects_.empty() || now < defect_report_end_;
     if (channel.build_packet(now, get_segment_capacity(fields.type), fields.channel)) {
       // A restarted peer cannot authenticate a compact packet, and so would not challenge this end.
       if (fields.type == PacketType::kCompact && fields.channel.segments.empty() &&
@@ -360,7 +365,8 @@ void Peer::refresh_state(Instant now) {
   if (session_) {
     session_->info.round_trip_time = session_->channel.get_quality().get_min_round_trip();
     const bool is_marginal = session_->channel.get_link_cost().is_marginal();
-    const bool is_suspect = session_->channel.get_liveness().is_suspect() || !session_->defects.empty();
+    const bool is_suspect =
+        session_->channel.get_liveness().is_suspect() || !defects_.empty() || session_->has_defect_report;
     const bool has_suspicion_changed = std::exchange(session_->info.is_suspect, is_suspect) != is_suspect;
     if (has_suspicion_changed && is_suspect) {
       ++context_.local.counters.suspicion_count;
@@ -378,8 +384,8 @@ void Peer::refresh_state(Instant now) {
 }
 
 void Peer::set_defect(Instant now, LinkDefect defect, bool is_present) {
-  const bool was_present = std::erase(session_->defects, defect) > 0;
-  if (is_present) session_->defects.push_back(defect);
+  const bool was_present = std::erase(defects_, defect) > 0;
+  if (is_present) defects_.push_back(defect);
   if (is_present != was_present) refresh_state(now);
 }
 
@@ -412,7 +418,7 @@ NeighborStatus Peer::get_status(Instant now) const {
   NeighborStatus status{.id = session_->id,
                         .info = session_->info,
                         .established_at = session_->established_at,
-                        .defects = session_->defects};
+                        .defects = defects_};
   session_->channel.fill_status(now, status);
   return status;
 }

@@ -50,7 +50,6 @@ class Peer {
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
   void refresh_state(Instant now);
   void update_deadline(Instant now);
-  /// Requires a session.
   void set_defect(Instant now, LinkDefect defect, bool is_present);
 
   [[nodiscard]] const PeerKey& get_key() const { return key_; }
@@ -106,7 +105,8 @@ class Peer {
     Channel channel;
     /// Channel::get_queue_size at the latest update_deadline, which follows every change.
     std::size_t queue_size = 0;
-    std::vector<LinkDefect> defects;
+    /// That of the latest packet from the neighbor.
+    bool has_defect_report = false;
     bool is_closing = false;
   };
 
@@ -141,6 +141,10 @@ class Peer {
   std::unique_ptr<Session> session_;
   std::unique_ptr<Attempt> attempt_;
   FlapDamper damper_;
+  /// They outlast a session, so that a restarted neighbor learns of them with its first routes.
+  std::vector<LinkDefect> defects_;
+  /// Until then, this end repeats the defect report that the neighbor sent in the previous session.
+  Instant defect_report_end_ = Instant::min();
   /// The peer's IDs in the latest session that has ended.
   NodeId closed_node_id_ = 0;
   Incarnation closed_incarnation_ = 0;

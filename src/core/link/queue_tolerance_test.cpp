@@ -76,6 +76,12 @@ TEST_P(QueueToleranceTest, TrafficDoesNotKeepAnExitedNeighbor) {
   EXPECT_LT(measure_failure_time(1min, [&] { report_traffic(TrafficKind::kMesh); }), 6s);
 }
 
+TEST_P(QueueToleranceTest, TrafficOfARebootedNeighborDoesNotKeepItsFormerAdjacency) {
+  ++network.left.interface.link_local_address.back();
+  network.restart_host(network.left);
+  EXPECT_LT(measure_failure_time(1min, [&] { report_traffic(TrafficKind::kMesh); }), 6s);
+}
+
 TEST_P(QueueToleranceTest, IdleAdjacencySurvivesTheLongestStallAfterAnEarlierExit) {
   network.right.link->report_stall(network.now, left_address, false);
   network.run_for(5s);

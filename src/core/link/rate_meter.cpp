@@ -23,6 +23,7 @@ void RateMeter::record_train(Instant now, const TrainReport& train, bool has_los
   if (train.size < kMaxPacketSize || (get_rate() != 0 && now < result_time_ + kConfirmationInterval)) return;
   const std::int64_t mean_rate = std::int64_t{train.size} * 1s / std::max<Duration>(train.duration, 1us);
   if (const std::int64_t sustained_rate = compute_sustained_rate(train, {}); sustained_rate > 0) {
+    sustained_rate_ = has_loss ? std::max(sustained_rate_, sustained_rate) : sustained_rate;
     // Loss can join two trains, and the time between them would count.
     if (!has_loss || sustained_rate >= get_rate() || !is_fast(train)) record_rate(now, sustained_rate);
   } else if (!is_fast(train)) {

@@ -21,6 +21,8 @@ class RateMeter {
   void record_train(Instant now, const TrainReport& train, bool has_loss);
   /// Records that user traffic saturates the link. Without a result, it then counts as slow until it is idle.
   void record_saturation() { latest_rate_ = get_rate() == 0 ? kDefaultCapacity : latest_rate_; }
+  /// Records that the load is near get_unlimited_rate, so the next trial must be long enough to verify that.
+  void record_load() { needs_full_trial_ |= get_rate() == kReferenceRate; }
   /// Records that get_deadline has passed, whether or not a trial could start.
   void record_attempt(Instant now) { retry_at_ = now + retry_backoff_.take_interval(); }
 
@@ -31,6 +33,10 @@ class RateMeter {
   [[nodiscard]] bool needs_full_trial() const { return needs_full_trial_; }
   /// In bytes per second, at most kReferenceRate. 0 before the first result.
   [[nodiscard]] std::int64_t get_rate() const { return std::max(latest_rate_, previous_rate_); }
+  /// Like get_rate, without the limit.
+  [[nodiscard]] std::int64_t get_unlimited_rate() const {
+    return get_rate() < kReferenceRate ? get_rate() : std::max(kReferenceRate, sustained_rate_);
+  }
 
  private:
   void record_rate(Instant now, std::int64_t rate);
@@ -41,6 +47,8 @@ class RateMeter {
   Backoff retry_backoff_{50ms, 15min};
   std::int64_t latest_rate_ = 0;
   std::int64_t previous_rate_ = 0;
+  /// That of the latest train that exceeded a shaper's burst.
+  std::int64_t sustained_rate_ = 0;
   bool needs_full_trial_ = false;
   /// The latest result is kReferenceRate, or similar to the previous one.
   bool is_confirmed_ = false;

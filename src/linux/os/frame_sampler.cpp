@@ -35,13 +35,19 @@ sock_filter make_comparison(std::uint32_t value, std::uint8_t skip_count) {
 /// The filter compares the interface, and the last four bytes of the source MAC address.
 void attach_sender_filter(const FileDescriptor& socket, const FrameSampler::SenderMap& senders) {
   std::vector<sock_filter> instructions;
-  for (const auto& [peer, mac_address] : senders) {
-    const bool has_mac_address = mac_address != MacAddress{};
-    instructions.push_back(make_word_load(SKF_AD_OFF + SKF_AD_IFINDEX));
-    instructions.push_back(make_comparison(peer.first, has_mac_address ? 3 : 1));
-    if (has_mac_address) {
-      instructions.push_back(make_word_load(SKF_LL_OFF + ETH_ALEN + 2));
-      instructions.push_back(make_comparison(boost::endian::load_big_u32(&mac_address[2]), 1));
+  for (const auto& [peer, sender] : senders) {
+    // The offset and the expected value of each word.
+    std::vector<std::pair<int, std::uint32_t>> words{{SKF_AD_OFF + SKF_AD_IFINDEX, peer.first}};
+    if (sender.mac_address != MacAddress{})
+      words.emplace_back(SKF_LL_OFF + ETH_ALEN + 2, boost::endian::load_big_u32(&sender.mac_address[2]));
+    if (sender.is_link_local_only)
+      words.emplace_back(offsetof(ip6_hdr, ip6_src),
+                         boost::endian::load_big_u32(kLinkLocalSpace.address.data()));
+    std::size_t remaining_count = 2 * words.size() + 1;
+    for (const auto& [offset, value] : words) {
+      remaining_count -= 2;
+      instructions.push_back(make_word_load(offset));
+      instructions.push_back(make_comparison(value, static_cast<std::uint8_t>(remaining_count)));
     }
     instructions.push_back({BPF_RET | BPF_K, 0, 0, sizeof(SampledHeaders)});
   }
@@ -50,7 +56,7 @@ void attach_sender_filter(const FileDescriptor& socket, const FrameSampler::Send
                     sock_fprog{static_cast<std::uint16_t>(instructions.size()), instructions.data()});
 }
 
-/// Returns no value for a link packet or link-local ICMPv6.
+/// Returns no value for link-local ICMPv6.
 std::optional<TrafficKind> classify_frame(std::uint16_t ethertype, const SampledHeaders& headers) {
   if (ethertype != ETH_P_IPV6) return TrafficKind::kOther;
   for (const in6_addr& address : {headers.ip_header.ip6_src, headers.ip_header.ip6_dst}) {
@@ -58,11 +64,10 @@ std::optional<TrafficKind> classify_frame(std::uint16_t ethertype, const Sampled
     if (kLocatorSpace.contains(prefix) || kStableSpace.contains(prefix)) return TrafficKind::kMesh;
   }
   const std::uint8_t protocol = headers.ip_header.ip6_nxt;
-  const bool is_control_packet =
-      IN6_IS_ADDR_LINKLOCAL(&headers.ip_header.ip6_src) &&
-      (protocol == IPPROTO_ICMPV6 ||
-       (protocol == IPPROTO_UDP && ntohs(headers.udp_header.uh_dport) == kLinkPort));
-  return is_control_packet ? std::nullopt : std::optional(TrafficKind::kOther);
+  if (!IN6_IS_ADDR_LINKLOCAL(&headers.ip_header.ip6_src)) return TrafficKind::kOther;
+  if (protocol == IPPROTO_ICMPV6) return std::nullopt;
+  const bool is_link_packet = protocol == IPPROTO_UDP && ntohs(headers.udp_header.uh_dport) == kLinkPort;
+  return is_link_packet ? TrafficKind::kLinkPacket : TrafficKind::kOther;
 }
 
 }  // namespace
@@ -79,8 +84,8 @@ void FrameSampler::set_senders(SenderMap senders) {
   bind_socket(socket_, sockaddr_ll{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL)});
 }
 
-std::vector<std::pair<PeerAddress, TrafficKind>> FrameSampler::receive_samples() {
-  std::vector<std::pair<PeerAddress, TrafficKind>> samples;
+std::set<std::pair<PeerAddress, TrafficKind>> FrameSampler::receive_samples() {
+  std::set<std::pair<PeerAddress, TrafficKind>> samples;
   for (int count = 0; socket_.is_open() && count < kMaxSampleCount; ++count) {
     SampledHeaders headers{};
     sockaddr_ll source{};
@@ -90,11 +95,12 @@ std::vector<std::pair<PeerAddress, TrafficKind>> FrameSampler::receive_samples()
       break;
     const std::optional<TrafficKind> kind = classify_frame(ntohs(source.sll_protocol), headers);
     if (!kind || source.sll_pkttype != PACKET_HOST) continue;
-    for (const auto& [peer, mac_address] : senders_) {
+    for (const auto& [peer, sender] : senders_) {
+      const MacAddress& mac_address = sender.mac_address;
       if (std::cmp_equal(peer.first, source.sll_ifindex) &&
           (mac_address == MacAddress{} ||
            std::equal(mac_address.begin(), mac_address.end(), source.sll_addr)))
-        samples.emplace_back(peer, *kind);
+        samples.emplace(peer, *kind);
     }
   }
   return samples;
