@@ -68,7 +68,7 @@ Duration compute_exchange_time(const NeighborStatus& neighbor) {
 
 /// Returns whether the link layer's probes have found a failure or a queue, which requests would only load.
 bool is_link_layer_affected(const NeighborStatus& neighbor) {
-  return neighbor.is_saturated || (neighbor.info.is_suspect && neighbor.defects.empty());
+  return neighbor.is_saturated || neighbor.has_missed_probes;
 }
 
 }  // namespace

@@ -172,6 +172,8 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   header.icmp6_data32[0] = attempt_->token;
   Bytes request(size - sizeof(ip6_hdr));
   std::memcpy(request.data(), &header, sizeof(header));
+  // A preemption since `now` must not count as a delay of the link.
+  link.probed_at = read_clock();
   // A failed send is a lost packet.
   for (const ByteSpan payload : {ByteSpan(request), ByteSpan(request).first(sizeof(header))}) {
     if (send_datagram(socket_, {peer.first, {}, peer.second, payload}, 0) == 0)

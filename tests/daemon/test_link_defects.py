@@ -5,6 +5,7 @@ import time
 
 import pytest
 from daemon_network import start_mesh, wait_until
+from known_issues import expect_known_issue, mark_known_issue
 
 FAULT_TIMEOUT_S = 12
 
@@ -156,3 +157,37 @@ def test_defect_of_any_neighbor_on_a_busy_segment_is_found_in_time(network):
         == [target_address],
         FAULT_TIMEOUT_S + 3,
     )
+
+
+def start_slow_segment(network):
+    """Returns a host with 30 neighbors on 256 kbit/s, and the host whose interfaces those are."""
+    access_point, station = network.add_host(), network.add_host()
+    switch = network.add_segment([access_point] + [station] * 30)
+    for index in range(1, 31):
+        switch.run_command(f"bridge link set dev mesh{index}-{station.name} isolated on")
+    start_mesh([access_point, station])
+    wait_until(lambda: len(access_point.get_report("neighbors")) == 30)
+    assert access_point.reload_daemon('interface-rate = ["mesh*=256"]') is None
+    wait_until(lambda: all(row["pacing_kbit"] <= 3 for row in access_point.get_report("neighbors")))
+    return access_point, station
+
+
+@mark_known_issue(
+    "a silent failure on an idle, slow segment takes over 12 s to end the adjacency", is_intermittent=True
+)
+def test_silent_failure_on_a_slow_segment_ends_the_adjacency_in_time(network):
+    access_point, station = start_slow_segment(network)
+    station.add_firewall_rule("postrouting", 'oifname "mesh*" drop')
+    with expect_known_issue():
+        wait_until(lambda: not access_point.get_report("neighbors"), FAULT_TIMEOUT_S)
+
+
+@mark_known_issue("a stopped best-effort queue on a slow or idle segment is found after over 12 s")
+def test_defect_on_a_slow_segment_is_found_in_time(network):
+    access_point, station = start_slow_segment(network)
+    station.add_firewall_rule("prerouting", 'iifname "mesh*" ip6 dscp != cs6 drop')
+    with expect_known_issue():
+        wait_until(
+            lambda: all(row["drops_best_effort"] for row in access_point.get_report("neighbors")),
+            FAULT_TIMEOUT_S,
+        )

@@ -554,6 +554,7 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.loss_percent = static_cast<std::uint32_t>(std::lrint(100 * quality_.get_round_trip_loss()));
   status.pacing_rate_kbit = static_cast<std::uint32_t>(pacer_.get_rate() * 8 / 1000);
   status.has_queue = cost_.has_queue() && is_loaded_;
+  status.has_missed_probes = liveness_.is_suspect();
   status.is_loaded = is_loaded_;
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);

@@ -145,6 +145,8 @@ struct NeighborStatus {
   bool is_saturated = false;
   /// The pacer's bucket is nearly full.
   bool has_spare_budget = false;
+  /// Unanswered probes, and not only a defect, make the link suspect.
+  bool has_missed_probes = false;
   /// The load of the interface is near the rate of the link.
   bool is_loaded = false;
   /// When the latest acknowledged link packet of 1,280 bytes was sent.
