@@ -13,6 +13,7 @@
 | `radio` 93000136 | A marginal link lost every confirmation for 120 s, so the entry and its working route expired | Queries every 250 ms in the last 30 s | `RouteIsConfirmedRepeatedlyBeforeItsEntryExpires` |
 | `mixed` 5207670; probably 8109931 | A rebooted owner's only answer was lost, and both ends retried after 5 s | Recovery makes the reverse lookup of such a requester urgent | `RecoveryQueriesARequesterThatMayHaveLostTheAnswer` |
 | `mixed` 5400287 | The route to a split network led to its other part, so no search reached the owner | Repeated searches also go to the origins of exports | `RepeatedSearchReachesTheOriginOfAnExport` |
+| `radio` 5223003 | Behind marginal links, a running sender counted as silent because lookups of it failed | A query counts as activity for 10 s, and keeps the updates frequent | `RequesterBehindALossyPathHoldsTheDrain...` |
 | `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
 
 The other scenarios have their cause below the directory:

@@ -93,6 +93,8 @@ inline constexpr Duration kMaxDrainHold = 8s;
 inline constexpr Duration kMaxMergeDrainHold = 12s;
 /// The same for a correspondent that was silent before the move, or whose locator has no route.
 inline constexpr Duration kMinDrainHold = 1500ms;
+/// A query shows for this long that its sender runs, even if a lossy path makes lookups of it fail.
+inline constexpr Duration kRequesterActivityPeriod = 10s;
 /// The hold also lasts for this many transmissions, which the window or a stall may delay, up to the total.
 inline constexpr int kMinHeldUpdateCount = 8;
 inline constexpr Duration kMaxTotalDrainHold = 25s;

@@ -64,6 +64,8 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   update.start_time = std::min(update.start_time, context_.now);
   const Duration timeout = resolver_.get_retry_timeout(id);
   const bool is_holding = context_.now < get_hold_end(id, update);
+  const bool is_correspondent_waiting = resolver_.is_responsive(id) && resolver_.is_routed(id) &&
+                                        context_.now < update.start_time + kMaxTotalDrainHold;
   // An update to a silent correspondent does not block the others for the whole flight time.
   const bool expects_reply = update.is_responsive && resolver_.is_routed(id);
   update.flight_end =
@@ -71,7 +73,7 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   update.send_time = context_.now + std::max(timeout, update.backoff.take_interval());
   if (++update.sent_count == 1) {
     update.send_time = std::min(update.send_time, context_.now + max_first_timeout_);
-  } else if (is_holding) {
+  } else if (is_holding || is_correspondent_waiting) {
     // A long estimate of the round trip may be due to a loss, so it applies to a part of the hold only.
     const bool is_slow = resolver_.get_round_trip(id) >= max_first_timeout_;
     const Instant overdue_time = update.start_time + (is_slow ? std::min(timeout, max_hold_ / 2) : 0s);

@@ -57,7 +57,7 @@ class Resolver {
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
-  /// Returns whether `id` has sent a message since its last failed lookup.
+  /// Returns whether `id` has sent a message since its last failed lookup, or a recent query.
   [[nodiscard]] bool is_responsive(StableId id) const;
   /// Returns false for kUnreachableQueryInterval after handle_unreachable_locator, unless a record of `id`
   /// arrives.

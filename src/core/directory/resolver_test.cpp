@@ -197,6 +197,15 @@ TEST_F(ResolverTest, DrainIsHeldThroughManyLostUpdatesButOnlyOnceForADeadCorresp
   EXPECT_LE(client.notifier.get_drain_hold_end(), client.context.now);
 }
 
+TEST_F(ResolverTest, RequesterBehindALossyPathHoldsTheDrainAlthoughItsLookupFailed) {
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 1, 0));
+  server.resolver.confirm_locator(client.id);
+  server.count_datagrams(4s);
+  server.move_to(4);
+  server.count_datagrams(3s);
+  EXPECT_GT(server.notifier.get_drain_hold_end(), server.context.now);
+}
+
 TEST_F(ResolverTest, StallOfTheMoverDoesNotEndTheHold) {
   client.resolver.handle_answer(client.request_answer(server));
   client.move_to(4);
