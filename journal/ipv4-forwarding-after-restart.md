@@ -16,3 +16,6 @@ an earlier version has already left behind is unknown, and ends with a reboot.
 while the daemon is stopped. If the tunnel forwards IPv4, a daemon without a record takes over the present uplinks. Until it
 starts, such a flush leaves forwarding without a filter, which no process can restore. That is open
 (`test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`).
+
+A second model tester showed that the tunnel may have inherited its forwarding from `net.ipv4.conf.default`, so that a restart ended the operator's own.
+With that setting the daemon takes over nothing (`test_restart_keeps_the_ipv4_forwarding_that_the_operator_has_enabled_by_default`).

@@ -103,3 +103,11 @@ def test_port_is_yielded_to_a_server_that_changes_its_address(network):
             time.sleep(8)
             lan.client.sendto(b"query", lan.resolver)
             assert bool(select.select([server], [], [], 1)[0]) == (address == "::")
+
+
+def test_skipped_server_is_asked_before_a_name_is_denied(network):
+    lan = Lan(network)
+    for query_count in (12, 1):
+        assert len(lan.run_queries([SILENT, NOERROR], query_count)) == query_count
+    assert lan.run_queries([SILENT, NXDOMAIN]) == {0: NXDOMAIN}
+    assert lan.run_queries([NOERROR, NXDOMAIN]) == {0: NOERROR}

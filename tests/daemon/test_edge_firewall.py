@@ -8,7 +8,9 @@ import pytest
 from daemon_network import start_mesh, wait_until
 from edge_network import (
     IPV4_SERVER,
+    IPV4_UPLINK_ADDRESS,
     SERVER,
+    add_home_uplink,
     add_lan,
     get_lan_address,
     get_stable_address,
@@ -424,3 +426,17 @@ def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network):
     router.run_command("nft flush ruleset")
     with expect_known_issue():
         assert not transfer_bytes(uplink.upstream, LAN_HOST, timeout_s=10)
+
+
+def test_restart_keeps_the_ipv4_forwarding_that_the_operator_has_enabled_by_default(network):
+    router, _ = hosts = network.add_chain(2)
+    router.run_command("sysctl net.ipv4.conf.all.forwarding=0 net.ipv4.conf.default.forwarding=1")
+    upstream = add_home_uplink(network, router)
+    host, _ = add_lan(network, router)
+    upstream.run_command(f"ip route add 192.168.1.0/24 via {IPV4_UPLINK_ADDRESS}")
+    start_mesh(hosts)
+    wait_until(lambda: send_datagram(host, IPV4_SERVER))
+    router.stop_daemon()
+    router.start_daemon()
+    time.sleep(4)
+    assert send_datagram(host, IPV4_SERVER)

@@ -46,10 +46,13 @@ std::vector<sockaddr_in6> read_name_servers() {
   return servers;
 }
 
+int get_response_code(ByteSpan response) { return response[3] & 0xf; }
+
 /// Returns whether another server may have a better answer than `response`.
-bool is_server_failure(ByteSpan response) {
-  const int code = response[3] & 0xf;
-  return code == ns_r_servfail || code == ns_r_notimpl || code == ns_r_refused;
+bool is_server_failure(ByteSpan response, bool includes_nxdomain) {
+  const int code = get_response_code(response);
+  return code == ns_r_servfail || code == ns_r_notimpl || code == ns_r_refused ||
+         (includes_nxdomain && code == ns_r_nxdomain);
 }
 
 }  // namespace
@@ -82,13 +85,16 @@ bool DnsForwarder::start_attempt(Instant now, ExchangeList::iterator exchange) {
     if (connect_socket(client, exchange->servers[index]) < 0 ||
         send(client.get(), exchange->query.data(), exchange->query.size(), 0) < 0)
       continue;
+    const bool has_nxdomain =
+        !exchange->failure_response.empty() && get_response_code(exchange->failure_response) == ns_r_nxdomain;
     std::list<Attempt>& attempts = exchange->attempts;
     if (attempts.size() == kMaxOpenAttemptCount) end_attempt(*exchange, attempts.begin());
     const auto attempt = attempts.insert(attempts.end(), Attempt{std::move(client), index});
     event_loop_.set_watch(attempt->socket.get(), POLLIN,
                           [this, exchange, attempt] { receive_response(exchange, attempt); });
-    exchange->deadline = now + (exchange->tried_server_count < exchange->servers.size() ? kNextServerDelay
-                                                                                        : kForwardingTimeout);
+    exchange->deadline =
+        now + (exchange->tried_server_count < exchange->servers.size() || has_nxdomain ? kNextServerDelay
+                                                                                       : kForwardingTimeout);
     return true;
   }
   return false;
@@ -104,7 +110,11 @@ void DnsForwarder::receive_response(ExchangeList::iterator exchange, std::list<A
     if (size < NS_HFIXEDSZ || !std::ranges::equal(ByteSpan(exchange->query).first(2), response.first(2)))
       return;
     silences_.erase(attempt->server_index);
-    if (!is_server_failure(response)) {
+    // An earlier server that was skipped may be only slow, and know the name.
+    const bool has_skipped_server = std::any_of(
+        exchange->server_order.begin() + static_cast<std::ptrdiff_t>(exchange->tried_server_count),
+        exchange->server_order.end(), [&](std::size_t index) { return index < attempt->server_index; });
+    if (!is_server_failure(response, has_skipped_server)) {
       end_exchange(exchange, response);
       return;
     }

@@ -29,7 +29,8 @@ const std::set<InterfaceIndex>& Ipv4Forwarding::set_interfaces(const std::set<In
 
 void Ipv4Forwarding::adopt_uplinks(const UplinkTable& uplink_table) {
   const auto is_tunnel = [](const auto& entry) { return entry.second.name == kTunnelDeviceName; };
-  if (std::ranges::none_of(links_, is_tunnel)) return;
+  // A tunnel that has inherited its forwarding from `default` is no evidence of a previous daemon's change.
+  if (std::ranges::none_of(links_, is_tunnel) || read_ipv4_setting("default", "forwarding") != 0) return;
   for (const IpRoute& route : uplink_table.list_default_routes()) {
     if (is_ipv4_prefix(route.prefix) && read_ipv4_setting(kTunnelDeviceName, "forwarding") != 0)
       owned_indexes_.insert(route.interface_index);
