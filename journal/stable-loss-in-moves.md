@@ -16,13 +16,14 @@
 | `radio` 5223003 | Behind marginal links, a running sender counted as silent because lookups of it failed | A query counts as activity for 10 s, and keeps the updates frequent | `RequesterBehindALossyPathHoldsTheDrain...` |
 | `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
 
-The other scenarios have their cause below the directory:
+The other scenarios are not fixed in the directory:
 
 | Scenarios | Cause |
 |---|---|
 | `move-timeouts` 93000474, `move-restarts` 93000308 | A split repair removed the old locator within 60 ms of the switch |
 | `mixed` 91000442, `move-restarts` 93000333 | The owner got its locator only 11 s after its start |
 | `radio` 5223110 | The sender's join stalled for 14 s among 160 networks, and the owner had no route for its answer |
+| `radio` 5223003, redrawn | A link on the path loses 75% of the directory datagrams, while simulated user packets are exempt. About 45 updates in a row were lost. The hold of an earlier move also ended after at most 5 s, which was not traced |
 | `move-restarts` 91000421 | Searches took over 8 s to cross a merging mesh. Where they waited was not traced |
 
 **Cost.** A correspondent that has died unnoticed, and whose locator still has a next hop, delays one drain by 8 s, or 12 s in a merge. Later ones wait 1.5 s.
