@@ -310,6 +310,8 @@ def test_nothing_is_sent_to_locators_while_the_only_locator_is_deprecated(networ
         host.run_command("ip address add fd76:1::1/128 dev lo valid_lft 6 preferred_lft 6")
         host.run_command("ip address add fd76:2::1/128 dev lo valid_lft 300 preferred_lft 0")
         host.start_daemon()
+        # While the daemon waits for its first interface, it reports an address that is not installed yet.
+        wait_for_tunnels([host])
         stable_address = wait_until(lambda: get_stable_address(host))
         host.daemon.send_signal(signal.SIGSTOP)
         return stable_address if sorted(host.get_kernel_locators()) == ["fd76:1::1", "fd76:2::1"] else None
