@@ -11,7 +11,8 @@ names the other's grant, which only a later daemon on that kernel can do. `model
 changed the committee and committed alone. The independent check judges these restarts again.
 
 **Still open.** A node that is alone in its group gets another locator if its daemon crashes, or if it has no neighbor. So do both nodes of a group of two if one crashes within about 2 s after it has
-formed or recovered. We rejected two designs by reasoning. A table on disk would make uniqueness depend on stored state, which may be stale or cloned.
+formed or recovered. A hand-over to a neighbor takes about six round trips, and fails if those exceed the 2 s of a stop:
+2 of 933 simulated restarts in groups of one to three still renumbered, both with links of 60 ms and 15% loss. We rejected two designs by reasoning. A table on disk would make uniqueness depend on stored state, which may be stale or cloned.
 A permanent voter outside the group would be an identity that never retires.
 
 **Cost.** `ReplicaMessage` and `NodeSummary` have one more field each. A lone member whose chosen neighbor runs an earlier version takes 2 s to stop.

@@ -11,4 +11,4 @@
 **Still open.** When more than about 28 nodes wait behind stalled joins at once, or the adjacent network keeps growing by 64 nodes, the wait still exceeds 12 s, up to 27 s.
 A shorter one gives a locator that nobody routes yet, because admission is the limit. Without the second rule, real mass starts founded up to 278 networks and settled later: see [stalled-joins.md](stalled-joins.md).
 
-**Test.** `JoinTimerTest.NetworksFromBeforeTheWaitDoNotDeferTheTimeout`.
+**Test.** `JoinTimerTest.NetworksFromBeforeTheWaitDoNotDeferTheTimeout`. In `tests/mesh/test_stalled_crowd.py`, the crowd of 50 is expected to fail: its last node waits 20 s in the simulator.

@@ -233,6 +233,14 @@ void VoterManager::dismiss_former_voters(const RouteScope& routes) {
   }
 }
 
+bool VoterManager::is_successor_lagging() const {
+  if (selected_paths_.empty() || !excluded_nodes_.contains(context_.self) ||
+      hand_over_timer_.get_duration(context_) < kMoveTimeout)
+    return false;
+  const Incarnation successor = get_node(selected_paths_.front());
+  return replica_.has_follower(successor) && !replica_.has_caught_up(successor);
+}
+
 bool VoterManager::is_deputy_available(const Membership& group) const {
   // It may be in excluded_nodes_, from a time when it was an ordinary identity.
   const Route* voter = group.routes.find_route({DestinationKind::kVoter, groups_.get_deputy()});

@@ -32,6 +32,9 @@ class VoterManager {
   void poll(const Membership& group, Duration hand_over_delay);
   /// Returns whether no other node could replace this node on the committee.
   [[nodiscard]] bool is_irreplaceable() const { return !needs_selection_ && selected_paths_.empty(); }
+  /// Returns whether the hand-over of a departing coordinator is overdue, and the successor lacks the latest
+  /// round.
+  [[nodiscard]] bool is_successor_lagging() const;
 
  private:
   /// A vertex at which the path to a child ends.

@@ -83,6 +83,12 @@ void Coordinator::poll(bool is_shutting_down) {
   const bool is_deciding = split_detector_.is_undecided() || table_.is_closed != committed_table_.is_closed;
   if (is_deciding && !is_shutting_down) hand_over_delay = kMaxLeaseDuration;
   voter_manager_.poll(group_, hand_over_delay);
+  // A successor that is farther away than the quorum never catches up with rounds that follow each other.
+  successor_timer_.update(context_, is_round_needed && voter_manager_.is_successor_lagging());
+  if (voter_manager_.is_successor_lagging() &&
+      !successor_timer_.has_lasted(context_,
+                                   std::min(kRequestTimeout, context_.lease_duration / kRenewalsPerLease)))
+    return;
   if (is_round_needed && replica_.is_committed()) start_round();
 }
 
@@ -127,6 +133,7 @@ void Coordinator::start_round() {
   assert_invariant(!round_ && replica_.get_term() == term_,
                    "a coordinator runs one round at a time, in its own term");
   table_.longest_lease_seconds = to_lease_seconds(services_.groups.get_longest_lease());
+  successor_timer_.reset();
   round_ = {table_, allocator_.take_deferred_replies(), context_.now};
   for (Binding& binding : round_->table.holder.bindings) binding.deadline = {};
   replica_.propose_value(encode_message(round_->table));

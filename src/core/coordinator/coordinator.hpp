@@ -78,6 +78,8 @@ class Coordinator {
   /// Requests of holders that need a group above this one.
   std::vector<Joiner> redirected_requests_;
   ConditionTimer unused_timer_;
+  /// For how long the next round has waited for the successor.
+  ConditionTimer successor_timer_;
 
   SlotAllocator allocator_;
   SplitDetector split_detector_;

@@ -511,7 +511,7 @@ bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) con
            const std::span remainder(std::find(path.begin() + 1, path.end(), peer.incarnation), path.end());
            return !remainder.empty() && peer.is_synchronized && !links_.is_silent(item.first) &&
                   std::ranges::none_of(entry.candidates, [&](const Route& own) {
-                    return std::ranges::equal(own.path, remainder);
+                    return own.cost <= candidate.cost && std::ranges::equal(own.path, remainder);
                   });
          });
 }

@@ -276,7 +276,7 @@ class RouteScope {
   /// Returns whether `candidate`, which is not the selected route, must wait for the end of the hold time.
   [[nodiscard]] bool needs_hold(const Entry& entry, const Route& candidate) const;
   /// Returns whether the path of `candidate` leads through another responsive peer that advertises a
-  /// different one or none.
+  /// different one, a costlier one or none.
   [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Returns the hold time after the loss of `entry.best`.
   Duration record_loss(const Entry& entry);

@@ -178,6 +178,13 @@ TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
   EXPECT_TRUE(is_longer_path_accepted());
 }
 
+TEST_F(RouteScopeTest, DoesNotSwitchToAPathThatLacksTheCostIncreaseOfAPeerOnIt) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {peers[0].info.incarnation, kOrigin});
+  scope.apply_update(peers[0].id, {.routes = {{kDestination, 500, kOrigin, {kOrigin}}}});
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
+}
+
 TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {kOrigin + 1, kOrigin});

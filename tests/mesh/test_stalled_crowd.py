@@ -1,0 +1,35 @@
+"""Simulates nodes that start while the coordinator of their group cannot answer."""
+
+import json
+import subprocess
+
+import pytest
+from known_issues import expect_known_issue, mark_known_issue
+from vento_lab import get_program_path
+
+OUTAGE_LIMIT_S = 12
+LARGE_CROWD = pytest.param(50, marks=mark_known_issue("a stalled crowd founds only two networks a second"))
+
+
+@pytest.mark.parametrize("crowd_size", [20, LARGE_CROWD])
+def test_stalled_crowd_gets_locators_within_the_outage_limit(tmp_path, crowd_size):
+    members, crowd = range(1, 7), range(7, 7 + crowd_size)
+    scenario = {
+        "nodes": [{"id": node, "up": node not in crowd} for node in range(crowd.stop)],
+        "links": [{"source": 0, "target": node} for node in range(1, crowd.stop)],
+        "events": [
+            {"at_s": 5, "op": "pause", "nodes": list(members)},
+            {"at_s": 5, "op": "start", "nodes": list(crowd)},
+        ],
+        "duration_s": 34,
+    }
+    scenario_path, record_path = tmp_path / "scenario.json", tmp_path / "record"
+    scenario_path.write_text(json.dumps(scenario))
+    command = [get_program_path("vento-sim"), "run", scenario_path, "--record", record_path]
+    assert subprocess.run(command).returncode in (0, 1)
+    entries = [json.loads(line) for line in record_path.read_text().splitlines()]
+    start_time = next(entry["t"] for entry in entries if entry.get("op") == "start")
+    first_times = {entry["node"]: entry["t"] for entry in reversed(entries) if entry["type"] == "address"}
+    longest_wait_s = max(first_times[node] for node in crowd) - start_time
+    with expect_known_issue():
+        assert longest_wait_s < OUTAGE_LIMIT_S
