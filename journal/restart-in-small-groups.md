@@ -15,6 +15,10 @@ formed or recovered. A hand-over to a neighbor takes about six round trips, and 
 2 of 933 simulated restarts in groups of one to three still renumbered, both with links of 60 ms and 15% loss. We rejected two designs by reasoning. A table on disk would make uniqueness depend on stored state, which may be stale or cloned.
 A permanent voter outside the group would be an identity that never retires.
 
-**Cost.** `ReplicaMessage` and `NodeSummary` have one more field each. A lone member whose chosen neighbor runs an earlier version takes 2 s to stop.
+**Cost.** The model tester of these fixes found two regressions. A partner with an earlier version cannot restore the quorum, so it does not stay a voter.
+And a rebooted partner has no locator with which to prove its exit, so a reboot of either node renumbers both. Before, the coordinator kept its locator if the other was back within 10 s.
+If the coordinator went on without that proof, a partner that was only cut off could later take over with a stale table. We keep the pairing, because daemons restart within the hold and routers rarely reboot that fast.
+
+`ReplicaMessage` and `NodeSummary` have one more field each. A lone member whose chosen neighbor runs an earlier version takes 2 s to stop.
 
 **Test.** `Restart.GroupsOfOneAndTwoKeepTheirPrefixes`, `Restart.GroupOfTwoSurvivesTheCrashOfEitherDaemon` and `tests/daemon/test_daemon_small_groups.py`.

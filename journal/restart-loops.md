@@ -20,6 +20,9 @@ The rest came from the new adjacency's first measurements. It was briefly unprov
 also waits until its links are proven, and neither end starts a standby during a restart. After a crash of the coordinator, an election over links of 60 ms took 5 s, so
 a node keeps trying to reclaim for up to 10 s while its group has a quorum.
 
+The model tester of this fix found that a carrier loss during the downtime cost 3.7 s. The new daemon therefore does not wait for a next hop without a carrier,
+and its neighbors stop waiting once a hint names it (`Restart.CarrierLossDuringTheDowntimeDelaysNeitherTransitNorTheNewDaemon`).
+
 A first version sent views to a retained peer before its clock was known, so their leases arrived expired.
 
 **Cost.** A daemon that exits for good, while its kernel stays up, is noticed after 4.5 s instead of about 1 s. Messages that it would relay, and an election after its crash, wait that long.

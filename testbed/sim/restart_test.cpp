@@ -125,6 +125,19 @@ TEST_P(Restart, GroupOfTwoSurvivesTheCrashOfEitherDaemon) {
   expect_continuous_routes(input);
 }
 
+TEST_P(Restart, CarrierLossDuringTheDowntimeDelaysNeitherTransitNorTheNewDaemon) {
+  for (const auto& [source, max_outage_s] : {std::pair(4U, 1.0), std::pair(0U, 2.0)}) {
+    RunInput input{{.flows = {{source, 1}}, .duration = 10s}, {.seed = GetParam()}};
+    for (NodeIndex node = 0; node < 5; ++node) {
+      input.scenario.nodes.push_back({node});
+      input.scenario.links.push_back({.source = node, .target = (node + 1) % 5});
+    }
+    input.scenario.events = {
+        {5s, {kStop, {0}}}, {5100ms, {.kind = kLinkDown, .links = {{0, 0}}}}, {6600ms, {kStart, {0}}}};
+    EXPECT_LT(Simulation(input).run_scenario()["max_outage_s"], max_outage_s) << "from node " << source;
+  }
+}
+
 TEST_P(Restart, AttachesToNoGroupThatThePreviousDaemonWasNotIn) {
   RunInput input = build_mesh(Shape::kChain, 12, 6 * GetParam() + 1);
   append_rolling_restart(input, kStop, 2s);

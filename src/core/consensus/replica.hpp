@@ -88,6 +88,8 @@ class Replica {
   /// Returns false if `voter` has a newer state, and so will not elect this node.
   [[nodiscard]] bool may_get_vote(Incarnation voter) const { return !newer_voters_.contains(voter); }
   [[nodiscard]] bool is_paired() const { return is_paired_; }
+  /// Returns the voter that has ignored a pairing, as versions up to 0.2.0 do, or 0.
+  [[nodiscard]] Incarnation get_unpairable_node() const { return unpairable_node_; }
   [[nodiscard]] Role get_role() const { return role_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] const Bytes& get_value() const { return value_; }
@@ -124,6 +126,7 @@ class Replica {
   Stamp stamp_;
   std::vector<Incarnation> voters_;
   bool is_paired_ = false;
+  Incarnation unpairable_node_ = 0;
   Bytes value_;
   std::vector<Incarnation> received_votes_;
   /// The voters that are known to have a stamp above stamp_.

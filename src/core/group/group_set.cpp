@@ -6,6 +6,15 @@
 #include "group/route_origins.hpp"
 
 namespace vento {
+namespace {
+
+void set_previous_self(Context& context, GroupSet& groups, Incarnation incarnation) {
+  if (std::exchange(context.previous_self, incarnation) == incarnation) return;
+  groups.get_global_routes().select_all_routes();
+  for (auto& [id, group] : groups.get_memberships()) group.routes.select_all_routes();
+}
+
+}  // namespace
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
   Membership* group = find_group(id);
@@ -39,7 +48,7 @@ void GroupSet::accept_former_memberships(FormerMemberships memberships) {
   };
   if (!former_memberships_ || get_rank(*former_memberships_) < get_rank(memberships))
     former_memberships_ = std::move(memberships);
-  context_.previous_self = former_memberships_->incarnation;
+  if (is_synchronizing()) set_previous_self(context_, *this, former_memberships_->incarnation);
 }
 
 void GroupSet::update_standing(Membership& group, bool default_value) const {
@@ -105,8 +114,8 @@ void GroupSet::end_retention(NeighborId neighbor) {
   std::erase_if(summary.memberships,
                 [](const MembershipSummary& group) { return group.handle == RouteScope::kRetainedHandle; });
   store_summary(neighbor, std::move(summary));
-  global_routes_.remove_retained_routes(neighbor);
-  for (auto& [id, group] : memberships_) group.routes.remove_retained_routes(neighbor);
+  global_routes_.end_retention(neighbor);
+  for (auto& [id, group] : memberships_) group.routes.end_retention(neighbor);
 }
 
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
@@ -187,6 +196,9 @@ void GroupSet::leave_outdated_groups() {
 
 void GroupSet::poll() {
   leave_outdated_groups();
+  // A link that has moved here from another router names a daemon that is still running.
+  if (context_.previous_self != 0 && context_.has_reached(context_.start_time + kStartupPeriod))
+    set_previous_self(context_, *this, 0);
   if (synchronization_ == Synchronization::kEnding) {
     synchronization_ = Synchronization::kNone;
     for (const auto& [neighbor, peer] : global_routes_.get_peers()) links_.request_transmission(neighbor);

@@ -44,7 +44,7 @@ bool RestartFilter::poll_synchronization() {
       !groups_.get_own_state().bindings.empty() ||
       contact_timer_.has_lasted(context_, kSynchronizationTimeout))
     return false;
-  return !have_next_hops_returned() || !std::ranges::all_of(summaries, [&](const auto& entry) {
+  return !have_next_hops_returned(true) || !std::ranges::all_of(summaries, [&](const auto& entry) {
     return has_all_routes(entry.first, entry.second) && !links_.get_neighbor(entry.first).is_unproven;
   });
 }
@@ -66,10 +66,10 @@ bool RestartFilter::has_rejoined() {
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
   no_new_neighbor_timer_.update(context_, !summaries.empty());
   if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
-  return pending_peers_.empty() && have_next_hops_returned();
+  return pending_peers_.empty() && have_next_hops_returned(false);
 }
 
-bool RestartFilter::have_next_hops_returned() const {
+bool RestartFilter::have_next_hops_returned(bool requires_carrier) const {
   const auto& summaries = groups_.get_summaries();
   if (summaries.empty()) return false;
   std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
@@ -78,7 +78,8 @@ bool RestartFilter::have_next_hops_returned() const {
     next_hops.emplace(info.interface_index, info.address);
   }
   return std::ranges::all_of(inherited_routes_, [&](const KernelRoute& route) {
-    return route.interface_index == 0 || next_hops.contains({route.interface_index, route.gateway});
+    return route.interface_index == 0 || (requires_carrier && !links_.has_interface(route.interface_index)) ||
+           next_hops.contains({route.interface_index, route.gateway});
   });
 }
 

@@ -30,7 +30,8 @@ class RestartFilter {
   };
 
   /// Returns whether each next hop of an inherited route is a neighbor again.
-  [[nodiscard]] bool have_next_hops_returned() const;
+  /// With `requires_carrier`, only those on an interface with a carrier count.
+  [[nodiscard]] bool have_next_hops_returned(bool requires_carrier) const;
   bool has_rejoined();
   [[nodiscard]] bool has_all_routes(NeighborId neighbor, const NodeSummary& summary) const;
 

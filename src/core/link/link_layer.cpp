@@ -413,6 +413,8 @@ std::vector<RejectedPeer> LinkLayer::get_rejected_peers() const {
   return state_->context.rejections.get_peers(state_->now);
 }
 
+bool LinkLayer::has_interface(InterfaceIndex index) const { return state_->interfaces.contains(index); }
+
 bool LinkLayer::has_silent_interface() const {
   return std::ranges::any_of(state_->interfaces, [this](const auto& interface) {
     const auto peer = state_->peers.lower_bound({interface.first, {}});

@@ -131,6 +131,7 @@ class LinkLayer {
 
   /// Returns the `now` of the call in progress, or else of the latest call.
   [[nodiscard]] Instant get_current_time() const;
+  [[nodiscard]] bool has_interface(InterfaceIndex index) const;
   /// Returns whether an interface has carrier, but no peer has been heard on it.
   [[nodiscard]] bool has_silent_interface() const;
   /// Ordered by ID.

@@ -135,7 +135,7 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
   retry_count_ = stall_retry_limit_ = kernel_answer_count_ = 0;
-  has_exited_ = false;
+  has_exited_ = has_outdated_routes_ = false;
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
@@ -183,6 +183,9 @@ void Liveness::record_probe(Instant now) {
 
 void Liveness::record_kernel_answer(Instant now) {
   has_kernel_answered_ = true;
+  // A hint means that another link of the neighbor has failed, and no daemon there reroutes.
+  has_outdated_routes_ |= has_exited_ && verification_end_ > get_alive_time();
+  if (has_outdated_routes_) return;
   heard_at_ = now;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);

@@ -153,6 +153,8 @@ class Liveness {
   /// The neighbor's kernel has answered at least once, so no firewall hides a stall or an exit.
   bool has_kernel_answered_ = false;
   bool has_exited_ = false;
+  /// The kernel of an exited neighbor may forward to a link that has failed.
+  bool has_outdated_routes_ = false;
   bool is_kernel_probe_due_ = false;
   bool is_on_standby_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.

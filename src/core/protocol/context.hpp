@@ -50,7 +50,7 @@ class Context {
 
   Random random;
   const Incarnation self;
-  /// The previous daemon of this node, if a neighbor remembers it. Otherwise 0.
+  /// Shortly after a restart, the daemon that a neighbor last saw on its link to this node. Otherwise 0.
   Incarnation previous_self = 0;
   const Duration lease_duration;
   const Instant start_time;

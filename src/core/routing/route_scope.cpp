@@ -89,6 +89,12 @@ bool RouteScope::retain_peer(NeighborId neighbor) {
   return peer != peers_.end();
 }
 
+void RouteScope::end_retention(NeighborId neighbor) {
+  if (const auto peer = peers_.find(neighbor); peer != peers_.end()) peer->second.previous_incarnation = 0;
+  remove_retained_routes(neighbor);
+  update_link_cost(neighbor);
+}
+
 void RouteScope::remove_retained_routes(NeighborId neighbor) {
   const auto peer = peers_.find(neighbor);
   if (peer == peers_.end()) return;
@@ -131,6 +137,10 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   peer->second.link_cost = get_routing_cost(info, peer->second.previous_incarnation != 0);
   peer->second.is_suspect = info.is_suspect;
+  select_all_routes();
+}
+
+void RouteScope::select_all_routes() {
   for (const auto& [destination, entry] : entries_) select_route(destination, *entry);
 }
 
@@ -224,8 +234,7 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
   std::ranges::move(update.exports, back_inserter(update.routes));
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
-    const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self) &&
-                           !contains(route.path, context_.previous_self);
+    const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
     if (!entries_.contains(destination) && !is_usable) continue;
     if (const auto limit = get_destination_limit(route);
         entries_.size() >= limit && !entries_.contains(destination)) {
@@ -347,6 +356,7 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     if (selected_metric == 0 || (needs_admission(destination) && !entry.is_admitted)) break;
     if (destination.kind == DestinationKind::kGateway && gateway_filter_ && !gateway_filter_(candidate))
       continue;
+    if (context_.previous_self != 0 && contains(candidate.path, context_.previous_self)) continue;
     const bool is_current = candidate.next_hop == previous_hop;
     const Peer& peer = peers_.at(candidate.next_hop);
     const Metric metric = get_metric(candidate, peer);

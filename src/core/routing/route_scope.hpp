@@ -153,8 +153,10 @@ class RouteScope {
   /// Ends the exchange with `neighbor`, but keeps its routes until the next exchange has replaced them.
   /// Returns whether it is a peer.
   bool retain_peer(NeighborId neighbor);
-  /// Removes the routes that a previous daemon of `neighbor` has advertised.
-  void remove_retained_routes(NeighborId neighbor);
+  /// Removes the routes that a previous daemon of `neighbor` has advertised, and forgets its incarnation.
+  void end_retention(NeighborId neighbor);
+  /// Call after a change of Context::previous_self.
+  void select_all_routes();
   /// Returns whether `neighbor` was a peer.
   bool remove_peer(NeighborId neighbor);
   /// Has no effect unless `neighbor` is a peer.
@@ -299,6 +301,7 @@ class RouteScope {
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;
   void remove_entry(Destination destination);
+  void remove_retained_routes(NeighborId neighbor);
   static std::size_t get_route_size(const Route& route);
   /// Asks the peers whose routes were refused to send them again, once those fit.
   void request_refreshes();
