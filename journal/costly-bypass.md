@@ -12,4 +12,4 @@ so a bypass that is longer by 48 links of the highest configurable cost still ke
 **Cost.** The model tester of the core showed that a flow between two members then moves to the bypass, and loses packets if that is too slow for it. We keep the retirement:
 an identity may stay only while the group needs it, and traffic inside a group takes the group's own links in every other case too.
 
-**Test.** `tests/daemon/test_daemon_retirement.py`.
+**Test.** `tests/daemon/test_daemon_retirement.py`. Its test of the slow bypass is expected to fail.
