@@ -118,6 +118,8 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     state.needs_clock = true;
     links_.request_transmission(neighbor);
   }
+  if (message->former_memberships && message->former_memberships->has_outdated_routes)
+    groups_.add_outdated_next_hop(neighbor);
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
   if (message->summary) {
     groups_.set_summary(neighbor, std::move(*message->summary));

@@ -5,6 +5,8 @@
 // detach is called.
 #pragma once
 
+#include <set>
+
 #include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 #include "group/own_addresses.hpp"
@@ -54,6 +56,12 @@ class GroupSet : public GroupHierarchy {
   bool end_switch_delay() { return own_addresses_.end_switch_delay(); }
   /// Stores the groups of the previous daemon, unless another neighbor has sent a newer list.
   void accept_former_memberships(FormerMemberships memberships);
+  /// See FormerMemberships::has_outdated_routes.
+  void add_outdated_next_hop(NeighborId neighbor) {
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    outdated_next_hops_.emplace(info.interface_index, info.address);
+  }
+  std::set<PeerAddress> take_outdated_next_hops() { return std::exchange(outdated_next_hops_, {}); }
   /// Returns no value unless a neighbor remembers the previous daemon.
   [[nodiscard]] const std::optional<FormerMemberships>& get_former_memberships() const {
     return former_memberships_;
@@ -122,6 +130,7 @@ class GroupSet : public GroupHierarchy {
   Synchronization synchronization_ = Synchronization::kNone;
   std::vector<Prefix> inherited_locators_;
   std::optional<FormerMemberships> former_memberships_;
+  std::set<PeerAddress> outdated_next_hops_;
   OwnAddresses own_addresses_{context_, *this, inherited_locators_};
   Incarnation deputy_ = 0;
   std::uint64_t summary_version_ = 0;

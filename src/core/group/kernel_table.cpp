@@ -104,7 +104,9 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
     if (!restart_filter_.poll_synchronization()) groups_.end_synchronization();
     return;
   }
-  bool needs_full_update = update_inputs() || has_filter_changed || next_expiry_ <= context_.now;
+  const bool has_outdated_routes = expire_outdated_routes();
+  bool needs_full_update =
+      update_inputs() || has_filter_changed || has_outdated_routes || next_expiry_ <= context_.now;
   bool has_changed = aggregator_.update_default_hops() || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {
     const PositionSet changed = group.routes.take_changed_children();
@@ -120,6 +122,19 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
   if (needs_full_update) update_all_routes();
   if (has_changed) aggregator_.collect_changes(entries_, replaced_routes, removed_routes);
   context_.has_reached(next_expiry_);
+}
+
+// The neighbor may have renumbered, and would send the packets back along its default hop.
+bool KernelTable::expire_outdated_routes() {
+  const std::set<PeerAddress> next_hops = groups_.take_outdated_next_hops();
+  if (next_hops.empty()) return false;
+  restart_filter_.remove_next_hops(next_hops);
+  for (ForwardingEntry& entry : entries_) {
+    if (entry.is_inherited && kLocatorSpace.contains(entry.route.prefix) &&
+        next_hops.contains({entry.route.interface_index, entry.route.gateway}))
+      entry.expiry = context_.now;
+  }
+  return true;
 }
 
 bool KernelTable::update_inputs() {

@@ -64,6 +64,9 @@ class KernelTable {
   bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.
   bool update_inputs();
+  /// Ends the inherited routes through the neighbors that lost the previous daemon long ago. Returns whether
+  /// there was such a neighbor.
+  bool expire_outdated_routes();
   /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.
   [[nodiscard]] std::optional<Entry> find_child_entry(const Prefix& parent, Position position) const;
   void update_child(const Prefix& parent, Position position);

@@ -12,6 +12,7 @@ std::optional<FormerMemberships> NeighborHistory::add_neighbor(const NeighborInf
   }
   // By now the groups have repaired the loss of the neighbor, which may also have left them.
   if (now > entry.loss_time + kMaxRepairHoldTime) entry.memberships.groups.clear();
+  entry.memberships.has_outdated_routes = now > entry.loss_time + kRepairHoldTime;
   // The daemon may exit again before it has restored its memberships.
   entry.expiry = now + kStartupPeriod;
   return entry.memberships;

@@ -20,9 +20,11 @@ struct FormerMemberships {
   /// The clock of that daemon in its last message. A neighbor that was cut off or paused has an older list.
   Instant clock{};
   Incarnation incarnation = 0;
+  /// The sender lost that daemon over a hold ago, so nodes may have renumbered since.
+  bool has_outdated_routes = false;
 
   [[nodiscard]] bool is_valid() const { return groups.size() <= kMaxMemberships; }
-  VENTO_FIELDS(groups, clock, incarnation)
+  VENTO_FIELDS(groups, clock, incarnation, has_outdated_routes)
 };
 
 class NeighborHistory {

@@ -61,6 +61,12 @@ bool RestartFilter::has_all_routes(NeighborId neighbor, const NodeSummary& summa
   });
 }
 
+void RestartFilter::remove_next_hops(const std::set<PeerAddress>& next_hops) {
+  std::erase_if(inherited_routes_, [&](const KernelRoute& route) {
+    return next_hops.contains({route.interface_index, route.gateway});
+  });
+}
+
 bool RestartFilter::has_rejoined() {
   const auto& summaries = groups_.get_summaries();
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();

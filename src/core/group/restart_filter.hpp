@@ -19,6 +19,8 @@ class RestartFilter {
   /// Returns whether the node has yet to learn the routes of its former next hops. Until then it changes no
   /// kernel route and advertises none, and its neighbors use those of the previous daemon.
   bool poll_synchronization();
+  /// Forgets the inherited routes through `next_hops`.
+  void remove_next_hops(const std::set<PeerAddress>& next_hops);
   /// `origin` is the neighbor that originates `route`, or 0.
   [[nodiscard]] bool is_postponed(const KernelRoute& route, NeighborId origin) const;
 

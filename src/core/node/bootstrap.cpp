@@ -7,12 +7,25 @@ namespace {
 
 /// How long a starting node waits for a link that is known not to be marginal.
 constexpr Duration kLinkProofTimeout = 200ms;
+constexpr std::size_t kMaxStoredIdentities = 64;
 
 Prefix to_prefix(const Locator& locator) {
   return Prefix::from_ipv6({locator.address, 128}).value_or(Prefix{});
 }
 
 }  // namespace
+
+std::vector<GroupId> list_stored_identities(const GroupSet& groups, Instant now,
+                                            const std::optional<RestartHint>& hint) {
+  std::vector<GroupId> ids;
+  for (const auto& [id, group] : groups.get_memberships()) {
+    if (group.is_holder() || group.is_detour || ids.size() == kMaxStoredIdentities) continue;
+    // A group that the node has just left in a repair has a recent loss too.
+    const bool is_pinned_by_loss = group.recent_loss.get_time(now) && now < group.pinned_until;
+    if (is_pinned_by_loss || (hint && contains(hint->identity_groups, id))) ids.push_back(id);
+  }
+  return ids;
+}
 
 bool Bootstrap::poll_replacement() {
   const Binding* active = groups_.get_own_state().find_binding(BindingState::kActive);
@@ -99,9 +112,15 @@ void Bootstrap::poll() {
 // Unless a neighbor lists its groups, the previous daemon may have connected any group of a neighbor.
 // Memberships that turn out to be unnecessary retire like any other.
 void Bootstrap::restore_memberships() {
-  if (contact_time_ == kNever || context_.now > contact_time_ + kStartupPeriod) {
+  if (contact_time_ == kNever) return;
+  if (context_.now > contact_time_ + kStartupPeriod) {
     restored_groups_.clear();
+    inherited_routes_ = {};
     return;
+  }
+  // The prefixes of a group arrive after the summary that names it.
+  for (auto& [id, group] : groups_.get_memberships()) {
+    if (restored_groups_.contains(id)) groups_.update_standing(group, has_membership_evidence(group));
   }
   const std::uint64_t version = groups_.get_summary_version();
   if (std::exchange(summary_version_, version) == version) return;
@@ -122,7 +141,7 @@ void Bootstrap::restore_memberships() {
       if ((may_have_been_member || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
-      if (group != nullptr) groups_.update_standing(*group, true);
+      if (group != nullptr) groups_.update_standing(*group, has_membership_evidence(*group));
     }
   }
 }
@@ -138,6 +157,18 @@ bool Bootstrap::is_reclaim_possible() const {
            return group.has_locator_prefix(to_prefix(locator)) && group.routes.has_quorum() &&
                   !group.is_failed() && groups_.get_ancestry(group.id).is_complete();
          });
+}
+
+// A member that connects two children has two next hops, and aggregation omits the routes of only one.
+bool Bootstrap::has_membership_evidence(const Membership& group) const {
+  const auto has_inner_route = [&](const GroupAddress& address) {
+    const Ipv6Prefix prefix = address.prefix.to_ipv6();
+    return std::ranges::any_of(inherited_routes_, [&](const KernelRoute& route) {
+      return route.prefix != prefix && prefix.contains(route.prefix);
+    });
+  };
+  return group.addresses.empty() || contains(stored_identity_groups_, group.id) ||
+         std::ranges::any_of(group.addresses, has_inner_route);
 }
 
 bool Bootstrap::try_reclaim() {

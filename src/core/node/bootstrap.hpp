@@ -16,15 +16,23 @@ struct RestartHint {
   Ipv6Address locator{};
   GroupId group = 0;
   std::string host_name;
+  /// See list_stored_identities.
+  std::vector<GroupId> identity_groups;
 
   bool operator==(const RestartHint&) const = default;
-  VENTO_FIELDS(locator, group, host_name)
+  VENTO_FIELDS(locator, group, host_name, identity_groups)
 };
+
+/// Returns the groups of the connectivity identities that have lost a neighbor, since the kernel may have no
+/// route that shows them. `hint` is the stored one.
+std::vector<GroupId> list_stored_identities(const GroupSet& groups, Instant now,
+                                            const std::optional<RestartHint>& hint);
 
 class Bootstrap {
  public:
   Bootstrap(const Services& services, const LinkLayer& links, CommitteeSet& committees, Mover& mover,
-            std::optional<RestartHint> hint, std::vector<Locator> inherited_locators)
+            const std::optional<RestartHint>& hint, std::vector<Locator> inherited_locators,
+            std::vector<KernelRoute> inherited_routes)
       : context_(services.context),
         groups_(services.groups),
         links_(links),
@@ -32,8 +40,10 @@ class Bootstrap {
         mover_(mover),
         election_(context_, groups_, links),
         join_timer_(context_, groups_),
-        hint_(std::move(hint)),
-        inherited_locators_(std::move(inherited_locators)) {}
+        hint_(hint),
+        inherited_locators_(std::move(inherited_locators)),
+        inherited_routes_(std::move(inherited_routes)),
+        stored_identity_groups_(hint.value_or(RestartHint{}).identity_groups) {}
 
   /// Founds a network and moves the node into it.
   void found_network() { founded_group_ = committees_.found_network(); }
@@ -47,6 +57,8 @@ class Bootstrap {
   /// Returns whether a binding has taken over the inherited locators, or they have drained.
   bool poll_replacement();
   void restore_memberships();
+  /// Returns whether the state file or the kernel suggests that the previous daemon was a member of `group`.
+  [[nodiscard]] bool has_membership_evidence(const Membership& group) const;
   /// Returns whether a reclaim has started or may still become possible.
   bool try_reclaim();
   /// Returns whether a working group routes the inherited locator, and may still grant its slot.
@@ -61,6 +73,10 @@ class Bootstrap {
   JoinTimer join_timer_;
   std::optional<RestartHint> hint_;
   std::vector<Locator> inherited_locators_;
+  /// Until the memberships are restored.
+  std::vector<KernelRoute> inherited_routes_;
+  /// RestartHint::identity_groups of the previous daemon.
+  std::vector<GroupId> stored_identity_groups_;
   /// The groups that have contained one of inherited_locators_.
   std::set<GroupId> inherited_groups_;
   /// For how long the node has had a locator of its own.

@@ -35,7 +35,8 @@ class Node::Components final : public LinkListener {
         links(config.link, node_id, context.self, context.random, *this),
         stored_hint(config.restart_hint.empty() ? std::nullopt
                                                 : decode_message<RestartHint>(config.restart_hint)),
-        bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators)),
+        bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators),
+                  config.inherited_routes),
         kernel_table(context, daemon, links, groups, config.inherited_routes) {
     held_locators.set_installed(bootstrap.get_inherited_locators());
     daemon.is_restarted = !held_locators.get_installed().empty();
@@ -164,7 +165,8 @@ class Node::Components final : public LinkListener {
     if (current.empty()) {
       current = bootstrap.get_inherited_locators();
     } else if (const RestartHint hint{current.front().address, current.front().group_ids.front(),
-                                      names ? names->get_host_name() : ""};
+                                      names ? names->get_host_name() : "",
+                                      list_stored_identities(groups, context.now, stored_hint)};
                hint != stored_hint) {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);

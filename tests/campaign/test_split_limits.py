@@ -1,0 +1,88 @@
+"""Known issues of splits and their repair, in simulated meshes."""
+
+import json
+import subprocess
+from collections import defaultdict
+from ipaddress import ip_network
+from pathlib import Path
+
+from known_issues import expect_known_issue, mark_known_issue
+from vento_lab import get_program_path
+
+SIMULATOR = get_program_path("vento-sim")
+SAMPLE_INTERVAL_S = 0.5
+
+
+def run_simulator(scenario_path, *options):
+    result = subprocess.run([SIMULATOR, "run", scenario_path, *options], stdout=subprocess.PIPE, text=True)
+    assert result.returncode in (0, 1)
+    return result.stdout.splitlines()
+
+
+def find_next_hop(routes, destination):
+    matches = [prefix for prefix in routes if destination.subnet_of(prefix)]
+    return routes[max(matches, key=lambda prefix: prefix.prefixlen)] if matches else None
+
+
+def list_lasting_loops(trace_lines):
+    """Returns the host routes whose next hop sends the packets back in two consecutive samples."""
+    tables, previous_loops, lasting_loops, sample_time_s = defaultdict(dict), set(), set(), 0
+    for words in map(str.split, trace_lines):
+        if words[1:4:2] != ["node", "route"]:
+            continue
+        if float(words[0]) > sample_time_s:
+            loops = {
+                (node, prefix)
+                for node, routes in tables.items()
+                for prefix, next_hop in routes.items()
+                if prefix.prefixlen == 128 and find_next_hop(tables.get(next_hop, {}), prefix) == node
+            }
+            lasting_loops |= loops & previous_loops
+            previous_loops, sample_time_s = loops, float(words[0]) + SAMPLE_INTERVAL_S
+        if words[5] == "removed":
+            tables[words[2]].pop(ip_network(words[4]), None)
+        else:
+            tables[words[2]][ip_network(words[4])] = words[-1]
+    return lasting_loops
+
+
+@mark_known_issue("a split outlasts 60 s if two daemons on its path never run at the same time")
+def test_alternating_pauses_are_repaired_within_the_limit():
+    for seed in range(1, 5):
+        lines = run_simulator(Path(__file__).parent / "open/alternating-pauses.json", f"--seed={seed}")
+        with expect_known_issue():
+            assert [line for line in lines if "was not repaired within 60 s" in line] == []
+
+
+@mark_known_issue("the nodes of a failed group divide a full group, which renumbers bystanders")
+def test_repair_renumbers_only_the_failed_part(tmp_path):
+    scenario = {
+        "nodes": [{"id": node} for node in range(18)],
+        "links": [{"source": hub, "target": leaf, "delay_ms": 3} for leaf in range(2, 18) for hub in (0, 1)],
+        "events": [{"at_s": 5, "op": "power_off", "nodes": [0]}],
+        "duration_s": 60,
+        "simulator": {"group_sizes": 6 * [8]},
+    }
+    (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+    for seed in range(1, 21):
+        lines = run_simulator(tmp_path / "scenario.json", f"--seed={seed}", "--trace")
+        fault_index = next(index for index, line in enumerate(lines) if "power_off" in line)
+        requests = [line.split() for line in lines[fault_index:] if "move_step commit: level 0" in line]
+        repaired_nodes = {words[2] for words in requests if words[-1] != "(division)"}
+        with expect_known_issue():
+            assert {words[2] for words in requests} == repaired_nodes
+
+
+@mark_known_issue(
+    "a route to a removed locator loops with the default hop of a neighbor", is_intermittent=True
+)
+def test_routes_to_removed_locators_do_not_loop(tmp_path):
+    options = "--nodes=100 --churn-rate=1000 --churn-duration-s=150 --duration-s=170".split()
+    for seed in range(1, 4):
+        path = tmp_path / f"scenario-{seed}.json"
+        subprocess.run(
+            [SIMULATOR, "generate", "radio-churn", f"--seed={seed}", *options, "--output", path], check=True
+        )
+        loops = list_lasting_loops(run_simulator(path, "--trace-routes"))
+        with expect_known_issue():
+            assert not loops
