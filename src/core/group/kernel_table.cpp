@@ -52,7 +52,9 @@ KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route
   return {{.route = make_kernel_route(links_, prefix, route.next_hop),
            .origin = route.path.size() == 1 ? route.next_hop : 0,
            .is_last_resort = route.is_suspect || route.cost >= kFallbackCost,
-           .is_export = route.destination.kind == DestinationKind::kExport},
+           .is_export = route.destination.kind == DestinationKind::kExport,
+           .is_working_fallback =
+               !route.is_suspect && route.cost >= kFallbackCost && route.cost < kFailedGroupCost},
           route.cost,
           route.is_suspect};
 }

@@ -104,6 +104,12 @@ bool RouteAggregator::leads_to_other_part(const ForwardingEntry& entry) const {
          !group->routes.get_peers().contains(entry.origin);
 }
 
+bool RouteAggregator::leads_through_peer(const ForwardingEntry& entry) const {
+  return std::ranges::any_of(find_group(entry.route.prefix)->routes.get_peers(), [&](const auto& peer) {
+    return has_same_next_hop(make_kernel_route(links_, {}, peer.first), entry.route);
+  });
+}
+
 std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const ForwardingEntry> entries) const {
   struct Enclosure {
     KernelRoute route;
@@ -120,9 +126,11 @@ std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const Forwa
     const bool is_current = entry.expiry == kNever;
     const bool is_originated =
         entry.route.interface_index == 0 || (has_override && is_current && is_overridden(prefix));
-    // Longest prefix match would prefer this entry to the route that still works.
+    // Longest prefix match would prefer this entry to the route that still works. A peer next to the owner
+    // keeps a working fallback route, and would send its packets back.
     if ((entry.is_last_resort || !is_current) && !entry.is_inherited && !entry.is_export &&
-        !enclosures.empty() && leads_to_other_part(*enclosures.back().entry))
+        !enclosures.empty() && leads_to_other_part(*enclosures.back().entry) &&
+        !(is_current && entry.is_working_fallback && leads_through_peer(*enclosures.back().entry)))
       continue;
     // A former origin stays `unreachable` only to keep the stale routes of others from meeting a default hop.
     if (is_originated && !is_current && !entry.is_inherited &&

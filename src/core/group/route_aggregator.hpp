@@ -31,6 +31,8 @@ struct ForwardingEntry {
   Ipv6Address settled_gateway{};
   NeighborId settled_origin = 0;
   Instant settling_end{};
+  /// The route is a last resort, but no link of its path is suspect.
+  bool is_working_fallback = false;
 };
 
 class RouteAggregator {
@@ -61,6 +63,8 @@ class RouteAggregator {
   [[nodiscard]] const Membership* find_group(const Ipv6Prefix& prefix) const;
   /// Returns whether `entry` leads out of this node's part of a split group, to the owner of the prefix.
   [[nodiscard]] bool leads_to_other_part(const ForwardingEntry& entry) const;
+  /// Returns whether the next hop of `entry`, which leads to another part, is a peer in that group.
+  [[nodiscard]] bool leads_through_peer(const ForwardingEntry& entry) const;
   /// Returns whether `prefix` is that of a group whose default hop overrides the selected route.
   [[nodiscard]] bool is_overridden(const Ipv6Prefix& prefix) const;
   /// Returns the route for the unassigned addresses in `prefix`, which this node originates.

@@ -87,6 +87,13 @@ TEST_F(RouteAggregatorTest, ASuspectChildYieldsOnlyToAnOwnerOutsideThePart) {
   EXPECT_EQ(find_interface(child.route.prefix), 7U);
 }
 
+TEST_F(RouteAggregatorTest, AWorkingFallbackDoesNotYieldToAnOwnerBehindAPeer) {
+  const ForwardingEntry child{
+      .route = {root.get_child(1).to_ipv6(), 7}, .is_last_resort = true, .is_working_fallback = true};
+  apply_entries({make_neighbor_entry(root), child});
+  EXPECT_EQ(find_interface(child.route.prefix), 7U);
+}
+
 TEST_F(RouteAggregatorTest, ADefaultHopThatMayForwardBackEndsAtOnce) {
   apply_entries({own_network});
   scope.set_origin({{DestinationKind::kVoter, context.self}, 0, VoterState{1}.to_value()}, true);
