@@ -3,6 +3,7 @@
 import shutil
 
 from daemon_network import start_mesh, wait_until, wait_until_settled
+from known_issues import expect_known_issue, mark_known_issue
 
 
 def get_stable_address(host):
@@ -87,3 +88,19 @@ def test_adjacent_clone_gets_no_new_flow_of_a_reachable_original(network):
         return "counter packets 1 " in host.run_command("nft list table inet test").stdout
 
     assert wait_until(lambda: list(filter(has_packet, (original, clone)))) == [original]
+
+
+@mark_known_issue("an unmounted mount point looks like a directory without a state file")
+def test_state_link_into_a_late_mount_keeps_the_stable_address(pair):
+    router = pair[0]
+    expected_address = get_stable_address(router)
+    router.stop_daemon()
+    storage, mount_point = router.directory / "storage", router.directory / "mount"
+    for directory in (storage, mount_point):
+        directory.mkdir()
+    (router.state_directory / "state").rename(storage / "state")
+    (router.state_directory / "state").symlink_to(mount_point / "state")
+    router.start_daemon()
+    router.run_command(["mount", "--bind", storage, mount_point])
+    with expect_known_issue():
+        wait_until(lambda: get_stable_address(router) == expected_address, 12)
