@@ -19,6 +19,8 @@ namespace {
 /// How long the core may take to hand its committee memberships over.
 constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
+/// Exceeds the 1 s by which the kernel's lifetime of a locator is rounded down.
+constexpr Duration kExpiryLogMargin = 2s;
 
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -271,7 +273,8 @@ void Daemon::apply_output(Output output) {
     logger_.log_new_locators(*output.locators);
     locator_table.set_locators(std::move(*output.locators));
   }
-  if (!locator_table.is_activation_pending() && std::exchange(is_identity_log_stale_, false))
+  if (!log_expiring_memberships(read_clock()) && !locator_table.is_activation_pending() &&
+      std::exchange(is_identity_log_stale_, false))
     logger_.log_identities(node_.get_status().connectivity_identities, false);
   kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
   node_.set_pending_activations(locator_table.get_pending_activations());
@@ -282,6 +285,25 @@ void Daemon::apply_output(Output output) {
   tunnel_driver_.apply_output(output.directory);
   if (output.directory.new_node_key) state_store_.set_node_key(read_clock(), *output.directory.new_node_key);
   if (output.restart_hint) state_store_.set_restart_hint(read_clock(), std::move(*output.restart_hint));
+}
+
+// The kernel expires a locator before the lease ends for the core, and the node stays in its groups
+// meanwhile.
+bool Daemon::log_expiring_memberships(Instant now) {
+  std::vector<IdentityStatus> memberships;
+  next_expiry_log_time_ = kNever;
+  for (const Locator& locator : kernel_.get_locator_table().get_locators()) {
+    const Instant log_time = locator.deadline - kExpiryLogMargin;
+    if (now < log_time) {
+      next_expiry_log_time_ = std::min(next_expiry_log_time_, log_time);
+    } else if (locator.group_ids.front() != 0) {
+      memberships.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
+    }
+  }
+  if (memberships.empty()) return false;
+  is_identity_log_stale_ = true;
+  logger_.log_identities(memberships, true);
+  return true;
 }
 
 void Daemon::poll_dns_server() {
@@ -311,7 +333,8 @@ Instant Daemon::get_next_deadline() const {
                    tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
                    mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
-                   tunnel_guard_.get_next_deadline(), dns_server_.get_next_deadline(), shutdown_deadline_});
+                   tunnel_guard_.get_next_deadline(), dns_server_.get_next_deadline(), next_expiry_log_time_,
+                   shutdown_deadline_});
 }
 
 }  // namespace vento

@@ -9,7 +9,7 @@ import socket
 import time
 
 import pytest
-from daemon_network import VENTOD, wait_until, wait_until_settled
+from daemon_network import VENTOD, start_mesh, wait_until, wait_until_settled
 
 
 def open_pipe():
@@ -97,3 +97,28 @@ def test_daemon_answers_and_stops_without_standard_descriptors(network, redirect
     host = network.add_host()
     host.start_daemon(environment=["sh", "-c", f'exec "$@" {redirections}', "sh"])
     host.stop_daemon()
+
+
+def test_groups_of_a_locator_are_logged_as_an_identity_before_the_kernel_expires_it(network):
+    hosts = network.add_chain(6)
+    *others, leaf = hosts
+    start_mesh(others, "--lease-seconds=5")
+    wait_until(lambda: sum(len(host.get_report("status")["committees"]) for host in others) >= 3)
+    leaf.start_daemon("--lease-seconds=5")
+    wait_until_settled(hosts)
+    locator = leaf.get_locator()
+    group_ids = [record for record in leaf.read_log() if record.get("address") == locator][-1]["group_ids"]
+
+    def is_identity_logged():
+        records = [record for record in leaf.read_log() if record["type"] == "identities"]
+        return group_ids in records[-1]["identities"]
+
+    # An idle adjacency outlasts the lease.
+    time.sleep(7)
+    wait_until(lambda: not is_identity_logged())
+    record_count = len(leaf.read_log())
+    # The leaf's move waits for its neighbor, so the old locator stays until its lifetime ends.
+    for host in others:
+        host.daemon.send_signal(signal.SIGSTOP)
+    wait_until(lambda: locator not in leaf.get_kernel_locators())
+    assert any(group_ids in record.get("identities", []) for record in leaf.read_log()[record_count:])

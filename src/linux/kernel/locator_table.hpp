@@ -30,6 +30,8 @@ class KernelLocatorTable {
   /// Returns when the kernel may expire the preferred locator, or kNever if no other could replace it.
   [[nodiscard]] Instant get_substitution_time() const;
   [[nodiscard]] bool has_locator(const Ipv6Address& address) const;
+  /// Returns the locators with the deadlines of their lifetimes in the kernel.
+  [[nodiscard]] const std::vector<Locator>& get_locators() const { return locators_; }
   /// Returns true if `entry` is one of the locators, with the expected lifetimes.
   [[nodiscard]] bool is_entry_expected(const AddressEntry& entry) const;
   /// Returns the locators that the kernel may still hold, because their removal has failed so far.
