@@ -270,17 +270,22 @@ void SessionDriver::send_echo_requests(Instant now) {
   for (Client& client : clients_) addresses.merge(poll_echo_state(now, client));
   echo_socket_.set_open(!addresses.empty());
   if (addresses.empty()) ipv4_echo_socket_ = FileDescriptor();
-  constexpr std::array<std::uint8_t, sizeof(icmp6_hdr)> kRequest{ICMP6_ECHO_REQUEST};
+  // A verification is no traffic of the session, and must not cause a renewal.
+  std::array<std::uint8_t, sizeof(icmp6_hdr)> ipv6_request{ICMP6_ECHO_REQUEST};
+  icmphdr request{.type = ICMP_ECHO};
+  if (!clients_[0].selector.needs_echo_request(now) && !clients_[1].selector.needs_echo_request(now)) {
+    std::ranges::copy(kUncountedEchoId, &ipv6_request[offsetof(icmp6_hdr, icmp6_dataun)]);
+    std::memcpy(&request.un, kUncountedEchoId.data(), kUncountedEchoId.size());
+  }
+  request.checksum = compute_internet_checksum(request);
   for (const Ipv6Address& address : addresses) {
     if (!is_ipv4_prefix({address, 128})) {
-      echo_socket_.send_message({0, get_own_address(), address, kRequest});
+      echo_socket_.send_message({0, get_own_address(), address, ipv6_request});
       continue;
     }
     if (!ipv4_echo_socket_.is_open())
       ipv4_echo_socket_ =
           FileDescriptor(socket(AF_INET, SOCK_RAW | SOCK_NONBLOCK | SOCK_CLOEXEC, IPPROTO_ICMP));
-    icmphdr request{.type = ICMP_ECHO};
-    request.checksum = compute_internet_checksum(request);
     send_ipv4_message(ipv4_echo_socket_, address,
                       std::bit_cast<std::array<std::uint8_t, sizeof(request)>>(request));
   }

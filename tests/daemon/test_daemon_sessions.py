@@ -265,6 +265,16 @@ def test_idle_home_contacts_its_gateway_only_after_a_restart(network, pair):
     assert "packets 0 " in router.run_command("nft list table inet test").stdout
 
 
+def test_verification_of_the_health_check_host_is_no_traffic(network, pair):
+    router, gateway = pair
+    add_gateway(network, gateway)
+    router.add_firewall_rule("prerouting", f"ip saddr {IPV4_SERVER} icmp type echo-reply counter")
+    router.reload_daemon(add_lan(network, router)[1])
+    wait_until(lambda: "packets 0 " not in router.run_command("nft list table inet test").stdout)
+    for counter in ("sent_ipv4", "received_ipv4"):
+        assert "packets 0 " in router.run_command(f"nft list counter inet vento_edge {counter}").stdout
+
+
 def test_packet_before_a_replacement_of_the_firewall_starts_a_session(network, pair):
     router, gateway = pair
     add_gateway(network, gateway)

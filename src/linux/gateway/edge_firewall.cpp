@@ -199,6 +199,11 @@ void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
         .match_any_bit(kFormerGatewayMark)
         .count_packet(kFormerGatewayCounter);
     former_rule.accept_packet();
+    table_.queue_rule(chain)
+        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(icmp6_hdr, icmp6_dataun),
+                      kUncountedEchoId.size())
+        .compare_value(NFT_CMP_EQ, kUncountedEchoId)
+        .accept_packet();
     match_ipv4_interface(table_.queue_rule(chain), key, kTunnelDeviceName)
         .match_prefix(remote, kIpv4LeaseSpace, NFT_CMP_NEQ)
         .match_prefix(remote, kIpv4ErrorSource, NFT_CMP_NEQ)

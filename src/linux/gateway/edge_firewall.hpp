@@ -19,6 +19,9 @@ struct TrafficCounts {
   std::uint64_t former_gateway = 0;
 };
 
+/// The identifier and sequence number of the echo messages that TrafficCounts excludes.
+inline constexpr std::array<std::uint8_t, 4> kUncountedEchoId{'v', 'e', 'n', 't'};
+
 /// Returns the source address of the forwarding probe, which no client or LAN host has.
 Ipv6Prefix get_probe_source(bool is_ipv4, const Ipv6Prefix& stable_prefix);
 
