@@ -1,17 +1,14 @@
-# A connection is reset while its session route is missing
+# A connection was reset while its session route was missing
 
-**Found by** the model tester of clients. Open; 0.2.0 has it too.
+**Found by** the model tester of clients. 0.2.0 has it too.
 
-**Symptom.** After `ip link set vento-stable down` or a flush of protocol 120, IPv6 TCP connections end if the session is not with the nearest gateway.
+**Symptom.** After `ip link set vento-stable down` or a flush of protocol 120, IPv6 TCP connections ended if the session was not with the nearest gateway.
 
-**Cause.** Until the repair, their packets follow the hop-by-hop default route. The other gateway gives them another source, and the server resets them.
+**Cause.** Until the repair, their packets followed the hop-by-hop default route. The other gateway gave them another source, and the server reset them.
 
-None of these designs was built:
+**Fix.** During a session, a `blackhole` route precedes the hop-by-hop default route in the main table. It has protocol 118 and no device, so neither fault
+removes it. The hop-by-hop route gives up its metric for it, because 0.2.0 adopts a session only with the adjacent one. Transit traffic has table 118.
 
-| Design | Objection |
-|---|---|
-| A `blackhole` route between the two default routes | Their metrics are adjacent and the next daemon adopts a session by its metric. The flush would remove it too |
-| The client's firewall drops TCP that leaves hop by hop during a session | It cannot tell that route from Babel's, or from over 64 fixed prefixes, and would drop their traffic for good |
-| Gateways translate only connections whose SYN they saw | Connections would hang instead of ending after a change of gateway, and would not survive a gateway's reboot |
+**Cost.** A client of its nearest gateway also loses its packets until the repair, which takes about 0.1 s.
 
-**Test.** `test_download_survives_the_loss_of_its_session_route`, an expected failure.
+**Test.** `test_download_survives_the_loss_of_its_session_route`.

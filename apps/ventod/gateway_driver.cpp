@@ -278,7 +278,11 @@ void GatewayDriver::update_routes() {
   update_ipv4_address();
   update_carrier_addresses();
   if (route_table_.is_stale()) route_table_.load_routes();
+  // If another program removes the session's route, the nearest gateway would reset its connections.
+  const bool has_session = has_tunnel_ && session_driver_.get_gateway_locators()[0] != Ipv6Address{};
+  if (!has_session) kernel_.get_route_table().set_default_blocked(false);
   route_table_.set_routes(routes);
+  kernel_.get_route_table().set_default_blocked(has_session);
   route_table_.set_rules(rules);
   needs_routes_ = false;
 }

@@ -23,7 +23,6 @@ from edge_network import (
     start_server,
     transfer_bytes,
 )
-from known_issues import expect_known_issue, mark_known_issue
 
 SERVERS = [SERVER, IPV4_SERVER]
 REPAIR_TIMEOUT_S = 3
@@ -361,17 +360,28 @@ def test_bogon_routes_withdraw_no_gateway(network):
     wait_until(lambda: list_states() == ["announced"] * 2, 10)
 
 
-@mark_known_issue("without its session route, a connection takes the nearest gateway and is reset")
-def test_download_survives_the_loss_of_its_session_route(network):
+@pytest.mark.parametrize(
+    "command, has_lan",
+    [
+        ("ip -6 route flush proto 120", False),
+        ("ip link set vento-stable down", True),
+        ("ip link delete vento-stable", True),
+    ],
+)
+def test_download_survives_the_loss_of_its_session_route(network, command, has_lan):
     near, router, _, far = network.start_chain(4)
     add_gateway(network, far, 1)
-    wait_until(lambda: send_datagram(router, SERVER) and router.get_report("status")["ipv6_gateway"])
-    downloads = start_downloads(router, [SERVER])
-    add_gateway(network, near)
+    client = add_home(network, router) if has_lan else router
+    wait_until(lambda: send_datagram(client, SERVER) and router.get_report("status")["ipv6_gateway"])
+    downloads = start_downloads(client, [SERVER])
+    near_upstream = add_gateway(network, near)
     wait_until(lambda: router.query_ip("route show table 118")[0]["dev"] == f"mesh-{near.name}")
     router.daemon.send_signal(signal.SIGSTOP)
-    router.run_command("ip -6 route flush proto 120")
-    time.sleep(0.5)
+    router.run_command(command)
+    send_datagram(client, SERVER)
     router.daemon.send_signal(signal.SIGCONT)
-    with expect_known_issue():
-        finish_downloads(downloads)
+    finish_downloads(downloads)
+    assert list_sources(near_upstream) == []
+    assert near.reload_daemon('announce = "::/0"\nno-stable-address = true') is None
+    assert far.reload_daemon("") is None
+    wait_until(lambda: send_datagram(client, SERVER) and list_sources(near_upstream))

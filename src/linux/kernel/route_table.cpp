@@ -50,6 +50,14 @@ std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route)
     entries.push_back(entries.front());
     entries.back().table = kTransitTable;
     entries.front().source = default_source_;
+    if (is_default_blocked_) {
+      // The learned route stays for reverse path filters.
+      ++entries.front().metric;
+      entries.push_back({.source = default_source_,
+                         .interface_index = kLoopbackIndex,
+                         .metric = kExternalMetric,
+                         .type = RTN_BLACKHOLE});
+    }
   }
   return entries;
 }
@@ -75,6 +83,10 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
   std::vector<KernelRoute> adopted;
   for (const RouteEntry& entry : installed) {
     if (!is_owned(entry) || !is_permitted(entry.prefix)) continue;
+    if (entry.type == RTN_BLACKHOLE) {
+      is_default_blocked_ = true;
+      continue;
+    }
     const KernelRoute route{entry.prefix, entry.type == RTN_UNICAST ? entry.interface_index : 0,
                             entry.gateway};
     if (entry.prefix == kDefaultPrefix && entry.table == RT_TABLE_MAIN) default_source_ = entry.source;
@@ -126,15 +138,18 @@ void KernelRouteTable::remove_routes(std::vector<Ipv6Prefix> prefixes) {
   rtnetlink_.commit_changes();
 }
 
-void KernelRouteTable::set_default_source(const Ipv6Prefix& source) {
-  if (source == default_source_) return;
+void KernelRouteTable::update_default_route(Ipv6Prefix source, bool is_blocked) {
+  if (source == default_source_ && is_blocked == is_default_blocked_) return;
   const auto route = routes_.find(kDefaultPrefix);
-  const auto previous_entries =
-      route == routes_.end() ? std::vector<RouteEntry>() : make_entries(route->second);
+  auto previous_entries = route == routes_.end() ? std::vector<RouteEntry>() : make_entries(route->second);
   default_source_ = source;
+  is_default_blocked_ = is_blocked;
   if (previous_entries.empty()) return;
-  rtnetlink_.queue_change(Change::kReplace, make_entries(route->second).front());
-  rtnetlink_.queue_change(Change::kRemove, previous_entries.front());
+  for (const RouteEntry& entry : make_entries(route->second)) {
+    std::erase_if(previous_entries, [&](const RouteEntry& other) { return get_key(other) == get_key(entry); });
+    if (entry.table == RT_TABLE_MAIN) rtnetlink_.queue_change(Change::kReplace, entry);
+  }
+  for (const RouteEntry& entry : previous_entries) rtnetlink_.queue_change(Change::kRemove, entry);
   rtnetlink_.commit_changes();
 }
 

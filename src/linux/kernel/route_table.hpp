@@ -31,7 +31,9 @@ class KernelRouteTable {
   void replace_routes(std::vector<KernelRoute> routes);
   void remove_routes(std::vector<Ipv6Prefix> prefixes);
   /// Restricts the learned default route in the main table to `source`.
-  void set_default_source(const Ipv6Prefix& source);
+  void set_default_source(const Ipv6Prefix& source) { update_default_route(source, is_default_blocked_); }
+  /// While `is_blocked`, a `blackhole` route precedes the learned default route in the main table.
+  void set_default_blocked(bool is_blocked) { update_default_route(default_source_, is_blocked); }
   /// Rewrites the routes whose preferred source changes.
   void set_preferred_sources(const PreferredSources& sources);
   /// Like set_preferred_sources, but leaves the writes to the next reconcile_routes.
@@ -50,11 +52,13 @@ class KernelRouteTable {
 
  private:
   [[nodiscard]] std::vector<RouteEntry> make_entries(const KernelRoute& route) const;
+  void update_default_route(Ipv6Prefix source, bool is_blocked);
 
   Rtnetlink& rtnetlink_;
   std::map<PeerAddress, std::uint32_t> next_hop_mtus_;
   std::map<Ipv6Prefix, KernelRoute> routes_;
   Ipv6Prefix default_source_;
+  bool is_default_blocked_ = false;
   PreferredSources preferred_sources_;
 };
 
