@@ -40,6 +40,15 @@ std::uint32_t get_session_metric(bool is_ipv4, std::uint32_t slot, bool is_forme
   return get_ip_version(is_ipv4) + 10 * slot + (is_former ? 100 : 0);
 }
 
+/// Returns the route that records slot 1 while there is no session.
+IpRoute make_slot_record(bool is_ipv4) {
+  return {.prefix = kStableSpace,
+          .table = kSessionTable,
+          .metric = get_ip_version(is_ipv4) + 200,
+          .interface_index = kLoopbackIndex,
+          .type = RTN_UNREACHABLE};
+}
+
 /// Returns the metric of a route in the table of a slot.
 std::uint32_t get_slot_metric(bool is_former) { return is_former ? 2 : 1; }
 
@@ -95,6 +104,7 @@ void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& rout
     session.locator = route.locator;
     session.mtu = route.mtu;
   }
+  if (route.get_key() == make_slot_record(client.is_ipv4).get_key()) client.selector.adopt_slot(1);
   const std::optional<StableId> id = parse_stable_id(route.prefix.address);
   if (!id || route.table != kSessionTable) return;
   for (const std::uint32_t slot : {0, 1}) {
@@ -407,6 +417,8 @@ std::optional<ConnectionPinner::State> SessionDriver::get_slots() const {
 void SessionDriver::append_client_routes(const Client& client, const Ipv6Prefix& default_source,
                                          std::vector<IpRoute>& routes) {
   const TunnelTable& table = tunnel_driver_.get_table();
+  if (client.selector.get_slot() != 0 && client.session.locator == Ipv6Address{})
+    routes.push_back(make_slot_record(client.is_ipv4));
   // The former gateway's connections need their route before the default route changes.
   for (const bool is_former : {true, false}) {
     const auto& [gateway_id, locator, ipv4_address, mtu] = is_former ? client.former_session : client.session;

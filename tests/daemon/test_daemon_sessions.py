@@ -205,7 +205,7 @@ def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
     assert not re.search(f"{flow} .*dport=26903", router.run_command("cat /proc/net/nf_conntrack").stdout)
 
 
-@pytest.mark.parametrize("start", ["before_withdrawal", "before_confirmation"])
+@pytest.mark.parametrize("start", ["before_withdrawal", "before_restart", "before_confirmation"])
 def test_download_stays_with_a_gateway_that_has_withdrawn_once(network, start):
     near, router, _, far = nodes = network.start_chain(4)
     add_gateway(network, near)
@@ -231,9 +231,12 @@ def test_download_stays_with_a_gateway_that_has_withdrawn_once(network, start):
     change_gateway(near, far)
     assert near.reload_daemon("") is None
     wait_until(lambda: "lookup 121" not in router.run_command("ip -6 rule").stdout)
-    downloads = start_downloads(router, [SERVER]) if start == "before_withdrawal" else []
+    downloads = start_downloads(router, [SERVER]) if start != "before_confirmation" else []
     far_upstream.add_firewall_rule("input", "icmpv6 type echo-request drop")
     wait_for_gateway(None)
+    if start == "before_restart":
+        router.stop_daemon()
+        router.start_daemon()
     far.add_firewall_rule("input", "udp dport 26904 drop")
     far_upstream.run_command("nft delete table inet test")
     wait_until(lambda: send_datagram(router, SERVER))

@@ -54,6 +54,8 @@ class GatewaySelector {
   /// Continues the session of a previous daemon.
   void adopt_gateway(Instant now, GatewayId id, std::uint32_t slot);
   void adopt_former_gateway(GatewayId id) { former_gateway_ = {id}; }
+  /// Continues without a session, with the slot that marks the connections of a previous daemon.
+  void adopt_slot(std::uint32_t slot) { slot_ = slot; }
   void forget_gateway();
   /// Leaves the gateways that `policy` does not accept.
   void apply_policy(Instant now, const GatewayPolicy& policy);

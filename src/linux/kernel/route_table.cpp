@@ -146,7 +146,8 @@ void KernelRouteTable::update_default_route(Ipv6Prefix source, bool is_blocked) 
   is_default_blocked_ = is_blocked;
   if (previous_entries.empty()) return;
   for (const RouteEntry& entry : make_entries(route->second)) {
-    std::erase_if(previous_entries, [&](const RouteEntry& other) { return get_key(other) == get_key(entry); });
+    std::erase_if(previous_entries,
+                  [&](const RouteEntry& other) { return get_key(other) == get_key(entry); });
     if (entry.table == RT_TABLE_MAIN) rtnetlink_.queue_change(Change::kReplace, entry);
   }
   for (const RouteEntry& entry : previous_entries) rtnetlink_.queue_change(Change::kRemove, entry);
