@@ -23,10 +23,21 @@ and founded a network if no answer had come 43 s after the fault. 11 of 12 seeds
 - The group that would have to move is coordinated by one of the pausing daemons, which sees no failure at all.
 - Messages wait in the sockets of paused daemons, so even a renewal got through, after 19 s.
 
-To meet the limit, every group would have to time its parent's answers continuously, and renumber when they are late. That would renumber healthy groups on
-any overloaded host or saturated link, where a false suspicion must renumber nobody.
+Two more attempts ran with flows of 20 packets a second between the ends of the chain. All figures are simulated.
 
-The limit also conflicts with another promise. Let each daemon pause for 9 s and run for 2 s, never together with the other. The checker again sees one lasting split. But a daemon that stalls
-for up to 9.5 s keeps its adjacencies and its kernel forwards, so no part loses a route or its quorum, and the mesh is as stable as with one such daemon, which must renumber nobody.
-A node behind both could tell the two cases apart only by the delay of relayed messages, which has no bound. With the test's pauses of 11.8 s, that argument is no proof: the adjacencies do end,
-for about 2 s at a time. Counting the silence before each such failure towards the hold would, by our estimate, end it after 57 s, too late for the repair, and we did not build that.
+| Build | Seeds with a split over 60 s | Renumbered nodes of 12 | Lost packets of a flow |
+|---|--:|--:|--:|
+| Unchanged | 12 of 12 | 0 | 0 |
+| A failure lasts until the quorum is reachable over links that are not suspect | 6 of 6 | 0 | Not measured |
+| After two stalls of 9 s in a row, a daemon advertises the cost of a failed part and admits no joins | 3 of 6 | 5 to 12 | 150 to 233 |
+| The same, and the members behind it take the fault for 35 s old | 0 of 12 | 4 to 12 | 147 to 422 |
+
+The second row had no effect, because the link to a stalled daemon whose kernel answers never became suspect. The last meets the limit, and we removed it:
+flows that had lost nothing lost 7 to 21 s of packets. A single daemon that paused in this way also renumbered 4 to 12 nodes instead of none.
+
+**No design meets both promises.** Let eight daemons on a chain each pause for 9 s in every 11 s, each running 2 s after the previous one, counted from the larger part.
+No adjacency ends, every kernel forwards, and in the simulator a flow between the ends loses no packet. A message from the far end waits 9 s at each pausing daemon after the first, over 60 s in all.
+Within 60 s, no kernel of the larger part can thus get a route to a new locator of the far end. To meet the limit, that node would have to remove its old locator all the same,
+and would be reachable at neither. We keep the traffic: the members of such a group are still physically connected, and it stays routable inside.
+
+**Test.** In `tests/campaign/test_split_limits.py`, the repair is an expected failure, and `test_alternating_pauses_lose_no_traffic` guards the flows.

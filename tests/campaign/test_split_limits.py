@@ -87,6 +87,16 @@ def test_alternating_pauses_are_repaired_within_the_limit():
             assert [line for line in lines if "was not repaired within 60 s" in line] == []
 
 
+def test_alternating_pauses_lose_no_traffic(tmp_path):
+    scenario = json.loads((Path(__file__).parent / "open/alternating-pauses.json").read_text())
+    scenario["flows"] = [{"source": 0, "target": 7}, {"source": 7, "target": 0}]
+    (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+    for seed in range(1, 5):
+        run_simulator(tmp_path / "scenario.json", f"--seed={seed}", "--report", tmp_path / "report.json")
+        flows = json.loads((tmp_path / "report.json").read_text())["flows"]
+        assert [flow["lost_count"] + flow["outage_packet_count"] for flow in flows] == [0, 0]
+
+
 FULL_PARENT = pytest.param(4, marks=mark_known_issue("a repair divides a group whose parent is nearly full"))
 
 
