@@ -12,11 +12,14 @@
 A node whose timeout is deferred for that reason now joins one of the nearest published small networks, through the nodes in between. It draws one at random, so that they stay small.
 In the simulator, the last of 50 or 150 leaves of one hub has a locator after 6 s instead of 20 s. The cost is a connectivity identity in each such network, until it has merged.
 
-**Still open.** A model tester showed that 90 nodes behind a stall of 9 s built a network of 8, which then absorbed the 7 established nodes. A route does not carry the size of its network,
-so a joining node cannot avoid that. We keep the fix, since it takes a crowd of over ten times the network's size. An expected failure shows it.
-A size limit for such joins was considered, but not built. The mesh admits about 28 networks within 12 s, so a crowd of over 28 times the stalled network's size must either build a larger
-network, which wins the merge, or exceed the outage limit. Below that ratio, a limit in the slot request could work.
+**Regression.** A model tester showed that 90 nodes behind a stall of 9 s then built a network of 8, which absorbed the 7 established nodes.
+Such a join now says that it is remote. The root's coordinator commits the size that its network had before the first one, and for 50 s merges compare that size.
+With 150 or 250 nodes behind the stall, or 100 next to a network of 3, the established nodes keep their network. We rejected a size limit for such joins: a large crowd would have exceeded the outage limit again.
+
+**Cost.** The request, the table and the view have one more field each. A router with 0.2.0 ignores them. As a member it reports the full size, which can delay the merge by those 50 s.
+The limit ends when a network outgrows one level-1 group, which takes about 1,800 nodes behind one stall at the default sizes.
 
 **Limit.** While the adjacent network keeps growing by 64 nodes, a join counts as queued, for up to 27 s. Without that rule, real mass starts founded up to 278 networks and settled later: see [stalled-joins.md](stalled-joins.md).
 
-**Test.** `JoinTimerTest.NetworksFromBeforeTheWaitDoNotDeferTheTimeout`. `tests/mesh/test_stalled_crowd.py` has the crowds.
+**Test.** `JoinTimerTest.NetworksFromBeforeTheWaitDoNotDeferTheTimeout`. `tests/mesh/test_stalled_crowd.py` has the crowds,
+and `SlotAllocatorTest.RemoteJoinsLimitTheRankOfARootForALimitedTime` the limit.

@@ -5,7 +5,6 @@ import subprocess
 from ipaddress import ip_address
 
 import pytest
-from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 OUTAGE_LIMIT_S = 12
@@ -31,12 +30,12 @@ def simulate_crowd(tmp_path, crowd, *events):
     return [json.loads(line) for line in record_path.read_text().splitlines()]
 
 
-@mark_known_issue("a network of a stalled crowd can outgrow a small network", is_intermittent=True)
-def test_stalled_crowd_does_not_absorb_the_network(tmp_path):
-    entries = simulate_crowd(tmp_path, range(7, 157), {"at_s": 14, "op": "resume", "nodes": MEMBERS})
+@pytest.mark.parametrize("crowd_size", [150, 250])
+def test_stalled_crowd_does_not_absorb_the_network(tmp_path, crowd_size):
+    crowd = range(7, 7 + crowd_size)
+    entries = simulate_crowd(tmp_path, crowd, {"at_s": 14, "op": "resume", "nodes": MEMBERS})
     addresses = [entry["address"] for entry in entries if entry["type"] == "address" and entry["node"] == 1]
-    with expect_known_issue():
-        assert len({ip_address(address).packed[:10] for address in addresses}) == 1
+    assert len({ip_address(address).packed[:10] for address in addresses}) == 1
 
 
 @pytest.mark.parametrize("crowd_size", [20, 50, 150])

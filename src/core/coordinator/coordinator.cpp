@@ -221,7 +221,8 @@ GroupView Coordinator::build_view() const {
                  .is_sparse = is_sparse(),
                  .is_closed = committed_table_.is_closed,
                  .lease_duration = services_.groups.get_longest_lease(),
-                 .was_refused = mover_.was_refused_within(2 * kMoveTimeout)};
+                 .was_refused = mover_.was_refused_within(2 * kMoveTimeout),
+                 .rank_limit = committed_table_.rank_limit};
   if (view.holder.is_root()) view.full_levels = allocator_.get_full_levels();
   view.holder.merge_deadlines(table_.holder);
   return view;

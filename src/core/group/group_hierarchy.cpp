@@ -35,7 +35,9 @@ Ancestry GroupHierarchy::get_ancestry(HolderId holder) const {
         !is_usable(*binding, group != nullptr ? group->level : 0))
       return ancestry;
     if (binding->is_root() && group != nullptr) {
-      ancestry.network = {group->view.node_count, binding->network_id};
+      const GroupView& view = group->view;
+      ancestry.network = {view.rank_limit != 0 ? std::min(view.node_count, view.rank_limit) : view.node_count,
+                          binding->network_id};
       return ancestry;
     }
     group = find_parent(*binding, group != nullptr ? group->level : 0);

@@ -96,13 +96,17 @@ struct GroupView {
   std::uint8_t full_levels = 0;
   /// Another network has recently had no slot for the group.
   bool was_refused = false;
+  /// Unless 0, the most nodes that count for the NetworkRank of this root: those that it had before the first
+  /// remote join. Otherwise a stalled crowd could outgrow and absorb the network that it is waiting for.
+  std::uint32_t rank_limit = 0;
 
   /// Returns whether this view differs from `previous` only in its version counter and its deadlines, and no
   /// lease of `previous` ends before `min_deadline`.
   [[nodiscard]] bool is_routine_renewal(const GroupView& previous, Instant min_deadline) const;
 
   VENTO_FIELDS(id, version.first, version.second, holder, node_count, free_slot_count, is_sparse,
-               kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField)
+               kReservedField, is_closed, lease_duration, full_levels, was_refused, kReservedField,
+               rank_limit)
 };
 
 struct MembershipSummary {

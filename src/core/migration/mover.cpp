@@ -77,6 +77,10 @@ void Mover::poll_order() {
   SlotRequest request{must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
                       static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
   request.source = get_source();
+  if (holder_.level == 0 && order_.reason == MoveReason::kJoin) {
+    if (const auto& former = groups_.get_former_memberships()) request.previous_holder = former->incarnation;
+    request.is_remote = order_.network.id != 0;
+  }
   acquirer_.start_request(std::move(request), order_.path);
   enter_state(State::kCommit);
 }

@@ -116,9 +116,9 @@ void Bootstrap::poll_stalled_join() {
     is_join_stalled_ = true;
   } else if (const Route* network = join_timer_.take_alternative_network()) {
     mover_.abandon_move();
+    const NetworkId id = network->destination.id;
     mover_.handle_order(
-        {MoveReason::kJoin, context_.self, 0, derive_group_id(network->destination.id, 1), network->path},
-        {});
+        {MoveReason::kJoin, context_.self, 0, derive_group_id(id, 1), network->path, {.id = id}}, {});
   }
 }
 

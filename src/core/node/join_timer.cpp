@@ -48,7 +48,7 @@ const Route* JoinTimer::take_alternative_network() {
            route->path.empty() || std::ranges::any_of(groups_.get_summaries(), is_member);
   });
   if (routes.empty()) return nullptr;
-  // The crowd spreads over the nearest networks. A single one could outgrow and absorb the stalled network.
+  // The crowd spreads over the nearest networks, since GroupView::rank_limit applies only to a level-1 root.
   const auto get_distance = [](const Route* route) { return std::max<std::size_t>(route->path.size(), 2); };
   const std::size_t min_distance = get_distance(std::ranges::min(routes, {}, get_distance));
   std::erase_if(routes, [&](const Route* route) { return get_distance(route) > min_distance; });

@@ -55,6 +55,10 @@ struct SlotRequest {
   Duration retry_delay{};
   /// For kReclaim, the time from the start of the sender until `send_time`. Its predecessor exited before.
   Duration uptime{};
+  /// For a node's first slot, the previous daemon on its host according to a neighbor, or 0.
+  HolderId previous_holder = 0;
+  /// The sender's join has stalled, and it has no neighbor in the network of `group`.
+  bool is_remote = false;
 
   [[nodiscard]] bool is_join() const { return operation <= Operation::kReclaim; }
   /// Returns whether the request cancels a join that had no grant yet. Its sender expects no reply.
@@ -80,7 +84,8 @@ struct SlotRequest {
             static_cast<std::uint64_t>(send_time.time_since_epoch().count())};
   }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
-               confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay, uptime)
+               confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay, uptime,
+               previous_holder, is_remote)
 };
 
 struct SlotReply {
@@ -123,7 +128,7 @@ struct MoveOrder {
   GroupId destination = 0;
   /// From the sender of the order to a member of `destination`.
   Path path;
-  /// For kMerge, the network of `destination`.
+  /// For kMerge, and for a kJoin in a network that is not adjacent, the network of `destination`.
   NetworkRank network;
 
   [[nodiscard]] std::uint64_t get_subject() const { return holder; }

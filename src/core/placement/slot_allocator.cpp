@@ -114,10 +114,14 @@ void SlotAllocator::grant_slot(const Joiner& joiner) {
   assert_invariant(table_.slots.size() < context_.get_capacity(group_.level), "a full group grants no slot");
   const SlotRequest& request = joiner.request;
   std::optional<Position> position = get_previous_position(request);
-  if (const Slot* previous = position ? table_.find_slot(&Slot::position, *position) : nullptr) {
+  // A stored locator may be outdated or cloned, and a link that has moved names a daemon that still runs.
+  if (const Slot* previous = table_.find_slot(&Slot::holder, request.previous_holder);
+      previous != nullptr && previous->position == position) {
     if (const auto lease = leases_.find(previous->grant); lease != leases_.end())
       lease->second.has_rejoined = true;
   }
+  if (request.is_remote && table_.rank_limit == 0 && table_.holder.is_root())
+    table_.rank_limit = static_cast<std::uint32_t>(table_.slots.size());
   while (!position || table_.find_slot(&Slot::position, *position) != nullptr) {
     position = table_.next_position;
     table_.next_position =
@@ -233,6 +237,9 @@ void SlotAllocator::dismiss_joiners() {
 }
 
 void SlotAllocator::poll() {
+  // By then the stalled network has recovered or repaired itself.
+  rank_limit_timer_.update(context_, table_.rank_limit != 0);
+  if (rank_limit_timer_.has_lasted(context_, kMaxRepairTime)) table_.rank_limit = 0;
   if (context_.has_reached(next_expiry_)) {
     next_expiry_ = kNever;
     std::erase_if(table_.slots, [&](const Slot& slot) {

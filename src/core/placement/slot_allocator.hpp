@@ -110,7 +110,7 @@ class SlotAllocator {
     /// From then on, no reply so far can keep a locator in a kernel. kNever until this coordinator renews.
     Instant reuse_time = kNever;
     bool has_left = false;
-    /// Since the last renewal, a node that names this slot as its previous one has got another.
+    /// Since the last renewal, a later daemon on the host of the holder has got another slot.
     bool has_rejoined = false;
   };
 
@@ -143,6 +143,7 @@ class SlotAllocator {
   Instant contention_end_{};
   /// Times of the latest grants that had no reservation.
   std::deque<Instant> grant_times_;
+  ConditionTimer rank_limit_timer_;
 };
 
 }  // namespace vento

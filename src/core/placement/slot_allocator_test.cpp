@@ -65,6 +65,32 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
+TEST_F(SlotAllocatorTest, AStoredLocatorAloneDoesNotShowThatTheHolderHasRejoined) {
+  const Position position = send_request(kJoin, 1).position;
+  SlotRequest request = make_request(kJoin, 2);
+  request.previous_locator = group.addresses.front().prefix.get_child(position).to_ipv6().address;
+  ASSERT_EQ(send_request(request).result, kGranted);
+  EXPECT_FALSE(allocator->has_rejoined(position));
+  request.holder = request.grant = 3;
+  request.previous_holder = 1;
+  ASSERT_EQ(send_request(request).result, kGranted);
+  EXPECT_TRUE(allocator->has_rejoined(position));
+}
+
+TEST_F(SlotAllocatorTest, RemoteJoinsLimitTheRankOfARootForALimitedTime) {
+  table.holder.add_binding({.network_id = 9});
+  for (HolderId holder = 1; holder <= 4; ++holder) {
+    SlotRequest request = make_request(kJoin, holder);
+    request.is_remote = holder > 2;
+    ASSERT_EQ(send_request(request).result, kGranted);
+  }
+  advance_time({});
+  advance_time(kMaxRepairTime - 1ms);
+  EXPECT_EQ(table.rank_limit, 2);
+  advance_time(1ms);
+  EXPECT_EQ(table.rank_limit, 0);
+}
+
 TEST_F(SlotAllocatorTest, RenewalRaisesTheLease) {
   send_request(kJoin, 1);
   SlotRequest request = make_request(kRenewNow, 1);

@@ -34,6 +34,8 @@ struct SlotTable {
   std::uint32_t hold_seconds = 0;
   /// The number of lost nodes despite which a count has proved a majority, or 0.
   std::uint32_t decided_lost_count = 0;
+  /// See GroupView::rank_limit.
+  std::uint32_t rank_limit = 0;
 
   /// Returns the first slot whose `member` equals `value`, or null.
   template <typename Value>
@@ -44,7 +46,7 @@ struct SlotTable {
 
   bool operator==(const SlotTable&) const = default;
   VENTO_FIELDS(slots, holder, next_position, is_closed, longest_lease_seconds, baseline, hold_seconds,
-               decided_lost_count)
+               decided_lost_count, rank_limit)
 };
 
 inline std::uint32_t to_lease_seconds(Duration lease) {
