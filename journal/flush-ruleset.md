@@ -17,13 +17,19 @@ stopped, has no protection.
 **Follow-up.** The model tester of the edge fixes found that a flush also reset the connections through a former gateway. Their
 marking rules have such a table too (`test_flush_of_the_ruleset_keeps_connections_on_the_former_gateway`).
 
-**Open without a daemon.** These were rejected by reasoning, and none was built:
+**Without a daemon,** nothing restored the table. Routing now fails closed. Rules divert forwarded packets whose mark is 0, and the table marks
+those for the time of the route lookup.
 
-| Protection | Objection |
+| Obstacle | Solution |
 |---|---|
-| `NFT_TABLE_F_PERSIST` | The table loses its owner with the daemon, and a flush then removes it |
-| A routing rule that rejects packets to the LAN unless the table has marked them | IPv4's reverse path check looks routes up without the mark, so it needs a decoy route. The rule would also cut the LAN off after a downgrade or a removal of Vento |
-| A `tc` filter with the same mark | It has the second objection too, and needs further kernel modules |
-| A process that keeps the guard table's socket | Service managers end it with the daemon |
+| Other programs' marks and rules | The table marks only unmarked packets, after their chains, and clears the mark before their next ones |
+| Reverse path filters look routes up without the mark | The LAN's routes in table 130 lead through the LAN interface to an address that no host has. The rule for table 129 matches the tunnel ID |
+| A rollback to 0.2.0, which sets no mark | The rules only select tables, and 0.2.0 removes their routes. Flows lost at most one packet in one run |
 
-The routing rule is the one to try. `test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed` is expected to fail.
+`NFT_TABLE_F_PERSIST` was rejected by reasoning: the table loses its owner with the daemon, and a flush then removes it.
+
+Cost: a rule for each interface of a node with a LAN, and bit 28 of the packet mark. After such a flush, a gateway serves no sessions and the LAN gets no
+replies until a daemon runs, even if another firewall would translate them. A packet with another program's mark, or one that an earlier rule routes, is not
+diverted. Neither is a hop-by-hop packet to a network other than the LAN's subnets; the neighbors' routes for those end with the adjacency.
+
+Tests: `test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`, `test_firewall_mark_disturbs_no_reverse_path_filter_or_other_mark`.

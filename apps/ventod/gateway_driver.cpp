@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "gateway/closing_routes.hpp"
 #include "gateway/edge_routes.hpp"
 #include "os/clock.hpp"
 #include "protocol/constants.hpp"
@@ -275,6 +276,8 @@ void GatewayDriver::update_routes() {
   }
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(config_.lan_interface, kLanRouterTable));
+  if (firewall_ && firewall_->get_policy())
+    append_closing_routes(*firewall_->get_policy(), kernel_.get_links(), uplink_table_, routes, rules);
   update_ipv4_address();
   update_carrier_addresses();
   if (route_table_.is_stale()) route_table_.load_routes();

@@ -479,17 +479,52 @@ def test_only_the_public_addresses_of_other_sites_reach_the_internet(pair, site_
     assert "2001:db8:101:1::5" not in list_sources(site_uplink.upstream)
 
 
-@mark_known_issue("nothing restores the edge firewall while the daemon is stopped")
-def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network):
-    [router] = network.start_chain(1)
+@pytest.mark.parametrize("signal_number", [signal.SIGTERM, signal.SIGKILL])
+def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network, pair, signal_number):
+    router, peer = pair
     uplink = Uplink(router, 1)
     host, _ = add_lan_server(network, router)
+    address, site_address = get_lan_address(router), "2001:db8:7::5"
+    for node, device, suffix in ((router, f"lan-{host.name}", 1), (host, f"lan-{router.name}", 5)):
+        node.run_command(f"ip address add 2001:db8:7::{suffix}/64 dev {device} nodad")
     uplink.upstream.run_command(f"ip route add 192.168.1.0/24 via {uplink.addresses[IPV4_SERVER]}")
-    wait_until(lambda: send_datagram(host, IPV4_SERVER))
-    router.stop_daemon()
+    uplink.upstream.run_command(f"ip route add fc00::/8 via {uplink.addresses[SERVER]}")
+    neighbor = peer.get_report("neighbors")[0]["address"]
+    peer.run_command(f"ip route add {site_address} via {neighbor} dev mesh-{router.name}")
+    wait_until(lambda: send_datagram(host, IPV4_SERVER) and peer.send_ping(address))
+    for command in ("ip -4 rule flush protocol 120", "ip -6 rule flush protocol 120"):
+        router.run_command(command)
+        wait_until(lambda: "wan1 lookup 130" in router.run_command(command.split("flush")[0]).stdout)
+    router.stop_daemon(signal_number)
+    assert send_datagram(host, IPV4_SERVER, 5)
     router.run_command("nft flush ruleset")
-    with expect_known_issue():
-        assert not transfer_bytes(uplink.upstream, LAN_HOST, timeout_s=10)
+    paths = [(peer, address), (peer, site_address), (uplink.upstream, LAN_HOST), (uplink.upstream, address)]
+    for sender, destination in paths:
+        send_datagram(sender, destination, 0.2)
+    assert list_sources(host) == []
+    # A daemon of 0.2.0 removes these routes too.
+    run_script(router, *(f"ip -{version} route flush table all proto 120" for version in (4, 6)))
+    for count, (sender, destination) in enumerate(paths[1:], 1):
+        send_datagram(sender, destination, 0.1)
+        wait_until(lambda: len(list_sources(host)) == count, 5)
+
+
+def test_firewall_mark_disturbs_no_reverse_path_filter_or_other_mark(network, pair):
+    router, gateway = pair
+    uplink = Uplink(gateway, 1)
+    hosts = [add_lan_server(network, node)[0] for node in pair]
+    start_announcing(gateway, gateway.config_path.read_text() + 'announce = "default"')
+    for node in pair:
+        node.run_command("sysctl net.ipv4.conf.all.rp_filter=1")
+        node.add_firewall_rule("forward", 'iifname "lan*" fib saddr . iif oif missing drop')
+        for hook in ("forward", "input"):
+            node.add_firewall_rule(hook, "meta mark != { 0, 7 } drop")
+    uplink.wait_for_flows([UdpFlow(host, server) for host in hosts for server in SERVERS])
+    other_uplink = Uplink(gateway, 2)
+    gateway.add_firewall_rule("prerouting", 'iifname "vento-stable" udp dport 7000 meta mark set 7')
+    gateway.run_command("ip -6 route add default via fe80::1 dev wan2 table 7")
+    gateway.run_command("ip -6 rule add fwmark 7 lookup 7")
+    other_uplink.wait_for_flows([UdpFlow(hosts[0], SERVER)])
 
 
 def test_restart_keeps_the_ipv4_forwarding_that_the_operator_has_enabled_by_default(network):

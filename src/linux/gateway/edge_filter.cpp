@@ -1,6 +1,7 @@
 #include "gateway/edge_filter.hpp"
 
 #include "gateway/advertisement_listener.hpp"
+#include "gateway/closing_routes.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "tunnel/devices.hpp"
 
@@ -247,6 +248,7 @@ void queue_lan_router_chain(NftablesTable& table, const EdgePolicy& policy) {
 
 void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope) {
   if (!policy.lan_router_prefixes.empty()) queue_lan_router_chain(table, policy);
+  queue_firewall_mark_chains(table, policy);
   queue_connection_chains(table);
   queue_mesh_chain(table, policy);
   queue_outside_chain(table, policy);

@@ -38,6 +38,8 @@ class EdgeFirewall {
   std::set<InterfaceIndex> read_forwarding_interfaces();
   /// The same for EdgePolicy::has_locator_translations.
   bool read_locator_translation_flag();
+  /// Returns the last policy that was installed.
+  [[nodiscard]] const std::optional<EdgePolicy>& get_policy() const { return policy_; }
   [[nodiscard]] bool has_translations() const { return policy_ && policy_->has_translations(); }
   /// Returns whether `address` is public and outside the site.
   [[nodiscard]] bool is_on_internet(const Ipv6Address& address) const;

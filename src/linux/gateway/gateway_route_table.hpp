@@ -1,5 +1,5 @@
-// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of kEdgeRulePriority, equal to the
-// desired ones.
+// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of the two priorities below, equal to
+// the desired ones.
 #pragma once
 
 #include <map>
@@ -10,6 +10,8 @@ namespace vento {
 
 /// Before the rules of ConnectionPinner and the transit rules.
 inline constexpr std::uint32_t kEdgeRulePriority = 32762;
+/// See closing_routes.hpp.
+inline constexpr std::uint32_t kClosingRulePriority = 32761;
 
 /// Every member throws std::system_error.
 class GatewayRouteTable {

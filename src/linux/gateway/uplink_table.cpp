@@ -9,6 +9,7 @@ namespace vento {
 namespace {
 
 constexpr std::size_t kMaxRoutesPerKind = 128;
+constexpr std::size_t kMaxSubnetsPerInterface = 32;
 /// For each interface and IP version. More static routes count as those of a routing daemon.
 constexpr std::size_t kMaxSharedRoutes = 32;
 /// The lengths of the usual IPv6 prefix of a site (RFC 6177), and of a subnet.
@@ -240,6 +241,15 @@ std::vector<Ipv6Address> UplinkTable::list_preferred_addresses(InterfaceIndex in
       addresses.push_back(entry.address);
   }
   return addresses;
+}
+
+std::set<Ipv6Prefix> UplinkTable::list_subnets(InterfaceIndex index) const {
+  std::set<Ipv6Prefix> subnets;
+  for (const auto& [entry, is_preferred] : addresses_) {
+    if (entry.interface_index == index && subnets.size() < kMaxSubnetsPerInterface)
+      subnets.insert(make_prefix(entry.address, entry.prefix_length));
+  }
+  return subnets;
 }
 
 bool UplinkTable::has_source_address(const IpRoute& route) const {

@@ -47,6 +47,8 @@ class UplinkTable {
   /// An `index` of 0 selects all interfaces.
   [[nodiscard]] std::vector<Ipv6Address> list_preferred_addresses(InterfaceIndex index,
                                                                   const Ipv6Prefix& space) const;
+  /// Returns the prefixes of the addresses of the interface `index`, at most 32 of them.
+  [[nodiscard]] std::set<Ipv6Prefix> list_subnets(InterfaceIndex index) const;
   /// Returns the address of this node that the source-specific `route` applies to.
   [[nodiscard]] std::optional<Ipv6Address> find_source_address(const IpRoute& route) const;
   /// Returns whether this node has an address to which the replies to masqueraded packets can return.

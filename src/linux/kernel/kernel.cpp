@@ -24,8 +24,8 @@ constexpr Duration kInheritedNeighborLifetime = 60s;
 /// The checks of the nftables tables also rely on this wakeup, to repair a table within 2 s.
 constexpr Duration kSettingsPollInterval = 1s;
 constexpr std::uint32_t kNotificationGroups =
-    RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV6_IFADDR |
-    RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1);
+    RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE |
+    RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1);
 
 }  // namespace
 

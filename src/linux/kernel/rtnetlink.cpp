@@ -103,14 +103,17 @@ std::optional<RouteEntry> RouteEntry::parse_message(const nlmsghdr& message) {
 std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
   const auto& header = get_header<fib_rule_hdr>(message);
   const NetlinkAttributes attributes(message, sizeof(header));
-  if (header.family != AF_INET6) return std::nullopt;
+  if (header.family != AF_INET6 && header.family != AF_INET) return std::nullopt;
   return RuleEntry{
       .priority = attributes.get_value<std::uint32_t>(FRA_PRIORITY).value_or(0),
       .source = {attributes.get_value<Ipv6Address>(FRA_SRC).value_or(Ipv6Address{}), header.src_len},
       .input_interface = attributes.get_string(FRA_IIFNAME),
       .table = header.table,
       .max_ignored_length = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN).value_or(UINT32_MAX),
-      .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL).value_or(RTPROT_UNSPEC)};
+      .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL).value_or(RTPROT_UNSPEC),
+      .is_ipv4 = header.family == AF_INET,
+      .zero_mark_bits = attributes.get_value<std::uint32_t>(FRA_FWMASK).value_or(0),
+      .tunnel_id = be64toh(attributes.get_value<std::uint64_t>(FRA_TUN_ID).value_or(0))};
 }
 
 std::optional<NeighborEntry> NeighborEntry::parse_message(const nlmsghdr& message) {
@@ -185,11 +188,15 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
   queued_changes_.push_back({change, "a routing rule", true});
   nlmsghdr& message = client_.queue_request(
       change == Change::kReplace ? RTM_NEWRULE : RTM_DELRULE, get_flags(change),
-      fib_rule_hdr{
-          .family = AF_INET6, .src_len = entry.source.length, .table = entry.table, .action = FR_ACT_TO_TBL});
+      fib_rule_hdr{.family = static_cast<std::uint8_t>(entry.is_ipv4 ? AF_INET : AF_INET6),
+                   .src_len = entry.source.length,
+                   .table = entry.table,
+                   .action = FR_ACT_TO_TBL});
   put_attribute(message, FRA_PRIORITY, entry.priority);
   put_attribute(message, FRA_PROTOCOL, entry.protocol);
-  put_attribute(message, FRA_SRC, entry.source.address);
+  if (entry.source.length != 0) put_attribute(message, FRA_SRC, entry.source.address);
+  put_attribute(message, FRA_FWMASK, entry.zero_mark_bits);
+  put_attribute(message, FRA_TUN_ID, htobe64(entry.tunnel_id));
   if (!entry.input_interface.empty()) mnl_attr_put_strz(&message, FRA_IIFNAME, entry.input_interface.c_str());
   put_attribute(message, FRA_SUPPRESS_PREFIXLEN, entry.max_ignored_length);
 }
@@ -229,8 +236,10 @@ bool Rtnetlink::dump_messages(std::uint16_t type, const NetlinkHandler& handler,
                     std::uint32_t{RTEXT_FILTER_SKIP_STATS});
     } else if (type == RTM_GETADDR) {
       client_.queue_request(type, NLM_F_DUMP, ifaddrmsg{.ifa_family = AF_INET6});
+    } else if (type == RTM_GETRULE) {
+      client_.queue_request(type, NLM_F_DUMP, fib_rule_hdr{});
     } else {
-      // The route, rule and neighbor headers have the same size and start with the family.
+      // The route and neighbor headers have the same size and start with the family.
       client_.queue_request(type, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET6});
     }
     error = client_.send_query(handler);

@@ -106,6 +106,12 @@ struct RuleEntry {
   /// The rule ignores routes up to this prefix length. UINT32_MAX ignores none.
   std::uint32_t max_ignored_length = UINT32_MAX;
   std::uint8_t protocol = kRouteProtocol;
+  /// An IPv4 rule has no `source`.
+  bool is_ipv4 = false;
+  /// The rule matches only if these bits of the packet mark are 0.
+  std::uint32_t zero_mark_bits = 0;
+  /// 0 for any packet.
+  std::uint64_t tunnel_id = 0;
 
   bool operator==(const RuleEntry&) const = default;
 };

@@ -37,7 +37,7 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
     const RuleEntry initial{.priority = priority, .table = table, .protocol = RTPROT_KERNEL};
     // An operator may have moved or restricted the rule.
     const bool is_installed = std::ranges::any_of(*installed, [&](const RuleEntry& rule) {
-      return rule.table == initial.table && rule.protocol != kRouteProtocol;
+      return !rule.is_ipv4 && rule.table == initial.table && rule.protocol != kRouteProtocol;
     });
     if (!is_installed) missing.push_back(initial);
   }

@@ -52,7 +52,8 @@ void KernelTunnelMonitor::reconcile_address(const AddressEntry& entry,
                                             const std::vector<RouteEntry>& routes) {
   const auto has_route = [&](const Ipv6Prefix& prefix, std::uint8_t type) {
     return std::ranges::any_of(routes, [&](const RouteEntry& route) {
-      return route.interface_index == entry.interface_index && route.prefix == prefix && route.type == type;
+      return route.interface_index == entry.interface_index && route.prefix == prefix && route.type == type &&
+             route.gateway == Ipv6Address{};
     });
   };
   // Only adding the address again restores its local route.

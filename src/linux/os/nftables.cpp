@@ -167,9 +167,9 @@ RuleWriter& RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t va
   return start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_SREG, NFT_REG_1}});
 }
 
-void RuleWriter::set_packet_mark_bits(std::uint32_t bits) {
-  const std::uint32_t kept_bits = ~bits;
-  load_metadata(NFT_META_MARK).apply_mask(&kept_bits, sizeof(kept_bits), &bits);
+void RuleWriter::set_packet_mark(std::uint32_t mask, std::uint32_t value) {
+  const std::uint32_t kept_bits = ~mask;
+  load_metadata(NFT_META_MARK).apply_mask(&kept_bits, sizeof(kept_bits), &value);
   start_expression("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
 }
 

@@ -70,9 +70,10 @@ class RuleWriter {
   RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ);
   RuleWriter& match_tcp_syn();
 
-  /// These two keep the other bits of the mark.
+  /// These three keep the other bits of the mark.
   RuleWriter& set_connection_mark(std::uint32_t mask, std::uint32_t value);
-  void set_packet_mark_bits(std::uint32_t bits);
+  void set_packet_mark(std::uint32_t mask, std::uint32_t value);
+  void set_packet_mark_bits(std::uint32_t bits) { set_packet_mark(bits, bits); }
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);
   void count_packet(const char* counter);
