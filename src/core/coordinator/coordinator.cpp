@@ -97,7 +97,8 @@ void Coordinator::poll_holder() {
   const auto is_unchanged = [&] { return table_.holder == committed_table_.holder; };
   NodeCounts counts = split_detector_.get_reported_counts();
   counts.full_levels = allocator_.get_full_levels();
-  lease_keeper_.poll(counts);
+  const auto has_route = [&](const Slot& slot) { return find_holder_route(group_, slot) != nullptr; };
+  lease_keeper_.poll(counts, group_.level == 1 && std::ranges::all_of(table_.slots, has_route));
   if (is_unchanged()) mover_.poll(split_detector_.get_awaited_counts());
   if (is_unchanged() && !group_.is_failed() && !table_.slots.empty() && repair_timer_.poll())
     mover_.found_network();

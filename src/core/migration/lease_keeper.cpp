@@ -31,7 +31,7 @@ void LeaseKeeper::handle_reply(const SlotReply& reply) {
   }
 }
 
-void LeaseKeeper::poll(NodeCounts counts) {
+void LeaseKeeper::poll(NodeCounts counts, bool reaches_all_nodes) {
   // A revocation is confirmed only once it is committed.
   if (update_revocations()) {
     context_.request_pass();
@@ -48,7 +48,8 @@ void LeaseKeeper::poll(NodeCounts counts) {
                                     Lease{.duration = context_.lease_duration,
                                           .acknowledged_report = {.counts = {holder_.level == 0 ? 1U : 0U}}})
                        .first->second;
-    if (binding.state == BindingState::kDropped) return poll_release(binding, lease);
+    if (binding.state == BindingState::kDropped)
+      return poll_release(binding, lease, reaches_all_nodes || holder_.level == 0);
     if (has_expired) {
       context_.log_event("lease_expired",
                          fmt::format("level {} holder {:016x} lost its slot in group {:016x}", holder_.level,
@@ -158,11 +159,15 @@ void LeaseKeeper::poll_renewal(const Binding& binding, Lease& lease, NodeCounts 
   }
 }
 
-bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease) {
+bool LeaseKeeper::poll_release(const Binding& binding, Lease& lease, bool reaches_all_nodes) {
   const bool is_new = lease.release_deadline == kNever;
-  if (is_new) lease.release_deadline = context_.now + kReleaseTimeout;
   const bool is_confirmed =
       holder_.level == 0 ? is_unused(binding.grant) : is_revocation_complete(binding.grant);
+  // Only a kernel that is slow to remove its locator is missing then. A move may need the binding's capacity.
+  const bool awaits_kernel = !is_confirmed && reaches_all_nodes &&
+                             holder_.state.bindings.size() < kMaxBindings - 1 &&
+                             context_.now < binding.deadline;
+  if (is_new || awaits_kernel) lease.release_deadline = context_.now + kReleaseTimeout;
   if (std::exchange(lease.is_release_sent, is_confirmed) != is_confirmed || is_new) lease.retry_timer = {};
   if (lease.retry_timer.take_attempt(context_))
     send_request(binding, lease, is_confirmed ? Operation::kRelease : Operation::kLeave);

@@ -29,7 +29,8 @@ class LeaseKeeper {
 
   void handle_reply(const SlotReply& reply);
   /// For a group, call only while its bindings and revoked grants are committed and published.
-  void poll(NodeCounts counts);
+  /// `reaches_all_nodes` is true if the holder is known to have a route to every node that has a slot in it.
+  void poll(NodeCounts counts, bool reaches_all_nodes = false);
 
  private:
   /// What a parent's coordinator knows about the holder.
@@ -68,7 +69,7 @@ class LeaseKeeper {
   [[nodiscard]] bool is_revocation_complete(GrantId grant) const;
   void poll_renewal(const Binding& binding, Lease& lease, NodeCounts counts);
   /// Returns whether the holder has stopped trying.
-  bool poll_release(const Binding& binding, Lease& lease);
+  bool poll_release(const Binding& binding, Lease& lease, bool reaches_all_nodes);
   void send_request(const Binding& binding, Lease& lease, SlotRequest::Operation operation);
 
   Context& context_;

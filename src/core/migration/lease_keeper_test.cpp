@@ -26,13 +26,14 @@ class LeaseKeeperTest : public testing::Test, public TestLayers {
 
   void advance_time(Duration duration) {
     context.now += duration;
-    keeper.poll(counts);
+    keeper.poll(counts, reaches_all_nodes);
     relay.poll();
   }
 
   NodeCounts counts;
   HolderState state;
   bool is_confirmed = false;
+  bool reaches_all_nodes = false;
   LeaseKeeper keeper{services, {7, 1, state}, [this](GrantId) { return is_confirmed; }};
   SlotRequest request;
 };
@@ -89,6 +90,25 @@ TEST_F(LeaseKeeperTest, LetsTheSlotExpireIfAMemberIsAbsent) {
   advance_time(1ms);
   advance_time(kReleaseTimeout);
   EXPECT_EQ(request.operation, kLeave);
+  EXPECT_TRUE(state.bindings.empty());
+}
+
+TEST_F(LeaseKeeperTest, ReleasesTheSlotAfterALateConfirmationOfAReachableMember) {
+  reaches_all_nodes = true;
+  state.record_revocation(kGrant);
+  state.change_state(BindingState::kActive, BindingState::kDropped);
+  for (int count = 0; count < 40; ++count) advance_time(1s);
+  EXPECT_EQ(request.operation, kLeave);
+  is_confirmed = true;
+  advance_time(1ms);
+  EXPECT_EQ(request.operation, kRelease);
+}
+
+TEST_F(LeaseKeeperTest, WaitsForAReachableMemberOnlyUntilTheLeaseEnds) {
+  reaches_all_nodes = true;
+  state.change_state(BindingState::kActive, BindingState::kDropped);
+  advance_time(1ms);
+  advance_time(kLease);
   EXPECT_TRUE(state.bindings.empty());
 }
 
