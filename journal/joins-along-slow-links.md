@@ -22,11 +22,15 @@ The 6 s timeout began only when the neighbor had joined: for the last node, abou
 
 **Failed attempt.** Shortening the timeout of a node whose neighbor joined late left 15 of 24 seeds failing.
 
-**Still open.** 16 hops of 30 ms fail under 5 of 8 seeds, as before: the last locator takes up to 10 s, and the stable address misses the limit.
+**Long chains of faster links.** The n-th join takes a round trip over n hops, so 16 hops of 30 ms took 10 s. A node now also starts the timeout at once if that sum, by its distance
+to the nearest network and the round trip of its own link there, reaches 6 s. Of 16 seeds each, 16 hops of 30 ms failed 13 times before, 24 hops of 30 ms 5 times and 30 hops of 10 ms 14 times; now none does.
+Twelve cold starts on radio links, of 500 generated nodes and of Freifunk Leipzig, took exactly as long as before.
+
+**Still open.** Both open chains have a round trip of 4 s or more, and a route, a lookup and the first packet have to cross them in turn.
 On 8 hops of 300 ms the last locator takes 9 s instead of 19 s, but with a round trip of 4.8 s the stable address misses the limit too. 20 hops of 100 ms fail under 4 of 8 seeds instead of 6.
 
 Seed 91000421 has another cause. Both ends have routed locators, but the lookup of a stable address fails for over 12 s while their networks go through several merges.
 Its replay failed under 3 of 24 seeds before and after, and under 6 of 144 at a later commit. It needs the links that lose up to 10%: with them 6 of 48 seeds fail, and without loss none.
 [lookup-during-merges.md](lookup-during-merges.md) has its trace and its expected failure.
 
-**Test.** `tests/mesh/test_slow_chain.py`, with expected failures for the first two open chains, and `JoinTimerTest.SlowLinkStartsTheTimeoutWithTheRouteToANetwork`.
+**Test.** `tests/mesh/test_slow_chain.py`, with an expected failure for the first open chain, and `JoinTimerTest.SlowLinkStartsTheTimeoutWithTheRouteToANetwork`.

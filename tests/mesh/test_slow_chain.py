@@ -33,13 +33,13 @@ def list_failed_seeds(tmp_path, hop_count, delay_ms):
     return [seed for seed, status in statuses.items() if status != 0]
 
 
-@pytest.mark.parametrize("hop_count, delay_ms", [(6, 150), (8, 100), (12, 60)])
+@pytest.mark.parametrize("hop_count, delay_ms", [(6, 150), (8, 100), (12, 60), (16, 30), (30, 10)])
 def test_traffic_reaches_the_end_of_the_chain_in_time(tmp_path, hop_count, delay_ms):
     assert list_failed_seeds(tmp_path, hop_count, delay_ms) == []
 
 
 @mark_known_issue("serial joins and the first lookup along a long path exceed the outage limit")
-@pytest.mark.parametrize("hop_count, delay_ms", [(16, 30), (8, 300)])
+@pytest.mark.parametrize("hop_count, delay_ms", [(8, 300)])
 def test_traffic_reaches_the_end_of_a_longer_chain_in_time(tmp_path, hop_count, delay_ms):
     failed_seeds = list_failed_seeds(tmp_path, hop_count, delay_ms)
     with expect_known_issue():

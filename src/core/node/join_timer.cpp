@@ -57,10 +57,19 @@ const Route* JoinTimer::take_alternative_network() {
 
 // The joins along a path are serial, so a timeout that started with the neighbor's join would add to theirs.
 bool JoinTimer::is_on_slow_path() const {
-  const auto is_slow = [&](const auto& neighbor) {
-    return links_.get_neighbor(neighbor.first).round_trip_time >= kLongRoundTrip;
-  };
-  return std::ranges::any_of(groups_.get_summaries(), is_slow) && groups_.has_route_to_working_network();
+  const Route* nearest = nullptr;
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
+    if (route->cost < kFailedGroupCost && (nearest == nullptr || route->path.size() < nearest->path.size()))
+      nearest = route;
+  }
+  if (nearest == nullptr) return false;
+  // The n-th join takes a round trip over n hops.
+  const std::ptrdiff_t hop_count = std::ssize(nearest->path);
+  return std::ranges::any_of(groups_.get_summaries(), [&](const auto& neighbor) {
+    const Duration round_trip = links_.get_neighbor(neighbor.first).round_trip_time;
+    return round_trip >= kLongRoundTrip || (neighbor.first == nearest->next_hop &&
+                                            hop_count * (hop_count + 1) / 2 * round_trip >= kJoinTimeout);
+  });
 }
 
 // After a quick reboot in a network of two, the other node grants a slot only once the takeover lease of the

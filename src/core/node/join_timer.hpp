@@ -1,8 +1,8 @@
 // Decides when a node stops waiting for a slot and founds a network, which needs no permission.
 //
 // Only a node at the edge of a network times out early. The nodes behind it then join the new network, so a
-// region that starts behind one stalled join founds one network. A node with a slow link counts as at the
-// edge once it routes a network, since that would take too long to grow towards it.
+// region that starts behind one stalled join founds one network. A node with a slow link or on a long path
+// counts as at the edge once it routes a network, since that would take too long to grow towards it.
 #pragma once
 
 #include "group/group_set.hpp"
