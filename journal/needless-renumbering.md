@@ -20,5 +20,6 @@ a parent that is at most half full, had no effect, and we did not trace why. Bys
 | 128, 64 | 10 | 313 | 0 |
 
 The coordinator cannot tell a large part from one node, so a single node may take a slot of the parent, until its group coalesces. A group therefore still divides as usual
-if at most a quarter of the parent's slots are free, or if the waiting nodes enter through different members or do not all come from a split. Those divisions make room in a full group, as a merge does.
-The test has the nearly full parent as an expected failure.
+if no level can be added and at most a quarter of the parent's slots are free, or if the waiting nodes enter through different members or do not all come from a split. Those divisions make room in a full group, as a merge does.
+The test has the nearly full address space as an expected failure. The first version also divided below a nearly full parent in a network that could still grow, where a slot is not scarce.
+A sibling for each entry member was not built: the 63 leaves of a failed hub, each with another neighbor, would take 63 slots of the parent.

@@ -97,17 +97,19 @@ def test_alternating_pauses_lose_no_traffic(tmp_path):
         assert [flow["lost_count"] + flow["outage_packet_count"] for flow in flows] == [0, 0]
 
 
-FULL_PARENT = pytest.param(4, marks=mark_known_issue("a repair divides a group whose parent is nearly full"))
+FULL_ADDRESS_SPACE = pytest.param(
+    [8, 4, 1, 1, 1, 1], marks=mark_known_issue("a repair divides a group in a nearly full address space")
+)
 
 
-@pytest.mark.parametrize("parent_size", [8, FULL_PARENT])
-def test_repair_renumbers_only_the_failed_part(tmp_path, parent_size):
+@pytest.mark.parametrize("group_sizes", [6 * [8], [8, 4, 4, 4, 4, 4], FULL_ADDRESS_SPACE])
+def test_repair_renumbers_only_the_failed_part(tmp_path, group_sizes):
     scenario = {
         "nodes": [{"id": node} for node in range(18)],
         "links": [{"source": hub, "target": leaf, "delay_ms": 3} for leaf in range(2, 18) for hub in (0, 1)],
         "events": [{"at_s": 5, "op": "power_off", "nodes": [0]}],
         "duration_s": 60,
-        "simulator": {"group_sizes": [8] + 5 * [parent_size]},
+        "simulator": {"group_sizes": group_sizes},
     }
     (tmp_path / "scenario.json").write_text(json.dumps(scenario))
     for seed in range(1, 21):

@@ -163,8 +163,10 @@ void Planner::finish_division(Division& division) {
 // The rest of the failed group follows these joiners, so their sibling replaces that group.
 bool Planner::can_separate_joiners(std::span<const Joiner* const> joiners) const {
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
-  if (group_.level > 1 || (!ancestry.groups.empty() &&
-                           4 * ancestry.groups.front()->view.free_slot_count <= context_.get_capacity(2)))
+  // A sibling for a few nodes takes a slot of the parent, which is scarce once no level can be added.
+  if (group_.level > 1 ||
+      (!ancestry.groups.empty() && !context_.has_parent_level(ancestry.groups.back()->level) &&
+       4 * ancestry.groups.front()->view.free_slot_count <= context_.get_capacity(2)))
     return false;
   return std::ranges::all_of(joiners, [&](const Joiner* joiner) {
     return is_split_repair(*joiner, ancestry) && have_same_last_relay(joiner->path, joiners.front()->path);
