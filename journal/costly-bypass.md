@@ -14,6 +14,9 @@ an identity may stay only while the group needs it, and traffic inside a group t
 
 **Test.** `tests/daemon/test_daemon_retirement.py`. Its test of the slow bypass is expected to fail.
 
+**Failed attempt.** An identity started no probes while a peer's path around it cost over 8 times the path through it. On real daemons, the identities of both tests
+then stayed for the whole 60 s, next to links of 256 kbit/s and next to the configured cost. That is the first bug again, so we removed the rule.
+
 **Why that test cannot pass with aggregated routes.** Once the group has its own links, the identity is redundant, and the promise requires that it retires. The hub then has one route
 for the whole group, and a member's route to another member is a path of members. No packet between them can cross the hub, so the flow gets the capacity of the bypass.
 Keeping the identity while the bypass is slow would keep it for good, which is the bug above. Both demands can be met only if the hub routes single members of a group that it is not in,
