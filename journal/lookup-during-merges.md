@@ -1,6 +1,4 @@
-# A first lookup takes over 12 s across slow, lossy links while many networks merge
-
-**Open.**
+# A first lookup took over 12 s across slow, lossy links while many networks merged
 
 **Found by** the simulated `move-restarts` campaign, seed 91000421.
 
@@ -8,10 +6,13 @@
 although the owner's locator is reachable. Two of the hops have 256 kbit/s and 10% loss. This happens with 4 of 40 simulated seeds, with none if those two links have no loss or no rate limit,
 and with 1 if the requester looks up one address instead of two. At a later commit, 7 of 160 seeds failed.
 
-**Cause.** In three traced runs the requester started a search about every 0.5 s, but at most four reached the owner in the 12 s, up to 17 s late.
-In the one run whose queues were read, 8 kB waited for the first slow link. Searches have the lowest priority except for four per second, and a relay drops an attempt while the previous one may still be queued.
-In one run two searches arrived in time and their answers did not. An answer is a single datagram across both lossy links; where these two were lost was not traced.
+**Cause.** A link with a backlog promotes four searches per second, and one attempt has about six copies. The requester sent those for its neighbors first, so they took the promotions,
+and the copy for the other networks waited or was dropped. Each node that passed an attempt on also sent it to the same exporter, and up to ten identical copies crossed the first slow link.
 
-**Fix.** None was attempted. More promoted searches would take the link from the merges that end the backlog, and fewer searches would slow the lookups that follow a merge on fast links.
+**Fix.** The copy for other networks leaves first. A link with a backlog drops a search that it has just taken for the same receiver. The rate of promotions is unchanged.
 
-**Test.** `test_lookup_crosses_lossy_links_during_merges` is expected to fail.
+**Result.** In the first 32 s of the scenario, 31 of 300 simulated seeds failed before, and none of 700 afterwards.
+
+**Failed attempt.** Promoting only the attempts that pass the retry filter left 2 failures in 300 seeds.
+
+**Tests.** `test_lookup_crosses_lossy_links_during_merges`, `RelayTest.DuplicateSearchesTakeNoPromotionFromOthers`, `NetworkSearchTest.SearchOfOtherNetworksPrecedesThatOfANeighbor`.

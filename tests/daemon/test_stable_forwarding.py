@@ -24,6 +24,16 @@ def test_only_first_packets_reach_the_daemon(chain):
     assert chain[0].get_counter("captured_packets") == captured_count > 0
 
 
+def test_lookup_succeeds_although_a_lossy_path_drops_every_datagram(chain):
+    client, relay, server = chain
+    address = get_stable_address(server)
+    relay.add_firewall_rule("prerouting", "udp dport 26901 numgen random mod 100 < 40 drop")
+    for hook in ("prerouting", "output"):
+        client.add_firewall_rule(hook, "udp dport 26902 drop")
+    client.start_process(["ping", "-q", "-i", "0.05", server.get_locator()])
+    wait_until(lambda: client.send_ping(address), timeout_s=60)
+
+
 def test_stable_address_is_the_source_except_towards_locators(pair):
     def get_source(destination):
         return pair[0].query_ip(f"route get {destination}")[0]["prefsrc"]

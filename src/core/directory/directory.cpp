@@ -14,9 +14,13 @@ Directory::Directory(Context& context, const LinkLayer& links, const GroupSet& g
       publisher_(endpoint_, groups, relay),
       store_(endpoint_, groups, relay),
       search_router_(links, groups, relay),
+      datagram_relay_(context, links, groups, kernel_table, relay),
       locator_monitor_(context, kernel_table, resolver_),
       is_key_stored_(is_key_stored) {
   relay.set_handler<Search>([this](const Search& search, const Path&) { handle_search(search); });
+  relay.set_handler<RelayedDatagram>([this](const RelayedDatagram& datagram, const Path& return_path) {
+    handle_relayed_copy(datagram, return_path);
+  });
   relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
     store_.handle_publication(publication);
     if (next_placement_ == kNever) schedule_placement();
@@ -72,19 +76,38 @@ void Directory::receive_user_packet(Instant now, ByteSpan packet, Duration age) 
 void Directory::receive_datagram(Instant now, ByteSpan payload) {
   context_.now = now;
   const auto message = decode_message<DirectMessage>(payload);
-  if (!message) ++endpoint_.counters.refused_message_count;
-  if (!message || !endpoint_.signer.has_locator()) return;
-  if (message->publication_token != 0) publisher_.handle_acknowledgment(message->publication_token);
+  if (message) {
+    handle_message(*message, false);
+  } else {
+    ++endpoint_.counters.refused_message_count;
+  }
+}
+
+void Directory::handle_relayed_copy(const RelayedDatagram& datagram, const Path& return_path) {
+  const auto matches_locator = [&](const GroupAddress& address) {
+    return address.prefix.to_ipv6().address == datagram.locator;
+  };
+  if (datagram.locator != endpoint_.signer.get_record().locator &&
+      std::ranges::none_of(groups_.get_own_addresses(), matches_locator)) {
+    datagram_relay_.forward_copy(datagram, return_path);
+  } else if (datagram.has_crossed_lossy_link) {
+    handle_message(datagram.message, true);
+  }
+}
+
+void Directory::handle_message(const DirectMessage& message, bool is_relayed) {
+  if (!endpoint_.signer.has_locator()) return;
+  if (message.publication_token != 0) publisher_.handle_acknowledgment(message.publication_token);
   // An answer may carry the reverse query, whose requester is then already resolved.
-  if (message->answer) handle_answer(*message->answer, message->echoed_timestamp, message->is_tentative);
-  if (message->acknowledgment) move_notifier_.handle_acknowledgment(*message->acknowledgment);
+  if (message.answer) handle_answer(*message.answer, message.echoed_timestamp, message.is_tentative);
+  if (message.acknowledgment) move_notifier_.handle_acknowledgment(*message.acknowledgment);
   // The host may have no ingress filter either, so only replies to this node's messages count.
   if (!endpoint_.signer.is_address_active()) return;
-  if (message->query && message->query->target == get_id()) resolver_.handle_query(*message->query);
-  if (message->update && !locator_monitor_.is_premature(*message->update))
-    resolver_.handle_update(*message->update);
-  if (message->clone_hint) clone_detector_.handle_hint(*message->clone_hint);
-  if (message->correspondents_owner == get_id()) recovery_.handle_correspondents(message->correspondents);
+  if (message.query && message.query->target == get_id()) resolver_.handle_query(*message.query);
+  if (message.update && !locator_monitor_.is_premature(*message.update))
+    resolver_.handle_update(*message.update, is_relayed);
+  if (message.clone_hint) clone_detector_.handle_hint(*message.clone_hint);
+  if (message.correspondents_owner == get_id()) recovery_.handle_correspondents(message.correspondents);
 }
 
 void Directory::receive_unreachable_error(const Ipv6Prefix& prefix) {
@@ -282,6 +305,8 @@ DirectoryOutput Directory::poll() {
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
   for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
+  for (const RelayedDatagram& datagram : std::exchange(endpoint_.relayed_copies, {}))
+    datagram_relay_.send_copy(datagram);
   return std::exchange(endpoint_.output, {});
 }
 

@@ -5,6 +5,7 @@
 #include "directory/clone_detector.hpp"
 #include "directory/clone_search_timer.hpp"
 #include "directory/correspondent_recovery.hpp"
+#include "directory/datagram_relay.hpp"
 #include "directory/locator_monitor.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
@@ -55,6 +56,8 @@ class Directory {
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:
+  void handle_message(const DirectMessage& message, bool is_relayed);
+  void handle_relayed_copy(const RelayedDatagram& datagram, const Path& return_path);
   void handle_search(const Search& search);
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative);
   /// Estimates how many nodes change their locators when this one changes to `locator`.
@@ -77,6 +80,7 @@ class Directory {
   Publisher publisher_;
   ReplicaStore store_;
   SearchRouter search_router_;
+  DatagramRelay datagram_relay_;
   Resolver resolver_{endpoint_};
   MoveNotifier move_notifier_{endpoint_, resolver_};
   LocatorMonitor locator_monitor_;

@@ -77,6 +77,15 @@ inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
 /// without a gap.
 inline constexpr Duration kMinBufferTime = 500ms;
 
+// Relayed copies of datagrams.
+/// Queries, answers and updates have a copy from this transmission on, counted from 0.
+inline constexpr int kFirstRelayedAttempt = 2;
+inline constexpr Duration kRelayedCopyInterval = 1s;
+/// A link counts as lossy from this round-trip loss on, which is 16% in each direction.
+inline constexpr float kMinLossyRoundTripLoss = 0.3F;
+/// In front of any other link, a copy is dropped if it would wait longer.
+inline constexpr Duration kMaxRelayedCopyDelay = 100ms;
+
 // Moves.
 inline constexpr Duration kUpdateRetryInterval = 100ms;
 inline constexpr Duration kMaxUpdateRetryInterval = 5s;

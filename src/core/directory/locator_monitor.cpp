@@ -3,8 +3,8 @@
 namespace vento {
 
 // The entries are sorted by prefix, so the longest match is the last one that does not follow `locator`.
-bool LocatorMonitor::has_next_hop(const Ipv6Address& locator) const {
-  const std::vector<ForwardingEntry>& entries = kernel_table_.get_entries();
+const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv6Address& locator) {
+  const std::vector<ForwardingEntry>& entries = kernel_table.get_entries();
   const Ipv6Prefix prefix{locator, 128};
   const auto end = std::ranges::upper_bound(entries, prefix, {},
                                             [](const ForwardingEntry& entry) { return entry.route.prefix; });
@@ -12,8 +12,9 @@ bool LocatorMonitor::has_next_hop(const Ipv6Address& locator) const {
       std::find_if(std::reverse_iterator(end), entries.rend(), [&](const ForwardingEntry& entry) {
         return entry.route.prefix.contains(prefix) && (entry.expiry == kNever || entry.is_inherited);
       });
-  return match != entries.rend() && kLocatorSpace.contains(match->route.prefix) &&
-         match->route.interface_index != 0;
+  const bool has_next_hop = match != entries.rend() && kLocatorSpace.contains(match->route.prefix) &&
+                            match->route.interface_index != 0;
+  return has_next_hop ? &match->route : nullptr;
 }
 
 void LocatorMonitor::handle_route_change() {

@@ -7,6 +7,9 @@
 
 namespace vento {
 
+/// Returns the route to a neighbor that matches `locator`, or null. Ignores withdrawn routes.
+const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv6Address& locator);
+
 class LocatorMonitor {
  public:
   LocatorMonitor(Context& context, const KernelTable& kernel_table, Resolver& resolver)
@@ -21,8 +24,9 @@ class LocatorMonitor {
   [[nodiscard]] Instant get_next_deadline() const { return next_check_; }
 
  private:
-  /// Ignores withdrawn routes.
-  [[nodiscard]] bool has_next_hop(const Ipv6Address& locator) const;
+  [[nodiscard]] bool has_next_hop(const Ipv6Address& locator) const {
+    return find_locator_route(kernel_table_, locator) != nullptr;
+  }
 
   Context& context_;
   const KernelTable& kernel_table_;

@@ -21,6 +21,11 @@ struct Query {
   [[nodiscard]] bool is_valid() const {
     return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
   }
+  /// Returns whether this attempt and its answer also travel as a RelayedDatagram. Clones compare the
+  /// delays of their probes, which only datagrams keep symmetric.
+  [[nodiscard]] bool needs_relayed_copy() const {
+    return attempt >= kFirstRelayedAttempt && target != requester;
+  }
   VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp)
 };
 
@@ -117,6 +122,32 @@ struct DirectMessage {
 
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
                correspondents_owner, publication_token, is_tentative)
+};
+
+/// The copy of a datagram that the daemons pass along their routes to `locator`.
+struct RelayedDatagram {
+  static constexpr MessageType kType = MessageType::kDirectoryDatagram;
+
+  Ipv6Address locator{};
+  DirectMessage message;
+  std::uint8_t hop_count = 0;
+  /// Otherwise the receiver ignores the copy. If a loss-free path drops the datagram, as a firewall does, it
+  /// would drop user packets too, and a failed lookup reports that to their sender.
+  bool has_crossed_lossy_link = false;
+
+  /// Equal for all repetitions of a message to one locator.
+  [[nodiscard]] std::uint64_t get_subject() const {
+    std::uint64_t subject = message.query ? message.query->nonce : 0;
+    if (message.answer) subject = 3 * message.answer->nonce;
+    if (message.update) subject = message.update->incarnation + message.update->sequence;
+    if (message.acknowledgment) subject = message.acknowledgment->sender + message.acknowledgment->sequence;
+    for (const std::uint8_t byte : locator) subject = 257 * subject + byte;
+    return subject;
+  }
+  [[nodiscard]] bool is_valid() const {
+    return is_locator_address(locator) && message.correspondents.empty();
+  }
+  VENTO_FIELDS(locator, message, hop_count, has_crossed_lossy_link)
 };
 
 }  // namespace vento

@@ -78,9 +78,10 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
   DirectMessage message{.update = endpoint_.signer.get_record()};
   // A requester that has lost the answer cannot accept any update.
   if (update.sent_count > 1) resolver_.repeat_answer(id, message);
-  endpoint_.send_datagram(locator, message);
+  const bool needs_relayed_copy = update.sent_count >= kFirstRelayedAttempt;
+  endpoint_.send_datagram(locator, message, needs_relayed_copy);
   if (const std::optional<Ipv6Address> unproven_locator = resolver_.find_unproven_locator(id))
-    endpoint_.send_datagram(*unproven_locator, {.update = endpoint_.signer.get_record()});
+    endpoint_.send_datagram(*unproven_locator, {.update = endpoint_.signer.get_record()}, needs_relayed_copy);
   update.start_time = std::min(update.start_time, context_.now);
   update.last_send_time = context_.now;
   const Duration timeout = resolver_.get_retry_timeout(id);

@@ -115,7 +115,8 @@ void Resolver::handle_query(const Query& query) {
                           {.query = reverse_query,
                            .answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
                            .echoed_timestamp = query.timestamp,
-                           .is_tentative = context_.now < endpoint_.tentative_end});
+                           .is_tentative = context_.now < endpoint_.tentative_end},
+                          query.needs_relayed_copy());
 }
 
 void Resolver::repeat_answer(StableId id, DirectMessage& message) const {
@@ -200,7 +201,7 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   accept_record(id, entry, answer.record);
 }
 
-void Resolver::handle_update(const LocatorRecord& update) {
+void Resolver::handle_update(const LocatorRecord& update, bool is_relayed) {
   if (!endpoint_.verify_record(update)) return;
   if (const auto found = entries_.find(update.get_owner()); found != entries_.end()) {
     auto& [id, entry] = *found;
@@ -219,7 +220,7 @@ void Resolver::handle_update(const LocatorRecord& update) {
     start_lookup(*entry, update.locator, Urgency::kBackground);
   }
   const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
-  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment});
+  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment}, is_relayed);
 }
 
 void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& record) {

@@ -40,7 +40,8 @@ class Resolver {
   /// Adds the answer to the latest query of the correspondent `id` to `message`, if that was a recent retry.
   void repeat_answer(StableId id, DirectMessage& message) const;
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false);
-  void handle_update(const LocatorRecord& update);
+  /// With `is_relayed`, the acknowledgment has a relayed copy too.
+  void handle_update(const LocatorRecord& update, bool is_relayed = false);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.

@@ -12,12 +12,13 @@ constexpr int kMaxQueriedNeighbors = 4;
 
 void SearchRouter::start_search(const Query& query) {
   if (send_to_adjacent_owner(query) && query.attempt == 0) return;
-  search_nearby_groups(query);
-  search_network(query);
+  // A link with a backlog promotes only the first copies, so those that cover the most nodes lead.
   const auto routes = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
   std::size_t max_length = 0;
   for (const Route* route : routes) max_length = std::max(max_length, route->path.size());
   search_foreign_networks(query, routes, static_cast<std::uint8_t>(std::min(2 * max_length, kMaxPathLength)));
+  search_network(query);
+  search_nearby_groups(query);
 }
 
 void SearchRouter::search_foreign_networks(const Query& query, const std::vector<const Route*>& routes,

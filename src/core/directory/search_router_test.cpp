@@ -54,6 +54,15 @@ TEST_F(NetworkSearchTest, NetworksBehindOneNeighborShareAMessage) {
   EXPECT_EQ(searches.front().networks, networks);
 }
 
+TEST_F(NetworkSearchTest, SearchOfOtherNetworksPrecedesThatOfANeighbor) {
+  node.groups.set_summary(node.neighbor, {.accepts_network_lists = true});
+  // A search for clones is not urgent, so the link keeps the order of its copies.
+  router.start_search({.target = 7, .nonce = 1, .requester = 7, .requester_locator = {0xfd, 0x76}});
+  const std::vector<Search> searches = take_searches();
+  ASSERT_EQ(searches.size(), 2U);
+  EXPECT_EQ(searches.front().networks, networks);
+}
+
 TEST_F(NetworkSearchTest, EarlierVersionGetsOneMessagePerNetwork) {
   node.groups.set_summary(node.neighbor, {.is_leaf = true});
   router.forward_search({.query = query, .networks = networks, .hop_limit = 5});

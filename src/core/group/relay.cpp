@@ -39,6 +39,12 @@ Duration get_max_queue_delay(const Envelope& envelope) {
   }
 }
 
+/// Equal for envelopes with the same bytes and the same receiver.
+std::uint64_t compute_copy_hash(const Envelope& envelope) {
+  return std::hash<std::string>()({envelope.payload.begin(), envelope.payload.end()}) +
+         envelope.forward_path.back() + envelope.replacement_key;
+}
+
 }  // namespace
 
 Relay::Relay(Context& context, LinkLayer& links, GroupSet& groups)
@@ -103,13 +109,19 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   if (links_.is_saturated(neighbor)) {
     timeout = 2 * timeout + links_.get_queue_delay(neighbor, Priority::kControl);
     // Every repetition of the same bytes for the same receiver is a further attempt.
-    attempt = {std::hash<std::string>()({envelope.payload.begin(), envelope.payload.end()}) +
-                   envelope.forward_path.back() + envelope.replacement_key,
-               context_.random.draw_id()};
+    attempt = {compute_copy_hash(envelope), context_.random.draw_id()};
   }
   if (const auto decoder = attempt_decoders_.find(envelope.type); decoder != attempt_decoders_.end())
     attempt = decoder->second(envelope.payload);
   return retry_filter_.admit_attempt(context_.now, neighbor, attempt, timeout);
+}
+
+// Each node that passes a repeated search on sends it to an exporter, and these copies can share a link.
+bool Relay::is_duplicate_search(const Envelope& envelope, NeighborId neighbor) {
+  return envelope.type == MessageType::kDirectorySearch &&
+         links_.get_queue_delay(neighbor, Priority::kDirectory) > 0s &&
+         !duplicate_filter_.admit_attempt(
+             context_.now, neighbor, {compute_copy_hash(envelope), ++search_copy_count_}, kMaxQueueDelay);
 }
 
 bool Relay::promote_search(const Envelope& envelope, NeighborId neighbor) {
@@ -145,6 +157,7 @@ void Relay::forward_envelope(Envelope envelope) {
                  DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;
   if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
+  if (is_duplicate_search(envelope, cheapest->second)) return;
   const bool is_promoted = promote_search(envelope, cheapest->second);
   if (!is_promoted && !admit_attempt(envelope, cheapest->second)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {

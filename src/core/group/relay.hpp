@@ -29,6 +29,7 @@ enum class MessageType : std::uint8_t {
   /// Types from here on have the lowest priority and no return path.
   kDirectorySearch = 64,
   kDirectoryPublication,
+  kDirectoryDatagram,
   kNameRecord = 80,
   kNameRequest,
   kNameSearch,
@@ -142,6 +143,9 @@ class Relay {
   bool admit_deferrable_message(NeighborId neighbor);
   /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
   bool admit_attempt(const Envelope& envelope, NeighborId neighbor);
+  /// Returns whether the link to `neighbor` has a backlog, and has just taken the same search for the same
+  /// receiver.
+  bool is_duplicate_search(const Envelope& envelope, NeighborId neighbor);
   /// Returns whether `envelope` is a search that passes the backlog of the link to `neighbor`.
   bool promote_search(const Envelope& envelope, NeighborId neighbor);
   /// Returns false if the envelope has to wait for a coordinator.
@@ -157,6 +161,8 @@ class Relay {
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
   RetryFilter retry_filter_;
+  RetryFilter duplicate_filter_;
+  std::uint64_t search_copy_count_ = 0;
   /// From the latest DelayNotice.
   Duration saturated_round_trip_{};
   Instant notice_expiry_{};

@@ -204,9 +204,9 @@ TEST_F(MemoryLimitTest, RandomMessagesOfEveryType) {
     send_gossip(gossip);
     relay_random_messages<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
                           ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest,
-                          SiblingReply, LossNotice, DelayNotice, Search, Publication, NameRecord,
-                          NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName, TraceRequest,
-                          TraceReply, ReportRequest, NodeReport>();
+                          SiblingReply, LossNotice, DelayNotice, Search, Publication, RelayedDatagram,
+                          NameRecord, NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName,
+                          TraceRequest, TraceReply, ReportRequest, NodeReport>();
   }
   expect_heap_growth_below(5 * kMebibyte);
 }
