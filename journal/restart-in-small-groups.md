@@ -12,8 +12,10 @@ changed the committee and committed alone. The independent check judges these re
 
 **Still open.** A node that is alone in its group gets another locator if its daemon crashes, or if it has no neighbor. So do both nodes of a group of two if one crashes within about 2 s after it has
 formed or recovered. A hand-over to a neighbor takes about six round trips, and fails if those exceed the 2 s of a stop:
-2 of 933 simulated restarts in groups of one to three still renumbered, both with links of 60 ms and 15% loss. We rejected two designs by reasoning. A table on disk would make uniqueness depend on stored state, which may be stale or cloned.
-A permanent voter outside the group would be an identity that never retires.
+2 of 933 simulated restarts in groups of one to three still renumbered, both with links of 60 ms and 15% loss. We rejected a table on disk, which would make uniqueness depend on stored state that may be stale or cloned.
+
+**Failed attempt.** A lone member kept its deputy for good, as a paired voter. In a simulated chain of four such groups, a crash then renumbered nobody in 16 runs, instead of one node in each.
+But every run ended with two to four redundant identities, also without a fault, and an identity may stay only while its group needs the connection. We removed it.
 
 The inherited locator alone cannot justify a new committee. It looks the same if the exited daemon had just granted a slot and a vote to nodes that are now cut off, and two committees would then grant one slot.
 The crash is not forced to renumber, though. A neighbor could keep the table under a [takeover lease](reboot-in-a-group-of-two.md) without being a member, or the kernel could keep a digest of a table on disk. Neither is built.
