@@ -2,15 +2,25 @@
 
 **Fixed in part.** The fault campaign found it in `identities-retire-together.json`. All runs are **simulated**.
 
-**Symptom.** Packets to a live locator loop for up to 3.9 s after neighbors in a split group have restarted together.
+**Symptom.** Packets to a live locator loop for up to 3.9 s after all members of a group have restarted together.
 
-**One cause, fixed.** A restarted daemon removes the inherited routes inside a prefix that leads to another group, since that group may have taken the prefix. It took a fallback route to its own group
-for that. Its neighbor still forwarded to it by the inherited routes. `KernelTable.AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt` shows it.
+**Cause.** A restarted daemon removes the inherited routes inside a prefix that leads to another group, since that group may have taken the prefix. Its neighbors still
+forwarded to it by their own inherited routes. It took three kinds of route for such a group:
+
+| Route | Why it is none | Test |
+|---|---|---|
+| A fallback route to a group of the node | The node is a member | `KernelTable.AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt` |
+| Any route to the group of its inherited locator, which it has not rejoined | That locator's lease reserves the prefix | `KernelTable.OnlyAWorkingRouteToAnotherGroupEndsTheInheritedRoutesInsideIt` |
+| The last resort that another restarted member advertises | That member has only inherited routes too | The same |
+
+The last two fixes lowered the runs with a loop of over 1 s from 19 of 40 to 5 of 60.
 
 ## Open
 
-4 to 6 of 12 seeds, depending on the build, still have a loop of over 1 s. In those that we traced, a daemon advertises a child for its inherited locator, but postpones that child's `unreachable` route, which would hide
-inherited routes. It then forwards by a shorter prefix, while a neighbor forwards to it by the child. Installing the route would only drop those packets, and also those that the inherited routes deliver.
-In another, a daemon selected a path through one of its own earlier incarnations.
+No member of such a group has its view, so each advertises the whole prefix as a last resort. A node selects the nearest of them, whose inherited routes may lead back to that node.
+The loop ends with the inherited routes, after 4 s.
+
+**Failed attempt.** A restarted daemon postponed each such last resort while an inherited route covered its prefix. Neighbors that had installed theirs then
+disagreed with it more often: 24 of 60 runs had a loop.
 
 `test_simultaneous_restarts_cause_no_lasting_loop` in `tests/campaign/test_split_limits.py` is expected to fail.

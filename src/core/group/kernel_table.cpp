@@ -306,12 +306,13 @@ bool KernelTable::is_in_remote_group(const Prefix& prefix) const {
   for (int level = prefix.level + 1; level <= kTopLevel; ++level) {
     const ForwardingEntry* entry = find_entry(prefix.get_ancestor(level));
     if (entry == nullptr) continue;
-    // A member forwards its own group to another that is not its owner either, but has a lower cost.
-    const bool is_own_group =
-        entry->is_last_resort && std::ranges::any_of(groups_.get_memberships(), [&](const auto& item) {
-          return item.second.level == level && item.second.contains_locator(prefix);
-        });
-    return entry->expiry == kNever && entry->route.interface_index != 0 && !is_own_group;
+    // No other group can have taken the prefix of a locator that is still in this node's kernel.
+    const auto is_inside = [&](const Prefix& locator) {
+      return locator.get_ancestor(level) == prefix.get_ancestor(level);
+    };
+    // A last resort leads to a member that may rely on the inherited routes of this node.
+    return entry->expiry == kNever && entry->route.interface_index != 0 && !entry->is_last_resort &&
+           std::ranges::none_of(groups_.get_inherited_locators(), is_inside);
   }
   return false;
 }

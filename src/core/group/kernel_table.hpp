@@ -64,7 +64,8 @@ class KernelTable {
   [[nodiscard]] bool is_yielding(const Membership& group) const;
   /// Tells the scopes which of their routes the kernel does not need.
   void report_bypasses();
-  /// Returns whether the longest route that encloses `prefix` is current and leads to a neighbor.
+  /// Returns whether the longest route that encloses `prefix` is current, and may lead to a group that has
+  /// taken that prefix since the previous daemon ran.
   [[nodiscard]] bool is_in_remote_group(const Prefix& prefix) const;
   /// Returns whether the route to `locator` was lost just now because its node has given it up.
   [[nodiscard]] bool is_released(const Prefix& locator) const;

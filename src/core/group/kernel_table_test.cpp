@@ -72,6 +72,29 @@ TEST(KernelTable, AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt) {
   EXPECT_TRUE(removed_routes.empty());
 }
 
+/// Returns whether a route of `cost` to a level-1 group, which the node is no member of, ends an inherited
+/// route inside it.
+bool is_inherited_route_removed(std::uint32_t cost, bool has_inherited_locator) {
+  TestLayers node;
+  const Prefix group = Prefix{100}.get_ancestor(2).get_child(3);
+  RouteScope& scope = node.add_working_group(1, 2, {.network_id = 100}).routes;
+  scope.set_peer(node.neighbor, 1);
+  node.groups.poll();
+  if (has_inherited_locator) node.groups.set_inherited_locators({group.get_child(0)});
+  scope.apply_update(node.neighbor, {.routes = {{{DestinationKind::kChild, 3}, cost, 2}}});
+  KernelTable table(node.context, node.daemon, node.links, node.groups, {{group.get_child(1).to_ipv6(), 7}});
+  std::vector<KernelRoute> replaced_routes;
+  std::vector<Ipv6Prefix> removed_routes;
+  table.collect_changes(replaced_routes, removed_routes);
+  return !removed_routes.empty();
+}
+
+TEST(KernelTable, OnlyAWorkingRouteToAnotherGroupEndsTheInheritedRoutesInsideIt) {
+  EXPECT_TRUE(is_inherited_route_removed(0, false));
+  EXPECT_FALSE(is_inherited_route_removed(0, true));
+  EXPECT_FALSE(is_inherited_route_removed(2 * kFailedGroupCost, false));
+}
+
 TEST(KernelTable, IgnoresAGatewayToAMeshSpaceOrAShortPrefix) {
   Forwarder node;
   const Ipv6Prefix external_prefix{{0x20, 0x01, 0x0d, 0xb8}, 32};
