@@ -276,6 +276,7 @@ void GatewayDriver::update_routes() {
   }
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(config_.lan_interface, kLanRouterTable));
+  if (session_driver_.get_selector(false).is_bypassed()) rules.push_back(make_bypass_rule());
   if (firewall_ && firewall_->get_policy())
     append_closing_routes(*firewall_->get_policy(), kernel_.get_links(), uplink_table_, routes, rules);
   update_ipv4_address();

@@ -400,13 +400,14 @@ void SessionDriver::update_sessions(Instant now, Client& client, const std::vect
              session.gateway_id == 0 ? "none" : format_address(get_stable_address(session.gateway_id)))});
   }
   has_changed_ |= std::exchange(client.session, session) != session;
+  has_changed_ |= std::exchange(client.is_bypassed, selector.is_bypassed()) != selector.is_bypassed();
 }
 
 std::optional<ConnectionPinner::State> SessionDriver::get_slots() const {
   if (clients_[1].session.gateway_id != 0 && clients_[1].session.ipv4_address == 0) return std::nullopt;
   ConnectionPinner::State state;
   std::ranges::transform(clients_, state.begin(), [](const Client& client) {
-    GatewaySlots slots{client.selector.get_slot(), client.former_session.gateway_id != 0};
+    GatewaySlots slots{client.selector.get_slot(), client.former_session.gateway_id != 0, client.is_bypassed};
     slots.ipv4_addresses.at(slots.slot) = client.session.ipv4_address;
     slots.ipv4_addresses.at(slots.slot ^ 1) = client.former_session.ipv4_address;
     return client.selector.is_idle() ? GatewaySlots{slots.slot} : slots;

@@ -87,6 +87,7 @@ class SessionDriver {
     /// From then on, the client needs a session because it has no hop-by-hop default route.
     Instant route_deadline = kNever;
     EchoState echo;
+    bool is_bypassed = false;
   };
 
   void receive_messages();

@@ -2,6 +2,7 @@
 
 import re
 import signal
+import socket
 import subprocess
 import time
 from ipaddress import ip_address
@@ -23,6 +24,8 @@ from edge_network import (
     start_server,
     transfer_bytes,
 )
+from edge_traffic import open_socket
+from transport_peer import PORT
 
 SERVERS = [SERVER, IPV4_SERVER]
 REPAIR_TIMEOUT_S = 3
@@ -203,6 +206,28 @@ def test_downloads_survive_outages_that_change_the_gateway(network, has_lan):
     wait_until(lambda: near.send_ping(get_stable_address(far)))
     flow = f"src={ip_address(near.get_locator()).exploded} dst={ip_address(far.get_locator()).exploded}"
     assert not re.search(f"{flow} .*dport=26903", router.run_command("cat /proc/net/nf_conntrack").stdout)
+
+
+@pytest.mark.parametrize("has_lan", [True, False])
+def test_connection_survives_an_outage_beside_a_gateway_without_sessions(network, has_lan):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, near)
+    add_gateway(network, far, 1)
+    assert far.reload_daemon('announce = "::/0"\nno-stable-address = true') is None
+    client = add_home(network, router) if has_lan else router
+    wait_until(lambda: send_datagram(client, SERVER) and router.get_report("status")["ipv6_gateway"])
+    connection = open_socket(client, SERVER, socket.SOCK_STREAM)
+    connection.settimeout(30)
+    connection.connect((SERVER, PORT))
+    near.add_firewall_rule("prerouting", 'iifname "mesh*" drop')
+    near.add_firewall_rule("postrouting", 'oifname "mesh*" drop')
+    wait_until(lambda: send_datagram(client, SERVER, 0.1) == "2001:db8:2::3", 10)
+    connection.sendall(b"1".zfill(12) + b"x")
+    assert transfer_bytes(client, SERVER, 100_000, 10)
+    time.sleep(1)
+    near.run_command("nft delete table inet test")
+    assert connection.recv(1)
+    wait_until(lambda: "fwmark 0x20000000" not in router.run_command("ip -6 rule").stdout)
 
 
 @pytest.mark.parametrize("start", ["before_withdrawal", "before_restart", "before_confirmation"])

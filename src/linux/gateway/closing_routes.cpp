@@ -27,7 +27,7 @@ RuleEntry make_closing_rule(bool is_ipv4, const std::string& interface_name, std
           .table = table,
           .protocol = kGatewayRouteProtocol,
           .is_ipv4 = is_ipv4,
-          .zero_mark_bits = UINT32_MAX,
+          .mark_mask = UINT32_MAX,
           // The lookups of a reverse path filter have no tunnel ID.
           .tunnel_id = table == kClosedTunnelTable ? kVxlanNetworkId : 0U};
 }

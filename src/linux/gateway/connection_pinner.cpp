@@ -3,7 +3,9 @@
 #include <linux/fib_rules.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
+#include "gateway/gateway_route_table.hpp"
 #include "gateway/ipv4_lease_table.hpp"
+#include "kernel/route_table.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -13,6 +15,8 @@ namespace {
 constexpr std::uint32_t kSlotBit = 1U << 24;
 constexpr std::uint32_t kHandshakeBit = 1U << 25;
 constexpr std::uint32_t kIpv4Bit = 1U << 26;
+/// The packet mark that selects the hop-by-hop default route.
+constexpr std::uint32_t kBypassMark = 1U << 29;
 /// Directly before the transit rules.
 constexpr std::uint32_t kSlotRulePriority = 32763;
 /// Before the masquerading of the edge firewall, whose connections end with the leased address.
@@ -20,7 +24,26 @@ constexpr int kPinnedTranslationPriority = 109;
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
 
+/// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
+void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
+  for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
+    add_rule("prerouting")
+        .load_route_interface(AddressField::kDestination)
+        .compare_value(NFT_CMP_EQ, pad_name(device))
+        .set_verdict(NFT_GOTO, chain);
+    add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
+  }
+}
+
 }  // namespace
+
+RuleEntry make_bypass_rule() {
+  return {.priority = kEdgeRulePriority,
+          .table = kTransitTable,
+          .protocol = kGatewayRouteProtocol,
+          .mark = kBypassMark,
+          .mark_mask = kBypassMark};
+}
 
 void remove_marked_connections(std::uint32_t mask, std::uint32_t value) {
   NetlinkClient client(NETLINK_NETFILTER);
@@ -39,7 +62,7 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
   if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && table_.has_changed())) {
     stable_prefix_.reset();
     replace_table(state, stable_prefix);
-    if (state[0].has_former_gateway || state[1].has_former_gateway) {
+    if (state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
     } else {
       guard_table_.remove_table();
@@ -80,6 +103,10 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
     const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
     if (slots == GatewaySlots{}) continue;
     const char* chain = is_ipv4 ? "pin_ipv4" : "pin_ipv6";
+    if (slots.is_bypassed) {
+      queue_bypass_rules(table, slots, stable_prefix);
+      continue;
+    }
     queue_slot_chain(table, chain, is_ipv4, slots);
     queue_reply_rules(table, is_ipv4, slots);
     const auto add_rule = [&](const char* hook_chain) {
@@ -93,14 +120,26 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
       for (const char* hook_chain : {"prerouting", "output"})
         add_rule(hook_chain).match_tcp_syn().set_connection_mark(kSlotBit, kSlotBit);
     }
-    for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
-      add_rule("prerouting")
-          .load_route_interface(AddressField::kDestination)
-          .compare_value(NFT_CMP_EQ, pad_name(device))
-          .set_verdict(NFT_GOTO, chain);
-      add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
-    }
+    queue_session_jumps(add_rule, chain);
   }
+}
+
+void ConnectionPinner::queue_bypass_rules(NftablesTable& table, const GatewaySlots& slots,
+                                          const Ipv6Prefix& stable_prefix) {
+  constexpr const char* kChain = "bypass";
+  table.queue_chain(kChain);
+  table.queue_rule(kChain).match_tcp_syn().set_connection_mark(kSlotBit, (slots.slot ^ 1) * kSlotBit);
+  table.queue_rule(kChain)
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+      .match_connection_mark(kSlotBit, slots.slot * kSlotBit)
+      .accept_packet();
+  table.queue_rule(kChain).set_packet_mark_bits(kBypassMark);
+  const auto add_rule = [&](const char* hook_chain) {
+    return RuleWriter(table.queue_rule(hook_chain)
+                          .match_prefix(AddressField::kSource, stable_prefix)
+                          .match_prefix(AddressField::kDestination, kGlobalSpace));
+  };
+  queue_session_jumps(add_rule, kChain);
 }
 
 void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots) {

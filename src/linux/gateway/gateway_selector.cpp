@@ -69,6 +69,7 @@ bool GatewaySelector::restore_former_gateway(Instant now) {
 }
 
 void GatewaySelector::end_session(Instant now) {
+  is_bypassed_ = false;
   if (!restore_former_gateway(now)) state_ = State::kProvisional;
 }
 
@@ -88,7 +89,7 @@ void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
 void GatewaySelector::clear_suspicion() {
   failure_time_ = silence_start_ = kNever;
   next_probe_ = {};
-  has_refused_ = false;
+  has_refused_ = is_bypassed_ = false;
   alternatives_.clear();
 }
 
@@ -148,7 +149,7 @@ void GatewaySelector::update_provisional_gateway(Instant now, const Input& input
 void GatewaySelector::observe_traffic(Instant now, const Input& input) {
   if (input.has_sent || input.has_received)
     next_renewal_ = std::min(next_renewal_, last_reply_time_ + kBusyRenewalInterval);
-  if (input.has_received && !has_refused_) {
+  if (input.has_received && !has_refused_ && !is_bypassed_) {
     clear_suspicion();
   } else if (input.has_sent || (now >= next_renewal_ && input.is_required && !is_confirmed())) {
     if (failure_time_ > now + get_timeout()) next_probe_ = {};
@@ -168,9 +169,11 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     ipv4_address_ = ipv4_address;
     return;
   }
-  if (now < failure_time_ + kRouteRetentionTime && !is_routed_without_session(input)) return;
+  const bool is_retained = now < failure_time_ + kRouteRetentionTime;
+  if (is_retained && !is_routed_without_session(input)) return;
   if (former_gateway_.failure_time != kNever) former_gateway_ = {};
-  end_session(now);
+  is_bypassed_ = is_retained && is_confirmed() && former_gateway_.id == 0;
+  if (!is_bypassed_) end_session(now);
 }
 
 std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
@@ -199,7 +202,7 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
 }
 
 bool GatewaySelector::needs_echo_request(Instant now) const {
-  return is_confirmed() && silence_start_ < now && now < silence_start_ + kIdleTimeout &&
+  return is_confirmed() && !is_bypassed_ && silence_start_ < now && now < silence_start_ + kIdleTimeout &&
          failure_time_ <= now + get_timeout();
 }
 

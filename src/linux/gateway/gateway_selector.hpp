@@ -9,7 +9,8 @@
 // The gateway is probed while packets leave and none return. If it stays silent, other gateways are probed
 // too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route. The silent
 // one stays as the former gateway, for its TCP connections, unless its silence lasts. It takes over again
-// when the other session ends.
+// when the other session ends. If only a routed gateway without sessions is left, the silent one stays
+// confirmed for its TCP connections, and other packets bypass it.
 #pragma once
 
 #include <map>
@@ -73,6 +74,7 @@ class GatewaySelector {
   /// Returns 0 if the selector is idle.
   [[nodiscard]] GatewayId get_gateway() const { return gateway_; }
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
+  [[nodiscard]] bool is_bypassed() const { return is_bypassed_; }
   /// Returns 0 until the confirmed gateway has sent the address.
   [[nodiscard]] std::uint32_t get_ipv4_address() const { return is_confirmed() ? ipv4_address_ : 0; }
   /// See SessionMessage::echo_address.
@@ -129,6 +131,7 @@ class GatewaySelector {
   /// When the current suspicion began, or kNever.
   Instant silence_start_ = kNever;
   bool has_refused_ = false;
+  bool is_bypassed_ = false;
   std::map<GatewayId, Alternative> alternatives_;
   std::size_t search_count_ = 0;
 };

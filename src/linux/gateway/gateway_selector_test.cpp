@@ -223,7 +223,22 @@ TEST_F(GatewaySelectorTest, YieldsToARoutedGatewayWithoutSessions) {
   accepting = {};
   input = {.routed_gateway = 0, .has_sent = true};
   run_for(2s);
+  EXPECT_TRUE(selector.is_bypassed());
+  run_for(50s);
   EXPECT_TRUE(selector.is_idle());
+}
+
+TEST_F(GatewaySelectorTest, OnlyAnAcceptanceReturnsToABypassedGateway) {
+  accepting = {};
+  input = {.routed_gateway = 0, .has_sent = true};
+  run_for(2s);
+  input.has_received = true;
+  run_for(30s);
+  EXPECT_TRUE(selector.is_bypassed());
+  accepting = {1};
+  run_for(5s);
+  EXPECT_TRUE(selector.is_confirmed());
+  EXPECT_FALSE(selector.is_bypassed());
 }
 
 TEST_F(GatewaySelectorTest, IdleSessionIsCheapAndEnds) {

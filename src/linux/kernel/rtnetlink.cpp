@@ -112,7 +112,8 @@ std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
       .max_ignored_length = attributes.get_value<std::uint32_t>(FRA_SUPPRESS_PREFIXLEN).value_or(UINT32_MAX),
       .protocol = attributes.get_value<std::uint8_t>(FRA_PROTOCOL).value_or(RTPROT_UNSPEC),
       .is_ipv4 = header.family == AF_INET,
-      .zero_mark_bits = attributes.get_value<std::uint32_t>(FRA_FWMASK).value_or(0),
+      .mark = attributes.get_value<std::uint32_t>(FRA_FWMARK).value_or(0),
+      .mark_mask = attributes.get_value<std::uint32_t>(FRA_FWMASK).value_or(0),
       .tunnel_id = be64toh(attributes.get_value<std::uint64_t>(FRA_TUN_ID).value_or(0))};
 }
 
@@ -195,7 +196,8 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
   put_attribute(message, FRA_PRIORITY, entry.priority);
   put_attribute(message, FRA_PROTOCOL, entry.protocol);
   if (entry.source.length != 0) put_attribute(message, FRA_SRC, entry.source.address);
-  put_attribute(message, FRA_FWMASK, entry.zero_mark_bits);
+  put_attribute(message, FRA_FWMARK, entry.mark);
+  put_attribute(message, FRA_FWMASK, entry.mark_mask);
   put_attribute(message, FRA_TUN_ID, htobe64(entry.tunnel_id));
   if (!entry.input_interface.empty()) mnl_attr_put_strz(&message, FRA_IIFNAME, entry.input_interface.c_str());
   put_attribute(message, FRA_SUPPRESS_PREFIXLEN, entry.max_ignored_length);

@@ -108,8 +108,9 @@ struct RuleEntry {
   std::uint8_t protocol = kRouteProtocol;
   /// An IPv4 rule has no `source`.
   bool is_ipv4 = false;
-  /// The rule matches only if these bits of the packet mark are 0.
-  std::uint32_t zero_mark_bits = 0;
+  /// The value that the packet mark must have in the bits of `mark_mask`.
+  std::uint32_t mark = 0;
+  std::uint32_t mark_mask = 0;
   /// 0 for any packet.
   std::uint64_t tunnel_id = 0;
 
