@@ -68,7 +68,7 @@ class Daemon {
   NoRouteNotifier no_route_notifier_{tunnel_driver_.get_fragmenter(), event_loop_,
                                      std::bind_front(&TunnelDriver::reinstall_route, &tunnel_driver_)};
   DnsServer dns_server_{event_loop_, node_.get_name_service()};
-  NameConflictTable name_conflict_table_{node_.get_name_service()};
+  NameConflictTable name_conflict_table_{node_.get_name_service(), config_.state_directory};
   GatewayDriver gateway_driver_{
       node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};
   ServiceNotifier service_notifier_;

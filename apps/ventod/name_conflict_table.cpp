@@ -33,9 +33,13 @@ void NameConflictTable::load_route() {
 
 void NameConflictTable::restore_conflict() {
   load_route();
-  if (!route_ || route_->metric != compute_name_metric(names_.get_host_name())) return;
-  if (const std::optional<StableId> owner = parse_stable_id(route_->prefix.address))
-    names_.restore_conflict(*owner);
+  std::optional<StableId> owner = file_.load_owner(names_.get_host_name());
+  if (route_) {
+    const bool is_current =
+        route_->type == RTN_UNREACHABLE && route_->metric == compute_name_metric(names_.get_host_name());
+    owner = is_current ? parse_stable_id(route_->prefix.address) : std::nullopt;
+  }
+  if (owner) names_.restore_conflict(*owner);
 }
 
 void NameConflictTable::update_route(Instant now, bool is_stopping) {
@@ -44,15 +48,20 @@ void NameConflictTable::update_route(Instant now, bool is_stopping) {
     load_route();
   }
   std::optional<IpRoute> route;
-  if (const StableId owner = names_.get_conflicting_owner(); owner != 0 && !is_stopping) {
+  const StableId owner = names_.get_conflicting_owner();
+  if (owner != 0) {
     route = IpRoute{.prefix = get_stable_prefix(owner),
                     .table = kNameConflictTable,
                     .metric = compute_name_metric(names_.get_host_name()),
                     .interface_index = kLoopbackIndex,
                     .protocol = kTunnelRouteProtocol,
-                    .type = RTN_UNREACHABLE};
+                    .type = static_cast<std::uint8_t>(is_stopping ? RTN_PROHIBIT : RTN_UNREACHABLE)};
   }
-  if (route == route_) return;
+  if (route != route_) replace_route(route);
+  file_.store_owner(now, names_.get_host_name(), owner);
+}
+
+void NameConflictTable::replace_route(const std::optional<IpRoute>& route) {
   NetlinkClient client(NETLINK_ROUTE);
   if (route_) queue_route_request(client, RTM_DELROUTE, *route_);
   if (route) queue_route_request(client, RTM_NEWROUTE, *route);

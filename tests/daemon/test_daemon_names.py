@@ -5,6 +5,7 @@ import signal
 import subprocess
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
@@ -140,18 +141,69 @@ def test_shared_name_stays_ambiguous_after_a_crash_in_a_partition(network):
     assert wait_for_answer(twin, "roof") == get_address(twin)
 
 
-@mark_known_issue("a router that reboots forgets who shares its name")
-def test_shared_name_stays_ambiguous_after_a_reboot_in_a_partition(network):
+@pytest.fixture
+def cut_off_twin(network):
+    """Returns one of two routers that know that they share the name `roof`, after their link has failed."""
     twin, other_twin = hosts = network.add_chain(2)
     start_named_hosts(hosts, ["roof", "roof"])
     assert query_dns(twin, "roof.vento.internal AAAA") == "NXDOMAIN"
     other_twin.run_command("ip link set mesh-0 down")
-    twin.stop_daemon(signal.SIGKILL)
-    twin.run_command("ip -6 route flush table 127", check=False)
+    return twin
+
+
+def simulate_reboot(host, stop_signal=signal.SIGKILL):
+    host.stop_daemon(stop_signal)
+    host.run_command("ip -6 route flush table 127", check=False)
+
+
+@pytest.mark.parametrize("stop_signal", [signal.SIGKILL, signal.SIGTERM], ids=["power_loss", "shutdown"])
+def test_shared_name_stays_ambiguous_after_a_reboot_in_a_partition(cut_off_twin, stop_signal):
+    twin = cut_off_twin
+    simulate_reboot(twin, stop_signal)
     twin.start_daemon()
-    answer = wait_for_answer(twin, "roof")
+    assert wait_for_answer(twin, "roof") == "NXDOMAIN"
+    twin.stop_daemon()
+    twin.start_daemon()
+    assert wait_for_answer(twin, "roof") == get_address(twin)
+    simulate_reboot(twin, stop_signal)
+    twin.start_daemon()
+    assert wait_for_answer(twin, "roof") == get_address(twin)
+
+
+def test_backup_of_the_state_directory_restores_no_conflict(cut_off_twin):
+    simulate_reboot(cut_off_twin)
+    path = cut_off_twin.state_directory / "name-conflict"
+    name, owner, write_time = path.read_text().split()
+    path.write_text(f"{name} {owner} {int(write_time) - 60}\n")
+    cut_off_twin.start_daemon()
+    assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
+
+
+def test_read_only_storage_restores_no_conflict(cut_off_twin):
+    simulate_reboot(cut_off_twin)
+    directory = cut_off_twin.state_directory
+    cut_off_twin.run_command(f"mount --bind {directory} {directory}")
+    cut_off_twin.run_command(f"mount -o remount,ro,bind {directory}")
+    cut_off_twin.start_daemon()
+    assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
+
+
+@mark_known_issue("only a search after the expiry of a withdrawn route is conclusive", is_intermittent=True)
+def test_absent_name_is_unknown_after_a_withdrawal_although_a_search_is_slow(network):
+    client, relay, border, _ = hosts = network.add_chain(4)
+    start_named_hosts(hosts, ["a", "b", "c", "d"])
+    assert wait_for_answer(client, "other") == "NXDOMAIN"
+    border.run_command("ip link set mesh-3 down")
+    with ThreadPoolExecutor() as executor:
+        answer = executor.submit(query_dns, client, "absent.vento.internal AAAA")
+        # Three searches complete at once. The fourth starts after 4.2 s, and takes about 0.6 s.
+        time.sleep(4)
+        relay.daemon.send_signal(signal.SIGSTOP)
+        time.sleep(0.8)
+        relay.daemon.send_signal(signal.SIGCONT)
+    assert answer.result() in ("NXDOMAIN", "SERVFAIL")
     with expect_known_issue():
-        assert answer == "NXDOMAIN"
+        assert answer.result() == "NXDOMAIN"
 
 
 def test_stored_conflict_is_restored_after_a_flush(network):

@@ -23,7 +23,7 @@ void NameService::set_host_name(const std::string& host_name) {
   if (!former_name_.empty() && former_name_ != host_name) conflict_detector_.handle_renaming();
   former_name_ = host_name;
   publisher_.set_host_name(host_name);
-  for (const auto& [neighbor, name] : neighbor_names_) uninformed_neighbors_.push_back(neighbor);
+  for (const auto& [neighbor, name] : neighbor_names_) uninformed_neighbors_.insert(neighbor);
   context_.request_pass();
 }
 
@@ -47,7 +47,17 @@ void NameService::add_neighbor(NeighborId neighbor) {
       std::ranges::find(neighbor_names_, links_.get_neighbor(neighbor).incarnation,
                         [this](const auto& entry) { return links_.get_neighbor(entry.first).incarnation; });
   neighbor_names_[neighbor] = parallel == neighbor_names_.end() ? std::string() : parallel->second;
-  if (!get_host_name().empty()) uninformed_neighbors_.push_back(neighbor);
+  if (!get_host_name().empty()) uninformed_neighbors_.insert(neighbor);
+}
+
+void NameService::remove_neighbor(NeighborId neighbor) {
+  neighbor_names_.erase(neighbor);
+  uninformed_neighbors_.erase(neighbor);
+  // The NeighborName for a parallel link may have been queued on this one.
+  for (const auto& [other, name] : neighbor_names_) {
+    if (links_.get_neighbor(other).incarnation == links_.get_neighbor(neighbor).incarnation)
+      uninformed_neighbors_.insert(other);
+  }
 }
 
 std::string NameService::get_neighbor_name(NeighborId neighbor) const {
@@ -56,11 +66,16 @@ std::string NameService::get_neighbor_name(NeighborId neighbor) const {
 }
 
 void NameService::poll() {
-  for (const NeighborId neighbor : std::exchange(uninformed_neighbors_, {})) {
-    if (neighbor_names_.contains(neighbor))
-      relay_.send_message({links_.get_neighbor(neighbor).incarnation},
-                          NeighborName{context_.self, get_host_name(), publisher_.get_id()});
-  }
+  std::erase_if(uninformed_neighbors_, [this](NeighborId neighbor) {
+    // The relay would drop the message, which is not repeated.
+    if (links_.get_queue_delay(neighbor, Priority::kControl) > kMaxQueueDelay) {
+      context_.schedule_pass(kMaxQueueDelay);
+      return false;
+    }
+    relay_.send_message({links_.get_neighbor(neighbor).incarnation},
+                        NeighborName{context_.self, get_host_name(), publisher_.get_id()});
+    return true;
+  });
   publisher_.poll();
   searcher_.poll();
   resolver_.poll();

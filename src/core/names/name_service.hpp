@@ -25,7 +25,7 @@ class NameService {
   void restore_conflict(StableId owner) { publisher_.observe_name(owner, get_host_name()); }
 
   void add_neighbor(NeighborId neighbor);
-  void remove_neighbor(NeighborId neighbor) { neighbor_names_.erase(neighbor); }
+  void remove_neighbor(NeighborId neighbor);
   void poll();
 
   [[nodiscard]] const std::string& get_host_name() const { return publisher_.get_host_name(); }
@@ -43,7 +43,7 @@ class NameService {
   NameResolver resolver_{context_, searcher_};
   ConflictDetector conflict_detector_;
   std::map<NeighborId, std::string> neighbor_names_;
-  std::vector<NeighborId> uninformed_neighbors_;
+  std::set<NeighborId> uninformed_neighbors_;
   std::string former_name_;
 };
 
