@@ -31,9 +31,13 @@ The cost is up to 64 route queries a second on a node with correspondents, and a
 The first fix skipped the route to the default gateway, and the packets that the daemon fragments, which never pass the tunnel device. Both get the error too
 (`test_connection_through_a_gateway_does_not_back_off`, `test_connection_does_not_back_off_on_a_path_with_the_minimum_mtu`).
 
+IPv4 connections, and those that stay with a former gateway, still reached a timeout of 13 s in an outage of 15 s. The notifier now checks the locators of all sessions, and sends
+"network unreachable" to the node's own lease, which connection tracking translates for a LAN host. It attributes a router's error to the outer destination: routers limit their errors, and
+the session's probes had taken them all. While only a former gateway has no route, the retransmissions through the present one get the error too, for at most 50 s.
+All four cases of `test_connections_of_a_home_do_not_back_off` fail without that.
+
 ## Open
 
 TCP still backs off if the sender's daemon is stopped, or learns nothing of the outage, as when only the return path fails. A test in the same file is expected to fail for that.
 
 The sender cannot tell that case from congestion at the time, and an error for every retransmission would disable TCP's backoff on a congested path.
-IPv4 connections, and those that stay with a former gateway, get no error either. Neither has been attempted.

@@ -234,7 +234,8 @@ void Daemon::poll_components() {
   gateway_driver_.poll_firewall(read_clock());
   stall_prober_.receive_answers(read_clock());
   tunnel_driver_.poll(read_clock());
-  no_route_notifier_.poll(read_clock(), tunnel_driver_.get_table().get_tunnel_index());
+  no_route_notifier_.poll(read_clock(), tunnel_driver_.get_table().get_tunnel_index(),
+                          gateway_driver_.get_session_driver().list_gateway_routes());
   gateway_driver_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();

@@ -367,6 +367,17 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
   update_sessions(now, client);
 }
 
+NoRouteNotifier::GatewayRoutes SessionDriver::list_gateway_routes() const {
+  NoRouteNotifier::GatewayRoutes routes;
+  for (const Client& client : clients_) {
+    for (const Session* session : {&client.session, &client.former_session}) {
+      if (session->locator != Ipv6Address{})
+        routes.emplace_back(client.is_ipv4 ? kIpv4Space : kDefaultPrefix, session->locator);
+    }
+  }
+  return routes;
+}
+
 std::uint32_t SessionDriver::compute_epoch(Instant now) {
   Directory& directory = tunnel_driver_.get_directory();
   return static_cast<std::uint32_t>(epoch_seed_ ^

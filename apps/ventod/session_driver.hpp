@@ -9,6 +9,7 @@
 #include "gateway/icmp_socket.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "node/node.hpp"
+#include "tunnel/no_route_notifier.hpp"
 #include "tunnel_driver.hpp"
 
 namespace vento {
@@ -50,6 +51,7 @@ class SessionDriver {
   [[nodiscard]] std::array<Ipv6Address, 2> get_gateway_locators() const {
     return {clients_[0].session.locator, clients_[1].session.locator};
   }
+  [[nodiscard]] NoRouteNotifier::GatewayRoutes list_gateway_routes() const;
   /// Returns a value that changes when this node moves or restarts.
   std::uint32_t compute_epoch(Instant now);
   [[nodiscard]] std::size_t get_lease_count() const { return lease_table_.get_leases().size(); }

@@ -1,5 +1,6 @@
 """TCP connections between stable addresses resume soon after an outage."""
 
+import errno
 import select
 import socket
 import struct
@@ -8,10 +9,11 @@ from contextlib import ExitStack
 
 import pytest
 from daemon_network import wait_for_tunnels, wait_until
-from edge_network import SERVER, send_datagram
-from edge_traffic import Uplink, open_socket, start_announcing
+from edge_network import SERVER, get_stable_address, send_datagram
+from edge_traffic import SERVERS, Uplink, open_socket, start_announcing
 from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_mtu import set_link_mtu
+from test_daemon_sessions import add_gateway, add_home, get_gateways
 
 PORT = 7000
 # With exponential backoff, Linux retransmits after about 13, 26 and 53 s.
@@ -93,6 +95,40 @@ def test_connection_through_a_gateway_does_not_back_off(chain):
     client.send(b"x")
     time.sleep(OUTAGE_S)
     assert get_retransmission_timeout_s(client) < 10
+
+
+def connect_to_server(host, upstream, server):
+    listener, client = (open_socket(end, server, socket.SOCK_STREAM) for end in (upstream, host))
+    listener.bind((server, 0))
+    listener.listen()
+    client.connect(listener.getsockname())
+    return client
+
+
+@pytest.mark.parametrize("fault", ["no_local_route", "error_from_a_router"])
+@pytest.mark.parametrize("has_second_gateway", [False, True], ids=["only_gateway", "former_gateway"])
+def test_connections_of_a_home_do_not_back_off(network, has_second_gateway, fault):
+    gateway, relay, router, *_, far_gateway = network.start_chain(6)
+    upstream = add_gateway(network, gateway)
+    host = add_home(network, router)
+    wait_until(lambda: send_datagram(host, SERVER) and get_gateways(router) == {get_stable_address(gateway)})
+    if has_second_gateway:
+        add_gateway(network, far_gateway, 1)
+    clients = [connect_to_server(end, upstream, server) for end in (host, router) for server in SERVERS]
+    if fault == "no_local_route":
+        relay.run_command("ip link set mesh-0 down")
+    else:
+        relay.add_firewall_rule(
+            "forward", "oifname mesh-0 limit rate 2/second reject with icmpv6 no-route; oifname mesh-0 drop"
+        )
+    for client in clients:
+        client.send(b"x")
+    time.sleep(OUTAGE_S)
+    timeouts_s = [get_retransmission_timeout_s(client) for client in clients]
+    assert max(timeouts_s) < 10, timeouts_s
+    assert not any(
+        client.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET for client in clients
+    )
 
 
 def test_connection_attempt_survives_an_outage(chain, connection):

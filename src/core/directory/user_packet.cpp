@@ -36,13 +36,21 @@ std::optional<StableId> parse_destination(ByteSpan packet) {
 
 bool is_tcp_data_segment(ByteSpan packet) {
   constexpr std::uint8_t kTcpProtocol = 6;
-  constexpr std::size_t kDataOffsetIndex = kHeaderSize + 12;
-  constexpr std::size_t kFlagsIndex = kHeaderSize + 13;
+  constexpr std::size_t kIpv4HeaderSize = 20;
+  constexpr std::size_t kIpv4LengthOffset = 2;
+  constexpr std::size_t kIpv4ProtocolOffset = 9;
+  constexpr std::size_t kDataOffsetIndex = 12;
+  constexpr std::size_t kFlagsIndex = 13;
   constexpr std::uint8_t kSynFlag = 2;
-  if (packet.size() < kHeaderSize + kMinTcpHeaderSize || packet[0] >> 4 != 6) return false;
-  const int payload_size = packet[kLengthOffset] << 8 | packet[kLengthOffset + 1];
-  return packet[kNextHeaderOffset] == kTcpProtocol && (packet[kFlagsIndex] & kSynFlag) == 0 &&
-         payload_size > 4 * (packet[kDataOffsetIndex] >> 4);
+  const bool is_ipv4 = !packet.empty() && packet[0] == kIpv4VersionAndLength;
+  const std::size_t header_size = is_ipv4 ? kIpv4HeaderSize : kHeaderSize;
+  if (packet.size() < header_size + kMinTcpHeaderSize || (!is_ipv4 && packet[0] >> 4 != 6)) return false;
+  const ByteSpan length = packet.subspan(is_ipv4 ? kIpv4LengthOffset : kLengthOffset);
+  // The length field of IPv4 includes the header.
+  const int payload_size = (length[0] << 8 | length[1]) - (is_ipv4 ? int{kIpv4HeaderSize} : 0);
+  const ByteSpan segment = packet.subspan(header_size);
+  return packet[is_ipv4 ? kIpv4ProtocolOffset : kNextHeaderOffset] == kTcpProtocol &&
+         (segment[kFlagsIndex] & kSynFlag) == 0 && payload_size > 4 * (segment[kDataOffsetIndex] >> 4);
 }
 
 Bytes make_unreachable_error(const Ipv6Address& sender, ByteSpan packet) {

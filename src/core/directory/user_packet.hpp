@@ -6,11 +6,13 @@
 namespace vento {
 
 inline constexpr std::size_t kMinTcpHeaderSize = 20;
+/// The first byte of an IPv4 header without options.
+inline constexpr std::uint8_t kIpv4VersionAndLength = 0x45;
 
 /// Returns no value unless `packet` is an IPv6 packet to the stable space.
 std::optional<StableId> parse_destination(ByteSpan packet);
 
-/// Returns whether the IPv6 `packet`, which may be truncated, has TCP data and no SYN flag.
+/// Returns whether the IP `packet`, which may be truncated, has TCP data and no SYN flag.
 bool is_tcp_data_segment(ByteSpan packet);
 
 /// Returns the ICMPv6 "address unreachable" error from `sender` for `packet`, which parse_destination has

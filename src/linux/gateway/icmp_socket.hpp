@@ -9,6 +9,9 @@ namespace vento {
 
 /// Sends the ICMP `message` from the raw IPv4 `socket`. A failed send is a lost packet.
 void send_ipv4_message(const FileDescriptor& socket, const Ipv6Address& destination, ByteSpan message);
+/// Sends "network unreachable" for the IPv4 `packet`, which has no options and at least 8 bytes of payload,
+/// if its source is a lease. Connection tracking translates the error for a LAN host.
+void send_ipv4_no_route_error(ByteSpan packet);
 
 class IcmpSocket {
  public:

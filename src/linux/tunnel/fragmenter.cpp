@@ -18,6 +18,7 @@ namespace {
 constexpr std::size_t kMaxQuoteSize = 256;
 constexpr std::uint8_t kStablePrefixLength = 64;
 constexpr int kMaxErrorsPerDispatch = 64;
+constexpr std::size_t kMaxUnreachableLocatorCount = 1024;
 /// VXLAN-GPE: the flags I and P, the next protocol IPv6, and the network identifier.
 constexpr std::array<std::uint8_t, 8> kVxlanHeader{0x0c, 0, 0, 2, 0, 0, kVxlanNetworkId, 0};
 
@@ -93,11 +94,12 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const Route
     if (!error) return;
     if (error->payload.size() < kInnerHeaderOffset + sizeof(ip6_hdr)) continue;
     const ByteSpan packet = error->payload.subspan(kInnerHeaderOffset);
+    if (error->payload[0] == ICMP6_DST_UNREACH)
+      record_unreachable_error(error->payload.subspan(sizeof(icmp6_hdr)));
     const auto route = routes_.find(parse_destination_prefix(packet));
     if (route == routes_.end()) continue;
     const auto [prefix, entry] = *route;
     if (error->payload[0] == ICMP6_DST_UNREACH) {
-      route->second.unreachable_time = read_clock();
       report_unreachable(prefix, entry.locator);
       continue;
     }
@@ -106,6 +108,20 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const Route
     if (!entry.is_fragmented && inner_mtu < kMinInnerMtu) reinstall_route(prefix, entry.locator);
     relay_error(packet, std::max(inner_mtu, kMinInnerMtu));
   }
+}
+
+// A router limits its errors, so those of one flow can displace all others to the same locator.
+void Fragmenter::record_unreachable_error(ByteSpan outer_packet) {
+  Ipv6Address locator{};
+  std::ranges::copy(outer_packet.subspan(offsetof(ip6_hdr, ip6_dst), locator.size()), locator.begin());
+  if (!kLocatorSpace.contains({locator, 128})) return;
+  if (unreachable_times_.size() == kMaxUnreachableLocatorCount) unreachable_times_.clear();
+  unreachable_times_[locator] = read_clock();
+}
+
+bool Fragmenter::has_unreachable_error(const Ipv6Address& locator, Instant start) const {
+  const auto entry = unreachable_times_.find(locator);
+  return entry != unreachable_times_.end() && entry->second > start;
 }
 
 // The kernel would tell the sender only at its next packet, which may follow a long retransmission timeout.

@@ -29,8 +29,6 @@ class Fragmenter {
   struct Route {
     Ipv6Address locator{};
     bool is_fragmented = false;
-    /// When the latest ICMPv6 Destination Unreachable error for `locator` arrived.
-    std::optional<Instant> unreachable_time;
   };
 
   using RouteHandler = std::function<void(const Ipv6Prefix& prefix, const Ipv6Address& locator)>;
@@ -63,10 +61,13 @@ class Fragmenter {
   /// `reinstall_route` for a route that has begun to require fragmentation. The latter go to
   /// `report_unreachable`.
   void receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable);
+  /// Returns whether a Destination Unreachable error for any packet to `locator` has arrived after `start`.
+  [[nodiscard]] bool has_unreachable_error(const Ipv6Address& locator, Instant start) const;
   /// Sends the ICMPv6 error `type` with code 0 to the source of `packet`, which has a complete IPv6 header.
   void send_error(std::uint8_t type, std::uint32_t parameter, ByteSpan packet);
 
  private:
+  void record_unreachable_error(ByteSpan outer_packet);
   void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
   DatagramSocket data_socket_;
@@ -74,6 +75,7 @@ class Fragmenter {
   std::map<Ipv6Prefix, Route> routes_;
   std::map<Ipv6Prefix, Ipv6Address> fragmented_routes_;
   std::function<void(ByteSpan)> packet_observer_;
+  std::map<Ipv6Address, Instant> unreachable_times_;
 };
 
 }  // namespace vento

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <netinet/icmp6.h>
+#include <netinet/ip.h>
 #include <netinet/ip6.h>
 #include <netpacket/packet.h>
 
@@ -11,6 +12,7 @@
 
 #include "directory/user_packet.hpp"
 #include "os/clock.hpp"
+#include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -31,12 +33,16 @@ constexpr Duration kMinRetransmissionTimeout = 700ms;
 constexpr std::size_t kSegmentQuoteSize = sizeof(ip6_hdr) + kMinTcpHeaderSize;
 /// The second word of a stable prefix consists only of hash bits.
 constexpr std::size_t kPrefixWordOffset = 4;
+constexpr std::size_t kIpv4SegmentIdSize = 16;
 
 }  // namespace
 
 NoRouteNotifier::NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop,
-                                 Fragmenter::RouteHandler reinstall_route)
-    : fragmenter_(fragmenter), event_loop_(event_loop), reinstall_route_(std::move(reinstall_route)) {
+                                 Fragmenter::RouteHandler reinstall_route, Ipv4ErrorSender send_ipv4_error)
+    : fragmenter_(fragmenter),
+      event_loop_(event_loop),
+      reinstall_route_(std::move(reinstall_route)),
+      send_ipv4_error_(std::move(send_ipv4_error)) {
   // These packets do not pass the tunnel device.
   fragmenter_.set_packet_observer([this](ByteSpan packet) {
     if (failure_times_.contains(parse_destination_prefix(packet)) && read_count_++ < kMaxSegmentsPerCheck)
@@ -55,7 +61,7 @@ void NoRouteNotifier::record_failure(Instant now, const Ipv6Prefix& prefix) {
     failure_times_[prefix] = now;
 }
 
-void NoRouteNotifier::poll(Instant now, InterfaceIndex tunnel_index) {
+void NoRouteNotifier::poll(Instant now, InterfaceIndex tunnel_index, const GatewayRoutes& gateway_routes) {
   if (now < next_check_) return;
   next_check_ = now + kRouteCheckInterval;
   const bool had_failures = !failure_times_.empty();
@@ -63,6 +69,7 @@ void NoRouteNotifier::poll(Instant now, InterfaceIndex tunnel_index) {
   const Duration lifetime = kFailureLifetime + 2 * check_count * kRouteCheckInterval;
   std::erase_if(failure_times_, [&](const auto& entry) { return now >= entry.second + lifetime; });
   find_unrouted_prefixes(now);
+  find_unrouted_gateways(now, gateway_routes);
   if (tunnel_index != bound_index_ || now >= last_failure_time_ + kSocketLifetime) close_socket();
   if (tunnel_index == 0 || (!had_failures && failure_times_.empty())) return;
   if (socket_.is_open()) {
@@ -80,12 +87,19 @@ void NoRouteNotifier::find_unrouted_prefixes(Instant now) {
   for (std::size_t count = std::min(routes.size(), kMaxRoutesPerCheck); count > 0; --count, ++route) {
     if (route == routes.end()) route = routes.begin();
     checked_prefix_ = route->first;
-    const auto [locator, is_fragmented, error_time] = route->second;
+    const auto [locator, is_fragmented] = route->second;
     const std::optional<std::uint32_t> path_mtu = query_path_mtu(locator);
-    if ((error_time && now < *error_time + kFailureLifetime) || !path_mtu)
+    if (fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !path_mtu)
       record_failure(now, checked_prefix_);
     if (path_mtu && !is_fragmented && *path_mtu < kMinInnerMtu + kTunnelOverhead)
       reinstall_route_(checked_prefix_, locator);
+  }
+}
+
+void NoRouteNotifier::find_unrouted_gateways(Instant now, const GatewayRoutes& gateway_routes) {
+  for (const auto& [prefix, locator] : gateway_routes) {
+    if (fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !query_path_mtu(locator))
+      record_failure(now, prefix);
   }
 }
 
@@ -106,6 +120,14 @@ void NoRouteNotifier::close_socket() {
 
 void NoRouteNotifier::attach_filter() {
   std::vector<sock_filter> program{
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, 0),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, kIpv4VersionAndLength, 0, 6),
+      BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(iphdr, protocol)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 0, 3),
+      BPF_STMT(BPF_LD | BPF_W | BPF_ABS, static_cast<std::uint32_t>(SKF_AD_OFF + SKF_AD_PKTTYPE)),
+      BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, PACKET_OUTGOING, 0, 1),
+      BPF_STMT(BPF_RET | BPF_K, failure_times_.contains(kIpv4Space) ? std::uint32_t{kSegmentQuoteSize} : 0),
+      BPF_STMT(BPF_RET | BPF_K, 0),
       BPF_STMT(BPF_LD | BPF_B | BPF_ABS, offsetof(ip6_hdr, ip6_nxt)),
       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, IPPROTO_TCP, 1, 0),
       BPF_STMT(BPF_RET | BPF_K, 0),
@@ -114,7 +136,7 @@ void NoRouteNotifier::attach_filter() {
       BPF_STMT(BPF_RET | BPF_K, failure_times_.contains({}) ? std::uint32_t{kSegmentQuoteSize} : 0),
       BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(ip6_hdr, ip6_dst) + kPrefixWordOffset)};
   for (const auto& [prefix, time] : failure_times_) {
-    if (prefix.length == 0) continue;
+    if (!kStableSpace.contains(prefix)) continue;
     std::uint32_t word = 0;
     std::memcpy(&word, &prefix.address[kPrefixWordOffset], sizeof(word));
     program.push_back(BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, ntohl(word), 0, 1));
@@ -137,11 +159,19 @@ void NoRouteNotifier::receive_segments() {
 
 void NoRouteNotifier::handle_segment(Instant now, ByteSpan packet) {
   if (!is_tcp_data_segment(packet)) return;
+  const bool is_ipv4 = packet[0] == kIpv4VersionAndLength;
   SegmentId id{};
-  std::ranges::copy(packet.subspan(offsetof(ip6_hdr, ip6_src), id.size()), id.begin());
+  std::ranges::copy(is_ipv4 ? packet.subspan(offsetof(iphdr, saddr), kIpv4SegmentIdSize)
+                            : packet.subspan(offsetof(ip6_hdr, ip6_src), id.size()),
+                    id.begin());
   if (segment_times_.size() == kMaxSegmentCount) segment_times_.clear();
   const Instant previous_time = std::exchange(segment_times_.try_emplace(id, now).first->second, now);
-  if (now >= previous_time + kMinRetransmissionTimeout) fragmenter_.send_error(ICMP6_DST_UNREACH, 0, packet);
+  if (now < previous_time + kMinRetransmissionTimeout) return;
+  if (is_ipv4) {
+    send_ipv4_error_(packet);
+  } else {
+    fragmenter_.send_error(ICMP6_DST_UNREACH, 0, packet);
+  }
 }
 
 }  // namespace vento

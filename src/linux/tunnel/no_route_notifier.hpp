@@ -1,7 +1,7 @@
 // Tells TCP senders that their segments through the tunnel find no route.
 //
 // The kernel drops an encapsulated packet without an error to the sender of the inner one. TCP takes that for
-// congestion, and doubles its retransmission timeout up to 120 s. An ICMPv6 "no route" error for a
+// congestion, and doubles its retransmission timeout up to 120 s. An ICMP "no route" error for a
 // retransmission reverts one doubling (RFC 6069). A packet socket reads the segments, so no route changes.
 #pragma once
 
@@ -12,15 +12,21 @@ namespace vento {
 
 class NoRouteNotifier {
  public:
+  /// Sends the error for the beginning of an IPv4 packet.
+  using Ipv4ErrorSender = std::function<void(ByteSpan packet)>;
+  /// The locators of the present and former gateways, each with kDefaultPrefix or kIpv4Space.
+  using GatewayRoutes = std::vector<std::pair<Ipv6Prefix, Ipv6Address>>;
+
   /// `reinstall_route` gets each checked route that has begun to require fragmentation. The kernel reports
   /// no error if the small link is one of this node.
-  NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop, Fragmenter::RouteHandler reinstall_route);
+  NoRouteNotifier(Fragmenter& fragmenter, EventLoop& event_loop, Fragmenter::RouteHandler reinstall_route,
+                  Ipv4ErrorSender send_ipv4_error);
   NoRouteNotifier(const NoRouteNotifier&) = delete;
   NoRouteNotifier& operator=(const NoRouteNotifier&) = delete;
   ~NoRouteNotifier();
 
   /// Call at least every 1.5 s. Without CAP_NET_RAW it sends no errors.
-  void poll(Instant now, InterfaceIndex tunnel_index);
+  void poll(Instant now, InterfaceIndex tunnel_index, const GatewayRoutes& gateway_routes);
 
  private:
   /// The addresses, ports and sequence number of a segment.
@@ -28,6 +34,7 @@ class NoRouteNotifier {
 
   void record_failure(Instant now, const Ipv6Prefix& prefix);
   void find_unrouted_prefixes(Instant now);
+  void find_unrouted_gateways(Instant now, const GatewayRoutes& gateway_routes);
   void open_socket(InterfaceIndex tunnel_index);
   void close_socket();
   void attach_filter();
@@ -37,6 +44,7 @@ class NoRouteNotifier {
   Fragmenter& fragmenter_;
   EventLoop& event_loop_;
   Fragmenter::RouteHandler reinstall_route_;
+  Ipv4ErrorSender send_ipv4_error_;
   FileDescriptor socket_;
   InterfaceIndex bound_index_ = 0;
   /// The prefixes whose segments are read, and the last time at which each had no route.
