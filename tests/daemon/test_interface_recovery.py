@@ -3,7 +3,8 @@
 import statistics
 import time
 
-from daemon_network import start_mesh, wait_until
+import pytest
+from daemon_network import start_mesh, wait_until, wait_until_settled
 
 REPAIR_TIMEOUT_S = 3
 
@@ -31,6 +32,26 @@ def test_routes_removed_without_notification_are_restored(chain):
     router.run_command("sysctl net.ipv6.route.skip_notify_on_dev_down=1")
     router.run_command(["sh", "-ec", "ip link set mesh-2 down; sleep 0.2; ip link set mesh-2 up"])
     wait_until(lambda: first.send_ping(last.get_locator()), REPAIR_TIMEOUT_S)
+
+
+@pytest.mark.parametrize(
+    "command", ["ip link set mesh-0 down", "ip link delete mesh-0"], ids=["down", "deleted"]
+)
+def test_packets_do_not_loop_after_the_interface_to_a_leaf_is_lost(network, command):
+    """The later hosts are no voters, so the relay's route to the group leads away from the leaf."""
+    leaf, relay, router, *voters = hosts = network.add_chain(6)
+    start_mesh(voters)
+    wait_until(lambda: all(host.get_report("status")["committees"] for host in voters))
+    for host in (router, relay, leaf):
+        host.start_daemon()
+    wait_until_settled(hosts)
+    locator = leaf.get_locator()
+    wait_until(lambda: router.send_ping(locator))
+    relay.run_command(command)
+    wait_until(lambda: relay.get_events("interface_down"))
+    assert (
+        "Time exceeded" not in router.run_command(f"ping -n -c 3 -i 0.2 -W 0.5 {locator}", check=False).stdout
+    )
 
 
 def test_tunnel_returns_with_ipv6_disabled_by_default(network):

@@ -74,6 +74,7 @@ void Kernel::receive_notifications(Instant now) {
   interface_table_.commit_addresses();
   if (has_notification) schedule_route_verification(now);
   update_sources();
+  for (const InterfaceIndex index : std::exchange(toggled_indexes_, {})) route_table_.rewrite_routes(index);
   if (tunnel_monitor_.has_changed_device()) schedule_reconciliation(now, kMaxRepairDelay);
   if (!is_complete) {
     ++counters_.netlink_overrun_count;
@@ -145,6 +146,9 @@ bool Kernel::apply_notification(const nlmsghdr& message) {
 }
 
 bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
+  if (const auto previous = links_.find(link.index);
+      previous != links_.end() && previous->second.is_up != (is_present && link.is_up))
+    toggled_indexes_.insert(link.index);
   if (!is_present) {
     links_.erase(link.index);
     interface_table_.remove_link(link.index);

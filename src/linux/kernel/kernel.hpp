@@ -84,7 +84,7 @@ class Kernel {
   NetlinkHandler observer_;
   std::map<InterfaceIndex, LinkEntry> links_;
   KernelInterfaceTable interface_table_{rtnetlink_};
-  KernelRouteTable route_table_{rtnetlink_};
+  KernelRouteTable route_table_{rtnetlink_, links_};
   KernelLocatorTable locator_table_{rtnetlink_, [this] { update_sources(); }};
   KernelNeighborCache neighbor_cache_{rtnetlink_};
   KernelIpv6Settings ipv6_settings_{rtnetlink_, interface_table_};
@@ -92,6 +92,8 @@ class Kernel {
   KernelSourceSelector source_selector_{tunnel_monitor_};
   bool has_transit_rules_ = false;
   bool have_links_changed_ = false;
+  /// The interfaces that have gone down or up since their routes were written.
+  std::set<InterfaceIndex> toggled_indexes_;
   Instant started_at_;
   Instant settings_polled_at_ = started_at_;
   Instant reconciled_at_;

@@ -36,7 +36,11 @@ bool is_owned(const RouteEntry& entry) {
 }  // namespace
 
 std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route) const {
-  const bool is_unreachable = route.interface_index == 0;
+  // The kernel has no route through an interface that is down. The enclosing route could lead to a neighbor
+  // that still sends the packets here.
+  const auto link = links_.find(route.interface_index);
+  const bool is_down = link == links_.end() || !link->second.is_up;
+  const bool is_unreachable = route.interface_index == 0 || (is_down && kLocatorSpace.contains(route.prefix));
   std::vector<RouteEntry> entries{
       {.prefix = route.prefix,
        .interface_index = is_unreachable ? kLoopbackIndex : route.interface_index,
@@ -44,7 +48,7 @@ std::vector<RouteEntry> KernelRouteTable::make_entries(const KernelRoute& route)
        .metric = kLocatorSpace.contains(route.prefix) ? kLocatorMetric : kExternalMetric,
        .type = static_cast<std::uint8_t>(is_unreachable ? RTN_UNREACHABLE : RTN_UNICAST),
        .hop_limit = is_unreachable ? 0 : kHopLimit,
-       .mtu = get_next_hop_mtu({route.interface_index, route.gateway}),
+       .mtu = is_unreachable ? 0 : get_next_hop_mtu({route.interface_index, route.gateway}),
        .preferred_source = is_unreachable ? Ipv6Address{} : preferred_sources_.get_source(route.prefix)}};
   if (route.prefix == kDefaultPrefix) {
     entries.push_back(entries.front());
@@ -114,6 +118,14 @@ void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
     if (*source != Ipv6Address{} && !rtnetlink_.is_local_address(*source)) *source = {};
   }
   set_preferred_sources(sources);
+}
+
+void KernelRouteTable::rewrite_routes(InterfaceIndex index) {
+  std::vector<KernelRoute> routes;
+  for (const auto& [prefix, route] : routes_) {
+    if (route.interface_index == index && kLocatorSpace.contains(prefix)) routes.push_back(route);
+  }
+  if (!routes.empty()) replace_routes(std::move(routes));
 }
 
 void KernelRouteTable::set_preferred_sources(const PreferredSources& sources) {

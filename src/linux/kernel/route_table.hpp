@@ -24,12 +24,15 @@ struct PreferredSources {
 
 class KernelRouteTable {
  public:
-  explicit KernelRouteTable(Rtnetlink& rtnetlink) : rtnetlink_(rtnetlink) {}
+  KernelRouteTable(Rtnetlink& rtnetlink, const std::map<InterfaceIndex, LinkEntry>& links)
+      : rtnetlink_(rtnetlink), links_(links) {}
 
   /// Takes over the routes of a previous daemon, and returns them.
   std::vector<KernelRoute> adopt_routes(const std::vector<RouteEntry>& installed);
   void replace_routes(std::vector<KernelRoute> routes);
   void remove_routes(std::vector<Ipv6Prefix> prefixes);
+  /// Call after interface `index` has gone down or up, or was deleted.
+  void rewrite_routes(InterfaceIndex index);
   /// Restricts the learned default route in the main table to `source`.
   void set_default_source(const Ipv6Prefix& source) { update_default_route(source, is_default_blocked_); }
   /// While `is_blocked`, a `blackhole` route precedes the learned default route in the main table.
@@ -55,6 +58,7 @@ class KernelRouteTable {
   void update_default_route(Ipv6Prefix source, bool is_blocked);
 
   Rtnetlink& rtnetlink_;
+  const std::map<InterfaceIndex, LinkEntry>& links_;
   std::map<PeerAddress, std::uint32_t> next_hop_mtus_;
   std::map<Ipv6Prefix, KernelRoute> routes_;
   Ipv6Prefix default_source_;
