@@ -62,6 +62,22 @@ def test_packets_of_the_minimum_mtu_pass_after_an_own_link_has_shrunk(pair):
     wait_until(lambda: pair[0].send_ping(f"-M do -s 1232 {address}"), 10)
 
 
+@pytest.mark.parametrize("mtu, setting", [(1400, "gc_interval"), (1280, "mtu_expires")])
+def test_large_packets_pass_after_an_idle_time(network, mtu, setting):
+    """`setting` shortens a kernel timer of 30 s or 10 min."""
+    first, relay, last = hosts = network.add_chain(3)
+    set_link_mtu(relay, last, mtu)
+    first.run_command(f"sysctl net.ipv6.route.{setting}=2")
+    start_mesh(hosts)
+    arguments = (
+        f"-s 1400 {last.get_locator()}" if mtu == 1400 else f"-M do -s 1232 {get_stable_address(last)}"
+    )
+    wait_until(lambda: first.send_ping(arguments))
+    time.sleep(5)
+    # Only a missing reply counts, however slow the host is.
+    assert first.run_command(f"ping -n -c 1 -W 5 {arguments}", check=False).returncode == 0
+
+
 def add_bridged_chain(network):
     """Returns four hosts in a line, and the switch between the middle two."""
     hosts = network.add_chain(2) + network.add_chain(2)

@@ -205,11 +205,13 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
 
 void Rtnetlink::queue_change(Change change, const NeighborEntry& entry) {
   queued_changes_.push_back({change, "a neighbor entry", true});
-  nlmsghdr& message =
-      client_.queue_request(change == Change::kReplace ? RTM_NEWNEIGH : RTM_DELNEIGH, get_flags(change),
-                            ndmsg{.ndm_family = AF_INET6,
-                                  .ndm_ifindex = static_cast<int>(entry.interface_index),
-                                  .ndm_state = NUD_PERMANENT});
+  nlmsghdr& message = client_.queue_request(
+      change == Change::kReplace ? RTM_NEWNEIGH : RTM_DELNEIGH, get_flags(change),
+      ndmsg{.ndm_family = AF_INET6,
+            .ndm_ifindex = static_cast<int>(entry.interface_index),
+            .ndm_state = NUD_PERMANENT,
+            // The kernel discards the path MTUs of routes through other neighbors every 30 s.
+            .ndm_flags = NTF_ROUTER});
   put_attribute(message, NDA_DST, entry.address);
   if (entry.mac_address) put_attribute(message, NDA_LLADDR, *entry.mac_address);
 }

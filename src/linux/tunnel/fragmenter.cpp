@@ -79,11 +79,20 @@ bool Fragmenter::send_packet(ByteSpan packet) {
   const auto route = routes_.find(parse_destination_prefix(packet));
   if (route == routes_.end() || !route->second.is_fragmented) return false;
   if (packet_observer_) packet_observer_(packet);
-  Bytes payload(kVxlanHeader.size() + packet.size());
-  std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, payload.begin()).out);
+  last_payload_.resize(kVxlanHeader.size() + packet.size());
+  std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, last_payload_.begin()).out);
   // A failed send is a lost packet.
-  data_socket_.send_datagram({.destination = route->second.locator, .payload = payload}, kTunnelPort);
+  data_socket_.send_datagram({.destination = route->second.locator, .payload = last_payload_}, kTunnelPort);
   return true;
+}
+
+// The kernel forgets a path MTU after 10 min, so a sender with longer intervals would lose every packet.
+void Fragmenter::repeat_packet(ByteSpan quote, const Ipv6Address& locator) {
+  if (last_payload_.size() < kVxlanHeader.size() + quote.size() ||
+      !std::ranges::equal(quote, ByteSpan(last_payload_).subspan(kVxlanHeader.size(), quote.size())))
+    return;
+  data_socket_.send_datagram({.destination = locator, .payload = last_payload_}, kTunnelPort);
+  last_payload_.clear();
 }
 
 void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable) {
@@ -106,6 +115,7 @@ void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const Route
     // The error only selects the route to check. The kernel validates it and stores its MTU.
     const std::uint32_t inner_mtu = query_inner_mtu(entry.locator);
     if (!entry.is_fragmented && inner_mtu < kMinInnerMtu) reinstall_route(prefix, entry.locator);
+    repeat_packet(packet, entry.locator);
     relay_error(packet, std::max(inner_mtu, kMinInnerMtu));
   }
 }

@@ -68,10 +68,13 @@ class Fragmenter {
 
  private:
   void record_unreachable_error(ByteSpan outer_packet);
+  /// Sends the latest packet once more if it begins with `quote`.
+  void repeat_packet(ByteSpan quote, const Ipv6Address& locator);
   void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
   DatagramSocket data_socket_;
   FileDescriptor error_socket_;
+  Bytes last_payload_;
   std::map<Ipv6Prefix, Route> routes_;
   std::map<Ipv6Prefix, Ipv6Address> fragmented_routes_;
   std::function<void(ByteSpan)> packet_observer_;
