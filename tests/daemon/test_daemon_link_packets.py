@@ -108,3 +108,15 @@ def test_tunnel_is_a_mesh_link_only_while_it_has_a_path_of_its_own(network, chai
     wait_until(lambda: any("crosses the mesh" in warning for warning in first.get_events("warning")))
     wait_until(lambda: not has_tunnel_neighbor(first) and not has_tunnel_neighbor(last))
     assert " 100 received" in first.run_command(f"ping -q -i 0.01 -c 100 {last.get_locator()}").stdout
+
+
+def test_saved_traffic_meter_loads_after_a_translation_rule(network, pair):
+    for host, peer in (pair, pair[::-1]):
+        start_user_space_tunnel(host, "tun", peer.get_locator())
+    wait_until(lambda: "vento_local" in pair[0].run_command("nft list tables").stdout)
+    rule = "type nat hook postrouting priority 100; ct mark set ct mark | 0x20000000 snat ip6 to fd76::1"
+    ruleset = f"table inet first {{\nchain translation {{\n{rule}\n}}\n}}\n"
+    ruleset += pair[0].run_command("nft list table inet vento_local").stdout
+    target = network.add_host()
+    target.run_command("nft -f -", stdin_text=ruleset)
+    assert "vento_local" in target.run_command("nft list tables").stdout

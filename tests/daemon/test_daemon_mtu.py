@@ -6,6 +6,7 @@ import time
 
 import pytest
 from daemon_network import start_mesh, wait_until
+from edge_network import add_lan
 
 TRANSFER_SIZE = 2_000_000
 SERVER = f"""
@@ -76,6 +77,20 @@ def test_large_packets_pass_after_an_idle_time(network, mtu, setting):
     time.sleep(5)
     # Only a missing reply counts, however slow the host is.
     assert first.run_command(f"ping -n -c 1 -W 5 {arguments}", check=False).returncode == 0
+
+
+@pytest.mark.parametrize("router_index", [1, 3], ids=["transit", "sender"])
+def test_errors_about_tunnel_packets_pass_a_firewall_that_drops_invalid_packets(network, router_index):
+    hosts = network.add_chain(5)
+    server, client = hosts[0 if router_index == 1 else 3], hosts[4 if router_index == 1 else 0]
+    set_link_mtu(*(hosts[2:4] if router_index == 1 else hosts[1:3]), 1420)
+    disable_segmentation_offload(hosts)
+    start_mesh(hosts)
+    add_lan(network, hosts[router_index])
+    assert hosts[router_index].reload_daemon(f'lan-interface = "lan-{network.hosts[-1].name}"') is None
+    for hook in ("input", "forward"):
+        hosts[router_index].add_firewall_rule(hook, "ct state invalid drop")
+    assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
 
 def add_bridged_chain(network):

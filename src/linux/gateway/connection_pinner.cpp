@@ -3,6 +3,7 @@
 #include <linux/fib_rules.h>
 #include <linux/netfilter/nfnetlink_conntrack.h>
 
+#include "gateway/edge_matches.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "kernel/route_table.hpp"
@@ -93,10 +94,7 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
                                     const Ipv6Prefix& stable_prefix) {
   // On a node without an edge, this table is what enables connection tracking.
   table.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
-  table.queue_rule("raw")
-      .match_udp_ports(kTunnelPort, kTunnelPort)
-      .match_prefix(AddressField::kDestination, kLocatorSpace)
-      .skip_tracking();
+  queue_tunnel_exemptions(table, "raw");
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
   for (const bool is_ipv4 : {false, true}) {

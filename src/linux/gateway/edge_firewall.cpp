@@ -227,11 +227,7 @@ void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
   for (const auto& [chain, hook] :
        {std::pair{"raw_prerouting", NF_INET_PRE_ROUTING}, {"raw_output", NF_INET_LOCAL_OUT}}) {
     table_.queue_base_chain(chain, hook, kRawPriority);
-    // Every encapsulated flow of the mesh would take an entry.
-    table_.queue_rule(chain)
-        .match_udp_ports(kTunnelPort, kTunnelPort)
-        .match_prefix(kDestination, kLocatorSpace)
-        .skip_tracking();
+    queue_tunnel_exemptions(table_, chain);
   }
   const auto add_lookup_rule = [&] {
     return table_.queue_rule("raw_prerouting").match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName));

@@ -3,9 +3,12 @@
 
 #include <linux/netfilter/nf_conntrack_common.h>
 #include <net/if_arp.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip6.h>
 
 #include "gateway/edge_policy.hpp"
 #include "os/nftables.hpp"
+#include "tunnel/devices.hpp"
 
 // It needs the socket headers first.
 #include <linux/netfilter/nf_conntrack_tuple_common.h>
@@ -64,6 +67,28 @@ inline RuleWriter match_bridged_frame(const RuleWriter& rule, std::string_view n
       .match_metadata(NFT_META_IIFTYPE, std::uint16_t{ARPHRD_ETHER})
       .load_payload(NFT_PAYLOAD_LL_HEADER, 0, sizeof(MacAddress))
       .compare_set(NFT_CMP_NEQ, kBridgeAddressSet);
+}
+
+/// Exempts the tunnel's packets from connection tracking, where every encapsulated flow of the mesh would
+/// take an entry.
+inline void queue_tunnel_exemptions(NftablesTable& table, const char* chain) {
+  table.queue_rule(chain)
+      .match_udp_ports(kTunnelPort, kTunnelPort)
+      .match_prefix(AddressField::kDestination, kLocatorSpace)
+      .skip_tracking();
+  // An error that quotes an untracked packet would be invalid, and other firewalls drop those.
+  constexpr std::uint32_t kQuoteOffset = sizeof(icmp6_hdr);
+  table.queue_rule(chain)
+      .match_prefix(AddressField::kDestination, kLocatorSpace)
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuoteOffset + offsetof(ip6_hdr, ip6_nxt), 1)
+      .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuoteOffset + sizeof(ip6_hdr) + sizeof(kTunnelPort),
+                    sizeof(kTunnelPort))
+      .compare_value(NFT_CMP_EQ, htons(kTunnelPort))
+      .skip_tracking();
 }
 
 }  // namespace vento

@@ -8,7 +8,8 @@ namespace vento {
 namespace {
 
 constexpr const char* kInputCounter = "received";
-constexpr const char* kBucketChain = "count";
+/// nft 1.0.6 can take "count" for a keyword when it loads a saved ruleset.
+constexpr const char* kBucketChain = "buckets";
 constexpr std::array<const char*, LocalTrafficMeter::kBucketCount> kBucketCounters{"size0", "size1", "size2",
                                                                                    "size3"};
 
