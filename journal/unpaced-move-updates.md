@@ -57,4 +57,8 @@ Without any repetition these take about 280 kB in each direction, by calculation
 **Failed attempt.** Spreading the restarted lookups of each node over 3 s lowered the simulated peak from 250% of the link to 135%. The queue still overflowed, and
 flows would return up to 3 s later on fast paths too. A fix needs the router in front of the link to queue directory datagrams behind user traffic, and to renew first the records that are in use.
 
+**Second failed attempt.** Every directory datagram went through the paced control channel instead, as a [relayed copy](lookup-across-marginal-links.md). In one simulated run the peak fell to 20%,
+but the first lookups of the 300 pairs no longer fitted that budget, and flows were out for over 12 s. With datagrams for those first lookups, the peak was 30% instead of 267%, and no flow failed.
+That was not kept: a sender does not know that its path is slow, and one paused daemon or one router of 0.2.0 on any path would stop the updates of a move.
+
 **Test.** `test_returning_bridge_keeps_its_control_budget` is expected to fail.

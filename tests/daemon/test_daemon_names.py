@@ -193,6 +193,7 @@ def test_absent_name_is_unknown_after_a_withdrawal_although_a_search_is_slow(net
     client, relay, border, _ = hosts = network.add_chain(4)
     start_named_hosts(hosts, ["a", "b", "c", "d"])
     assert wait_for_answer(client, "other") == "NXDOMAIN"
+    time.sleep(3)  # The groups complete their committees.
     border.run_command("ip link set mesh-3 down")
     with ThreadPoolExecutor() as executor:
         answer = executor.submit(query_dns, client, "absent.vento.internal AAAA")
