@@ -17,6 +17,7 @@
 | `mixed` 8109931, shrunk and redrawn | A lossy path dropped three answers in a row. The frequent updates arrived, but prove no incarnation | Repeated updates carry the answer to a recent retry, which doubles their size | `RepeatedUpdateReplacesALostAnswer` |
 | `radio` 20100222 | Both replicas were behind marginal links, which lost the searches and the forwarded queries. The two ends had a clean path | A third node on this side of such links holds the record | `RecordHasAHolderOnThisSideOfMarginalLinks` |
 | `radio` 20100227 | A path lost 95% of the datagrams. The hold ended after 8 s, although queries of the sender kept arriving | Each query extends the hold, up to 25 s in total | `CorrespondentThatKeepsQueryingExtendsTheHold` |
+| `move-restarts` 30100690, 30100863 | The old locator's lease ended 1 s after the switch. The first update was lost, and the second followed after 2 s | Before such an end, an update is repeated after a third of the remaining time, at least 200 ms | `LostUpdateIsRepeatedBeforeTheOldLocatorExpires` |
 | `test_full_bridge.py` with real daemons, 4 of 22 runs; one was traced | A full lookup buffer dropped the newest packets, so a flow had a gap just after it resumed | The buffer drops packets that have waited 0.5 s first | `FlowThatOverflowsTheBufferResumesWithoutAGap` |
 
 The other scenarios are not fixed in the directory:

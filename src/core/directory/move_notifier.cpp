@@ -17,6 +17,7 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
   for (const StableId id : resolver_.list_correspondents()) add_correspondent(id, context_.now);
   pacer_ = {context_.now, mover_count, std::ssize(pending_)};
   next_id_ = 0;
+  expiry_ = kNever;
   window_size_ = kInitialUpdateWindow;
   update_drain_hold();
 }
@@ -50,8 +51,9 @@ void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgm
 }
 
 void MoveNotifier::observe_locator_deadline(Instant deadline) {
-  if (pending_.empty() || !pacer_.is_enabled() || !context_.has_reached(deadline - kUnspacedUpdatePeriod))
-    return;
+  if (pending_.empty() || !context_.has_reached(deadline - kUnspacedUpdatePeriod)) return;
+  expiry_ = std::min(expiry_, deadline);
+  if (!pacer_.is_enabled()) return;
   pacer_ = {};
   next_batch_ = context_.now;
 }
@@ -102,6 +104,11 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
     const Instant overdue_time = update.start_time + (is_slow ? std::min(timeout, max_hold_ / 2) : 0s);
     update.send_time = std::min(
         update.send_time, std::max(overdue_time, context_.now + max_first_timeout_ / kUpdateBurstDivisor));
+  }
+  // No hold outlasts the lease, so a lost update has to be repeated before that ends.
+  if (expects_reply && expiry_ != kNever && context_.now < expiry_) {
+    const Duration interval = std::max((expiry_ - context_.now) / 3, 2 * kUpdateRetryInterval);
+    update.send_time = std::min(update.send_time, context_.now + interval);
   }
   // After a split, the correspondent may have lost its locator too. On a fast path, the search for it ends
   // before the drain does.

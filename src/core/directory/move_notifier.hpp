@@ -22,7 +22,8 @@ class MoveNotifier {
   /// Updates `id` too if the query that it has answered, sent at the uptime `timestamp`, preceded the move.
   void handle_answer(StableId id, Duration timestamp);
   void handle_acknowledgment(const UpdateAcknowledgment& acknowledgment);
-  /// Call in every pass for each locator of this node. The spacing of updates ends shortly before `deadline`.
+  /// Call in every pass for each locator of this node. Shortly before `deadline`, the spacing of updates
+  /// ends, and they are repeated sooner.
   void observe_locator_deadline(Instant deadline);
   void poll();
 
@@ -61,6 +62,8 @@ class MoveNotifier {
   StableId next_id_ = 0;
   Instant next_batch_{};
   Instant drain_hold_end_{};
+  /// The deadline of a locator that expires within kUnspacedUpdatePeriod, if there is one.
+  Instant expiry_ = kNever;
   Duration max_first_timeout_ = kMaxFirstUpdateTimeout;
   Duration max_hold_ = kMaxDrainHold;
   std::size_t window_size_ = kInitialUpdateWindow;

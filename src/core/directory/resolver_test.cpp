@@ -375,6 +375,17 @@ TEST_F(ResolverTest, IdleDetourDoesNotCountAsAQueue) {
   EXPECT_LT(measure_update_round([](int id) { return id == 1 ? 10ms : 200ms; }, 300s), 3s);
 }
 
+TEST_F(ResolverTest, LostUpdateIsRepeatedBeforeTheOldLocatorExpires) {
+  client.poll(1s);
+  const LocatorRecord answer = client.request_answer(server);
+  client.poll(500ms);
+  client.resolver.handle_answer(answer, 1s);
+  client.endpoint.signer.set_locator(make_locator(4));
+  client.notifier.start_updates(true);
+  client.notifier.observe_locator_deadline(client.context.now + 1s);
+  EXPECT_GE(client.count_datagrams(600ms), 2U);
+}
+
 TEST_F(ResolverTest, SpacedUpdatesPrecedeTheExpiryOfTheOldLocator) {
   const auto get_round_trip = [](int id) { return id == 1 ? 150ms : 300ms; };
   EXPECT_GT(measure_update_round(get_round_trip, 300s), 6s);
