@@ -1,7 +1,7 @@
 # A move gave up the old locator before the new one was routed
 
 Found by simulated audit schedules and campaign seeds, and by a cold start of 3,700 real daemons on a saturated host. The traces and the code showed
-five ways in which a move took a timer or a partial result for the fact that the new locator is routed.
+these ways in which a move took a timer or a partial result for the fact that the new locator is routed.
 
 | Trigger | Cause | Fix | Test |
 |---|---|---|---|
@@ -11,6 +11,7 @@ five ways in which a move took a timer or a partial result for the fact that the
 | A link carries no control packets for over 1 s, as on a saturated host | The wave skipped that neighbor and reported success, although a whole network may be behind it | The result is provisional. The move goes on, and the drain waits for the final result | `WavesTest.ANotificationThatSkipsASilentNeighborIsProvisionalUntilItAnswers`, `MergingMoverTest.KeepsTheOldLocatorUntilTheFinalResultOfNotify` |
 | A node has admitted 128 networks | It acknowledged Notify without a route | Its answer is provisional until it has one | `WavesTest.ANodeThatCannotAdmitTheNewNetworkAnswersProvisionally` |
 | The old lease ends while Notify waits for restarting nodes (`move-restarts` 32000051) | The holder preferred the old locator until it expired, so no correspondent was told in time | It switches 2.5 s before | `MergingMoverTest.SwitchesEarlyEnoughToDrainALocatorWhoseLeaseEnds` |
+| The same for a restarted node's inherited locator, while Notify waits for a paused node (`move-timeouts` 30100758) | The node got its new locator only when the inherited one had expired | The same | `MergingMoverTest.SwitchesEarlyEnoughToDrainAnInheritedLocatorWhoseLeaseEnds` |
 
 `DrainGuard` holds all the conditions of a drain. The run on the saturated host was not repeated, so we do not know which of these it hit.
 

@@ -46,7 +46,14 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool is_synchronizing() const { return synchronization_ != Synchronization::kNone; }
 
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
-  void set_inherited_locators(std::vector<Prefix> locators) { inherited_locators_ = std::move(locators); }
+  /// The last of them expires at `deadline`.
+  void set_inherited_locators(std::vector<Prefix> locators, Instant deadline = kNever) {
+    inherited_locators_ = std::move(locators);
+    inherited_deadline_ = deadline;
+  }
+  [[nodiscard]] bool are_inherited_locators_expiring(Duration interval) const {
+    return has_inherited_locators() && context_.has_reached(inherited_deadline_ - interval);
+  }
   [[nodiscard]] bool has_inherited_locators() const { return !inherited_locators_.empty(); }
   [[nodiscard]] const std::vector<Prefix>& get_inherited_locators() const { return inherited_locators_; }
   void set_active_locators(std::vector<Ipv6Address> locators) {
@@ -129,6 +136,7 @@ class GroupSet : public GroupHierarchy {
   enum class Synchronization : std::uint8_t { kNone, kRunning, kEnding };
   Synchronization synchronization_ = Synchronization::kNone;
   std::vector<Prefix> inherited_locators_;
+  Instant inherited_deadline_ = kNever;
   std::optional<FormerMemberships> former_memberships_;
   std::set<PeerAddress> outdated_next_hops_;
   OwnAddresses own_addresses_{context_, *this, inherited_locators_};

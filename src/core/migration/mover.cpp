@@ -255,9 +255,11 @@ bool Mover::is_notification_overdue() const {
 
 // If the old locator expired while it is preferred, no correspondent could be told in time.
 bool Mover::is_drain_due() const {
-  return holder_.state.find_binding(BindingState::kActive) != nullptr &&
-         groups_.is_address_expiring(holder_.id, kMergeDrainTime + kDrainTime) &&
-         context_.has_reached(state_time_ + kWaveSuspicionTimeout);
+  constexpr Duration kMargin = kMergeDrainTime + kDrainTime;
+  const bool is_expiring = holder_.state.find_binding(BindingState::kActive) != nullptr
+                               ? groups_.is_address_expiring(holder_.id, kMargin)
+                               : holder_.level == 0 && groups_.are_inherited_locators_expiring(kMargin);
+  return is_expiring && context_.has_reached(state_time_ + kWaveSuspicionTimeout);
 }
 
 bool Mover::is_repair_overdue() const {

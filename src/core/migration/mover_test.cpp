@@ -269,6 +269,16 @@ TEST_F(MergingMoverTest, SwitchesEarlyEnoughToDrainALocatorWhoseLeaseEnds) {
   EXPECT_EQ(get_parent(kDraining), kSource);
 }
 
+TEST_F(MergingMoverTest, SwitchesEarlyEnoughToDrainAnInheritedLocatorWhoseLeaseEnds) {
+  std::erase_if(state.bindings, [](const Binding& binding) { return binding.parent == kSource; });
+  groups.set_inherited_locators({Prefix{5}.get_ancestor(0)}, context.now + 10s);
+  context.request_pass();
+  run_for(7s);
+  EXPECT_EQ(get_parent(kAnnounced), kDestination);
+  run_for(1s);
+  EXPECT_EQ(get_parent(kActive), kDestination);
+}
+
 TEST_F(MergingMoverTest, KeepsTheOldLocatorUntilTheFinalResultOfNotify) {
   receive_result({.id = notify_wave, .is_provisional = true});
   run_for(kMoveTimeout);

@@ -61,7 +61,9 @@ void Bootstrap::poll() {
     }
     if (inherited_groups_.contains(id)) groups_.attach_group(id, group.level, kGrantPinTime);
   }
-  groups_.set_inherited_locators(std::move(prefixes));
+  Instant deadline{};
+  for (const Locator& locator : inherited_locators_) deadline = std::max(deadline, locator.deadline);
+  groups_.set_inherited_locators(std::move(prefixes), deadline);
   restore_memberships();
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
     // The merge of this network would stall as the join did, so the whole mesh needs its route.
