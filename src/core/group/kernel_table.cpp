@@ -354,9 +354,18 @@ void KernelTable::settle_entry(ForwardingEntry& entry) const {
   if (take_live_origin(entry)) entry.route = {entry.route.prefix};
 }
 
+bool KernelTable::awaits_routes(const KernelRoute& route) const {
+  return std::ranges::any_of(groups_.get_global_routes().get_peers(), [&](const auto& peer) {
+    return !peer.second.is_synchronized && make_kernel_route(links_, route.prefix, peer.first) == route;
+  });
+}
+
 bool KernelTable::retain_entry(ForwardingEntry& entry) {
   const auto prefix = Prefix::from_ipv6(entry.route.prefix);
   entry.is_export &= !entry.is_also_child;
+  // Over a lossy link, an origin that has returned can take seconds to send its routes.
+  if (entry.expiry <= context_.now && entry.has_lost_origin && awaits_routes(entry.route))
+    entry.expiry = context_.now + kRetryInterval;
   if (entry.expiry <= context_.now || entry.is_export) return false;
   if (entry.is_inherited) {
     // Once the node has a locator again, an inherited `unreachable` route only drops traffic.

@@ -75,6 +75,8 @@ class KernelTable {
   bool take_live_origin(ForwardingEntry& entry) const;
   /// Gives the stale `entry` a next hop that cannot loop.
   void settle_entry(ForwardingEntry& entry) const;
+  /// Returns whether the next hop of `route` is a neighbor whose first routes have yet to arrive.
+  [[nodiscard]] bool awaits_routes(const KernelRoute& route) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
   bool retain_entry(ForwardingEntry& entry);
   /// Returns whether the inputs changed.

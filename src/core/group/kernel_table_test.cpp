@@ -425,6 +425,22 @@ TEST_F(SplitGroupTest, AStaleRouteEndsWhenItsOriginReturnsWithoutIt) {
   EXPECT_FALSE(table.has_stale_routes());
 }
 
+TEST_F(SplitGroupTest, AStaleRouteLastsUntilItsReturnedOriginHasSentItsRoutes) {
+  apply_update(scope, exit, {.routes = {{{DestinationKind::kChild, 4}, 0, 8}}});
+  context.now += 5s;
+  groups.remove_neighbor(exit);
+  apply_update(scope, border, {});
+  gossip.add_neighbor(exit);
+  for (int count = 0; count < 6; ++count) {
+    context.now += 1s;
+    apply_update(scope, border, {});
+  }
+  EXPECT_TRUE(table.has_stale_routes());
+  context.now += 1s;
+  apply_update(groups.get_global_routes(), exit, {.is_complete = true});
+  EXPECT_FALSE(table.has_stale_routes());
+}
+
 TEST_F(SplitGroupTest, TheDefaultHopIsNoMemberThatYieldsTheGroup) {
   const Prefix unassigned = Prefix{100}.get_ancestor(2).get_child(2);
   Route network{{DestinationKind::kNetwork, 100}, 0, kLargeNetwork};
