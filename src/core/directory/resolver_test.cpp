@@ -79,6 +79,20 @@ TEST_F(ResolverTest, BufferedPacketsFollowTheRouteInOrder) {
   EXPECT_EQ(output.packets, (std::vector{make_packet(server.id), make_packet(server.id, 200)}));
 }
 
+TEST_F(ResolverTest, RepeatedUpdateAndItsAcknowledgmentHaveRelayedCopies) {
+  server.resolver.handle_answer(server.request_answer(client));
+  client.resolver.handle_answer(client.request_answer(server));
+  const LocatorRecord update = server.move_to(4);
+  server.poll();
+  EXPECT_TRUE(server.endpoint.relayed_copies.empty());
+  server.count_datagrams(1s);
+  EXPECT_EQ(server.endpoint.relayed_copies.at(0).message.update, update);
+  client.resolver.handle_update(update);
+  EXPECT_TRUE(client.endpoint.relayed_copies.empty());
+  client.resolver.handle_update(update, true);
+  EXPECT_TRUE(client.endpoint.relayed_copies.at(0).message.acknowledgment);
+}
+
 TEST_F(ResolverTest, FlowThatOverflowsTheBufferResumesWithoutAGap) {
   const LocatorRecord answer = client.request_answer(server);
   for (std::size_t size = 101; size <= 240; ++size) {
