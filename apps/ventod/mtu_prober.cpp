@@ -184,8 +184,9 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   const bool is_padded = has_queue && link.has_result && link.search->is_confirming_loss();
   link_layer_.charge_host_packet(now, neighbor.id, size + (is_padded ? 2 * kMinIpv6Mtu : 0));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_replies(); });
-  const std::array requests{build_echo_request(attempt_->token, size),
+  std::array requests{build_echo_request(attempt_->token, size),
                             build_echo_request(~attempt_->token, is_padded ? kMinIpv6Mtu : kMinRequestSize)};
+  if (link.is_order_reversed) std::ranges::reverse(requests);
   // A preemption since `now` must not count as a delay of the link.
   link.probed_at = read_clock();
   // A failed send is a lost packet.
@@ -204,10 +205,11 @@ void MtuProber::receive_replies() {
     std::memcpy(&header, buffer.data(), sizeof(header));
     const bool is_probe_reply = header.icmp6_data32[0] == attempt_->token;
     if (!is_probe_reply && header.icmp6_data32[0] != ~attempt_->token) continue;
-    attempt_->deadline = std::min(attempt_->deadline, read_clock() + kReorderingTime);
+    Link& link = links_.at(attempt_->peer);
+    const Duration probe_lag = link.is_order_reversed && !is_probe_reply ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit) : 0s;
+    attempt_->deadline = std::min(attempt_->deadline, read_clock() + kReorderingTime + probe_lag);
     if (is_probe_reply) {
       attempt_->outcome = MtuSearch::Outcome::kDelivered;
-      Link& link = links_.at(attempt_->peer);
       link.probe_round_trip_time = reply->arrival_time - link.probed_at;
     } else if (attempt_->outcome == MtuSearch::Outcome::kBothLost) {
       attempt_->outcome = MtuSearch::Outcome::kOnlyProbeLost;
@@ -225,6 +227,9 @@ void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
   link.attempt_pacing_time = compute_transmission_time(byte_count, attempt.neighbor.pacing_rate_kbit);
   link.search_pacing_time += link.attempt_pacing_time;
   MtuSearch::Outcome outcome = attempt.outcome;
+  // A full queue with a limit in packets admits only the first request, so the two take turns.
+  link.is_order_reversed = !link.is_order_reversed && outcome == MtuSearch::Outcome::kBothLost && attempt.neighbor.has_queue;
+  if (link.is_order_reversed) return;
   if (outcome == MtuSearch::Outcome::kOnlyProbeLost &&
       link.search->get_state() == MtuSearch::State::kTestingMinimum) {
     if (attempt.neighbor.full_packet_sent_at >= link.search_started_at) {
@@ -247,7 +252,7 @@ void MtuProber::apply_result(const PeerAddress& peer, Link& link, const MtuSearc
   KernelRouteTable& route_table = kernel_.get_route_table();
   const std::uint32_t mtu = search.get_mtu();
   const MtuSearch::State state = search.get_state();
-  if (state == MtuSearch::State::kBisecting && link.search_pacing_time > kMaxUnappliedSearchTime &&
+  if (state == MtuSearch::State::kBisecting && std::max(link.search_pacing_time, link.probed_at - link.search_started_at) > kMaxUnappliedSearchTime &&
       route_table.get_next_hop_mtu(peer) == 0) {
     link.is_mtu_provisional = route_table.set_next_hop_mtu(peer, mtu);
   }

@@ -41,6 +41,8 @@ class MtuProber {
     bool is_below_minimum = false;
     /// The routes have the lower bound of a search that has not completed.
     bool is_mtu_provisional = false;
+    /// The next or current attempt sends its probe after the other request.
+    bool is_order_reversed = false;
 
     [[nodiscard]] bool is_searching() const { return search && search->is_running(); }
   };

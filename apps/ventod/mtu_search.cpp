@@ -7,6 +7,8 @@ namespace {
 constexpr int kMaxInterfaceMtuLosses = 8;
 constexpr int kMaxBisectionLosses = 2;
 constexpr int kMaxConsecutiveTimeouts = 6;
+/// An inconclusive search discards its evidence, so each probe loss allows this many more.
+constexpr int kTimeoutsPerProbeLoss = 3;
 
 }  // namespace
 
@@ -21,7 +23,7 @@ std::uint32_t MtuSearch::get_probe_size() const {
 
 void MtuSearch::record_attempt(Outcome outcome) {
   if (outcome == Outcome::kBothLost) {
-    if (++timeout_count_ < kMaxConsecutiveTimeouts) return;
+    if (++timeout_count_ < kMaxConsecutiveTimeouts + kTimeoutsPerProbeLoss * probe_loss_count_) return;
     if (state_ != State::kTestingMinimum) {
       state_ = State::kInconclusive;
       return;
