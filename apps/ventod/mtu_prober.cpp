@@ -185,7 +185,7 @@ void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   link_layer_.charge_host_packet(now, neighbor.id, size + (is_padded ? 2 * kMinIpv6Mtu : 0));
   event_loop_.set_watch(socket_.get(), POLLIN, [this] { receive_replies(); });
   std::array requests{build_echo_request(attempt_->token, size),
-                            build_echo_request(~attempt_->token, is_padded ? kMinIpv6Mtu : kMinRequestSize)};
+                      build_echo_request(~attempt_->token, is_padded ? kMinIpv6Mtu : kMinRequestSize)};
   if (link.is_order_reversed) std::ranges::reverse(requests);
   // A preemption since `now` must not count as a delay of the link.
   link.probed_at = read_clock();
@@ -206,7 +206,10 @@ void MtuProber::receive_replies() {
     const bool is_probe_reply = header.icmp6_data32[0] == attempt_->token;
     if (!is_probe_reply && header.icmp6_data32[0] != ~attempt_->token) continue;
     Link& link = links_.at(attempt_->peer);
-    const Duration probe_lag = link.is_order_reversed && !is_probe_reply ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit) : 0s;
+    const Duration probe_lag =
+        link.is_order_reversed && !is_probe_reply
+            ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit)
+            : 0s;
     attempt_->deadline = std::min(attempt_->deadline, read_clock() + kReorderingTime + probe_lag);
     if (is_probe_reply) {
       attempt_->outcome = MtuSearch::Outcome::kDelivered;
@@ -228,7 +231,8 @@ void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
   link.search_pacing_time += link.attempt_pacing_time;
   MtuSearch::Outcome outcome = attempt.outcome;
   // A full queue with a limit in packets admits only the first request, so the two take turns.
-  link.is_order_reversed = !link.is_order_reversed && outcome == MtuSearch::Outcome::kBothLost && attempt.neighbor.has_queue;
+  link.is_order_reversed =
+      !link.is_order_reversed && outcome == MtuSearch::Outcome::kBothLost && attempt.neighbor.has_queue;
   if (link.is_order_reversed) return;
   if (outcome == MtuSearch::Outcome::kOnlyProbeLost &&
       link.search->get_state() == MtuSearch::State::kTestingMinimum) {
@@ -252,7 +256,8 @@ void MtuProber::apply_result(const PeerAddress& peer, Link& link, const MtuSearc
   KernelRouteTable& route_table = kernel_.get_route_table();
   const std::uint32_t mtu = search.get_mtu();
   const MtuSearch::State state = search.get_state();
-  if (state == MtuSearch::State::kBisecting && std::max(link.search_pacing_time, link.probed_at - link.search_started_at) > kMaxUnappliedSearchTime &&
+  if (state == MtuSearch::State::kBisecting &&
+      std::max(link.search_pacing_time, link.probed_at - link.search_started_at) > kMaxUnappliedSearchTime &&
       route_table.get_next_hop_mtu(peer) == 0) {
     link.is_mtu_provisional = route_table.set_next_hop_mtu(peer, mtu);
   }

@@ -251,14 +251,65 @@ def test_mtu_is_probed_soon_after_an_inconclusive_search(network):
     wait_until(lambda: first.get_report("neighbors")[0]["reduced_mtu"])
 
 
-@mark_known_issue("a stopped queue looks like a full one until 1,200 packets could have passed")
 def test_defect_of_a_slow_link_at_most_of_its_rate_is_found_in_time(network):
     first, second = network.start_chain(2, "--interface-rate=mesh*=512")
     start_udp_flow(first, second, 400)
     time.sleep(4)
     second.add_firewall_rule("prerouting", "iifname mesh-0 ip6 dscp != cs6 drop")
+    wait_until(lambda: first.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+
+
+def start_bridged_radio(network):
+    """Returns two hosts that are configured for 512 kbit/s, and the bridge between them."""
+    hosts = [network.add_host(), network.add_host()]
+    switch = network.add_segment(hosts)
+    start_mesh(hosts, "--interface-rate=mesh*=512")
+    return *hosts, switch
+
+
+def add_bridge_rule(switch, rule):
+    chain = f"chain on_forward {{ type filter hook forward priority 0; {rule}; }}"
+    switch.run_command(["nft", f"table bridge test {{ {chain}; }}"])
+
+
+def stop_loaded_queue(network, rates_kbit):
+    """Stops the queue of the first of up to two opposite flows, and returns its sender."""
+    first, second, switch = start_bridged_radio(network)
+    for (source, target), rate_kbit in zip([(first, second), (second, first)], rates_kbit):
+        start_udp_flow(source, target, rate_kbit)
+    time.sleep(4)
+    add_bridge_rule(switch, "oifname mesh1-1 ip6 dscp != cs6 drop")
+    return first
+
+
+@pytest.mark.parametrize("rates_kbit", [(400, 400), (900, 400), (900,)], ids=str)
+def test_stopped_queue_of_a_loaded_bridge_is_found_in_time(network, rates_kbit):
+    sender = stop_loaded_queue(network, rates_kbit)
+    wait_until(lambda: sender.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+
+
+@mark_known_issue("a stopped queue looks like a long one if the opposite direction is overloaded")
+def test_stopped_queue_opposite_an_overloaded_one_is_found_in_time(network):
+    sender = stop_loaded_queue(network, (400, 900))
     with expect_known_issue():
-        wait_until(lambda: first.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+        wait_until(lambda: sender.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+
+
+def test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect(network):
+    first, second, switch = start_bridged_radio(network)
+    switch.run_command("tc qdisc add dev mesh1-1 root handle 1: tbf rate 512kbit burst 4000 latency 1s")
+    switch.run_command("tc qdisc add dev mesh1-1 parent 1:1 pfifo_fast")
+    add_bridge_rule(switch, "ip6 dscp cs6 meta priority set 6")
+    second.add_firewall_rule("input", "udp dport 10 counter drop")
+    start_udp_flow(first, second, 400)
+    time.sleep(4)
+    # The burst takes 14 s.
+    with first.namespace.enter(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as client:
+        destination = (second.get_locator(), 10)
+        for _ in range(700):
+            client.sendto(bytes(1200), destination)
+    wait_until(lambda: "packets 700 " in second.run_command("nft list table inet test").stdout)
+    assert not first.get_events("neighbor_suspected") + second.get_events("neighbor_suspected")
 
 
 def start_probed_radio(network, tbf_options):
@@ -283,14 +334,7 @@ def test_queue_that_small_packets_fill_keeps_the_mtu(network):
     assert not first.get_events("link_mtu") and not first.get_report("neighbors")[0]["reduced_mtu"]
 
 
-@pytest.mark.parametrize(
-    "is_full",
-    [
-        False,
-        pytest.param(True, marks=mark_known_issue("a full queue defeats the search", is_intermittent=True)),
-    ],
-    ids=["standing", "full"],
-)
+@pytest.mark.parametrize("is_full", [False, True], ids=["standing", "full"])
 def test_smaller_mtu_is_found_behind_a_queue(network, is_full):
     first, second, switch = start_probed_radio(network, "latency 1s")
     switch.run_command("tc qdisc add dev mesh1-1 parent 1:1 pfifo limit 40")
@@ -299,5 +343,4 @@ def test_smaller_mtu_is_found_behind_a_queue(network, is_full):
         start_udp_flow(first, second, 4400)
     else:
         first.start_process(["ping", "-q", "-f", "-l", "25", "-s", "1100", second.get_locator()])
-    with expect_known_issue():
-        wait_until(lambda: first.get_report("neighbors")[0]["reduced_mtu"])
+    wait_until(lambda: first.get_report("neighbors")[0]["reduced_mtu"])
