@@ -168,14 +168,17 @@ void GatewayDriver::update_firewall() {
 }
 
 void GatewayDriver::update_listener(const EdgePolicy& policy) {
-  std::set<InterfaceIndex> uplink_indexes;
+  AdvertisementListener::SubnetMap uplinks;
   InterfaceIndex lan_index = 0;
   for (const auto& [index, link] : kernel_.get_links()) {
     if (!link.has_carrier) continue;
-    if (policy.is_default_gateway && policy.uplinks.contains(link.name)) uplink_indexes.insert(index);
+    if (policy.is_default_gateway && policy.uplinks.contains(link.name)) {
+      uplinks[index] = uplink_table_.list_subnets(index);
+      std::erase_if(uplinks[index], is_ipv4_prefix);
+    }
     if (link.name == policy.lan_interface) lan_index = index;
   }
-  advertisement_listener_.set_interfaces(uplink_indexes, lan_index,
+  advertisement_listener_.set_interfaces(uplinks, lan_index,
                                          !has_polled_ && monitor_.is_announced(kDefaultPrefix));
 }
 

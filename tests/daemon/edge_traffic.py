@@ -113,9 +113,9 @@ def start_announcing(router, config_text=CHECKED_GATEWAY):
     wait_until(lambda: set(get_states(router).values()) == {"announced"})
 
 
-def send_advertisement(host, device, route_prefix=None, lifetime_s=1800):
+def send_advertisement(host, device, route_prefix=None, lifetime_s=1800, router_lifetime_s=1800):
     """Sends a router advertisement with an optional Route Information option."""
-    message = struct.pack("!2BH2BH2I", 134, 0, 0, 64, 0, 1800, 0, 0)
+    message = struct.pack("!2BH2BH2I", 134, 0, 0, 64, 0, router_lifetime_s, 0, 0)
     if route_prefix:
         prefix = IPv6Network(route_prefix)
         message += (

@@ -222,7 +222,10 @@ def test_site_prefix_is_closed_before_its_first_advertisement(pair, protocol, si
     flow = UdpFlow(client, site_host)
     with repeat_in_background(lambda: flow.query_source(0.01)):
         assert gateway.reload_daemon('announce = "::/0"') is None
-        time.sleep(1)
+        time.sleep(0.5)
+        # A device that is no default router, such as a Thread border router, answers first.
+        send_advertisement(uplink.upstream, "wan1", router_lifetime_s=0)
+        time.sleep(0.5)
         send_advertisement(uplink.upstream, "wan1", site_prefix)
         assert list_sources(uplink.upstream) == []
     wait_until(lambda: send_datagram(client, SERVER), 5)
@@ -241,6 +244,47 @@ def test_carrier_flap_does_not_close_an_advertised_uplink(pair):
     wait_until(lambda: gateway.get_events("gateway")[-1] == "::/0 no_route")
     run_script(uplink.upstream, "ip link set wan1 up", "ip address replace fe80::1/64 dev wan1 nodad")
     wait_until(flow.query_source, 8)
+
+
+def test_carrier_flap_of_a_backup_uplink_closes_nothing(pair):
+    gateway, client = pair
+    provider_host = "2001:db8:101:ff00::53"
+    uplink, backup = Uplink(gateway, 1, servers=[provider_host]), Uplink(gateway, 2)
+    start_announcing(gateway, 'announce = "::/0"')
+    flow = UdpFlow(client, provider_host)
+    wait_until(lambda: send_advertisement(uplink.upstream, "wan1") or flow.query_source())
+    for state, flag in (("down", "NO-CARRIER"), ("up", "state UP")):
+        backup.upstream.run_command(f"ip link set wan2 {state}")
+        wait_until(lambda: flag in gateway.run_command("ip link show wan2").stdout)
+        # The daemon has read the notification before it answers.
+        gateway.get_report("status")
+    assert all(flow.query_source(3) for _ in range(20))
+
+
+@pytest.mark.parametrize("change", ["other_network", "expired_prefix"])
+def test_returning_uplink_is_closed_until_its_advertisement(pair, change):
+    gateway, client = pair
+    site_prefix, site_host = "2001:db8:500::/48", "2001:db8:500::7"
+    uplink = Uplink(gateway, 1, [], [SERVER, site_host])
+    route = "default via fe80::1 dev wan1 proto ra"
+    gateway.run_command(f"ip route add {route}")
+    assert gateway.reload_daemon('announce = "::/0"') is None
+    first_prefix = site_prefix if change == "expired_prefix" else None
+    wait_until(lambda: send_advertisement(uplink.upstream, "wan1", first_prefix, 3) or send_datagram(client, SERVER))
+    gateway.run_command(f"ip route delete {route}")
+    wait_until(lambda: gateway.get_events("gateway")[-1] == "::/0 no_route")
+    wait_until(lambda: "table 125" not in gateway.run_command("ip -6 route show table all").stdout)
+    if change == "other_network":
+        for host, suffix in ((uplink.upstream, 1), (gateway, 2)):
+            host.run_command(f"ip address add 2001:db8:102::{suffix}/64 dev wan1 nodad")
+    source_count = len(list_sources(uplink.upstream))
+    flow = UdpFlow(client, site_host)
+    with repeat_in_background(lambda: flow.query_source(0.01)):
+        gateway.run_command(f"ip route add {route}")
+        time.sleep(1.5)
+        send_advertisement(uplink.upstream, "wan1", site_prefix)
+        assert len(list_sources(uplink.upstream)) == source_count
+    wait_until(lambda: send_datagram(client, SERVER), 5)
 
 
 @mark_known_issue("a subnet of the gateway's site that nothing names looks like the Internet")

@@ -70,20 +70,39 @@ void AdvertisementListener::adopt_routes(Instant now, const std::vector<IpRoute>
   }
 }
 
-void AdvertisementListener::set_interfaces(const std::set<InterfaceIndex>& uplink_indexes,
-                                           InterfaceIndex lan_index, bool are_uplinks_known) {
+void AdvertisementListener::set_interfaces(const SubnetMap& uplinks, InterfaceIndex lan_index,
+                                           bool are_uplinks_known) {
   if (std::exchange(lan_index_, lan_index) != lan_index && lan_index != 0) solicitations_[lan_index] = {};
-  for (const InterfaceIndex index : uplink_indexes) {
-    if (uplink_indexes_.contains(index)) continue;
-    const bool is_known = are_uplinks_known || std::ranges::count(known_uplinks_, index) != 0;
-    solicitations_[index] = {.awaited_interval_count = is_known ? 0 : kMaxSolicitationCount,
-                             .interval_end = read_clock() + kSolicitationInterval};
+  for (const auto& [index, subnets] : uplinks) {
+    Solicitation& solicitation = solicitations_[index];
+    if (!uplinks_.contains(index)) solicitation = {};
+    const auto known = known_uplinks_.find(index);
+    const bool is_known =
+        are_uplinks_known || (known != known_uplinks_.end() && std::ranges::includes(known->second, subnets));
+    if (!is_known && !solicitation.is_answered && solicitation.awaited_interval_count == 0) {
+      solicitation = {.awaited_interval_count = kMaxSolicitationCount,
+                      .interval_end = read_clock() + kSolicitationInterval};
+    }
   }
-  uplink_indexes_ = uplink_indexes;
-  std::erase_if(solicitations_, [&](const auto& item) {
-    return item.first != lan_index && !uplink_indexes.contains(item.first);
-  });
+  uplinks_ = uplinks;
+  std::erase_if(solicitations_,
+                [&](const auto& item) { return item.first != lan_index && !uplinks.contains(item.first); });
   socket_.set_open(!solicitations_.empty());
+  record_known_uplinks();
+}
+
+void AdvertisementListener::record_known_uplinks() {
+  for (const auto& [index, subnets] : uplinks_) {
+    if (is_awaiting_answer(index)) continue;
+    std::set<Ipv6Prefix>& known_subnets = known_uplinks_[index];
+    if (known_subnets.size() > kMaxAdvertisedPrefixes) known_subnets.clear();
+    known_subnets.insert(subnets.begin(), subnets.end());
+  }
+  if (known_uplinks_.size() > kMaxKnownUplinks) forget_absent_uplinks();
+}
+
+void AdvertisementListener::forget_absent_uplinks() {
+  std::erase_if(known_uplinks_, [this](const auto& item) { return !uplinks_.contains(item.first); });
 }
 
 bool AdvertisementListener::poll(Instant now) {
@@ -94,18 +113,19 @@ bool AdvertisementListener::poll(Instant now) {
       solicitation.interval_end = now + kSolicitationInterval;
       has_changed_ = true;
     }
-    if (solicitation.awaited_interval_count == 0 && uplink_indexes_.contains(index) &&
-        std::ranges::count(known_uplinks_, index) == 0) {
-      if (known_uplinks_.size() == kMaxKnownUplinks) known_uplinks_.erase(known_uplinks_.begin());
-      known_uplinks_.push_back(index);
-    }
     if (solicitation.sent_count == kMaxSolicitationCount || now < solicitation.next_time) continue;
     // The send fails while the interface has no link-local address.
     if (socket_.send_message({index, {}, kAllRouters, kSolicitation})) ++solicitation.sent_count;
     solicitation.next_time = now + kSolicitationInterval;
   }
-  for (EntryMap* entries : {&site_prefixes_, &lan_routers_})
-    has_changed_ |= std::erase_if(*entries, [&](const auto& item) { return item.second.expiry <= now; }) != 0;
+  const auto is_expired = [&](const auto& item) { return item.second.expiry <= now; };
+  has_changed_ |= std::erase_if(lan_routers_, is_expired) != 0;
+  if (std::erase_if(site_prefixes_, is_expired) != 0) {
+    has_changed_ = true;
+    // The router of an absent uplink may still advertise the prefix.
+    forget_absent_uplinks();
+  }
+  if (has_changed_) record_known_uplinks();
   neighbor_socket_.set_open(lan_index_ != 0 && !lan_routers_.empty());
   if (now >= next_probe_) {
     next_probe_ = now + kRouterProbeInterval;
@@ -158,10 +178,12 @@ void AdvertisementListener::apply_advertisement(Instant now, const Datagram& dat
   const std::vector<PrefixOption> options = parse_prefix_options(datagram.payload);
   const bool is_mesh_router = std::ranges::count(options, kStableSpace, &PrefixOption::prefix) != 0;
   if (const auto found = solicitations_.find(datagram.interface_index);
-      found != solicitations_.end() && !is_mesh_router && is_from_default_router(datagram.payload))
+      found != solicitations_.end() && !is_mesh_router && is_from_default_router(datagram.payload)) {
+    found->second.is_answered = true;
     has_changed_ |= std::exchange(found->second.awaited_interval_count, 0) != 0;
+  }
   for (const auto& [prefix, lifetime] : options) {
-    if (uplink_indexes_.contains(datagram.interface_index) && kGlobalSpace.contains(prefix) &&
+    if (uplinks_.contains(datagram.interface_index) && kGlobalSpace.contains(prefix) &&
         !is_too_short_to_announce(prefix)) {
       const IpRoute route{.prefix = prefix,
                           .table = kSitePrefixTable,

@@ -24,14 +24,16 @@ inline Ipv6Prefix get_router_address(Ipv6Prefix stable_prefix) {
 
 class AdvertisementListener {
  public:
+  /// The IPv6 subnets of each interface, which identify its network.
+  using SubnetMap = std::map<InterfaceIndex, std::set<Ipv6Prefix>>;
+
   explicit AdvertisementListener(EventLoop& event_loop);
 
   /// Continues with what a previous daemon has left in `routes`.
   void adopt_routes(Instant now, const std::vector<IpRoute>& routes);
   /// `lan_index` may be 0. The routers of each new interface are solicited. `are_uplinks_known` says that
   /// the adopted routes have what the new uplinks advertise.
-  void set_interfaces(const std::set<InterfaceIndex>& uplink_indexes, InterfaceIndex lan_index,
-                      bool are_uplinks_known);
+  void set_interfaces(const SubnetMap& uplinks, InterfaceIndex lan_index, bool are_uplinks_known);
   /// Returns true if the result of another method has changed.
   bool poll(Instant now);
 
@@ -65,8 +67,11 @@ class AdvertisementListener {
     /// On an uplink without an advertisement, the solicitation intervals that have yet to end.
     int awaited_interval_count = 0;
     Instant interval_end{};
+    bool is_answered = false;
   };
 
+  void record_known_uplinks();
+  void forget_absent_uplinks();
   void probe_lan_routers();
   void record_answer(const Datagram& datagram);
   void apply_advertisement(Instant now, const Datagram& datagram);
@@ -77,9 +82,9 @@ class AdvertisementListener {
   IcmpSocket socket_;
   IcmpSocket neighbor_socket_;
   Instant next_probe_{};
-  std::set<InterfaceIndex> uplink_indexes_;
-  /// Those that need no wait when they return, as after a loss of the carrier.
-  std::vector<InterfaceIndex> known_uplinks_;
+  SubnetMap uplinks_;
+  /// Those that need no wait when they return with these subnets, as after a loss of the carrier.
+  SubnetMap known_uplinks_;
   InterfaceIndex lan_index_ = 0;
   std::map<InterfaceIndex, Solicitation> solicitations_;
   EntryMap site_prefixes_;
