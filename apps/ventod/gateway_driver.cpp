@@ -198,7 +198,8 @@ void GatewayDriver::poll(Instant now) {
     const std::uint32_t epoch = session_driver_.compute_epoch(now);
     needs_announcement_ |= std::exchange(epoch_, epoch) != epoch;
   }
-  if (std::exchange(needs_announcement_, false)) update_announcements();
+  if (std::exchange(needs_announcement_, false)) update_announcements(now);
+  if (offer_mover_.poll(now, announcements_)) node_.set_announcements(announcements_);
 }
 
 bool GatewayDriver::poll_probe(Instant now, bool is_ipv4) {
@@ -336,8 +337,12 @@ void GatewayDriver::update_availability(Instant now) {
   }
 }
 
-void GatewayDriver::update_announcements() {
-  GatewayAnnouncements announcements{.gateway_id = id_, .epoch = epoch_, .needs_locator = !has_tunnel_};
+void GatewayDriver::update_announcements(Instant now) {
+  GatewayAnnouncements announcements{.gateway_id = id_,
+                                     .epoch = epoch_,
+                                     .needs_locator = !has_tunnel_,
+                                     .offer_offset = announcements_.offer_offset,
+                                     .is_moving_offers = announcements_.is_moving_offers};
   for (const Announcement& announcement : monitor_.get_announcements()) {
     const bool is_ipv4 = announcement.prefix == kIpv4Space;
     logger_.log_event(
@@ -348,7 +353,9 @@ void GatewayDriver::update_announcements() {
     announcements.offers_ipv4 |= is_ipv4;
     announcements.offers_ipv6 |= announcement.prefix == kDefaultPrefix && has_tunnel_;
   }
-  node_.set_announcements(announcements);
+  if (announcements.offers_ipv6 || announcements.offers_ipv4) offer_mover_.schedule_move(now);
+  announcements_ = std::move(announcements);
+  node_.set_announcements(announcements_);
 }
 
 Instant GatewayDriver::get_next_deadline() const {
@@ -359,7 +366,8 @@ Instant GatewayDriver::get_next_deadline() const {
   if (firewall_error_.empty() && needs_counters()) return {};
   const Instant check_time = firewall_ && firewall_->has_translations() ? next_check_ : kNever;
   return std::min({check_time, monitor_.get_next_deadline(), session_driver_.get_next_deadline(),
-                   repair_time_, probes_[0].get_next_deadline(), probes_[1].get_next_deadline()});
+                   repair_time_, offer_mover_.get_next_deadline(), probes_[0].get_next_deadline(),
+                   probes_[1].get_next_deadline()});
 }
 
 }  // namespace vento

@@ -10,6 +10,7 @@
 #include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
 #include "gateway/ipv4_settings.hpp"
+#include "gateway/offer_mover.hpp"
 #include "session_driver.hpp"
 
 namespace vento {
@@ -52,7 +53,7 @@ class GatewayDriver {
   /// Returns true if the probe applies and has not passed recently.
   bool poll_probe(Instant now, bool is_ipv4);
   void update_availability(Instant now);
-  void update_announcements();
+  void update_announcements(Instant now);
   [[nodiscard]] bool needs_counters() const;
   [[nodiscard]] StableId get_id() const { return tunnel_driver_.get_directory().get_id(); }
   [[nodiscard]] Ipv6Address get_mesh_address() const;
@@ -70,6 +71,8 @@ class GatewayDriver {
   GatewayMonitor monitor_;
   AdvertisementListener advertisement_listener_;
   SessionDriver session_driver_;
+  GatewayAnnouncements announcements_;
+  OfferMover offer_mover_;
   std::array<ForwardingProbe, 2> probes_{ForwardingProbe(false), ForwardingProbe(true)};
   std::array<CarrierAddress, 2> carrier_addresses_{CarrierAddress(false), CarrierAddress(true)};
   Ipv4Forwarding ipv4_forwarding_{kernel_.get_links()};

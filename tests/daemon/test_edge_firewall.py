@@ -270,7 +270,9 @@ def test_returning_uplink_is_closed_until_its_advertisement(pair, change):
     gateway.run_command(f"ip route add {route}")
     assert gateway.reload_daemon('announce = "::/0"') is None
     first_prefix = site_prefix if change == "expired_prefix" else None
-    wait_until(lambda: send_advertisement(uplink.upstream, "wan1", first_prefix, 3) or send_datagram(client, SERVER))
+    wait_until(
+        lambda: send_advertisement(uplink.upstream, "wan1", first_prefix, 3) or send_datagram(client, SERVER)
+    )
     gateway.run_command(f"ip route delete {route}")
     wait_until(lambda: gateway.get_events("gateway")[-1] == "::/0 no_route")
     wait_until(lambda: "table 125" not in gateway.run_command("ip -6 route show table all").stdout)

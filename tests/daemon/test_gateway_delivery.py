@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from ipaddress import ip_address
 
 import pytest
 from daemon_network import start_mesh, wait_until, wait_until_settled
@@ -226,6 +227,57 @@ def test_restart_of_the_gateway_keeps_a_one_way_flow(network, forwards_echo):
         near.start_daemon()
         time.sleep(2)
     assert list_sources(far_uplink.upstream) == []
+
+
+@pytest.mark.parametrize("trigger", ["ipv6_disabled", "nexthop_flush"])
+def test_restart_of_a_gateway_without_a_health_check_keeps_a_one_way_flow(network, trigger):
+    near, client, _, far = network.start_chain(4)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    if trigger == "ipv6_disabled":
+        near.run_command("sysctl net.ipv6.conf.wan1.disable_ipv6=1")
+    start_announcing(near, 'announce = "0.0.0.0/0"')
+    flow = UdpFlow(add_home(network, client), IPV4_SERVER)
+    near_uplink.wait_for_flows([flow])
+    start_announcing(far, 'announce = "0.0.0.0/0"')
+    near_uplink.upstream.add_firewall_rule("output", "udp sport 7000 drop")
+    with repeat_in_background(lambda: flow.query_source(0.01)):
+        time.sleep(1)
+        if trigger == "nexthop_flush":
+            near.run_command("ip nexthop flush")
+            wait_until(lambda: near.run_command("ip nexthop").stdout, RECOVERY_TIMEOUT_S)
+        near.stop_daemon()
+        time.sleep(2.5)
+        near.start_daemon()
+        time.sleep(1)
+    assert list_sources(far_uplink.upstream) == []
+
+
+def test_gateways_that_offer_the_same_destination_are_both_known(network):
+    near, client, relay, far = hosts = network.add_chain(4)
+
+    def draw_offer_destination(gateway):
+        (gateway.state_directory / "state").unlink(missing_ok=True)
+        gateway.start_daemon()
+        address = wait_until(lambda: get_stable_address(gateway))
+        gateway.stop_daemon()
+        return ip_address(address).packed[7] % 32
+
+    # The first destination of an offer is the gateway's ID modulo 32.
+    states = {}
+    while (destination := draw_offer_destination(near)) not in states:
+        states[destination] = (near.state_directory / "state").read_bytes()
+    (far.state_directory / "state").write_bytes(states[destination])
+    start_mesh(hosts)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    relay.daemon.send_signal(signal.SIGSTOP)
+    for gateway in (near, far):
+        start_announcing(gateway)
+    relay.daemon.send_signal(signal.SIGCONT)
+    flow = UdpFlow(client, SERVER)
+    wait_until(lambda: flow.query_source() and client.get_report("status")["ipv6_gateway"])
+    near_uplink.wait_for_flows([flow])
+    near.add_firewall_rule("prerouting", 'iifname "mesh*" udp dport 26903 drop')
+    far_uplink.wait_for_flows([flow], 20)
 
 
 @pytest.mark.parametrize(

@@ -5,8 +5,6 @@
 namespace vento {
 namespace {
 
-/// For each IP version.
-constexpr std::uint64_t kOfferDestinationCount = 32;
 /// In the `value` of the route to a prefix, above the GatewayId.
 constexpr std::uint64_t kNeedsLocatorBit = std::uint64_t{1} << 56;
 
@@ -16,20 +14,28 @@ bool is_offer(const Route& route) {
 }
 
 /// Keeps the node's present destination. Otherwise it prefers one that no other gateway originates.
-Route make_offer(const RouteScope& scope, const GatewayAnnouncements& announcements, bool is_ipv4) {
+void append_offers(const RouteScope& scope, const GatewayAnnouncements& announcements, bool is_ipv4,
+                   std::vector<Route>& routes) {
   const GatewayId gateway_id = announcements.gateway_id;
   const auto get_destination = [&](std::uint64_t offset) {
-    return Destination{DestinationKind::kGateway, (is_ipv4 ? kOfferDestinationCount : 0) +
-                                                      (gateway_id + offset) % kOfferDestinationCount};
+    return Destination{DestinationKind::kGateway,
+                       (is_ipv4 ? kOfferDestinationCount : 0) +
+                           (gateway_id + announcements.offer_offset + offset) % kOfferDestinationCount};
   };
-  std::optional<Destination> selected;
+  std::vector<Destination> destinations;
+  std::optional<Destination> free_destination;
   for (std::uint64_t offset = 0; offset < kOfferDestinationCount; ++offset) {
     const Route* route = scope.find_route(get_destination(offset));
-    if (route == nullptr ? !selected : route->next_hop == 0) selected = get_destination(offset);
+    if (route == nullptr && !free_destination) free_destination = get_destination(offset);
+    if (route != nullptr && route->next_hop == 0) destinations.push_back(get_destination(offset));
   }
+  if (free_destination || destinations.empty())
+    destinations.push_back(free_destination.value_or(get_destination(0)));
+  destinations.resize(std::min<std::size_t>(destinations.size(), announcements.is_moving_offers ? 2 : 1));
   Bytes detail(sizeof(announcements.epoch));
   boost::endian::store_big_u32(detail.data(), announcements.epoch);
-  return {.destination = selected.value_or(get_destination(0)), .value = gateway_id, .detail = detail};
+  for (const Destination destination : destinations)
+    routes.push_back({.destination = destination, .value = gateway_id, .detail = detail});
 }
 
 /// Returns GatewayView::prefixes.
@@ -76,8 +82,8 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
   for (const Ipv6Prefix& prefix : announcements.prefixes)
     routes.push_back(make_gateway_route(
         prefix, announcements.gateway_id | (announcements.needs_locator ? kNeedsLocatorBit : 0)));
-  if (announcements.offers_ipv6) routes.push_back(make_offer(scope, announcements, false));
-  if (announcements.offers_ipv4) routes.push_back(make_offer(scope, announcements, true));
+  if (announcements.offers_ipv6) append_offers(scope, announcements, false, routes);
+  if (announcements.offers_ipv4) append_offers(scope, announcements, true, routes);
   scope.set_origins(DestinationKind::kGateway, routes);
 }
 
@@ -93,7 +99,8 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
       if (is_ipv4 || !prefix) continue;
       if (prefix->length == 0) view.routed_gateway = route->value & ~kNeedsLocatorBit;
       prefixes.push_back({*prefix, (route->value & kNeedsLocatorBit) != 0});
-    } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4) {
+    } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4 &&
+               !view.epochs.contains(route->value)) {
       view.candidates.push_back(route->value);
       view.epochs[route->value] = boost::endian::load_big_u32(route->detail.data());
     }

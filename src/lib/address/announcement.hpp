@@ -22,6 +22,9 @@ inline bool is_too_short_to_announce(const Ipv6Prefix& prefix) {
 /// The 56 bits that identify the stable /64 of a gateway. 0 if it is unknown.
 using GatewayId = std::uint64_t;
 
+/// The route destinations that the default gateways of one IP version share for their offers.
+inline constexpr std::uint64_t kOfferDestinationCount = 32;
+
 struct GatewayAnnouncements {
   GatewayId gateway_id = 0;
   std::vector<Ipv6Prefix> prefixes;
@@ -32,6 +35,10 @@ struct GatewayAnnouncements {
   std::uint32_t epoch = 0;
   /// See GatewayPrefix.
   bool needs_locator = false;
+  /// Shifts the search for the destination of an offer.
+  std::uint64_t offer_offset = 0;
+  /// Each offer has a second destination, which then replaces the first.
+  bool is_moving_offers = false;
 };
 
 /// A prefix that another node announces.
