@@ -19,5 +19,14 @@ since it had tracked them on their way out. They pass untracked.
 Hosts also kept the prefix of a failed router for 30 min. Ending the hand-over did not help, since the replies had no route to the
 LAN. The other router probes it with neighbor solicitations, and deprecates its prefix. The case `gateway` of the test covers both.
 
-**Open.** An owner's firewall that admits the LAN only with `ct state new` drops the untracked packets. Tracking them in a zone of their own was rejected by reasoning: the
-replies never pass this router, so TCP's third segment would be invalid, and dropped as well. `test_stateful_firewall_passes_packets_to_the_other_router` is expected to fail.
+**Open.** An owner's firewall that admits the LAN only with `ct state new` drops the untracked packets. The replies never pass this router, so no tracking can
+call them `established`. Three designs were tried as nftables rules beside real daemons, once each with UDP and TCP, against four forward chains:
+
+| Design | Admits only `new` and replies | Drops `invalid` | Drops `new` TCP without SYN | Drops that host |
+|---|---|---|---|---|
+| Untracked, as now | Both fail | Pass | Pass | Dropped |
+| A tracking zone of their own | TCP fails | TCP fails | Pass | Dropped |
+| One zone for SYN, one for the rest | Pass | Pass | TCP fails | Dropped |
+| `fwd` at the LAN interface's ingress | Pass | Pass | Pass | **Not dropped** |
+
+Each breaks a firewall that works today, so none was adopted. `test_stateful_firewall_passes_packets_to_the_other_router` is expected to fail.
