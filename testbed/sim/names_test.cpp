@@ -188,6 +188,12 @@ class NamedRing : public SmallMesh {
  protected:
   NamedRing() : SmallMesh(kChainLength, 5) {}
 };
+/// A ring of one group.
+class NamedCycle : public SmallMesh {
+ protected:
+  NamedCycle() : SmallMesh(kChainLength, 16) {}
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, NamedCycle, testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, NamedChain, testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, NamedGroupChain, testing::Range<std::uint64_t>(1, 5));
 INSTANTIATE_TEST_SUITE_P(Seeds, NamedRing, testing::Range<std::uint64_t>(1, 5));
@@ -200,6 +206,22 @@ TEST_P(NamedGroupChain, IncompleteSearchDoesNotReturnTheFormerOwner) {
   run_for(30s);
   mesh.apply_operation({OperationKind::kPause, {5}});
   EXPECT_EQ(resolve_name(0, "node1").state, State::kIncomplete);
+}
+
+TEST_P(NamedCycle, ResumedReplicaDoesNotReturnTheFormerOwner) {
+  for (NodeIndex paused = 0; paused < kChainLength; ++paused) {
+    const NodeIndex former_owner = (paused + 3) % kChainLength;
+    const std::string name = fmt::format("service{}", paused);
+    set_host_name(former_owner, name);
+    run_for(15s);
+    mesh.apply_operation({OperationKind::kPause, {paused}});
+    run_for(14s);
+    set_host_name(former_owner, get_host_name(former_owner));
+    run_for(12s);
+    mesh.apply_operation({OperationKind::kResume, {paused}});
+    EXPECT_NE(resolve_name(paused, name).state, State::kResolved) << paused;
+    run_for(60s);
+  }
 }
 
 TEST_P(NamedChain, RenamingSurvivesTheRestartOfEachRelay) {

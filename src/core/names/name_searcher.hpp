@@ -19,6 +19,7 @@ class NameSearcher {
   void start_search(const NameQuery& query, std::uint8_t replica_rank, bool confirms_owners);
   /// Starts a search that carries `notice`. Its result is not among those of take_results.
   void send_notice(const ConflictNotice& notice);
+  void handle_stall() { store_.handle_stall(); }
   void poll();
   /// Returns the ended searches of this node. Their signatures are not verified yet.
   std::vector<std::pair<NameSearch, NameReply>> take_results() { return std::exchange(results_, {}); }

@@ -26,6 +26,7 @@ class NameService {
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
+  void handle_stall() { searcher_.handle_stall(); }
   void poll();
 
   [[nodiscard]] const std::string& get_host_name() const { return publisher_.get_host_name(); }

@@ -92,6 +92,10 @@ void NameStore::collect_records(const Membership& group, const NameSearch& searc
   }
 }
 
+void NameStore::handle_stall() {
+  for (auto& [member, entry] : entries_) entry.is_published = false;
+}
+
 void NameStore::poll() {
   const Membership* group = entries_.empty() ? nullptr : find_own_group(groups_, 1);
   decltype(group_version_) version;

@@ -18,6 +18,8 @@ class NameStore {
   void collect_records(const Membership& group, const NameSearch& search, Instant start_time,
                        NameReply& reply);
   void forward_notice(const Membership& group, const ConflictNotice& notice);
+  /// The members may have published their changes to another replica while this daemon was stalled.
+  void handle_stall();
   void poll();
 
  private:

@@ -242,6 +242,7 @@ Output Node::poll(Instant now) {
   context.now = now;
   if (now - kMinStallTime > components_->expected_poll_time) {
     components_->daemon.stall_recovery_end = now + kStallRecoveryTime;
+    if (components_->names) components_->names->handle_stall();
     context.request_pass();
   }
   components_->held_locators.complete_removals();
