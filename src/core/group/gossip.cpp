@@ -39,6 +39,20 @@ void Gossip::record_loss(NeighborId neighbor) {
                            std::max(groups_.get_longest_lease(), kMinNeighborRetention));
 }
 
+void Gossip::inform_successors(const NeighborInfo& lost) {
+  for (auto& [neighbor, state] : neighbors_) {
+    // A neighbor that was up while `lost` still answered is its clone.
+    if (state.start_time <= context_.now - lost.silence) continue;
+    const NeighborInfo& info = links_.get_neighbor(neighbor);
+    if (info.interface_index != lost.interface_index || info.node_id != lost.node_id ||
+        info.mac_address == lost.mac_address || state.former_memberships)
+      continue;
+    state.former_memberships = history_.find_by_node_id(info, context_.now);
+    state.needs_summary = true;
+    links_.request_transmission(neighbor);
+  }
+}
+
 void Gossip::add_neighbor(NeighborId neighbor) {
   standby_.update_neighbor(neighbor);
   begin_exchange(neighbor);
@@ -69,7 +83,7 @@ void Gossip::begin_exchange(NeighborId neighbor) {
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   record_loss(std::exchange(neighbors_by_address_[get_link_address(info)], neighbor));
 
-  neighbors_[neighbor] = {history_.add_neighbor(info, context_.now)};
+  neighbors_[neighbor] = {history_.add_neighbor(info, context_.now), context_.now};
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
   // The neighbor's first summary replaces this filter.
   groups_.get_global_routes().set_export_filter(neighbor, ExportFilter::kNone);
@@ -85,6 +99,7 @@ void Gossip::end_exchange(NeighborId neighbor) {
   if (latest != neighbors_by_address_.end() && latest->second == neighbor)
     neighbors_by_address_.erase(latest);
   neighbors_.erase(neighbor);
+  inform_successors(links_.get_neighbor(neighbor));
 
   groups_.remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);

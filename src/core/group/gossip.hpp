@@ -54,6 +54,7 @@ class Gossip {
   struct NeighborState {
     /// Still to be sent.
     std::optional<FormerMemberships> former_memberships;
+    Instant start_time{};
     bool needs_summary = true;
     bool needs_clock = false;
     int partial_message_count = 0;
@@ -70,6 +71,8 @@ class Gossip {
   void end_exchange(NeighborId neighbor);
   void begin_epoch(NeighborId neighbor);
   void record_loss(NeighborId neighbor);
+  /// Lists the groups of `lost` for a neighbor that has replaced it under another MAC address.
+  void inform_successors(const NeighborInfo& lost);
   void update_leaf_link(NeighborId neighbor);
   [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.

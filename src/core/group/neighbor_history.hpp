@@ -31,6 +31,10 @@ class NeighborHistory {
  public:
   /// Returns the groups of the previous daemon at the address of `neighbor`, if one is known.
   std::optional<FormerMemberships> add_neighbor(const NeighborInfo& neighbor, Instant now);
+  /// Returns the groups of recently lost daemons with the node ID of `neighbor` on its interface, for a node
+  /// whose MAC address changes in a reboot. They may have been clones, so the result names no incarnation.
+  [[nodiscard]] std::optional<FormerMemberships> find_by_node_id(const NeighborInfo& neighbor,
+                                                                 Instant now) const;
   /// Keeps the groups in `summary` for `lifetime`.
   void remove_neighbor(const NeighborInfo& neighbor, const NodeSummary& summary, Instant remote_time,
                        Instant now, Duration lifetime);
@@ -38,6 +42,7 @@ class NeighborHistory {
  private:
   struct Entry {
     FormerMemberships memberships;
+    NodeId node_id = 0;
     Instant loss_time{};
     Instant expiry{};
   };

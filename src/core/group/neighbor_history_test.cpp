@@ -42,6 +42,15 @@ TEST_F(NeighborHistoryTest, ListsNoGroupAfterALongOutage) {
   EXPECT_THAT(add_neighbor(2, kMaxRepairHoldTime + 1s).value().groups, testing::IsEmpty());
 }
 
+TEST_F(NeighborHistoryTest, ListsOnlyTheGroupsForAKnownNodeIdWithAnotherMacAddress) {
+  const NeighborInfo rebooted{.incarnation = 2, .mac_address = {2}};
+  const FormerMemberships former = history.add_neighbor(rebooted, kLossTime + 1s).value();
+  EXPECT_THAT(former.groups, testing::ElementsAre(7));
+  EXPECT_EQ(former.incarnation, 0U);
+  EXPECT_FALSE(history.add_neighbor(rebooted, kLossTime + kMaxRepairHoldTime + 1s));
+  EXPECT_FALSE(history.add_neighbor({.node_id = 5, .incarnation = 2, .mac_address = {2}}, kLossTime + 1s));
+}
+
 TEST_F(NeighborHistoryTest, DoesNotKnowAnotherAddress) {
   EXPECT_FALSE(history.add_neighbor({.incarnation = 2, .interface_index = 1}, kLossTime));
 }

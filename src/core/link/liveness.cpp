@@ -157,7 +157,7 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
   retry_count_ = final_retry_count_ = stall_retry_limit_ = kernel_answer_count_ = 0;
-  has_exited_ = has_outdated_routes_ = false;
+  has_exited_ = has_outdated_routes_ = has_rebooted_ = false;
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
@@ -268,7 +268,7 @@ Duration Liveness::get_total_silence(Instant now) const {
 }
 
 bool Liveness::has_failed(Instant now) const {
-  if (is_closed_remotely_ && retry_count_ >= kClosedSessionRetryCount) return true;
+  if ((is_closed_remotely_ || has_rebooted_) && retry_count_ >= kClosedSessionRetryCount) return true;
   if (get_total_silence(now) >= kMaxTotalSilence &&
       final_retry_count_ * get_final_retry_interval() >= kMinFinalRetryTime)
     return true;

@@ -82,6 +82,8 @@ class Liveness {
   void record_exit() { has_exited_ = true; }
   /// Records that the neighbor has closed the session.
   void record_remote_close() { is_closed_remotely_ = true; }
+  /// Records that the neighbor has probably rebooted. Only a few probes follow, unless one is answered.
+  void record_reboot() { has_rebooted_ = true; }
 
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
@@ -156,6 +158,7 @@ class Liveness {
   std::uint32_t final_retry_count_ = 0;
   bool is_loaded_ = false;
   bool is_closed_remotely_ = false;
+  bool has_rebooted_ = false;
   /// See ChannelFields::shared_queue_delay.
   Duration shared_queue_delay_{};
   Duration remote_shared_queue_delay_{};

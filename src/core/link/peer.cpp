@@ -242,6 +242,21 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   context_.neighbors.emplace(session_->id, this);
   ++context_.local.counters.neighbor_up_count;
   context_.listener.handle_neighbor_up(session_->id);
+  probe_former_sessions(now);
+}
+
+// Clones that share a MAC address look the same, so the former session ends only if it does not answer.
+void Peer::probe_former_sessions(Instant now) {
+  const NeighborInfo& info = session_->info;
+  for (const auto& [id, peer] : context_.neighbors) {
+    const NeighborInfo& other = peer->get_info();
+    if (other.interface_index != info.interface_index || other.node_id != info.node_id ||
+        other.mac_address != info.mac_address || other.incarnation == info.incarnation)
+      continue;
+    peer->get_channel().get_liveness().record_reboot();
+    peer->get_channel().request_probe(now);
+    peer->update_deadline(now);
+  }
 }
 
 void Peer::close_session(Instant now, bool is_failure) {

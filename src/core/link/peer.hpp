@@ -127,6 +127,8 @@ class Peer {
   void start_attempt(Instant now, Duration lifetime);
   [[nodiscard]] bool is_fresh_echo(Instant now, std::uint64_t echoed_token) const;
   void open_session(Instant now, const HandshakeFields& handshake);
+  /// Checks the sessions that this neighbor had at another address before a reboot.
+  void probe_former_sessions(Instant now);
   void close_session(Instant now, bool is_failure);
   void send_challenge(Instant now, std::vector<Packet>& packets);
   void send_channel_packets(Instant now, std::vector<Packet>& packets);

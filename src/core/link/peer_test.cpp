@@ -33,6 +33,30 @@ TEST_P(PeerTest, ConnectsInOneRoundTrip) {
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 25ms));
 }
 
+TEST_P(PeerTest, RebootEndsTheAdjacencyWithTheFormerAddress) {
+  Network network(GetParam(), {.delay = 20ms});
+  network.run_for(10s + network.draw_duration(4s));
+  ++network.right.interface.link_local_address.back();
+  network.restart_host(network.right);
+  network.run_for(1s);
+  const std::vector<NeighborStatus> neighbors = network.left.link->get_neighbors();
+  ASSERT_EQ(neighbors.size(), 1U);
+  EXPECT_EQ(neighbors[0].info.address, network.right.interface.link_local_address);
+}
+
+TEST_P(PeerTest, ClonesWithOneMacAddressKeepTheirAdjacencies) {
+  Network network(GetParam(), {.delay = 20ms}, 3);
+  Host& clone = network.hosts[2];
+  clone.interface = network.right.interface;
+  ++clone.interface.link_local_address.back();
+  network.restart_host(clone);
+  network.run_for(10s);
+  network.set_loss(20);
+  network.run_for(2min);
+  EXPECT_EQ(network.left.link->get_neighbors().size(), 2U);
+  EXPECT_EQ(network.left.down_count, 0);
+}
+
 TEST_P(PeerTest, SurvivesTheLossOfAnyOnePacket) {
   Network network(1, {.delay = 1ms});
   network.right.conditions.multicast_loss_percent = GetParam() % 2 == 0 ? 100 : 0;

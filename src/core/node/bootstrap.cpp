@@ -128,7 +128,10 @@ void Bootstrap::poll_stalled_join() {
 // Memberships that turn out to be unnecessary retire like any other.
 void Bootstrap::restore_memberships() {
   if (contact_time_ == kNever) return;
-  if (context_.now > contact_time_ + kStartupPeriod) {
+  const auto& former = groups_.get_former_memberships();
+  const bool is_starting = context_.now <= contact_time_ + kStartupPeriod;
+  // A link may return late, and a part fails only after its adjacency with the previous daemon has ended.
+  if (!is_starting && (!former || context_.now >= context_.start_time + kLostNodeLifetime)) {
     restored_groups_.clear();
     inherited_routes_ = {};
     return;
@@ -139,7 +142,6 @@ void Bootstrap::restore_memberships() {
   }
   const std::uint64_t version = groups_.get_summary_version();
   if (std::exchange(summary_version_, version) == version) return;
-  const auto& former = groups_.get_former_memberships();
   const bool is_list_known = former && !former->groups.empty();
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
@@ -152,7 +154,7 @@ void Bootstrap::restore_memberships() {
                                      std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
                                        return entry.second.find_membership(other.id) != nullptr;
                                      }) > 1;
-      const bool may_have_been_member = was_peer && (was_member || !is_list_known);
+      const bool may_have_been_member = is_starting && was_peer && (was_member || !is_list_known);
       if ((may_have_been_member || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
