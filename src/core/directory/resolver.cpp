@@ -352,7 +352,9 @@ Resolver::Entry* Resolver::request_entry(StableId id) {
 }
 
 void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency) {
-  if (!entry.lookup && (entry.locator || context_.now >= entry.nonce_expiry)) {
+  // Over a long path, each answer arrives after its lookup has failed.
+  const bool may_await_answer = !entry.locator || is_unreachable(entry);
+  if (!entry.lookup && (!may_await_answer || context_.now >= entry.nonce_expiry)) {
     entry.nonce = context_.random.draw_id();
     entry.nonce_expiry = context_.now + kNonceLifetime;
     // Attempt 0 goes only to the hint, where a failed confirmation has had no answer.

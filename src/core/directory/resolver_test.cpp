@@ -400,6 +400,16 @@ TEST_F(ResolverTest, LostUpdateIsRepeatedBeforeTheOldLocatorExpires) {
   EXPECT_GE(client.count_datagrams(600ms), 2U);
 }
 
+TEST_F(ResolverTest, AnswerThatOutlastsItsLookupReplacesAnInheritedLocator) {
+  client.resolver.adopt_route(server.id, make_locator(9));
+  client.count_datagrams(1s);
+  const std::uint64_t nonce = client.endpoint.searches.at(0).nonce;
+  client.count_datagrams(kLookupTimeout);
+  client.resolver.confirm_locator(server.id);
+  client.resolver.handle_answer(server.endpoint.signer.sign_answer(server.context.now, nonce));
+  EXPECT_EQ(client.resolver.find_locator(server.id), make_locator(2));
+}
+
 TEST_F(ResolverTest, SpacedUpdatesPrecedeTheExpiryOfTheOldLocator) {
   const auto get_round_trip = [](int id) { return id == 1 ? 150ms : 300ms; };
   EXPECT_GT(measure_update_round(get_round_trip, 300s), 6s);
