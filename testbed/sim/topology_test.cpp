@@ -57,6 +57,27 @@ TEST_F(CollectedMesh, ListsALeafThatDoesNotReply) {
   EXPECT_EQ(graph.get_reports().size(), kNodeCount - 1);
 }
 
+// The pause delays the request as user traffic on that link does.
+TEST(SlowCollection, WaitsForAReportBehindASlowLink) {
+  RunInput input{{}, {}};
+  for (NodeIndex node = 0; node < 3; ++node) input.scenario.nodes.push_back({node});
+  input.scenario.links.push_back({.source = 0, .target = 1, .rate_kbit = 256});
+  input.scenario.links.push_back({.source = 1, .target = 2});
+  Mesh mesh{input};
+  mesh.start_hosts();
+  mesh.run_until(30s);
+  mesh.apply_operation({OperationKind::kPause, {2}});
+  Host& host = mesh.get_host(0);
+  host.run_command(
+      [&](Node& node) { node.get_topology_collector().start_collection(host.get_local_time()); });
+  mesh.run_until(39s);
+  mesh.apply_operation({OperationKind::kResume, {2}});
+  mesh.run_until(39900ms);
+  const auto progress = host.get_node()->get_topology_collector().read_progress(host.get_local_time());
+  ASSERT_TRUE(progress);
+  EXPECT_EQ(progress->graph->get_reports().size(), 3);
+}
+
 TEST(MeshGraphTest, PathsAvoidRelaysThatMayHaveStopped) {
   MeshGraph graph;
   graph.add_report({.incarnation = 1, .links = {{.neighbor = 2, .cost = 1}, {.neighbor = 3, .cost = 50}}});

@@ -66,4 +66,16 @@ Path MeshGraph::get_path(std::uint32_t index) const {
   return path;
 }
 
+std::uint32_t MeshGraph::get_max_link_cost(std::uint32_t index) const {
+  std::uint32_t max_cost = 0;
+  for (; index != 0; index = vertices_[index].parent) {
+    std::uint32_t min_cost = UINT32_MAX;
+    for (const auto& [neighbor, cost] : vertices_[vertices_[index].parent].edges) {
+      if (neighbor == index) min_cost = std::min(min_cost, cost);
+    }
+    max_cost = std::max(max_cost, min_cost);
+  }
+  return max_cost;
+}
+
 }  // namespace vento

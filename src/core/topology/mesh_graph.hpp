@@ -34,6 +34,8 @@ class MeshGraph {
   std::vector<std::uint32_t> list_unreported_vertices();
   /// Requires an `index` from the latest list_unreported_vertices.
   [[nodiscard]] Path get_path(std::uint32_t index) const;
+  /// Returns the highest cost of a link on that path.
+  [[nodiscard]] std::uint32_t get_max_link_cost(std::uint32_t index) const;
 
   [[nodiscard]] const std::vector<Vertex>& get_vertices() const { return vertices_; }
   /// In order of arrival.

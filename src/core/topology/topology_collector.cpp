@@ -14,6 +14,9 @@ constexpr int kMaxAttemptsPerNode = 3;
 /// arrive, its own may be queued behind them.
 constexpr Duration kReportSilenceTimeout = 2s;
 constexpr Duration kReportRequestTimeout = 20s;
+/// The silence timeout is multiplied by the cost of the path's slowest link in this unit, that of 1 Mbit/s.
+/// User traffic on a slower link delays reports for many seconds.
+constexpr std::uint32_t kSlowLinkCost = 128;
 
 }  // namespace
 
@@ -74,9 +77,11 @@ void TopologyCollector::send_requests(Collection& collection) {
     const bool includes_group = group != 0 && collection.requested_groups.insert(group).second;
     const std::uint64_t token = collection.first_token + collection.request_count++;
     const Path path = collection.graph.get_path(index);
-    count_request(collection.requests[token] = {index, includes_group ? group : 0,
-                                                includes_group ? kEstimatedGroupSize : 1, 0, context_.now,
-                                                path});
+    count_request(
+        collection.requests[token] = {
+            index, includes_group ? group : 0, includes_group ? kEstimatedGroupSize : 1, 0, context_.now,
+            path,
+            std::max(collection.graph.get_max_link_cost(index) / kSlowLinkCost, 1U) * kReportSilenceTimeout});
     relay_.send_message(path, ReportRequest{token, includes_group, 0, reverse_path(context_.self, path)});
   }
 }
@@ -88,7 +93,7 @@ void TopologyCollector::poll() {
   collection.next_round = context_.schedule_pass(kRoundInterval);
   std::erase_if(collection.requests, [&](const auto& entry) {
     const Request& request = entry.second;
-    if (context_.now < std::min(std::max(request.active_at, collection.last_report) + kReportSilenceTimeout,
+    if (context_.now < std::min(std::max(request.active_at, collection.last_report) + request.silence_timeout,
                                 request.active_at + kReportRequestTimeout))
       return false;
     if (request.received_count == 0) collection.graph.record_failure(request.path);

@@ -38,6 +38,7 @@ class TopologyCollector {
     /// When it was sent, or last answered.
     Instant active_at;
     Path path;
+    Duration silence_timeout{};
   };
 
   struct Collection {
