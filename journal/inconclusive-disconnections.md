@@ -9,3 +9,6 @@ About 6% of the seeds are inconclusive on `group_connectivity`. We traced 17 of 
 | 1 | An identity retired 0.14 s after its neighbor started, which had been down for 19 s. That neighbor rejoined under another locator |
 
 No flow was out for over 3.9 s in these runs.
+
+A second sample had 38 of the 395 inconclusive runs among 10,000 `mixed` seeds, all with the observation over 1 s after the fault. For those we compared only the events at that instant.
+Each departure was the removal of a locator, and none a retirement. The longest outage of a flow was 4.3 s, and the longest repair 39 s.

@@ -1,13 +1,39 @@
-"""The shrunk replays of former campaign failures."""
+"""The replays of campaign failures: those that are still open, and the shrunk ones of former failures."""
 
+import json
 import subprocess
 from pathlib import Path
 
 import pytest
+from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 SIMULATOR = get_program_path("vento-sim")
 REPLAY_PATHS = sorted(Path(__file__).parent.glob("replays/*.json"))
+# The seed, a part of the violation's message, and the known issue.
+OPEN_SEEDS = [
+    (30106553, "at none of its locators", "an export is missing for the hold time after its origin changes"),
+    (30107919, "a smaller part kept the prefix", "nodes that joined just before a split are not counted"),
+    (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
+    (30202229, "during migrations in one window", "a sender switches to a clone before that yields"),
+]
+
+
+@pytest.mark.parametrize(
+    ("seed", "symptom"),
+    [
+        pytest.param(seed, symptom, marks=mark_known_issue(reason, is_intermittent=True), id=str(seed))
+        for seed, symptom, reason in OPEN_SEEDS
+    ],
+)
+def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
+    scenario_path, report_path = Path(__file__).parent / f"open/mixed-{seed}.json", tmp_path / "report.json"
+    assert subprocess.run([SIMULATOR, "run", scenario_path, "--report", report_path]).returncode in (0, 1)
+    promises = json.loads(report_path.read_text())["promises"]
+    assert promises["unique_addresses"]["status"] == "held"
+    messages = [violation["message"] for check in promises.values() for violation in check["violations"]]
+    with expect_known_issue():
+        assert [message for message in messages if symptom in message] == []
 
 
 @pytest.mark.parametrize("path", REPLAY_PATHS, ids=lambda path: path.stem)

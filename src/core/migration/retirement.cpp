@@ -130,7 +130,8 @@ void Retirement::poll() {
       identity.solicit_time =
           context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
     }
-    if (poll_identity(group, identity) && !has_unready_peer(groups_, group) && !has_draining_export(groups_)) {
+    if (poll_identity(group, identity) && !has_unready_peer(groups_, group) &&
+        !has_draining_export(groups_)) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {

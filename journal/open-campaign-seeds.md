@@ -1,0 +1,10 @@
+# Open failures of the mixed campaign
+
+**Found by** 16,000 fresh **simulated** `mixed` seeds. Each is traced, and no fix has been tried. `test_open_replay_lacks_its_symptom` replays them as expected failures.
+
+| Seed | Symptom | Cause | Obstacle |
+|---|---|---|---|
+| 30106553 | In the repair of a closed root, a probe is dropped in a gap of 125 ms | The nearest origin of an export moves away. The export is lost for the hold time, and its drain ends sooner. Meanwhile each part that has moved originates the network at the same cost | Keeping the export through the hold can loop |
+| 30107919 | A part of one node keeps a prefix that a larger part has left | Four nodes entered a new, empty group 40 ms before it was cut off. Its parent still had a count of 0, and missed nobody | Treating an unknown count as large would close a parent whenever the founder of an empty group fails |
+| 30108532 | A detour still connects a group after 60 s | A node and all its neighbors restarted during a split. The node had the exports of that group in its kernel, and took them for the routes of a member | The kernel's routes do not show which are exports |
+| 30202229 | A flow to a stable address loses 12 of 983 packets | Five nodes started with the target's key. The sender took one of them for a successor, until that clone yielded. Seed 30202249 lost one packet as a clone yielded | A successor and a clone differ only in that the original still answers |
