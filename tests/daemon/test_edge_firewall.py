@@ -164,6 +164,35 @@ def test_only_a_routing_protocol_reaches_the_lan_from_a_mesh_link(network, pair)
     wait_until(lambda: not send_datagram(peer, LAN_HOST, 1, "10.9.0.2"), 5)
 
 
+@pytest.mark.parametrize("route_options, source", [("", "10.9.0.1"), ("src 10.9.1.1", "10.9.1.1")])
+def test_lan_reaches_the_internet_through_the_default_route_of_another_protocol(
+    network, pair, route_options, source
+):
+    router, peer = pair
+    run_script(
+        router,
+        "sysctl net.ipv4.ip_forward=1",
+        f"ip address add 10.9.0.1/24 dev mesh-{peer.name}",
+        "ip address add 10.9.1.1 dev lo",
+    )
+    run_script(
+        peer,
+        f"ip address add 10.9.0.2/16 dev mesh-{router.name}",
+        f"ip address add {IPV4_SERVER} dev lo",
+    )
+    start_server(peer)
+    host, _ = add_lan_server(network, router)
+    flow = UdpFlow(host, IPV4_SERVER)
+    flow.query_source()
+    router.run_command(f"ip route add default via 10.9.0.2 proto babel {route_options}")
+    wait_until(lambda: flow.query_source() == source, 10)
+    assert transfer_bytes(host, IPV4_SERVER, 100_000, 10)
+    peer.run_command("ip route add 192.168.1.0/24 via 10.9.0.1")
+    assert send_datagram(host, "10.9.0.2", 5) == LAN_HOST
+    assert transfer_bytes(peer, LAN_HOST, timeout_s=5)
+    assert send_datagram(peer, LAN_HOST, 5, IPV4_SERVER) == IPV4_SERVER
+
+
 def test_other_protocol_crosses_a_router_with_an_edge(network, chain):
     first, router, second = chain
     Uplink(router, 1)

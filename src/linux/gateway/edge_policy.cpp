@@ -1,5 +1,7 @@
 #include "gateway/edge_policy.hpp"
 
+#include "gateway/edge_filter.hpp"
+
 namespace vento {
 namespace {
 
@@ -47,10 +49,30 @@ Translation make_masquerading(const LinkEntry& link, const Ipv6Prefix& prefix,
   return {.interface_name = link.name, .prefix = prefix, .preferred_addresses = std::move(addresses)};
 }
 
+/// Such a default route wins over the session, and its network may have no route to a private LAN. The LAN
+/// gets the source address of the node's own packets.
+void add_mesh_translations(EdgePolicy& policy, const LinkMap& links, InterfaceIndex lan_index,
+                           const UplinkTable& uplink_table) {
+  const IpRoute* route = uplink_table.find_selected_route(kIpv4Space);
+  if (route == nullptr || policy.ipv4.is_gateway) return;
+  const LinkEntry& link = links.at(route->interface_index);
+  if (!policy.shared_routes.contains({link.name, kIpv4Space})) return;
+  Translation translation = make_masquerading(link, kIpv4Space, uplink_table);
+  translation.spares_answered_flows = true;
+  if (route->preferred_source != Ipv6Address{}) translation.address = route->preferred_source;
+  if (!translation.address && translation.preferred_addresses.empty()) return;
+  for (const Ipv6Prefix& subnet : uplink_table.list_subnets(lan_index)) {
+    translation.source = subnet;
+    if (std::ranges::any_of(kPrivateIpv4Prefixes, [&](const auto& space) { return space.contains(subnet); }))
+      policy.ipv4.mesh_translations.push_back(translation);
+  }
+}
+
 void add_ipv4_interfaces(EdgePolicy& policy, const LinkMap& links, const UplinkTable& uplink_table) {
   for (const auto& [index, link] : links) {
     const bool is_uplink = policy.ipv4.uplinks.contains(link.name);
     if (is_uplink) policy.ipv4.translations.push_back(make_masquerading(link, kIpv4Space, uplink_table));
+    if (link.name == policy.lan_interface) add_mesh_translations(policy, links, index, uplink_table);
     if (is_uplink || link.name == policy.lan_interface || link.name == kTunnelDeviceName)
       policy.ipv4.forwarding_interfaces.insert(index);
   }

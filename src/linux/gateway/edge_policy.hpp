@@ -37,6 +37,8 @@ struct Ipv4Policy {
   /// Those on which the node forwards IPv4.
   std::set<std::string> uplinks;
   std::vector<Translation> translations;
+  /// For the LAN's packets that follow a routing daemon's default route through a mesh interface.
+  std::vector<Translation> mesh_translations;
   /// The daemon enables forwarding on these, and so has to filter them.
   std::set<InterfaceIndex> forwarding_interfaces;
   /// Those of them that forward only replies.

@@ -1,5 +1,6 @@
 #include "gateway/source_translation.hpp"
 
+#include "gateway/edge_filter.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 
 namespace vento {
@@ -39,6 +40,18 @@ void append_ipv4_cases(const EdgePolicy& policy, std::vector<TranslationCase>& c
     }
   }
   add_tunnel_case(NFT_META_IIFNAME);
+  if (policy.ipv4.mesh_translations.empty()) return;
+  const auto match_lan_packet = [&policy](const RuleWriter& rule) {
+    return match_ipv4_interface(rule, NFT_META_IIFNAME, policy.lan_interface)
+        .match_metadata(NFT_META_OIFNAME, pad_name(policy.ipv4.mesh_translations.front().interface_name));
+  };
+  for (const Ipv6Prefix& prefix : kPrivateIpv4Prefixes) {
+    cases.push_back({[=](const RuleWriter& rule) {
+      return match_lan_packet(rule).match_prefix(AddressField::kDestination, prefix);
+    }});
+  }
+  for (const Translation& translation : policy.ipv4.mesh_translations)
+    cases.push_back({match_lan_packet, translation});
 }
 
 void append_ipv6_cases(const EdgePolicy& policy, std::vector<TranslationCase>& cases) {
