@@ -310,7 +310,8 @@ void GatewayDriver::update_ipv4_address() {
   const std::uint32_t address = selector.get_ipv4_address();
   // An adopted session keeps the address of the previous daemon until the gateway repeats it.
   if (!has_tunnel_ || (selector.is_confirmed() && address == 0)) return;
-  if (address == 0 && ipv4_address_ == 0U) return;
+  // With the tunnel's last address, the kernel would remove the lease routes of this node's own clients.
+  if (address == 0 && (ipv4_address_ == 0U || config_.is_ipv4_gateway())) return;
   if (address == ipv4_address_ && !route_table_.is_stale()) return;
   if (set_ipv4_address(client_, tunnel_driver_.get_table().get_tunnel_index(),
                        address == 0 ? std::nullopt : std::optional(make_ipv4_host_prefix(address).address)))
@@ -325,6 +326,8 @@ void GatewayDriver::update_availability(Instant now) {
         std::ranges::find(announcements, is_ipv4 ? kIpv4Space : kDefaultPrefix, &Announcement::prefix);
     Availability availability = Availability::kUnavailable;
     if (found != announcements.end() && found->is_announced()) availability = Availability::kAvailable;
+    if (found != announcements.end() && found->state == "no_reply")
+      availability = Availability::kFailingHealthCheck;
     if (found != announcements.end() && found->lacks_probe_result() && monitor_.is_starting(now))
       availability = Availability::kUnknown;
     session_driver_.set_availability(is_ipv4, availability);

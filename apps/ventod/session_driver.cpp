@@ -157,6 +157,7 @@ void SessionDriver::answer_request(Instant now, StableId client_id, SessionMessa
     }
   }
   message.echo_address = echo_addresses_.at(message.is_ipv4 ? 1 : 0);
+  message.is_temporary = availability == Availability::kFailingHealthCheck;
   message.kind = is_accepted ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
   send_message(client_id, message);
 }

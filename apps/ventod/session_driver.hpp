@@ -15,7 +15,7 @@
 namespace vento {
 
 /// What a gateway answers to the requests for one IP version.
-enum class Availability : std::uint8_t { kUnavailable, kUnknown, kAvailable };
+enum class Availability : std::uint8_t { kUnavailable, kUnknown, kFailingHealthCheck, kAvailable };
 
 class SessionDriver {
  public:

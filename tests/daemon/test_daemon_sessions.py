@@ -24,7 +24,7 @@ from edge_network import (
     start_server,
     transfer_bytes,
 )
-from edge_traffic import open_socket
+from edge_traffic import UdpFlow, open_socket, repeat_in_background
 from transport_peer import PORT
 
 SERVERS = [SERVER, IPV4_SERVER]
@@ -257,13 +257,13 @@ def test_download_stays_with_a_gateway_that_has_withdrawn_once(network, start):
     assert near.reload_daemon("") is None
     wait_until(lambda: "lookup 121" not in router.run_command("ip -6 rule").stdout)
     downloads = start_downloads(router, [SERVER]) if start != "before_confirmation" else []
-    far_upstream.add_firewall_rule("input", "icmpv6 type echo-request drop")
+    far.run_command("ip -6 route delete default metric 1024")
     wait_for_gateway(None)
     if start == "before_restart":
         router.stop_daemon()
         router.start_daemon()
     far.add_firewall_rule("input", "udp dport 26904 drop")
-    far_upstream.run_command("nft delete table inet test")
+    far.run_command(f"ip -6 route add default via fe80::1 dev wan-{far_upstream.name}")
     wait_until(lambda: send_datagram(router, SERVER))
     downloads = downloads or start_downloads(router, [SERVER])
     far.run_command("nft delete table inet test")
@@ -413,3 +413,53 @@ def test_download_survives_the_loss_of_its_session_route(network, command, has_l
     assert near.reload_daemon('announce = "::/0"\nno-stable-address = true') is None
     assert far.reload_daemon("") is None
     wait_until(lambda: send_datagram(client, SERVER) and list_sources(near_upstream))
+
+
+@pytest.mark.parametrize("has_other_gateway", [True, False])
+def test_downloads_survive_a_failed_health_check(network, has_other_gateway):
+    near, router, _, far = network.start_chain(4)
+    upstream = add_gateway(network, near)
+    host = add_home(network, router)
+    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    if has_other_gateway:
+        add_gateway(network, far, 1)
+    downloads = start_downloads(host)
+    # An overloaded uplink drops the echo requests, and delivers some other packets.
+    upstream.add_firewall_rule("input", "meta l4proto { icmp, icmpv6 } @th,0,8 { 8, 128 } drop")
+    wait_until(lambda: near.get_report("status")["ipv4_announcement"] == "no_reply")
+    if has_other_gateway:
+        wait_until(lambda: get_gateways(router) == {get_stable_address(far)})
+    time.sleep(2)
+    assert all(transfer_bytes(host, server, timeout_s=5) for server in SERVERS)
+    finish_downloads(downloads)
+
+
+def test_gateway_keeps_the_routes_of_its_clients_when_its_own_lease_ends(network, chain):
+    router, near, far = chain
+    add_gateway(network, near)
+    host = add_home(network, router)
+    add_gateway(network, far, 1)
+    assert near.reload_daemon(read_recipe("A gateway") + add_lan(network, near)[1]) is None
+    wait_until(lambda: near.get_report("status")["ipv4_address"])
+    with repeat_in_background(UdpFlow(host, IPV4_SERVER).query_source, 0.01):
+        monitor = near.start_process(["ip", "-4", "monitor", "route"], stdout=subprocess.PIPE)
+        assert far.reload_daemon("") is None
+        wait_until(lambda: not near.get_report("status")["ipv4_address"])
+        time.sleep(1)
+    monitor.terminate()
+    # The kernel flushes IPv4 routes without a notification, so only their return is visible.
+    assert router.get_report("status")["ipv4_address"] not in monitor.communicate()[0]
+
+
+def test_connection_from_before_the_session_survives_an_outage(network):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, near)
+    add_gateway(network, far, 1)
+    wait_until_settled([near, router, far])
+    near.add_firewall_rule("input", "udp dport 26904 drop")
+    downloads = start_downloads(router, [SERVER])
+    # The hop-by-hop route stays, as it does while a rebooted gateway looks up its client.
+    near.add_firewall_rule("forward", "drop")
+    wait_until(lambda: send_datagram(router, SERVER, 0.1) == "2001:db8:2::3")
+    near.run_command("nft delete table inet test")
+    finish_downloads(downloads)

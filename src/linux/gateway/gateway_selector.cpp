@@ -165,6 +165,8 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     if (found == alternatives_.end() || now > found->second.last_reply_time + get_timeout()) continue;
     if (!has_refused_ && now < found->second.first_reply_time + kSearchLeadTime / 2 + round_trip_) continue;
     const std::uint32_t ipv4_address = found->second.ipv4_address;
+    // The routed gateway has IPv6 connections before its first answer, so it becomes the former one.
+    if (!is_ipv4_ && !has_refused_ && input.routed_gateway == gateway_) state_ = State::kConfirmed;
     select_gateway(now, id, State::kConfirmed);
     ipv4_address_ = ipv4_address;
     return;
@@ -202,8 +204,8 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
 }
 
 bool GatewaySelector::needs_echo_request(Instant now) const {
-  return is_confirmed() && !is_bypassed_ && silence_start_ < now && now < silence_start_ + kIdleTimeout &&
-         failure_time_ <= now + get_timeout();
+  return is_confirmed() && !is_bypassed_ && !has_refused_ && silence_start_ < now &&
+         now < silence_start_ + kIdleTimeout && failure_time_ <= now + get_timeout();
 }
 
 void GatewaySelector::handle_echo_reply(Instant now, GatewayId sender) {
@@ -215,10 +217,23 @@ SessionMessage GatewaySelector::make_request(Instant now) const {
   return {SessionMessageKind::kRequest, is_ipv4_, nonce_, now.time_since_epoch()};
 }
 
+bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
+  if (!is_temporary) {
+    end_session(now);
+    if (is_confirmed()) return true;
+  } else if (const FormerGateway former = former_gateway_; former.id != 0 && former.failure_time == kNever) {
+    select_gateway(now, former.id, State::kConfirmed);
+    ipv4_address_ = former.ipv4_address;
+    return true;
+  }
+  failure_time_ = std::min(failure_time_, now);
+  return !std::exchange(has_refused_, true);
+}
+
 bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
   if (is_idle() || reply.nonce != nonce_) return false;
   const bool is_accepted = reply.kind == SessionMessageKind::kAcceptance;
-  if (sender == former_gateway_.id) {
+  if (sender == former_gateway_.id && !reply.is_temporary) {
     former_gateway_ = is_accepted
                           ? FormerGateway{sender, reply.ipv4_address, now + kFormerGatewayProbeInterval}
                           : FormerGateway{};
@@ -237,12 +252,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
       std::clamp(now.time_since_epoch() - reply.timestamp, Duration::zero(), kMaxRoundTrip);
   const std::optional<Duration> previous_sample = std::exchange(last_sample_, sample);
   round_trip_ = std::min(sample, previous_sample.value_or(sample));
-  if (!is_accepted) {
-    end_session(now);
-    if (is_confirmed()) return true;
-    failure_time_ = std::min(failure_time_, now);
-    return !std::exchange(has_refused_, true);
-  }
+  if (!is_accepted) return handle_refusal(now, reply.is_temporary);
   state_ = State::kConfirmed;
   ipv4_address_ = reply.ipv4_address;
   echo_address_ = reply.echo_address;

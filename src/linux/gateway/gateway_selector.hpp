@@ -10,7 +10,8 @@
 // too, and the nearest that answers takes over. Only a confirmed gateway gets a tunnel route. The silent
 // one stays as the former gateway, for its TCP connections, unless its silence lasts. It takes over again
 // when the other session ends. If only a routed gateway without sessions is left, the silent one stays
-// confirmed for its TCP connections, and other packets bypass it.
+// confirmed for its TCP connections, and other packets bypass it. A temporary refusal counts as a silence
+// whose timeout has passed.
 #pragma once
 
 #include <map>
@@ -103,6 +104,8 @@ class GatewaySelector {
   void handle_failure(Instant now, const Input& input);
   /// Returns true if a probe is due.
   bool poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due);
+  /// Returns true if a poll is due at once.
+  bool handle_refusal(Instant now, bool is_temporary);
   void clear_suspicion();
   std::vector<GatewayId> list_probe_targets(Instant now);
   [[nodiscard]] Duration get_timeout() const;

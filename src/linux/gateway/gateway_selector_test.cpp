@@ -18,6 +18,7 @@ class GatewaySelectorTest : public testing::Test {
         ++request_count;
         SessionMessage reply = selector.make_request(now);
         reply.kind = accepting.contains(id) ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
+        reply.is_temporary = is_refusal_temporary && !accepting.contains(id);
         if (accepting.contains(id) || refusing.contains(id)) selector.handle_reply(now, id, reply);
       }
     }
@@ -34,6 +35,7 @@ class GatewaySelectorTest : public testing::Test {
   GatewaySelector::Input input{.candidates = {1, 2}, .routed_gateway = 1, .has_sent = true};
   std::set<GatewayId> accepting{1, 2};
   std::set<GatewayId> refusing;
+  bool is_refusal_temporary = false;
   int request_count = 0;
 };
 
@@ -89,6 +91,33 @@ TEST_F(GatewaySelectorTest, RefusalRestoresTheFormerGatewayWithItsLease) {
   EXPECT_EQ(selector.get_gateway(), 1U);
   EXPECT_EQ(selector.get_ipv4_address(), 9U);
   EXPECT_EQ(selector.get_slot(), 0U);
+}
+
+TEST_F(GatewaySelectorTest, TemporaryRefusalKeepsTheFormerGatewayForTheRetentionTime) {
+  is_refusal_temporary = true;
+  for (const GatewayId id : {1, 2}) {
+    accepting = {1, 2};
+    run_for(2s);
+    accepting.erase(id);
+    refusing = {id};
+    run_for(600ms);
+    EXPECT_EQ(selector.get_gateway(), 3 - id);
+    run_for(45s);
+    EXPECT_EQ(selector.get_former_gateway().id, id);
+  }
+  run_for(10s);
+  EXPECT_EQ(selector.get_former_gateway().id, 0U);
+}
+
+TEST_F(GatewaySelectorTest, TemporaryRefusalOfTheOnlyGatewayEndsTheSessionAfterTheRetentionTime) {
+  is_refusal_temporary = true;
+  input = {.has_sent = true};
+  accepting = {};
+  refusing = {1};
+  run_for(45s);
+  EXPECT_TRUE(selector.is_confirmed());
+  run_for(10s);
+  EXPECT_FALSE(selector.is_confirmed());
 }
 
 TEST_F(GatewaySelectorTest, NewSessionHasTheSlotOfUnmarkedConnections) {

@@ -62,8 +62,8 @@ bool set_ipv4_address(NetlinkClient& client, InterfaceIndex index,
   };
   dump_both_families(client, RTM_GETADDR, 0, add_address, [&] { installed.clear(); });
   const bool is_missing = address && installed.erase({index, *address}) == 0;
-  for (const IpAddress& entry : installed) queue_ipv4_address_request(client, RTM_DELADDR, entry);
   if (is_missing) queue_ipv4_address_request(client, RTM_NEWADDR, {index, *address});
+  for (const IpAddress& entry : installed) queue_ipv4_address_request(client, RTM_DELADDR, entry);
   execute_requests(client, "cannot set the leased IPv4 address");
   return is_missing || !installed.empty();
 }

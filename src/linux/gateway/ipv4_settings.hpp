@@ -41,7 +41,8 @@ class Ipv4Forwarding {
 bool is_ipv4_router();
 
 /// Makes `address` the only IPv4 address of the interface. With the previous address, the kernel removes its
-/// masqueraded connections and the IPv4 routes through the interface. Returns true if it changed anything.
+/// masqueraded connections, and with the last one the IPv4 routes through the interface. Returns true if it
+/// changed anything.
 bool set_ipv4_address(NetlinkClient& client, InterfaceIndex index, const std::optional<Ipv6Address>& address);
 
 }  // namespace vento

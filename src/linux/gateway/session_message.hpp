@@ -25,9 +25,12 @@ struct SessionMessage {
   std::uint32_t ipv4_address = 0;
   /// In an acceptance, a host on the Internet that answers the gateway's health check.
   std::optional<Ipv6Address> echo_address;
+  /// In a refusal: only the health check fails, as it does on an overloaded uplink. The gateway still
+  /// forwards.
+  bool is_temporary = false;
 
   [[nodiscard]] bool is_valid() const { return kind <= SessionMessageKind::kRefusal; }
-  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address)
+  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address, is_temporary)
 };
 
 }  // namespace vento
