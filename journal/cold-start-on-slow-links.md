@@ -53,7 +53,21 @@ Four networks were founded in the first 10 s, and 86 in the next 10 s, which is 
 | Two admissions of small networks at once, and then one in 2 s | 2.6, 2.0 | 55, 66 |
 | A busy channel sends route changes every 100 ms instead of 10 ms | 6.4, 7.5 | 33, 36 |
 
-Fewer routes to networks delay the merges that need them. What is left to try is to keep nodes from founding while their joins make progress.
+Fewer routes to networks delay the merges that need them.
+
+## The join timeout
+
+Keeping nodes from founding makes it worse: the joins are too slow to finish, and more nodes time out together. These are the same graphs with a later build. No change was kept.
+
+| Change | Networks founded | Reachable, s |
+|---|--:|--:|
+| None (6 s), 8 seeds | 30 to 93 | 36, 25, 36, 31, 21, 27, 28, 26 |
+| Any growth of the adjacent network restarts the timeout | 82 to 93 | 38, 45, 53 |
+| 15 s | 94 to 217 | 63, 56, 56 |
+| 4 s | 33 to 113 | 28, 22, 26, 31, 18, 32, 16, 27 |
+| 2 s | 134 to 154 | 29, 32, 32 |
+
+4 s is a little faster, but still misses the limit, and every delayed join in a working mesh would found a network sooner.
 
 ## The loops
 

@@ -15,7 +15,8 @@ build a backlog, and reclaims time out. Two mistakes made that permanent:
 
 **Limit.** The backlog is the traffic of version 0.2.0. Restarts 1.5 s apart among such neighbors can still renumber routers, or take the voters faster than the committee replaces them.
 An unlimited reclaim did not prevent that in two of three runs. So upgrade the next router of a slow segment only once `ventoctl status --json` shows `group_ids` on the previous one.
-No test in the repository shows this, because it needs the programs of version 0.2.0. With only current daemons, restarts of all 30, 1.5 s apart, renumbered nobody.
+`test_quick_upgrade_renumbers_nobody` builds version 0.2.0 from the history, and is expected to fail. It upgrades all 30 routers 0.5 s apart, which failed in two of three runs;
+every second router, 1.5 s apart, passed in three of three. Its rate is only configured, because [a shared queue fails without an upgrade](retries-fill-a-slow-segment.md). With only current daemons, restarts of all 30, 1.5 s apart, renumbered nobody.
 
 **Cost.** A restarted node whose working group never answers keeps its inherited locator for 17 s longer before it takes another.
 

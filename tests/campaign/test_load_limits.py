@@ -135,3 +135,20 @@ def test_faults_across_a_filled_link_break_no_promise(list_violations):
         violations = list_violations(scenario, seed, *promises)
         with expect_known_issue():
             assert violations == []
+
+
+@mark_known_issue("the round trip of a filled 64 kbit/s link outlasts the timers of a restart")
+def test_restart_at_a_filled_link_breaks_no_route(list_violations):
+    links = [{"source": node, "target": node + 1} for node in range(7)]
+    links[3].update(rate_kbit=64, delay_ms=25)
+    scenario = {
+        "nodes": [{"id": node} for node in range(8)],
+        "links": links,
+        "flows": [{"source": source, "target": 7 - source, "rate_pps": 50} for source in (3, 4)],
+        "events": [{"at_s": 60, "op": "kill", "nodes": [4]}, {"at_s": 61, "op": "start", "nodes": [4]}],
+        "duration_s": 100,
+        "simulator": {"group_sizes": 6 * [4]},
+    }
+    violations = [list_violations(scenario, seed, "group_connectivity") for seed in range(1, 25)]
+    with expect_known_issue():
+        assert not any(violations), violations
