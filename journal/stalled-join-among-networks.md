@@ -16,10 +16,13 @@ In the simulator, the last of 50 or 150 leaves of one hub has a locator after 6 
 Such a join now says that it is remote. The root's coordinator commits the size that its network had before the first one, and for 50 s merges compare that size.
 With 150 or 250 nodes behind the stall, or 100 next to a network of 3, the established nodes keep their network. We rejected a size limit for such joins: a large crowd would have exceeded the outage limit again.
 
+**Second regression.** A model tester of that change linked a pair of routers to a crowd of 31 that had settled after the stalled network had failed. The limit of 1 was still in force, so all 31 renumbered.
+The limit now also ends once the coordinator routes no other network. While it does, the limit applies against all networks, because ranks have to be totally ordered.
+
 **Cost.** The request, the table and the view have one more field each. A router with 0.2.0 ignores them. As a member it reports the full size, which can delay the merge by those 50 s.
 The limit ends when a network outgrows one level-1 group, which takes about 1,800 nodes behind one stall at the default sizes.
 
 **Limit.** While the adjacent network keeps growing by 64 nodes, a join counts as queued, for up to 27 s. Without that rule, real mass starts founded up to 278 networks and settled later: see [stalled-joins.md](stalled-joins.md).
 
 **Test.** `JoinTimerTest.NetworksFromBeforeTheWaitDoNotDeferTheTimeout`. `tests/mesh/test_stalled_crowd.py` has the crowds,
-and `SlotAllocatorTest.RemoteJoinsLimitTheRankOfARootForALimitedTime` the limit.
+and `SlotAllocatorTest.RemoteJoinsLimitTheRankOfARootForALimitedTime` and `TheRankLimitEndsWithoutARouteToAnotherNetwork` the limit.

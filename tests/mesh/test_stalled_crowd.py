@@ -23,6 +23,11 @@ def simulate_crowd(tmp_path, crowd, *events):
         ],
         "duration_s": 34,
     }
+    return simulate_scenario(tmp_path, scenario)
+
+
+def simulate_scenario(tmp_path, scenario):
+    """Returns the entries of the run record."""
     scenario_path, record_path = tmp_path / "scenario.json", tmp_path / "record"
     scenario_path.write_text(json.dumps(scenario))
     command = [get_program_path("vento-sim"), "run", scenario_path, "--record", record_path]
@@ -46,3 +51,24 @@ def test_stalled_crowd_gets_locators_within_the_outage_limit(tmp_path, crowd_siz
     first_times = {entry["node"]: entry["t"] for entry in reversed(entries) if entry["type"] == "address"}
     longest_wait_s = max(first_times[node] for node in crowd) - start_time
     assert longest_wait_s < OUTAGE_LIMIT_S
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_merged_crowd_is_not_absorbed_by_a_pair(tmp_path, seed):
+    crowd, pair = range(7, 47), [47, 48]
+    scenario = {
+        "nodes": [{"id": node, "up": node not in crowd} for node in range(pair[1] + 1)],
+        "links": [{"source": 0, "target": node} for node in range(1, crowd.stop)]
+        + [{"source": pair[0], "target": pair[1]}, {"source": crowd[0], "target": pair[0], "up": False}],
+        "events": [
+            {"at_s": 5, "op": "power_off", "nodes": MEMBERS},
+            {"at_s": 5, "op": "start", "nodes": list(crowd)},
+            {"at_s": 45, "op": "link_up", "links": [[crowd[0], pair[0]]]},
+        ],
+        "duration_s": 55,
+        "simulator": {"seed": seed},
+    }
+    entries = simulate_scenario(tmp_path, scenario)
+    link_time = next(entry["t"] for entry in entries if entry.get("op") == "link_up")
+    changes = [entry for entry in entries if entry["type"] == "address" and entry["t"] > link_time]
+    assert {entry["node"] for entry in changes if not entry["present"]} == set(pair)

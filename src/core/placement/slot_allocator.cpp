@@ -237,9 +237,7 @@ void SlotAllocator::dismiss_joiners() {
 }
 
 void SlotAllocator::poll() {
-  // By then the stalled network has recovered or repaired itself.
-  rank_limit_timer_.update(context_, table_.rank_limit != 0);
-  if (rank_limit_timer_.has_lasted(context_, kMaxRepairTime)) table_.rank_limit = 0;
+  expire_rank_limit();
   if (context_.has_reached(next_expiry_)) {
     next_expiry_ = kNever;
     std::erase_if(table_.slots, [&](const Slot& slot) {
@@ -269,6 +267,18 @@ void SlotAllocator::poll() {
     if (const Route* route = slot != nullptr ? find_holder_route(group_, *slot) : nullptr)
       send_order(relay_, route->path, group_.level - 1, *reservation.order);
   }
+}
+
+// The limit protects the stalled network, which has a route even while it is failed, and which recovers or
+// repairs itself within kMaxRepairTime.
+void SlotAllocator::expire_rank_limit() {
+  rank_limit_timer_.update(context_, table_.rank_limit != 0);
+  if (table_.rank_limit == 0) return;
+  const NetworkId own_network = groups_.get_ancestry(group_.id).network.id;
+  const bool has_foreign_route =
+      std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
+                          [&](const Route* route) { return route->destination.id != own_network; });
+  if (!has_foreign_route || rank_limit_timer_.has_lasted(context_, kMaxRepairTime)) table_.rank_limit = 0;
 }
 
 void SlotAllocator::record_timeout() {

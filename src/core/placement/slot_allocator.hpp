@@ -43,7 +43,11 @@ struct DeferredReply {
 class SlotAllocator {
  public:
   SlotAllocator(const Services& services, const Membership& group, SlotTable& table)
-      : context_(services.context), relay_(services.relay), group_(group), table_(table) {}
+      : context_(services.context),
+        relay_(services.relay),
+        groups_(services.groups),
+        group_(group),
+        table_(table) {}
 
   void handle_request(const SlotRequest& request, const Path& return_path);
   ReservationReply::Result handle_reservation(const ReservationRequest& request);
@@ -119,6 +123,7 @@ class SlotAllocator {
   void grant_slot(const Joiner& joiner);
   void renew_lease(Slot& slot, const SlotRequest& request, const Path& path, SlotReply::Result result);
   void defer_reply(const Path& path, SlotReply reply, Duration max_delay = {});
+  void expire_rank_limit();
   [[nodiscard]] std::optional<Position> get_previous_position(const SlotRequest& request) const;
   [[nodiscard]] bool has_free_slot(const Reservation& reservation) const;
   /// Returns whether the slot of a lost holder is far from its expiry.
@@ -127,6 +132,7 @@ class SlotAllocator {
 
   Context& context_;
   Relay& relay_;
+  const GroupSet& groups_;
   const Membership& group_;
   SlotTable& table_;
   std::map<GrantId, Lease> leases_;

@@ -79,6 +79,7 @@ TEST_F(SlotAllocatorTest, AStoredLocatorAloneDoesNotShowThatTheHolderHasRejoined
 
 TEST_F(SlotAllocatorTest, RemoteJoinsLimitTheRankOfARootForALimitedTime) {
   table.holder.add_binding({.network_id = 9});
+  advertise_network(8, kFailedGroupCost);
   for (HolderId holder = 1; holder <= 4; ++holder) {
     SlotRequest request = make_request(kJoin, holder);
     request.is_remote = holder > 2;
@@ -88,6 +89,12 @@ TEST_F(SlotAllocatorTest, RemoteJoinsLimitTheRankOfARootForALimitedTime) {
   advance_time(kMaxRepairTime - 1ms);
   EXPECT_EQ(table.rank_limit, 2);
   advance_time(1ms);
+  EXPECT_EQ(table.rank_limit, 0);
+}
+
+TEST_F(SlotAllocatorTest, TheRankLimitEndsWithoutARouteToAnotherNetwork) {
+  table.rank_limit = 1;
+  advance_time({});
   EXPECT_EQ(table.rank_limit, 0);
 }
 
