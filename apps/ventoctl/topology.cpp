@@ -107,6 +107,7 @@ Json build_topology_graph(const Json& reports, const Json& version) {
                      {"local_addresses", report.at("locators")},
                      {"properties",
                       {{"has_replied", true},
+ {"unique_name", report.value("unique_name", Json())},
                        {"group_ids", group_ids.size() == 1
                                          ? group_paths.try_emplace(group_ids.front(), group_ids).first->second
                                          : group_ids}}}});
@@ -170,11 +171,9 @@ void write_topology_page(const Json& graph, const std::string& path) {
   std::vector<std::string> labels;
   for (const Json& node : nodes) {
     add_locator(page, labels.size(), node);
-    // The node ID starts with the stable ID, so a shared name becomes the unique name.
-    labels.push_back(
-        label_counts.at(node.at("label")) == 1
-            ? format_value(node.at("label"))
-            : fmt::format("{}-{:.14}", format_value(node.at("label")), format_value(node.at("id"))));
+    const Json& label = node.at("label");
+    const Json unique_name = node.at("properties").value("unique_name", Json());
+    labels.push_back(format_value(label_counts.at(label) == 1 || unique_name.is_null() ? label : unique_name));
   }
   page.set_node_labels(std::move(labels));
   page.write_page(path, nullptr);

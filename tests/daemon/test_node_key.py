@@ -161,3 +161,16 @@ def test_key_is_written_to_late_storage_behind_a_linked_state_directory(network)
     router.stop_daemon()
     router.start_daemon()
     assert get_stable_address(router) == expected_address
+
+
+def test_topology_page_has_the_unique_name_of_a_replaced_key(network):
+    original, _, clone = hosts = network.add_chain(3)
+    start_mesh(hosts[:2], "--host-name=twin")
+    shutil.copy(original.state_directory / "state", clone.state_directory / "state")
+    clone.start_daemon("--host-name=twin")
+    wait_until(lambda: clone.get_events("clone_detected"))
+    wait_until_settled(hosts)
+    page_path = original.directory / "mesh.html"
+    assert original.run_ventoctl("topology", "--html", page_path).returncode == 0
+    for host in hosts:
+        assert host.get_report("status")["unique_name"] in page_path.read_text()

@@ -5,8 +5,8 @@
 namespace vento {
 
 NodeReporter::NodeReporter(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-                           const NameService& names, NodeId node_id)
-    : context_(context), links_(links), groups_(groups), relay_(relay), names_(names), node_id_(node_id) {
+                           const NameService& names, const RecordSigner& signer, NodeId node_id)
+    : context_(context), links_(links), groups_(groups), relay_(relay), names_(names), signer_(signer), node_id_(node_id) {
   relay.set_handler<ReportRequest>(
       [this](const ReportRequest& request, const Path&) { handle_request(request); });
 }
@@ -22,6 +22,7 @@ GroupId NodeReporter::find_neighbor_group(NeighborId neighbor) const {
 
 NodeReport NodeReporter::build_report() const {
   NodeReport report{.incarnation = context_.self, .node_id = node_id_, .host_name = names_.get_host_name()};
+  if (signer_.get_id() != node_id_ >> 8) report.stable_id = signer_.get_id();
   if (!groups_.get_own_addresses().empty()) {
     const GroupAddress& address = groups_.get_own_addresses().front();
     report.locator = address.prefix.to_ipv6().address;

@@ -36,19 +36,21 @@ struct NodeReport {
   /// Of `locator`, level 1 first. Only that one if it is ReportRequest::known_group.
   std::vector<GroupId> group_ids;
   std::vector<LinkReport> links;
+  /// 0 unless the key has changed since the start, so that `node_id` does not begin with the stable ID.
+  StableId stable_id = 0;
 
   [[nodiscard]] GroupId get_group() const { return group_ids.empty() ? 0 : group_ids.front(); }
   [[nodiscard]] bool is_valid() const {
     return (host_name.empty() || is_host_name(host_name)) && group_ids.size() <= kTopLevel &&
            links.size() <= kMaxReportedLinks;
   }
-  VENTO_FIELDS(token, forwarded_count, incarnation, node_id, host_name, locator, group_ids, links)
+  VENTO_FIELDS(token, forwarded_count, incarnation, node_id, host_name, locator, group_ids, links, stable_id)
 };
 
 class NodeReporter {
  public:
   NodeReporter(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
-               const NameService& names, NodeId node_id);
+               const NameService& names, const RecordSigner& signer, NodeId node_id);
 
   [[nodiscard]] NodeReport build_report() const;
 
@@ -61,6 +63,7 @@ class NodeReporter {
   const GroupSet& groups_;
   Relay& relay_;
   const NameService& names_;
+  const RecordSigner& signer_;
   NodeId node_id_;
   RateLimiter request_limiter_{250ms, 16};
 };
