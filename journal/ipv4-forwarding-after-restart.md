@@ -17,5 +17,9 @@ while the daemon is stopped. If the tunnel forwards IPv4, a daemon without a rec
 starts, such a flush leaves forwarding without a filter, which no process can restore. That is open
 (`test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`).
 
+A model tester of the operator's tools found that a saved ruleset carries the indexes across a boot, after which they may name other interfaces.
+The record counts only if the kernel also has a daemon's routes or tunnel (`test_saved_ruleset_disables_no_forwarding_after_a_boot`).
+An old ruleset that is loaded between a stop and a start is still believed.
+
 A second model tester showed that the tunnel may have inherited its forwarding from `net.ipv4.conf.default`, so that a restart ended the operator's own.
 With that setting the daemon takes over nothing (`test_restart_keeps_the_ipv4_forwarding_that_the_operator_has_enabled_by_default`).

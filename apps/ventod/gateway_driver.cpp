@@ -30,6 +30,7 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
       advertisement_listener_(event_loop),
       session_driver_(node, config, node_key, tunnel_driver, route_table_, event_loop, logger) {
   const std::vector<IpRoute> routes = route_table_.load_routes();
+  has_previous_daemon_ = !routes.empty() || find_device(client_, kTunnelDeviceName) != 0;
   session_driver_.adopt_routes(read_clock(), routes);
   advertisement_listener_.adopt_routes(read_clock(), routes);
   monitor_.adopt_prefixes(list_announced_prefixes(routes));
@@ -38,6 +39,7 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
   kernel_.set_observer([this](const nlmsghdr& message) {
     if (has_edge_) uplink_table_.apply_notification(message);
     route_table_.apply_notification(message);
+    tunnel_driver_.apply_notification(message);
   });
 }
 
@@ -138,7 +140,8 @@ void GatewayDriver::update_firewall() {
   if (!firewall_) {
     EdgeFirewall firewall;
     const std::set<InterfaceIndex> indexes = firewall.read_forwarding_interfaces();
-    ipv4_forwarding_.adopt_interfaces(indexes);
+    // After a boot, the indexes are those of a saved ruleset.
+    if (has_previous_daemon_) ipv4_forwarding_.adopt_interfaces(indexes);
     if (indexes.empty()) ipv4_forwarding_.adopt_uplinks(uplink_table_);
     has_locator_translations_ = firewall.read_locator_translation_flag();
     firewall_ = std::move(firewall);

@@ -106,6 +106,8 @@ class GatewayDriver {
   bool needs_routes_ = true;
   bool needs_forwarding_ = false;
   bool has_polled_ = false;
+  /// The kernel had a daemon's routes or tunnel at the start.
+  bool has_previous_daemon_ = false;
   bool needs_announcement_ = false;
   Instant route_retry_time_{};
   Instant repair_time_ = kNever;

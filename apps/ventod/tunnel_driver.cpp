@@ -45,7 +45,7 @@ void TunnelDriver::poll(Instant now) {
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
-    needs_setup_ |= filter_ && !filter_->is_installed();
+    needs_setup_ |= std::exchange(has_lost_route_, false) || (filter_ && !filter_->is_installed());
     needs_setup_ |= !is_active() && std::exchange(is_failure_temporary_, false);
     if (!needs_setup_) update_small_packet_rules();
   }
@@ -69,6 +69,14 @@ void TunnelDriver::poll(Instant now) {
   if (const std::string error = lan_table_.take_file_error(); !error.empty())
     logger_.log_warning("state-dir: " + error);
   directory_.set_address_active(is_active());
+}
+
+void TunnelDriver::apply_notification(const nlmsghdr& message) {
+  if (message.nlmsg_type != RTM_DELROUTE || message.nlmsg_pid == port_id_) return;
+  // In the main table, the next packet restores the route.
+  const std::uint8_t table = get_header<rtmsg>(message).rtm_table;
+  has_lost_route_ |= get_header<rtmsg>(message).rtm_protocol == kTunnelRouteProtocol &&
+                     (table == kCorrespondentTable || table == kSmallPacketTable);
 }
 
 Instant TunnelDriver::get_next_deadline() const {

@@ -37,6 +37,8 @@ class TunnelDriver {
   }
   /// Call before Node::poll.
   void poll(Instant now);
+  /// Schedules the repair of a route that another program has removed.
+  void apply_notification(const nlmsghdr& message);
   void apply_output(const DirectoryOutput& output);
   /// Call for a route that has begun to require fragmentation.
   void reinstall_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
@@ -79,6 +81,7 @@ class TunnelDriver {
   DatagramSocket socket_;
   FileDescriptor lookup_device_;
   NetlinkClient client_{NETLINK_ROUTE};
+  const std::uint32_t port_id_ = client_.get_port_id();
   Fragmenter fragmenter_;
   TunnelTable table_{client_, fragmenter_};
   SmallPacketRules small_packet_rules_;
@@ -95,6 +98,7 @@ class TunnelDriver {
   Instant backlog_time_{};
   StableId stable_id_ = 0;
   bool needs_setup_ = true;
+  bool has_lost_route_ = false;
   bool is_lan_protected_ = false;
   bool has_default_route_error_ = false;
   bool has_failed_ = false;

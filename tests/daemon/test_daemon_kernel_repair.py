@@ -233,3 +233,40 @@ def test_lan_host_reaches_a_locator_70_hops_away(network, pair):
     # The rule drops the requests that 69 more routers would have dropped.
     pair[1].add_firewall_rule("input", "icmpv6 type echo-request ip6 hoplimit < 70 drop")
     wait_until(lambda: lan_host.send_ping(pair[1].get_locator()))
+
+
+def test_routes_of_the_correspondent_table_are_restored(pair):
+    router, peer = pair
+    wait_until(lambda: router.send_ping(peer.get_report("status")["stable_address"]))
+    expected_routes = router.query_ip("route show table 119")
+    assert expected_routes
+    # An unrelated reconciliation may restore them once.
+    for _ in range(3):
+        router.run_command("ip -6 route flush table 119")
+        wait_until(lambda: router.query_ip("route show table 119") == expected_routes, REPAIR_TIMEOUT_S)
+
+
+def test_set_of_forwarding_interfaces_is_restored(network):
+    [router] = network.start_chain(1)
+    add_lan_host(network, router)
+
+    def has_elements():
+        return "elements" in router.run_command("nft list set inet vento_edge ipv4_forwarding").stdout
+
+    wait_until(has_elements)
+    for _ in range(3):
+        router.run_command("nft flush set inet vento_edge ipv4_forwarding")
+        wait_until(has_elements, REPAIR_TIMEOUT_S)
+
+
+def test_saved_ruleset_disables_no_forwarding_after_a_boot(network):
+    [router] = network.start_chain(1)
+    lan_host = add_lan_host(network, router)
+    index = router.query_ip(f"link show lan-{lan_host.name}")[0]["ifindex"]
+    rebooted_router = network.add_host()
+    rebooted_router.run_command(f"ip link add name operator index {index} up type bridge")
+    rebooted_router.run_command("sysctl net.ipv4.conf.operator.forwarding=1")
+    rebooted_router.run_command("nft -f -", stdin_text=router.run_command("nft list table inet vento_edge").stdout)
+    rebooted_router.start_daemon()
+    rebooted_router.get_locator()
+    assert rebooted_router.run_command("sysctl -n net.ipv4.conf.operator.forwarding").stdout == "1\n"

@@ -370,14 +370,15 @@ std::size_t NftablesTable::compute_content_hash() {
         boost::hash_range(hash, bytes.begin(), bytes.end());
     });
   }
-  if (recorded_set_ == nullptr) return hash;
   // A sum does not depend on the order of the elements.
-  for (const Bytes& key : read_elements(recorded_set_)) hash += boost::hash_range(key.begin(), key.end());
+  for (const char* set : recorded_sets_) {
+    for (const Bytes& key : read_elements(set)) hash += boost::hash_range(key.begin(), key.end());
+  }
   return hash;
 }
 
-void NftablesTable::record_content(const char* set) {
-  recorded_set_ = set;
+void NftablesTable::record_content(std::vector<const char*> sets) {
+  recorded_sets_ = std::move(sets);
   generation_ = read_generation();
   content_hash_ = compute_content_hash();
 }

@@ -133,8 +133,8 @@ class NftablesTable {
   /// Returns 0 if there is no such counter.
   std::uint64_t read_packet_count(const char* counter);
 
-  /// Records the table's flags, chains and rules, and the elements of any `set`, for has_changed.
-  void record_content(const char* set = nullptr);
+  /// Records the table's flags, chains and rules, and the elements of `sets`, for has_changed.
+  void record_content(std::vector<const char*> sets = {});
   /// Returns whether the content differs from the record. Without a transaction on the host, it is one query.
   bool has_changed();
 
@@ -146,7 +146,7 @@ class NftablesTable {
   const char* name_;
   const char* failure_context_;
   NetlinkClient client_;
-  const char* recorded_set_ = nullptr;
+  std::vector<const char*> recorded_sets_;
   std::uint32_t generation_ = 0;
   std::size_t content_hash_ = 0;
 };

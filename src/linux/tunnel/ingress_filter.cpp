@@ -40,7 +40,7 @@ IngressFilter::IngressFilter(std::set<std::string> mesh_interfaces, bool accepts
       .drop_packet();
   queue_ingress_chain("forward", NF_INET_FORWARD, accepts_ipv4);
   table_.commit_transaction();
-  table_.record_content(kInterfaceSetName);
+  table_.record_content({kInterfaceSetName});
 }
 
 void IngressFilter::set_interfaces(std::set<std::string> mesh_interfaces) {
@@ -50,7 +50,7 @@ void IngressFilter::set_interfaces(std::set<std::string> mesh_interfaces) {
   table_.queue_set_flush(kInterfaceSetName);
   queue_interfaces(mesh_interfaces);
   table_.commit_transaction();
-  if (is_intact) table_.record_content(kInterfaceSetName);
+  if (is_intact) table_.record_content({kInterfaceSetName});
   interfaces_ = std::move(mesh_interfaces);
 }
 
