@@ -107,7 +107,7 @@ Json build_topology_graph(const Json& reports, const Json& version) {
                      {"local_addresses", report.at("locators")},
                      {"properties",
                       {{"has_replied", true},
- {"unique_name", report.value("unique_name", Json())},
+                       {"unique_name", report.value("unique_name", Json())},
                        {"group_ids", group_ids.size() == 1
                                          ? group_paths.try_emplace(group_ids.front(), group_ids).first->second
                                          : group_ids}}}});
@@ -173,7 +173,8 @@ void write_topology_page(const Json& graph, const std::string& path) {
     add_locator(page, labels.size(), node);
     const Json& label = node.at("label");
     const Json unique_name = node.at("properties").value("unique_name", Json());
-    labels.push_back(format_value(label_counts.at(label) == 1 || unique_name.is_null() ? label : unique_name));
+    labels.push_back(
+        format_value(label_counts.at(label) == 1 || unique_name.is_null() ? label : unique_name));
   }
   page.set_node_labels(std::move(labels));
   page.write_page(path, nullptr);

@@ -47,7 +47,8 @@ Json describe_node(const NodeReport& report) {
   return {{"node_id", format_id(report.node_id)},
           {"incarnation", format_id(report.incarnation)},
           {"name", report.host_name.empty() ? Json() : Json(report.host_name)},
-          {"unique_name", format_unique_name(report.host_name, report.stable_id != 0 ? report.stable_id : report.node_id >> 8)},
+          {"unique_name", format_unique_name(report.host_name,
+                                             report.stable_id != 0 ? report.stable_id : report.node_id >> 8)},
           {"locators", report.locator ? Json::array({format_address(*report.locator)}) : Json::array()},
           {"group_ids", format_ids(report.group_ids)},
           {"links", std::move(links)}};

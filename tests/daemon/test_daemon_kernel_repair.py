@@ -266,7 +266,9 @@ def test_saved_ruleset_disables_no_forwarding_after_a_boot(network):
     rebooted_router = network.add_host()
     rebooted_router.run_command(f"ip link add name operator index {index} up type bridge")
     rebooted_router.run_command("sysctl net.ipv4.conf.operator.forwarding=1")
-    rebooted_router.run_command("nft -f -", stdin_text=router.run_command("nft list table inet vento_edge").stdout)
+    rebooted_router.run_command(
+        "nft -f -", stdin_text=router.run_command("nft list table inet vento_edge").stdout
+    )
     rebooted_router.start_daemon()
     rebooted_router.get_locator()
     assert rebooted_router.run_command("sysctl -n net.ipv4.conf.operator.forwarding").stdout == "1\n"

@@ -53,7 +53,8 @@ class Node::Components final : public LinkListener {
           std::make_unique<NameService>(context, links, groups, kernel_table, relay, directory->get_signer());
       if (stored_hint) names->set_former_name(stored_hint->host_name);
       path_tracer = std::make_unique<PathTracer>(context, links, relay, kernel_table, *names);
-      node_reporter = std::make_unique<NodeReporter>(context, links, groups, relay, *names, directory->get_signer(), node_id);
+      node_reporter = std::make_unique<NodeReporter>(context, links, groups, relay, *names,
+                                                     directory->get_signer(), node_id);
       topology_collector = std::make_unique<TopologyCollector>(context, relay, *node_reporter);
     }
     relay.set_handler<SlotReply>([this](const SlotReply& reply, const Path& return_path) {

@@ -6,7 +6,13 @@ namespace vento {
 
 NodeReporter::NodeReporter(Context& context, const LinkLayer& links, const GroupSet& groups, Relay& relay,
                            const NameService& names, const RecordSigner& signer, NodeId node_id)
-    : context_(context), links_(links), groups_(groups), relay_(relay), names_(names), signer_(signer), node_id_(node_id) {
+    : context_(context),
+      links_(links),
+      groups_(groups),
+      relay_(relay),
+      names_(names),
+      signer_(signer),
+      node_id_(node_id) {
   relay.set_handler<ReportRequest>(
       [this](const ReportRequest& request, const Path&) { handle_request(request); });
 }
