@@ -16,6 +16,7 @@ OPEN_SEEDS = [
     (30107919, "a smaller part kept the prefix", "nodes that joined just before a split are not counted"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30202229, "during migrations in one window", "a sender switches to a clone before that yields"),
+    (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
 ]
 
 
@@ -27,7 +28,8 @@ OPEN_SEEDS = [
     ],
 )
 def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
-    scenario_path, report_path = Path(__file__).parent / f"open/mixed-{seed}.json", tmp_path / "report.json"
+    [scenario_path] = Path(__file__).parent.glob(f"open/*-{seed}.json")
+    report_path = tmp_path / "report.json"
     assert subprocess.run([SIMULATOR, "run", scenario_path, "--report", report_path]).returncode in (0, 1)
     promises = json.loads(report_path.read_text())["promises"]
     assert promises["unique_addresses"]["status"] == "held"
