@@ -45,6 +45,10 @@ std::int64_t compute_excess_rate(const TrainReport& train, Duration min_round_tr
                   (size - kFullPacketSize) * 1s / std::max(train.duration - train.longest_gap, min_duration));
 }
 
+bool is_similar_round_trip(Duration first, Duration second) {
+  return 4 * std::max(first, second) < 5 * std::min(first, second);
+}
+
 }  // namespace
 
 bool is_fast(const TrainReport& train) { return train.duration * (2 * kDefaultCapacity) < train.size * 1s; }
@@ -91,8 +95,12 @@ TrainReport TrainMeter::take_report() {
   return std::exchange(longest_, {});
 }
 
-void CapacityEstimator::record_train(Instant now, const TrainReport& train, Duration min_round_trip) {
-  uses_shared_result_ = !is_measured_ && min_round_trip < kMaxRadioRoundTrip;
+void CapacityEstimator::record_train(Instant now, const TrainReport& train, Duration min_round_trip,
+                                     bool is_shared) {
+  // A slow bridge on a fast segment has a longer round trip than the neighbor that was measured.
+  uses_shared_result_ =
+      !is_measured_ && (min_round_trip < kMaxRadioRoundTrip ||
+                        (is_shared && is_similar_round_trip(min_round_trip, schedule_.round_trip)));
   // While the neighbor stalls, no round trip is short.
   if (2 * min_round_trip < limiting_round_trip_) {
     limiting_round_trip_ = schedule_.backoff = {};
@@ -124,7 +132,8 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
       exact_until_ = now + kExactResultLifetime;
     schedule_ = {
         .next_trial_at = std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate),
-        .capacity = get_capacity()};
+        .capacity = get_capacity(),
+        .round_trip = min_round_trip};
   } else if (size >= kShaperBurstSize + kFullPacketSize ||
              (schedule_.broken_trial_count > 0 && !is_fast(train))) {
     schedule_.broken_trial_count = 0;

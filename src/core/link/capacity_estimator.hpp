@@ -45,9 +45,11 @@ struct TrialSchedule {
   Duration backoff{};
   /// The full trials since the last result.
   int broken_trial_count = 0;
-  /// The latest capacity of any neighbor, which stands for the unmeasured ones with a short round trip. 0
-  /// before the first result.
+  /// The latest capacity of any neighbor, which stands for the unmeasured ones with a short round trip, or
+  /// with one close to `round_trip`. 0 before the first result.
   std::int64_t capacity = 0;
+  /// The minimum round trip of the neighbor with the latest fast result.
+  Duration round_trip{};
 
   void postpone_trials(Instant now, Duration min_backoff);
 };
@@ -57,7 +59,8 @@ class CapacityEstimator {
  public:
   explicit CapacityEstimator(TrialSchedule& schedule) : schedule_(schedule) {}
 
-  void record_train(Instant now, const TrainReport& train, Duration min_round_trip);
+  /// `is_shared` is true if the interface has other neighbors.
+  void record_train(Instant now, const TrainReport& train, Duration min_round_trip, bool is_shared = false);
   /// Records by how much a round trip exceeded the minimum. A standing queue lowers the estimate.
   void record_excess_delay(Instant now, Duration excess_delay);
   /// Returns how many padded packets to send at once: 0 if the link was tried or found slow recently.

@@ -20,6 +20,8 @@ constexpr Duration kStallThreshold = 100ms;
 constexpr Duration kMinSlowRoundTrip = 10ms;
 /// 2 Mbit/s, and the time of one full packet at 256 kbit/s.
 constexpr std::int64_t kMarginalCapacity = 8 * kDefaultCapacity;
+/// A longer round trip on a shared segment suggests a queue, which a trial would lengthen.
+constexpr Duration kMaxSegmentTrialRoundTrip = 100ms;
 constexpr Duration kMaxMarginalResponseTime = 40ms;
 /// Above this congestion delay the queue may be full, so each segment must fit in a small packet.
 constexpr Duration kLongQueueDelay = 2s;
@@ -150,7 +152,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   schedule_acknowledgment(now, fields, change.sent_count > 1);
   apply_acknowledgment(now, arrived_at, fields);
   cost_.record_inbound(change);
-  capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip());
+  capacity_estimator_.record_train(now, fields.train, quality_.get_min_round_trip(), policy_.share_count > 1);
   liveness_.set_capacity(get_capacity(), policy_.share_count);
   update_pacer(now);
   // An empty bucket would delay the transmission that starts a trial. A further padded packet replaces it.
@@ -501,9 +503,13 @@ bool Channel::try_start_trial(Instant now) {
 Instant Channel::get_measurement_time() const {
   if (policy_.configured_capacity != 0 || !has_received_packet() || cost_.is_marginal() || !flight_.empty())
     return kNever;
+  const Duration round_trip = quality_.get_min_round_trip();
+  // A share of the default capacity is too little for a start, so a segment without a queue cannot wait.
+  const bool is_clear_segment =
+      is_shared() && std::max(round_trip, quality_.get_latest_round_trip()) < kMaxSegmentTrialRoundTrip;
+  const bool is_first = policy_.trials.capacity == 0 && (round_trip < kMaxRadioRoundTrip || is_clear_segment);
   const Instant time =
-      rate_meter_.get_deadline(quality_.get_min_round_trip(), policy_.probing, policy_.share_count);
-  const bool is_first = policy_.trials.capacity == 0 && quality_.get_min_round_trip() < kMaxRadioRoundTrip;
+      rate_meter_.get_deadline(is_first ? 0s : round_trip, policy_.probing, policy_.share_count);
   // On an idle segment, a trial for each pair of nodes would cost more than it gains.
   return policy_.share_count == 1 || is_first || time < policy_.probing.busy_until ? time : kNever;
 }

@@ -316,6 +316,22 @@ TEST(CapacityEstimatorTest, TrialDuringAStallIsRepeatedOnceTheRoundTripIsShort) 
   }
 }
 
+TEST(CapacityEstimatorTest, ResultStandsForOtherNeighborsOfASegmentWithASimilarRoundTrip) {
+  link_detail::TrialSchedule schedule;
+  const Instant now{1h};
+  link_detail::CapacityEstimator measured(schedule);
+  measured.record_train(now, {5 * link_detail::kFullPacketSize, 5ms, 1ms}, 40ms, true);
+  ASSERT_GT(measured.get_capacity(), link_detail::kDefaultCapacity);
+  const auto estimate_capacity = [&](Duration round_trip, bool is_shared) {
+    link_detail::CapacityEstimator estimator(schedule);
+    estimator.record_train(now, {}, round_trip, is_shared);
+    return estimator.get_capacity();
+  };
+  EXPECT_EQ(estimate_capacity(45ms, true), measured.get_capacity());
+  EXPECT_EQ(estimate_capacity(55ms, true), link_detail::kDefaultCapacity);
+  EXPECT_EQ(estimate_capacity(45ms, false), link_detail::kDefaultCapacity);
+}
+
 TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
   const auto fail_test = [](Priority, ByteSpan) { FAIL() << "no message is complete"; };
   const Bytes data(kMaxMessageSize / 2 + 1);

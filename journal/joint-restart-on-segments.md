@@ -1,0 +1,28 @@
+# A joint restart on fast segments left routers without a locator for 21 s
+
+**Found by** a model tester of the protocol core, with 78 real daemons on a chain of seven segments of 20 Mbit/s and a round trip of 32 or 60 ms. Version 0.2.0 had an outage of 14.7 s.
+
+**Symptom.** All daemons restarted together. Every router removed its inherited locator after 4 s, and some had no other for 16 to 21 s. The limit for an outage is 12 s.
+
+**Cause.** A joint restart ends every committee, so the mesh starts anew. From a round trip of 20 ms, each adjacency was treated as a possible slow bridge: it ignored the capacity that the interface had measured,
+and the interface made no early trial. Each therefore stayed at its share of 256 kbit/s. The founder waited 3 s as on a slow segment, and a division took 12 s.
+
+**Fix.** A fast result also stands for the neighbors on the segment whose round trip is within a quarter of the measured one. A segment without a result makes its first trial at once, unless its round trip is 100 ms or more.
+
+The longest time without a locator, with a round trip of 60 ms:
+
+| Run | Before | After |
+|---|--:|--:|
+| Real daemons, on a loaded host | 18.7 and 21.4 s | 5.3, 7.1 and 8.7 s |
+| Simulated, five seeds | 9 to 17 s | 2 to 3 s |
+
+The simulated cold start of that mesh takes 6 to 8 s instead of 30 to 34 s.
+
+**Not changed.** The inherited locator still goes after 4 s if no group routes it. The inherited routes end at that time, so keeping it would deliver no packet.
+
+**Cost.** One early trial per node on a segment with a round trip of 20 to 100 ms. Segments of about 1 Mbit/s now behave like those with a short round trip: joins at the far end time out, and those nodes found networks that merge later.
+In 15 simulated restarts of four such segments with 2% loss, the last node renumbered after 31 to 49 s, instead of 7 to 51 s. Three of their cold starts took about 35 s to settle, and none had taken over 17 s.
+
+**Still open.** In 5 of those 15 runs traffic was out for over 12 s, against 14 before. In those that we looked at, the locators were routed and a stable address did not answer.
+
+**Test.** `tests/mesh/test_segment_restart.py` and `CapacityEstimatorTest.ResultStandsForOtherNeighborsOfASegmentWithASimilarRoundTrip`.

@@ -1,0 +1,46 @@
+"""Simulates a restart of all daemons on a chain of shared segments with a long round trip."""
+
+import json
+import subprocess
+from itertools import combinations
+
+from known_issues import expect_known_issue, mark_known_issue
+from vento_lab import get_program_path
+
+SEGMENT_SIZE = 12
+
+
+def find_failed_seed(tmp_path, seeds, segment_count, **link_attributes):
+    """Returns the first seed under which the restart breaks a promise, or None."""
+    nodes = list(range(segment_count * (SEGMENT_SIZE - 1) + 1))
+    scenario = {
+        "nodes": [{"id": node} for node in nodes],
+        "links": [
+            {"source": source, "target": target, "segment": index + 1, **link_attributes}
+            for index in range(segment_count)
+            for source, target in combinations(nodes[index * (SEGMENT_SIZE - 1) :][:SEGMENT_SIZE], 2)
+        ],
+        "events": [{"at_s": 8, "op": "stop", "nodes": nodes}, {"at_s": 10.2, "op": "start", "nodes": nodes}],
+        "flows": [{"source": 1, "target": nodes[-2]}, {"source": 3, "target": 4}],
+        "duration_s": 45,
+    }
+    scenario_path = tmp_path / "scenario.json"
+    scenario_path.write_text(json.dumps(scenario))
+    command = [get_program_path("vento-sim"), "run", scenario_path]
+    for seed in seeds:
+        status = subprocess.run([*command, f"--seed={seed}"]).returncode
+        assert status in (0, 1)
+        if status == 1:
+            return seed
+    return None
+
+
+def test_traffic_returns_in_time_on_fast_segments(tmp_path):
+    assert find_failed_seed(tmp_path, range(1, 4), 7, delay_ms=30, rate_kbit=20000) is None
+
+
+@mark_known_issue("after a joint restart on slow segments, a stable address is out for over 12 s")
+def test_traffic_returns_in_time_on_slow_segments(tmp_path):
+    failed_seed = find_failed_seed(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)
+    with expect_known_issue():
+        assert failed_seed is None
