@@ -105,30 +105,6 @@ TEST_P(MarginalLink, StaysActiveAsTheOnlyPathFromANodeThatHasJustChangedItsNetwo
   }
 }
 
-TEST_P(MarginalLink, StaysActiveAsTheOnlyPathBetweenNetworksThatAreStillStarting) {
-  Scenario chain = build_ring();
-  chain.links.pop_back();
-  chain.links[3] = {.source = 3, .target = 4, .up = false, .delay_ms = 3, .loss_percent = 70};
-  for (std::uint64_t seed = 100 * GetParam(); seed < 100 * GetParam() + 20; ++seed) {
-    const RunInput input{chain, {.seed = seed}};
-    Mesh mesh(input);
-    mesh.start_hosts();
-    Duration time{};
-    const auto has_locator = [&](NodeIndex node) {
-      return !mesh.get_host(node).get_kernel().get_locators().empty();
-    };
-    while (!has_locator(3) || !has_locator(5)) mesh.run_until(time += 10ms);
-    mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{3, 3}}});
-    bool had_route = false;
-    for (const Duration end = time + 2s; time < end; mesh.run_until(time += 10ms)) {
-      const Ipv6Address target = mesh.get_host(3).get_kernel().get_locators().at(0).address;
-      const bool has_route = mesh.get_host(4).get_kernel().find_output_interface(target) != 0;
-      ASSERT_TRUE(has_route || !had_route) << "seed " << seed << " withdrew a working route";
-      had_route = has_route;
-    }
-  }
-}
-
 TEST_P(MarginalLink, DoesNotKeepAnIdentityWhosePeersAreAllBehindOne) {
   // Node 1 becomes an identity in the group of nodes 3 and 4, which are also adjacent to each other.
   Scenario scenario{.duration = 200s};

@@ -68,6 +68,7 @@ void LinkStandby::update_network() {
                               return group.is_ready && !group.routes.has_quorum() && serves_nodes(group, 0) &&
                                      !group.routes.list_routes(DestinationKind::kChild).empty();
                             }));
+  has_been_stable_ |= network_.id != 0 && context_.now >= stable_time_;
   const bool is_new = ancestry.network.id != network_.id;
   const bool is_growing = context_.now < stable_time_ && ancestry.network.node_count > network_.node_count;
   if (!has_address_ || (!is_new && !is_growing)) return;
@@ -105,7 +106,8 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
 
 // A route uses a marginal link only if it has no other path.
 bool LinkStandby::carries_foreign_route(NeighborId neighbor) const {
-  return std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
+  return has_been_stable_ &&
+         std::ranges::any_of(groups_.get_global_routes().list_routes(DestinationKind::kNetwork),
                              [&](const Route* route) {
                                return route->next_hop == neighbor && route->destination.id != network_.id;
                              });

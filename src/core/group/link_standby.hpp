@@ -53,7 +53,7 @@ class LinkStandby {
   void update_network();
   /// Returns whether this node may have no other path to the nodes behind `neighbor`.
   bool is_needed(NeighborId neighbor, const State& state);
-  /// Returns whether the route to another network leads through `neighbor`.
+  /// Returns whether the route to another network leads through `neighbor`. False in a cold start.
   [[nodiscard]] bool carries_foreign_route(NeighborId neighbor) const;
   /// Returns whether `neighbor` has said that it needs the link or, without a report, may route over it.
   [[nodiscard]] bool is_needed_by_neighbor(NeighborId neighbor, const State& state) const;
@@ -67,6 +67,8 @@ class LinkStandby {
   NetworkRank network_;
   Instant entry_time_{};
   Instant stable_time_ = kNever;
+  /// The node has been in a stable network, so it is past its cold start and may carry traffic.
+  bool has_been_stable_ = false;
   bool has_address_ = false;
   ConditionTimer unaddressed_timer_;
   ConditionTimer quorum_loss_timer_;
