@@ -24,12 +24,15 @@ which has N neighbors itself, is found up to N times later. User traffic ends th
 | A model tester of the operator's tools | That time was 1 min at any rate, so 6 Mbit/s on a link of 10 were lost for as long | It is the time of 1,200 full packets at the load, at most 26 s. Below 1.5 Mbit/s, a link at over half of its measured rate still takes over 12 s | `test_defect_of_a_link_at_most_of_its_rate_is_found_in_time` |
 | A model developer | A slow segment took minutes. Each link had only its own share of the pacing rate, and collected its own 16 replies | A link may use the whole interface's, and the links pool their replies. MTU probes pause on a defective link, since their load passed for a queue | `test_defect_on_a_slow_segment_is_found_in_time` |
 | `cold-start` of the benchmark | Idle traffic was 82 B/s, against a target of 75. Both ends tested both directions | An end that gets the other's requests sends none | `test_one_end_of_an_idle_link_sends_the_requests` |
-| The model that wrote the second correction | Below 1.5 Mbit/s, a link at over half of its rate took up to 30 s. Every loaded link was assumed to have 1,200 packets queued. The idle far end, which sees that nothing arrives, took the near end's retries for a passed test | A queue beyond the interface holds only what was sent above the link's rate. The full allowance remains while the socket's own requests are queued in this host (`TIOCOUTQ`), or much traffic arrives. Retries make the far end probe | `test_defect_of_a_slow_link_at_most_of_its_rate_is_found_in_time`, `test_stopped_queue_of_a_loaded_bridge_is_found_in_time`; `test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect` guards the allowance |
-
-The last correction has a cost: a radio that suddenly delivers well under half of its known rate can become suspect until its first reply arrives.
 
 ## Still open
 
-Below 1.5 Mbit/s, a stopped queue takes up to 30 s if the opposite direction is overloaded. Each exchange then crosses a queue that may hold 1,200 packets, so neither end can
-expect a reply sooner. Telling the two apart needs a test of one direction: the neighbor would have to report the requests that arrive, which the protocol does not carry.
-`test_stopped_queue_opposite_an_overloaded_one_is_found_in_time` is expected to fail.
+Below 1.5 Mbit/s, a link at over half of its rate takes up to 30 s. Until the first request leaves a working queue, that queue and a stopped one both answer only the requests with priority.
+In `test_long_best_effort_queue_is_no_defect` that lasts up to 16 s, so any limit of 12 s on these probes lets load move routes. Telling the two apart needs the neighbor's count of the
+packets without priority that arrive, which the protocol does not carry. `test_defect_of_a_slow_link_at_most_of_its_rate_is_found_in_time` is expected to fail.
+
+## Failed attempt
+
+We limited the allowance to what the interface had sent above the link's rate, and made an idle end probe when it received retries. A stopped queue was then found in 7 s instead of 28.
+A model tester of that change showed that plain traffic made healthy links defective and moved their routes: downloads to another station of an access point in 11 of 11 runs, and
+another router's traffic in a shared bridge in 10 of 10. Neither end sees what fills such a queue, so we undid the change.

@@ -35,8 +35,6 @@ constexpr Duration kMinEchoQueueDelay = 50ms;
 /// longest wait leaves time to reroute within 30 s.
 constexpr std::int64_t kMaxEchoQueueSize = 1'800'000;
 constexpr Duration kMaxEchoQueueDelay = 26s;
-/// A radio may deliver only this fraction of its measured rate.
-constexpr int kDrainRateDivisor = 2;
 /// With this many replies, a link counts those of all links of its interface, if no request was answered
 /// there.
 constexpr int kPooledReplyCount = 2;
@@ -83,9 +81,8 @@ bool is_link_layer_affected(const NeighborStatus& neighbor) {
 
 }  // namespace
 
-BestEffortProber::BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver)
+BestEffortProber::BestEffortProber(LinkLayer& link_layer)
     : link_layer_(link_layer),
-      link_driver_(link_driver),
       socket_(open_best_effort_socket),
       priority_socket_(open_priority_echo_socket),
       request_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})),
@@ -99,7 +96,6 @@ void BestEffortProber::poll(Instant now) {
   update_links(neighbors);
   receive_replies(now);
   receive_requests();
-  update_backlogs(now, neighbors);
   const SegmentMap segments = summarize_segments();
   is_awaiting_reply_ = false;
   for (const NeighborStatus& neighbor : neighbors)
@@ -121,23 +117,6 @@ void BestEffortProber::update_links(const std::vector<NeighborStatus>& neighbors
           .answered_at = neighbor.established_at,
           .is_defective = neighbor.has_defect(LinkDefect::kBestEffortLoss)};
     }
-  }
-}
-
-// A queue beyond the interface holds what the interface has sent above the rate of the link. The counters
-// show only the output of a queue in this host or in the return direction, so its length is unknown.
-void BestEffortProber::update_backlogs(Instant now, const std::vector<NeighborStatus>& neighbors) {
-  const Duration elapsed = std::min(now - std::exchange(polled_at_, now), kMaxEchoQueueDelay);
-  const bool is_request_queued = socket_.get_queued_size() > 0;
-  for (const NeighborStatus& neighbor : neighbors) {
-    const LinkDriver::ActiveInterface* interface = link_driver_.find_interface(neighbor.info.interface_index);
-    if (interface == nullptr || neighbor.rate == 0) continue;
-    Link& link = links_.at(neighbor.get_peer_address());
-    const bool is_unanswered = link.request_count > 0;
-    const std::int64_t growth = (interface->transmitted_rate - neighbor.rate) * (elapsed / 1ms) / 1000;
-    link.backlog = std::clamp(link.backlog + growth, is_unanswered ? link.backlog : 0, kMaxEchoQueueSize);
-    link.has_local_queue = is_unanswered && (link.has_local_queue || is_request_queued);
-    link.has_inbound_load = kDrainRateDivisor * interface->received_rate >= neighbor.rate;
   }
 }
 
@@ -169,10 +148,8 @@ void BestEffortProber::receive_requests() {
     std::memcpy(&header, buffer.data(), sizeof(header));
     const auto entry = links_.find({request->interface_index, request->source});
     // The requests of StallProber have no identifier, and those of ping have a payload.
-    if (entry == links_.end() || header.icmp6_id == 0 || request->payload.size() != sizeof(header)) continue;
-    Link& link = entry->second;
-    link.is_neighbor_retrying = request->arrival_time < link.requested_at + kBusyEchoInterval / 2;
-    link.requested_at = request->arrival_time;
+    if (entry != links_.end() && header.icmp6_id != 0 && request->payload.size() == sizeof(header))
+      entry->second.requested_at = request->arrival_time;
   }
 }
 
@@ -193,10 +170,7 @@ bool BestEffortProber::has_defect(Instant now, const NeighborStatus& neighbor, c
                                   const Segment& segment) {
   const Duration queue_delay = link.round_trip_time - neighbor.info.round_trip_time;
   const bool is_loaded = neighbor.drain_rate > 0;
-  const std::int64_t queue_size = link.has_local_queue || link.has_inbound_load
-                                      ? kMaxEchoQueueSize
-                                      : std::min(kDrainRateDivisor * link.backlog, kMaxEchoQueueSize);
-  const Duration drain_time = is_loaded ? Duration(1s) * queue_size / neighbor.drain_rate : 0s;
+  const Duration drain_time = is_loaded ? Duration(1s) * kMaxEchoQueueSize / neighbor.drain_rate : 0s;
   const Duration timeout = std::max(2 * queue_delay, std::min(drain_time, kMaxEchoQueueDelay));
   const int unqueued_reply_count = is_loaded ? kLoadedDefectReplyCount : kDefectReplyCount;
   const bool has_own_evidence =
@@ -251,7 +225,7 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
       continue;
     }
     const bool is_tested_remotely = !neighbor.is_busy && segment.neighbor_count == 1 &&
-                                    link.answered_at != link.established_at && !link.is_neighbor_retrying &&
+                                    link.answered_at != link.established_at &&
                                     now < link.requested_at + kRemoteEchoTimeout;
     if (is_tested_remotely) continue;
     const auto probe_time = interface_probe_times_.find(index);
@@ -274,10 +248,8 @@ void BestEffortProber::send_requests(Instant now, const NeighborStatus& neighbor
     header.icmp6_seq = encode_send_time(now);
     const auto request = std::bit_cast<EchoHeader>(header);
     // A failed send is a lost packet.
-    const int error =
-        socket.send_datagram({neighbor.info.interface_index, {}, neighbor.info.address, request}, 0);
-    link.has_local_queue |= error == ENOBUFS;
-    if (error != 0) return;
+    if (socket.send_datagram({neighbor.info.interface_index, {}, neighbor.info.address, request}, 0) != 0)
+      return;
     link_layer_.report_control_packet(neighbor.info.interface_index);
     link_layer_.charge_host_packet(now, neighbor.id, kEchoExchangeSize);
   };

@@ -12,14 +12,13 @@
 #include <map>
 
 #include "link/link_layer.hpp"
-#include "link_driver.hpp"
 #include "os/datagram_socket.hpp"
 
 namespace vento {
 
 class BestEffortProber {
  public:
-  BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver);
+  explicit BestEffortProber(LinkLayer& link_layer);
 
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return is_awaiting_reply_ ? poll_at_ : kNever; }
@@ -33,19 +32,11 @@ class BestEffortProber {
     Duration round_trip_time{};
     /// When the latest request of the neighbor's prober arrived.
     Instant requested_at{};
-    /// That request was a retry, so the link may have a defect that only this end can tell from a queue.
-    bool is_neighbor_retrying = false;
     /// When the first request after `answered_at` was sent.
     Instant unanswered_since{};
     /// Both count from `answered_at`.
     int request_count = 0;
     int priority_reply_count = 0;
-    /// The bytes in a working queue beyond the interface. It does not fall while a request is unanswered.
-    std::int64_t backlog = 0;
-    /// A queue of this host has held or dropped a request after `answered_at`.
-    bool has_local_queue = false;
-    /// So much traffic arrives that the replies may be queued behind it.
-    bool has_inbound_load = false;
     bool is_defective = false;
   };
 
@@ -66,7 +57,6 @@ class BestEffortProber {
   [[nodiscard]] static bool has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                        const Segment& segment);
   void update_links(const std::vector<NeighborStatus>& neighbors);
-  void update_backlogs(Instant now, const std::vector<NeighborStatus>& neighbors);
   void receive_replies(Instant now);
   void receive_requests();
   /// Updates the defect of the link, and repeats an unanswered request if that is due.
@@ -76,7 +66,6 @@ class BestEffortProber {
   void send_requests(Instant now, const NeighborStatus& neighbor, Link& link);
 
   LinkLayer& link_layer_;
-  const LinkDriver& link_driver_;
   /// It receives the replies to the requests of both sockets.
   DatagramSocket socket_;
   DatagramSocket priority_socket_;
@@ -86,7 +75,6 @@ class BestEffortProber {
   std::uint16_t identifier_;
   std::map<PeerAddress, Link> links_;
   std::map<InterfaceIndex, Instant> interface_probe_times_;
-  Instant polled_at_{};
   Instant poll_at_{};
   bool is_awaiting_reply_ = false;
 };

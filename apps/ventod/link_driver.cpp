@@ -16,9 +16,12 @@ constexpr int kMaxPacketsPerDispatch = 2048;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
 
-/// Returns the increase of a counter per second, or 0 if it was reset.
-std::int64_t compute_rate(std::uint64_t increase, Duration elapsed) {
-  return std::max<std::int64_t>(static_cast<std::int64_t>(increase), 0) * 1000 / (elapsed / 1ms);
+/// Returns the rate per second of the counter that has grown more. One that was reset counts as 0.
+std::int64_t compute_rate(std::uint64_t received_increase, std::uint64_t transmitted_increase,
+                          Duration elapsed) {
+  return std::max<std::int64_t>({static_cast<std::int64_t>(received_increase),
+                                 static_cast<std::int64_t>(transmitted_increase), 0}) *
+         1000 / (elapsed / 1ms);
 }
 
 }  // namespace
@@ -150,15 +153,12 @@ void LinkDriver::poll(Instant now) {
       const InterfaceCounters& current = entry->second;
       const auto previous = std::exchange(interface.counters, current);
       if (!previous) continue;
-      interface.received_rate =
-          compute_rate(current.received_byte_count - previous->received_byte_count, elapsed);
-      interface.transmitted_rate =
-          compute_rate(current.transmitted_byte_count - previous->transmitted_byte_count, elapsed);
       link_layer_.report_load(
-          index, std::max(interface.received_rate, interface.transmitted_rate),
-          std::max(
-              compute_rate(current.received_packet_count - previous->received_packet_count, elapsed),
-              compute_rate(current.transmitted_packet_count - previous->transmitted_packet_count, elapsed)));
+          index,
+          compute_rate(current.received_byte_count - previous->received_byte_count,
+                       current.transmitted_byte_count - previous->transmitted_byte_count, elapsed),
+          compute_rate(current.received_packet_count - previous->received_packet_count,
+                       current.transmitted_packet_count - previous->transmitted_packet_count, elapsed));
     }
   } catch (const std::system_error& error) {
     logger_.log_warning(fmt::format("silent link failures are detected late: {}", error.what()));

@@ -23,9 +23,6 @@ class LinkDriver {
     int send_error = 0;
     /// The values at `sampled_at_`.
     std::optional<InterfaceCounters> counters;
-    /// In bytes per second, between the latest two samples.
-    std::int64_t received_rate = 0;
-    std::int64_t transmitted_rate = 0;
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,

@@ -251,12 +251,14 @@ def test_mtu_is_probed_soon_after_an_inconclusive_search(network):
     wait_until(lambda: first.get_report("neighbors")[0]["reduced_mtu"])
 
 
+@mark_known_issue("a stopped queue looks like a full one until 1,200 packets could have passed")
 def test_defect_of_a_slow_link_at_most_of_its_rate_is_found_in_time(network):
     first, second = network.start_chain(2, "--interface-rate=mesh*=512")
     start_udp_flow(first, second, 400)
     time.sleep(4)
     second.add_firewall_rule("prerouting", "iifname mesh-0 ip6 dscp != cs6 drop")
-    wait_until(lambda: first.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+    with expect_known_issue():
+        wait_until(lambda: first.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
 
 
 def start_bridged_radio(network):
@@ -270,29 +272,6 @@ def start_bridged_radio(network):
 def add_bridge_rule(switch, rule):
     chain = f"chain on_forward {{ type filter hook forward priority 0; {rule}; }}"
     switch.run_command(["nft", f"table bridge test {{ {chain}; }}"])
-
-
-def stop_loaded_queue(network, rates_kbit):
-    """Stops the queue of the first of up to two opposite flows, and returns its sender."""
-    first, second, switch = start_bridged_radio(network)
-    for (source, target), rate_kbit in zip([(first, second), (second, first)], rates_kbit):
-        start_udp_flow(source, target, rate_kbit)
-    time.sleep(4)
-    add_bridge_rule(switch, "oifname mesh1-1 ip6 dscp != cs6 drop")
-    return first
-
-
-@pytest.mark.parametrize("rates_kbit", [(400, 400), (900, 400), (900,)], ids=str)
-def test_stopped_queue_of_a_loaded_bridge_is_found_in_time(network, rates_kbit):
-    sender = stop_loaded_queue(network, rates_kbit)
-    wait_until(lambda: sender.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
-
-
-@mark_known_issue("a stopped queue looks like a long one if the opposite direction is overloaded")
-def test_stopped_queue_opposite_an_overloaded_one_is_found_in_time(network):
-    sender = stop_loaded_queue(network, (400, 900))
-    with expect_known_issue():
-        wait_until(lambda: sender.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
 
 
 def test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect(network):

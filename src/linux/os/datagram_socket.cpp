@@ -18,17 +18,13 @@ void DatagramSocket::bind_local_port() {
   check_system_call(bind_socket(socket_, make_ipv6_address({}, local_port_)), context);
 }
 
-int DatagramSocket::get_queued_size() const {
-  int queued_size = 0;
-  ioctl(socket_.get(), TIOCOUTQ, &queued_size);
-  return queued_size;
-}
-
 bool DatagramSocket::is_send_buffer_full() const {
+  int queued_size = 0;
   int buffer_size = 0;
   socklen_t option_size = sizeof(buffer_size);
-  return getsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size) == 0 &&
-         get_queued_size() >= buffer_size;
+  return ioctl(socket_.get(), TIOCOUTQ, &queued_size) == 0 &&
+         getsockopt(socket_.get(), SOL_SOCKET, SO_SNDBUF, &buffer_size, &option_size) == 0 &&
+         queued_size >= buffer_size;
 }
 
 int DatagramSocket::send_datagram(const Datagram& datagram, std::uint16_t remote_port) {

@@ -20,8 +20,6 @@ class DatagramSocket {
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
   /// Returns 0 or an errno value. A replacement loses the received datagrams that are not read yet.
   int send_datagram(const Datagram& datagram, std::uint16_t remote_port);
-  /// Returns the memory, in bytes, of the datagrams that are still in a transmit queue of this host.
-  [[nodiscard]] int get_queued_size() const;
 
  private:
   void bind_local_port();
