@@ -194,13 +194,9 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
       addition = node;
     }
   }
-  Incarnation removal = 0;
-  for (const Incarnation voter : voters) {
-    // A departing voter may have exited although it still has a route, so it goes before a healthy one.
-    const bool goes_first =
-        removal == 0 || !is_reachable(voter) || (excluded_nodes_.contains(voter) && is_reachable(removal));
-    if (voter != context_.self && !is_selected(voter) && goes_first) removal = voter;
-  }
+  const Incarnation removal = select_removal(routes);
+  const bool is_removal_due =
+      addition != 0 || !has_learner || (has_surplus_voter() && !is_reachable(removal));
   const bool keeps_quorum =
       2 * std::ranges::count_if(voters,
                                 [&](Incarnation voter) { return voter != removal && is_reachable(voter); }) >=
@@ -211,10 +207,33 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
     replica_.set_paired(is_pair);
   } else if (addition != 0 && voters.size() < kMaxVoters) {
     replica_.toggle_voter(addition);
-  } else if (removal != 0 && keeps_quorum && (addition != 0 || !has_learner)) {
+  } else if (removal != 0 && keeps_quorum && is_removal_due) {
     replica_.toggle_voter(removal);
     learners_.push_back(removal);
   }
+}
+
+Incarnation VoterManager::select_removal(const RouteScope& routes) const {
+  const auto is_reachable = [&](Incarnation node) {
+    return node == context_.self || routes.find_route({DestinationKind::kVoter, node}) != nullptr;
+  };
+  const auto& voters = replica_.get_voters();
+  Incarnation removal = 0;
+  for (const Incarnation voter : voters) {
+    // A departing voter may have exited although it still has a route, so it goes before a healthy one.
+    const bool goes_first =
+        removal == 0 || !is_reachable(voter) || (excluded_nodes_.contains(voter) && is_reachable(removal));
+    if (voter != context_.self && !is_selected(voter) && goes_first) removal = voter;
+  }
+  // The selection keeps a lost voter for kVoterTimeout, but a healthy one must not leave in its place.
+  const bool is_healthy = removal != 0 && is_reachable(removal) && !excluded_nodes_.contains(removal);
+  const auto lost_voter = std::ranges::find_if_not(voters, is_reachable);
+  return is_healthy && has_surplus_voter() && lost_voter != voters.end() ? *lost_voter : removal;
+}
+
+bool VoterManager::has_surplus_voter() const {
+  const std::size_t voter_count = replica_.get_voters().size();
+  return voter_count > 2 && voter_count % 2 == 0;
 }
 
 void VoterManager::dismiss_former_voters(const RouteScope& routes) {

@@ -49,6 +49,10 @@ class VoterManager {
   void add_children(const Membership& group, std::uint64_t total_weight, PathTree& tree,
                     std::map<std::size_t, Endpoint>& endpoints) const;
   void apply_selection(const Membership& group, bool may_hand_over);
+  /// Returns the voter that is the next to leave the committee, or 0.
+  [[nodiscard]] Incarnation select_removal(const RouteScope& routes) const;
+  /// Returns whether the committee would tolerate as many failures with one voter fewer.
+  [[nodiscard]] bool has_surplus_voter() const;
   void dismiss_former_voters(const RouteScope& routes);
   [[nodiscard]] bool is_deputy_available(const Membership& group) const;
   [[nodiscard]] bool is_selected(Incarnation node) const;
