@@ -292,7 +292,8 @@ void GatewayDriver::update_routes() {
   // If another program removes the session's route, the nearest gateway would reset its connections.
   const bool has_session = has_tunnel_ && session_driver_.get_gateway_locators()[0] != Ipv6Address{};
   if (!has_session) kernel_.get_route_table().set_default_blocked(false);
-  route_table_.set_routes(routes);
+  if (const std::error_code error = route_table_.set_routes(routes))
+    logger_.log_warning("cannot set a route that replaces an absent firewall: " + error.message());
   kernel_.get_route_table().set_default_blocked(has_session);
   route_table_.set_rules(rules);
   needs_routes_ = false;

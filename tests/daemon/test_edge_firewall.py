@@ -584,6 +584,30 @@ def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network, pai
         wait_until(lambda: len(list_sources(host)) == count, 5)
 
 
+def test_refused_closing_route_blocks_no_other_change(network, pair):
+    client, gateway = pair
+    uplink = Uplink(gateway, 1)
+    client_host, _ = add_lan_server(network, client)
+    host, setting = add_lan(network, gateway)
+    # The kernel refuses IPv6 routes through a link with an MTU below 1,280.
+    gateway.run_command(f"ip link set lan-{host.name} mtu 1200")
+    start_announcing(gateway, setting + 'announce = "default"')
+    uplink.wait_for_flows([UdpFlow(sender, IPV4_SERVER) for sender in (host, client_host)])
+    assert "lookup 130" in gateway.run_command("ip -4 rule").stdout
+    gateway.run_command(f"ip link set lan-{host.name} mtu 1500")
+    wait_until(lambda: "table 130" in gateway.run_command("ip -6 route show table all").stdout)
+
+
+def test_closing_routes_are_omitted_without_policy_routing(network):
+    router, _ = hosts = network.add_chain(2)
+    # A kernel without CONFIG_IP_MULTIPLE_TABLES lists no IPv4 rule, and puts every route into the main table.
+    run_script(router, *(f"ip -4 rule delete priority {priority}" for priority in (0, 32766, 32767)))
+    start_mesh(hosts)
+    assert router.reload_daemon('announce = "default"') is None
+    wait_until(lambda: "table 129" in router.run_command("ip -6 route show table all").stdout)
+    assert "table 129" not in router.run_command("ip -4 route show table all").stdout
+
+
 def test_firewall_mark_disturbs_no_reverse_path_filter_or_other_mark(network, pair):
     router, gateway = pair
     uplink = Uplink(gateway, 1)

@@ -6,9 +6,6 @@
 namespace vento {
 namespace {
 
-/// For the packets from the tunnel, and for those to the LAN.
-constexpr std::uint8_t kClosedTunnelTable = 129;
-constexpr std::uint8_t kClosedLanTable = 130;
 constexpr std::uint32_t kClosingMetric = 1024;
 constexpr std::uint32_t kFirewallMark = 1U << 28;
 /// The chains of other programs neither see nor replace the mark.
