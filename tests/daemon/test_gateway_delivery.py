@@ -3,6 +3,7 @@
 import shutil
 import signal
 import time
+from contextlib import suppress
 from ipaddress import ip_address
 
 import pytest
@@ -23,6 +24,7 @@ from edge_traffic import (
     UdpFlow,
     Uplink,
     get_states,
+    open_socket,
     repeat_in_background,
     start_announcing,
 )
@@ -470,6 +472,25 @@ def test_own_route_to_a_learned_prefix_is_masqueraded(network, pair):
     Uplink(gateway, 2)
     start_announcing(gateway, FIXED_GATEWAY)
     uplink.wait_for_flows([UdpFlow(add_home(network, router), SERVER)], RECOVERY_TIMEOUT_S)
+
+
+@pytest.mark.parametrize("hook", ["prerouting", "output"])
+def test_firewall_that_overwrites_packet_marks_keeps_the_announcements(pair, hook):
+    client, gateway = pair
+    uplink = Uplink(gateway, 1)
+    chain = f"chain marks {{ type filter hook {hook} priority mangle; meta mark set ct mark; }}"
+    gateway.run_command(["nft", f"table inet own {{ {chain}; }}"])
+    start_announcing(gateway)
+    uplink.wait_for_flows([UdpFlow(client, SERVER)])
+
+
+def test_local_process_without_the_probe_mark_cannot_send_into_the_tunnel(pair):
+    router = pair[0]
+    wait_until(lambda: "vento-stable" in router.run_command("ip link").stdout)
+    router.add_firewall_rule("prerouting", "iif lo udp dport 26903 counter")
+    with open_socket(router, "::1") as sender, suppress(PermissionError):
+        sender.sendto(bytes(8), ("::1", 26903))
+    assert "packets 0 " in router.run_command("nft list table inet test").stdout
 
 
 def test_doctor_fails_if_a_firewall_blocks_only_ipv4(network, pair):

@@ -21,7 +21,6 @@ constexpr std::array<std::uint16_t, 2> kProbePorts{53, 443};
 /// filters.
 constexpr Ipv6Address kIpv6ProbeDestination{0x20, 0x01, 0, 0x04, 0x01, 0x12, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff};
 constexpr Ipv6Address kIpv4ProbeDestination = make_ipv4_prefix({192, 31, 196, 255}, 32).address;
-constexpr Ipv6Address kLoopbackAddress{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 /// If the edge firewall is absent, the next router discards the probe.
 constexpr std::uint8_t kProbeHopLimit = 2;
 

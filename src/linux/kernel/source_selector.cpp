@@ -13,7 +13,6 @@ void KernelSourceSelector::set_addresses(const std::vector<AddressEntry>& instal
 }
 
 void KernelSourceSelector::update_address(const AddressEntry& entry, bool is_present) {
-  constexpr Ipv6Address kLoopbackAddress{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
   if (KernelLocatorTable::is_locator(entry) || kLinkLocalSpace.contains({entry.address, 128}) ||
       entry.address == kLoopbackAddress)
     return;

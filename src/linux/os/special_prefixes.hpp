@@ -5,6 +5,7 @@
 
 namespace vento {
 
+inline constexpr Ipv6Address kLoopbackAddress{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 1};
 inline constexpr Ipv6Prefix kDefaultPrefix{};
 inline constexpr Ipv6Prefix kLinkLocalSpace{{0xfe, 0x80}, 10};
 inline constexpr Ipv6Prefix kMulticastSpace{{0xff}, 8};

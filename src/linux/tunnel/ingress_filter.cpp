@@ -8,6 +8,9 @@ namespace vento {
 namespace {
 
 constexpr const char* kOutputChainName = "output";
+constexpr const char* kProbeChainName = "check_probe";
+/// Precedes the chains of other programs, which may overwrite the packet mark.
+constexpr int kProbeChainPriority = -1000;
 constexpr const char* kInterfaceSetName = "mesh_names";
 constexpr const char* kLocatorSetName = "addressed";
 /// How nft(8) displays the keys of kLocatorSetName: as address families.
@@ -32,6 +35,12 @@ IngressFilter::IngressFilter(std::set<std::string> mesh_interfaces, bool accepts
                 htonl(NFT_SET_TIMEOUT));
   queue_locator_element(now, get_element_lifetime(now, locator_deadline));
   queue_output_chain();
+  table_.queue_base_chain(kProbeChainName, NF_INET_LOCAL_OUT, kProbeChainPriority);
+  table_.queue_rule(kProbeChainName)
+      .match_metadata(NFT_META_OIF, kLoopbackIndex)
+      .match_udp_ports(kTunnelPort, kTunnelPort)
+      .match_metadata(NFT_META_MARK, kForwardingProbeMark, NFT_CMP_NEQ)
+      .drop_packet();
   queue_ingress_chain("input", NF_INET_LOCAL_IN, accepts_ipv4);
   table_.queue_rule("input")
       .match_udp_ports(kSessionPort, kSessionPort)
@@ -79,8 +88,9 @@ void IngressFilter::queue_ingress_chain(const char* name, std::uint32_t hook, bo
   table_.queue_base_chain(name, hook);
   if (hook == NF_INET_LOCAL_IN) {
     table_.queue_rule(name)
-        .match_metadata(NFT_META_MARK, kForwardingProbeMark)
         .match_metadata(NFT_META_IIF, kLoopbackIndex)
+        .match_udp_ports(kTunnelPort, kTunnelPort)
+        .match_prefix(AddressField::kDestination, {kLoopbackAddress, 128})
         .accept_packet();
     table_.queue_rule(name)
         .match_udp_ports(kDirectoryPort, kDirectoryPort)

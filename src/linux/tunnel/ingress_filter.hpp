@@ -3,7 +3,8 @@
 //   table inet vento {
 //     set mesh_names { type ifname }
 //     set addressed { type nf_proto; flags timeout }
-//     chain input   { meta mark 0x77 iif lo accept }  # See kForwardingProbeMark.
+//     chain check_probe { oif lo udp dport 26903 meta mark != 0x77 drop }  # See kForwardingProbeMark.
+//     chain input   { iif lo udp dport 26903 ip6 daddr ::1 accept }
 //     chain input   { udp dport 26902 iif lo accept }  # A node can be a replica of its own record.
 //     chain input   { udp dport 26902-26903 iifname != @mesh_names drop }
 //     chain input   { meta nfproto ipv6 udp dport 26904 iifname != "vento-stable" drop }
