@@ -13,3 +13,6 @@ stayed with it when its tunnel failed while its routes remained.
 the two gateways moves, restarts or changes its announcements.
 
 **Test.** `test_gateways_that_offer_the_same_destination_are_both_known`.
+
+The collision in a partition has no test. Each gateway draws its destination at random, so a test would wait for 32 moves of about 6 s on average, and then
+need a healing that moves neither gateway.

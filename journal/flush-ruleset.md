@@ -33,3 +33,5 @@ replies until a daemon runs, even if another firewall would translate them. A pa
 diverted. Neither is a hop-by-hop packet to a network other than the LAN's subnets; the neighbors' routes for those end with the adjacency.
 
 Tests: `test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed`, `test_firewall_mark_disturbs_no_reverse_path_filter_or_other_mark`.
+
+**Still open:** packets with another program's mark or rule. `test_flush_without_a_daemon_keeps_the_lan_closed_beside_policy_routing` is expected to fail.

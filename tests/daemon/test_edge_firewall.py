@@ -584,6 +584,31 @@ def test_flush_of_the_ruleset_without_a_daemon_keeps_the_lan_closed(network, pai
         wait_until(lambda: len(list_sources(host)) == count, 5)
 
 
+@mark_known_issue(
+    "without a daemon, a flush of the ruleset leaves packets with another mark or rule unfiltered"
+)
+@pytest.mark.parametrize("trigger", ["mark", "rule"])
+def test_flush_without_a_daemon_keeps_the_lan_closed_beside_policy_routing(network, pair, trigger):
+    router, peer = pair
+    host, _ = add_lan_server(network, router)
+    address = get_lan_address(router)
+    rule = f'iifname "vento-stable" udp dport {PORT} meta mark set 7'
+    if trigger == "mark":
+        router.add_firewall_rule("prerouting", rule)
+    else:
+        router.run_command("ip -6 rule add priority 100 iif vento-stable lookup main")
+    wait_until(lambda: peer.send_ping(address))
+    router.stop_daemon()
+    send_datagram(peer, address, 0.2)
+    assert list_sources(host) == []
+    router.run_command("nft flush ruleset")
+    if trigger == "mark":
+        router.add_firewall_rule("prerouting", rule)
+    send_datagram(peer, address, 2)
+    with expect_known_issue():
+        assert list_sources(host) == []
+
+
 def test_refused_closing_route_blocks_no_other_change(network, pair):
     client, gateway = pair
     uplink = Uplink(gateway, 1)
