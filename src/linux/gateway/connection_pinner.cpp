@@ -97,6 +97,7 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
   queue_tunnel_exemptions(table, "raw");
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
+  table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
   for (const bool is_ipv4 : {false, true}) {
     const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
     if (slots == GatewaySlots{}) continue;

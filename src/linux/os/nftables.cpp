@@ -268,6 +268,13 @@ void NftablesTable::queue_chain(const char* name) {
   mnl_attr_put_strz(&queue_request(NFT_MSG_NEWCHAIN, NLM_F_CREATE), NFTA_CHAIN_NAME, name);
 }
 
+void NftablesTable::queue_unmarking_chain(std::uint32_t mark_bits) {
+  constexpr const char* kChain = "unmark";
+  constexpr int kPriority = 1000;
+  queue_base_chain(kChain, NF_INET_POST_ROUTING, kPriority);
+  queue_rule(kChain).set_packet_mark(mark_bits, 0);
+}
+
 void NftablesTable::queue_base_chain(const char* name, std::uint32_t hook, int priority, const char* type) {
   nlmsghdr& chain = queue_request(NFT_MSG_NEWCHAIN, NLM_F_CREATE);
   mnl_attr_put_strz(&chain, NFTA_CHAIN_NAME, name);

@@ -115,6 +115,9 @@ class NftablesTable {
   void queue_creation(std::uint32_t flags = 0);
   void queue_chain(const char* name);
   void queue_base_chain(const char* name, std::uint32_t hook, int priority = 0, const char* type = "filter");
+  /// Adds a chain that clears `mark_bits` after routing. A tunnel such as VXLAN routes its outer packet with
+  /// the mark of the inner one.
+  void queue_unmarking_chain(std::uint32_t mark_bits);
   RuleWriter queue_rule(const char* chain) {
     return {queue_request(NFT_MSG_NEWRULE, NLM_F_CREATE | NLM_F_APPEND), chain};
   }

@@ -36,6 +36,7 @@ void queue_marking_chains(NftablesTable& table, const Ipv6Prefix& stable_prefix)
   add_rule("output")
       .match_metadata(NFT_META_OIFNAME, pad_name(kLookupDeviceName))
       .set_packet_mark_bits(kSmallPacketMark);
+  table.queue_unmarking_chain(kSmallPacketMark);
 }
 
 void set_routing_rule(bool is_present) {
