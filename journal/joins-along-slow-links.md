@@ -25,6 +25,8 @@ The 6 s timeout began only when the neighbor had joined: for the last node, abou
 **Long chains of faster links.** The n-th join takes a round trip over n hops, so 16 hops of 30 ms took 10 s. A node now also starts the timeout at once if that sum, by its distance
 to the nearest network and the round trip of its own link there, reaches 6 s. Of 16 seeds each, 16 hops of 30 ms failed 13 times before, 24 hops of 30 ms 5 times and 30 hops of 10 ms 14 times; now none does.
 Twelve cold starts on radio links, of 500 generated nodes and of Freifunk Leipzig, took exactly as long as before.
+The cost is that the far end founds its own network more often, and the smaller network then moves. A model tester started 40 routers on and behind 20 hops of 20 ms, next to a network of 4.
+In the simulator those 4 renumber under 10 of 10 seeds, and under 6 with 0.2.0. On four other chains, both versions renumber them under 9 or 10.
 
 **Still open.** Both open chains have a round trip of 4 s or more, and a route, a lookup and the first packet have to cross them in turn.
 On 8 hops of 300 ms the last locator takes 9 s instead of 19 s, but with a round trip of 4.8 s the stable address misses the limit too. 20 hops of 100 ms fail under 4 of 8 seeds instead of 6.
