@@ -55,7 +55,7 @@ std::error_code GatewayRouteTable::set_routes(const std::vector<IpRoute>& routes
 void GatewayRouteTable::replace_route(const IpRoute& route) {
   if (std::exchange(routes_[route.get_key()], route) == route) return;
   queue_route_request(client_, RTM_NEWROUTE, route);
-  commit_changes();
+  std::ignore = commit_changes();
 }
 
 void GatewayRouteTable::set_rules(const std::vector<RuleEntry>& rules) {
