@@ -31,12 +31,16 @@ bool Bootstrap::poll_replacement() {
   const Binding* active = groups_.get_own_state().find_binding(BindingState::kActive);
   drain_timer_.update(context_, !groups_.get_own_addresses().empty());
   if (active == nullptr || inherited_locators_.empty()) return false;
-  // Once this incarnation holds the old slot, it answers for every locator under it.
-  const bool has_old_slot = inherited_groups_.contains(active->parent) &&
-                            std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
-                              return to_prefix(locator).get_position(0) == active->position;
-                            });
-  return has_old_slot || groups_.get_summaries().empty() || drain_timer_.has_lasted(context_, 2 * kDrainTime);
+  // Once this incarnation holds an old slot, it answers for every locator under it. The previous daemon may
+  // have been in a move, and the locators of its other slot still have to drain.
+  std::erase_if(inherited_locators_, [&](const Locator& locator) {
+    const Prefix prefix = to_prefix(locator);
+    return inherited_groups_.contains(active->parent) && prefix.get_position(0) == active->position &&
+           std::ranges::none_of(groups_.get_memberships(), [&](const auto& entry) {
+             return entry.first != active->parent && entry.second.has_locator_prefix(prefix);
+           });
+  });
+  return groups_.get_summaries().empty() || drain_timer_.has_lasted(context_, 2 * kDrainTime);
 }
 
 void Bootstrap::poll() {

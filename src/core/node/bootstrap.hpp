@@ -54,7 +54,7 @@ class Bootstrap {
   [[nodiscard]] const std::vector<Locator>& get_inherited_locators() const { return inherited_locators_; }
 
  private:
-  /// Returns whether a binding has taken over the inherited locators, or they have drained.
+  /// Drops the inherited locators that a binding has taken over. Returns whether the others have drained.
   bool poll_replacement();
   void poll_stalled_join();
   void restore_memberships();

@@ -58,5 +58,25 @@ TEST_F(BootstrapTest, SlowNotificationOfTheOldNetworkFoundsNoFurtherNetwork) {
   EXPECT_NE(groups.get_own_state().find_binding(BindingState::kActive), nullptr);
 }
 
+TEST_F(BootstrapTest, ReclaimOfOneInheritedLocatorLetsThatOfAnotherGroupDrain) {
+  add_working_group(kOldGroup + 1, 1, {.network_id = kOldNetwork + 1, .grant = 2});
+  const Locator other{.address = Prefix{kOldNetwork + 1}.to_ipv6().address, .deadline = locator.deadline};
+  Bootstrap restarted{services, links, committees, mover, std::nullopt, {other, locator}, {}};
+  const auto poll_after = [&](Duration delay) {
+    context.now += delay;
+    context.request_pass();
+    context.begin_pass();
+    groups.poll();
+    restarted.poll();
+    return restarted.get_inherited_locators();
+  };
+  ASSERT_EQ(poll_after(0s).size(), 2U);
+  groups.get_own_state().add_binding(
+      {.parent = kOldGroup, .grant = 3, .state = BindingState::kActive, .deadline = locator.deadline});
+  EXPECT_EQ(poll_after(10ms), std::vector{other});
+  EXPECT_EQ(poll_after(kDrainTime), std::vector{other});
+  EXPECT_TRUE(poll_after(2 * kDrainTime).empty());
+}
+
 }  // namespace
 }  // namespace vento
