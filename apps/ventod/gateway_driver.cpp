@@ -192,7 +192,8 @@ void GatewayDriver::poll(Instant now) {
   session_driver_.poll(now, firewall_ && firewall_error_.empty() ? &*firewall_ : nullptr);
   apply_routes(now);
   if (monitor_.poll(now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true),
-                          has_tunnel_ ? tunnel_driver_.get_table().get_tunnel_index() : 0})) {
+                          has_tunnel_ ? tunnel_driver_.get_table().get_tunnel_index() : 0,
+ firewall_ ? &*firewall_ : nullptr})) {
     needs_routes_ = needs_announcement_ = true;
   }
   update_availability(now);

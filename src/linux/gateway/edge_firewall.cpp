@@ -1,6 +1,7 @@
 #include "gateway/edge_firewall.hpp"
 
 #include <netinet/icmp6.h>
+#include <netinet/tcp.h>
 
 #include "gateway/connection_pinner.hpp"
 #include "gateway/edge_filter.hpp"
@@ -28,6 +29,17 @@ constexpr std::uint32_t kMarkType = 19;
 
 /// This set has an element if EdgePolicy::has_locator_translations, for the next daemon.
 constexpr const char* kLocatorTranslationSet = "locator_translations";
+
+/// Returns the prefixes that have an acknowledgment counter, each before those that contain it.
+std::vector<Ipv6Prefix> list_acknowledged_prefixes(const EdgePolicy& policy) {
+  std::vector<Ipv6Prefix> prefixes = policy.announced_prefixes;
+  std::ranges::sort(prefixes, std::greater{});
+  if (policy.ipv4.is_gateway) prefixes.push_back(kIpv4Space);
+  if (policy.is_default_gateway) prefixes.push_back(kDefaultPrefix);
+  return prefixes;
+}
+
+std::string get_acknowledgment_counter(std::size_t index) { return "acknowledgments_" + std::to_string(index); }
 
 void queue_shared_sets(NftablesTable& table, const EdgePolicy& policy) {
   table.queue_set(kMeshSet, kInterfaceNameType, sizeof(PaddedName), true);
@@ -123,6 +135,7 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   for (const InterfaceIndex index : policy.ipv4.forwarding_interfaces)
     table_.queue_element(NFT_MSG_NEWSETELEM, kForwardingSet, index);
   if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
+  if (policy.is_gateway) queue_acknowledgment_chain(policy);
   queue_filter_chains(table_, policy, FilterScope::kAllPackets);
   table_.queue_base_chain("input", NF_INET_LOCAL_IN);
   match_ipv4_interface(table_.queue_rule("input"), NFT_META_IIFNAME, kTunnelDeviceName)
@@ -165,6 +178,54 @@ TrafficCounts EdgeFirewall::read_traffic_counts(bool is_ipv4) {
 
 std::uint64_t EdgeFirewall::read_probe_count(bool is_ipv4) {
   return table_.read_packet_count(kProbeCounters.at(is_ipv4 ? 1 : 0));
+}
+
+std::uint64_t EdgeFirewall::read_acknowledgment_count(const Ipv6Prefix& prefix) {
+  if (!policy_) return 0;
+  const std::vector<Ipv6Prefix> prefixes = list_acknowledged_prefixes(*policy_);
+  const auto found = std::ranges::find(prefixes, prefix);
+  if (found == prefixes.end()) return 0;
+  return table_.read_packet_count(get_acknowledgment_counter(found - prefixes.begin()).c_str());
+}
+
+void EdgeFirewall::queue_acknowledgment_chain(const EdgePolicy& policy) {
+  constexpr const char* kChain = "acknowledgments";
+  // The IPv6 header and the longest TCP header. A segment with so little data has the PSH flag.
+  constexpr std::uint32_t kMaxSize = 100;
+  const auto add_rule = [&] { return table_.queue_rule(kChain); };
+  table_.queue_chain(kChain);
+  table_.queue_base_chain("count_acknowledgments", NF_INET_PRE_ROUTING);
+  RuleWriter rule = match_mesh_interface(table_.queue_rule("count_acknowledgments")
+                                             .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+                                             .match_sizes(0, kMaxSize),
+                                         NFT_META_IIFNAME, NFT_CMP_NEQ);
+  rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(tcphdr, th_flags), 1)
+      .compare_value(NFT_CMP_EQ, std::uint8_t{TH_ACK})
+      .match_connection_direction(IP_CT_DIR_REPLY);
+  // The site's own connections count only if they have the same path as those of clients.
+  if (policy.uplinks.size() > 1 || policy.ipv4.uplinks.size() > 1 || !policy.admitted_uplinks.empty())
+    rule.match_connection_mark(kMeshOriginBit, kMeshOriginBit);
+  rule.set_verdict(NFT_GOTO, kChain);
+  const auto skip_sources = [&](const auto& prefixes) {
+    for (const Ipv6Prefix& prefix : prefixes) add_rule().match_prefix(kSource, prefix).accept_packet();
+  };
+  const auto count_source = [&](const Ipv6Prefix& prefix, std::size_t index) {
+    const std::string counter = get_acknowledgment_counter(index);
+    table_.queue_counter(counter.c_str());
+    RuleWriter count_rule = add_rule();
+    count_rule.match_prefix(kSource, prefix == kDefaultPrefix ? kGlobalSpace : prefix)
+        .count_packet(counter.c_str());
+    count_rule.accept_packet();
+  };
+  const std::vector<Ipv6Prefix> prefixes = list_acknowledged_prefixes(policy);
+  for (std::size_t index = 0; index < prefixes.size(); ++index) {
+    if (index == policy.announced_prefixes.size()) {
+      skip_sources(kPrivateIpv4Prefixes);
+      skip_sources(policy.local_prefixes);
+      skip_sources(policy.site_prefixes);
+    }
+    count_source(prefixes[index], index);
+  }
 }
 
 void EdgeFirewall::queue_probe_chain(const EdgePolicy& policy) {

@@ -20,6 +20,10 @@ namespace {
 /// Five consecutive probes must be lost. Detection takes 1.5 s, which leaves 0.5 s for the clients' failover.
 constexpr Duration kCheckInterval = 250ms;
 constexpr Duration kReplyTimeout = 1450ms;
+/// Shorter than kReplyTimeout, so that a failure that stops the acknowledgments too is found no later.
+constexpr Duration kAcknowledgmentTimeout = 700ms;
+/// The limit for an upstream that delivers to some hosts, but not to those of the health check.
+constexpr Duration kMaxReplyTimeout = 5s;
 constexpr int kMaxRepliesPerDispatch = 64;
 
 }  // namespace
@@ -62,9 +66,9 @@ void GatewayMonitor::set_targets(Instant now, const Config& config) {
       return covers_prefix(candidate, {address, 128});
     });
     const auto previous = std::ranges::find(previous_targets, address, &Target::address);
-    if (prefix != prefixes_.rend())
-      targets_.push_back(
-          {address, *prefix, previous == previous_targets.end() ? Instant{} : previous->reply_deadline});
+    if (prefix == prefixes_.rend()) continue;
+    targets_.push_back(previous == previous_targets.end() ? Target{address} : *previous);
+    targets_.back().prefix = *prefix;
   }
   probe_at_ = addresses.empty() ? kNever : now;
 }
@@ -79,6 +83,7 @@ bool GatewayMonitor::poll(Instant now, const HostState& host) {
     extend_deadline(start_end_);
     probe_at_ = now + kCheckInterval;
     send_probes(host.tunnel_index);
+    if (host.has_firewall && host.firewall != nullptr) poll_acknowledgments(now, *host.firewall);
   }
   if (start_end_ == kNever) start_end_ = now + kReplyTimeout;
   if (!is_starting(now)) adopted_prefixes_.clear();
@@ -95,6 +100,25 @@ bool GatewayMonitor::poll(Instant now, const HostState& host) {
     announcements.push_back(announcement);
   }
   return std::exchange(announcements_, announcements) != announcements;
+}
+
+void GatewayMonitor::poll_acknowledgments(Instant now, EdgeFirewall& firewall) {
+  for (Target& target : targets_) {
+    if (now >= target.reply_deadline) continue;
+    const std::uint64_t count = firewall.read_acknowledgment_count(target.prefix);
+    if (std::exchange(target.acknowledgment_count, count) == count || count == 0) continue;
+    // If its own replies are missing too, a queue also explains those of other prefixes on the same uplink.
+    const bool is_overdue = now > target.max_deadline - kMaxReplyTimeout + 2 * kCheckInterval;
+    const IpRoute* route = uplink_table_.find_route(target.prefix);
+    for (Target& other : targets_) {
+      const IpRoute* other_route = uplink_table_.find_route(other.prefix);
+      const bool shares_queue = is_overdue && route != nullptr && other_route != nullptr &&
+                                route->interface_index == other_route->interface_index;
+      if ((&other != &target && !shares_queue) || now >= other.reply_deadline) continue;
+      other.reply_deadline =
+          std::max(other.reply_deadline, std::min(now + kAcknowledgmentTimeout, other.max_deadline));
+    }
+  }
 }
 
 std::optional<InterfaceIndex> GatewayMonitor::find_policy_uplink(const RouteQuery& client_packet) {
@@ -176,8 +200,10 @@ void GatewayMonitor::receive_ipv4_replies() {
 
 void GatewayMonitor::record_reply(const Ipv6Address& source, const EchoMessage& reply) {
   const auto target = std::ranges::find(targets_, source, &Target::address);
-  if (target != targets_.end() && reply.nonce == request_.nonce)
-    target->reply_deadline = read_clock() + kReplyTimeout;
+  if (target == targets_.end() || reply.nonce != request_.nonce) return;
+  const Instant now = read_clock();
+  target->reply_deadline = now + kReplyTimeout;
+  target->max_deadline = now + kMaxReplyTimeout;
 }
 
 std::optional<bool> GatewayMonitor::evaluate_replies(Instant now, const Ipv6Prefix& prefix) const {

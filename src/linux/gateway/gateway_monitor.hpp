@@ -3,9 +3,11 @@
 // A prefix is healthy while the node has its own route to it, on an interface with carrier, and replies can
 // return. If health check addresses lie in the prefix, one of them must answer echo requests that leave
 // through that interface. The IPv6 requests have a mesh source address, like the packets of clients.
+// A full queue delays or drops the requests, so TCP acknowledgments from the prefix extend their timeout.
 #pragma once
 
 #include "config/config.hpp"
+#include "gateway/edge_firewall.hpp"
 #include "gateway/uplink_table.hpp"
 #include "os/event_loop.hpp"
 
@@ -31,6 +33,8 @@ class GatewayMonitor {
     bool blocks_ipv4 = false;
     /// 0 without a tunnel.
     InterfaceIndex tunnel_index = 0;
+    /// nullptr before its first installation.
+    EdgeFirewall* firewall = nullptr;
   };
 
   /// `get_source` returns a mesh address of this node, or all zero if it has none.
@@ -74,11 +78,15 @@ class GatewayMonitor {
     Ipv6Prefix prefix;
     /// When the last reply stops counting.
     Instant reply_deadline{};
+    /// The latest `reply_deadline` that acknowledgments can set.
+    Instant max_deadline{};
+    std::uint64_t acknowledgment_count = 0;
   };
 
   /// Returns the interface of the default route that a rule selects for `client_packet` from another table
   /// than the main one, if this node's own packets can take it.
   std::optional<InterfaceIndex> find_policy_uplink(const RouteQuery& client_packet);
+  void poll_acknowledgments(Instant now, EdgeFirewall& firewall);
   void send_probes(InterfaceIndex tunnel_index);
   void send_ipv4_probe(const Ipv6Address& address);
   void receive_replies();
