@@ -193,7 +193,7 @@ void GatewayDriver::poll(Instant now) {
   apply_routes(now);
   if (monitor_.poll(now, {firewall_error_.empty(), has_tunnel_, poll_probe(now, false), poll_probe(now, true),
                           has_tunnel_ ? tunnel_driver_.get_table().get_tunnel_index() : 0,
- firewall_ ? &*firewall_ : nullptr})) {
+                          firewall_ ? &*firewall_ : nullptr})) {
     needs_routes_ = needs_announcement_ = true;
   }
   update_availability(now);

@@ -208,6 +208,11 @@ void SessionDriver::handle_mtu_error(const Datagram& error) {
 }
 
 void SessionDriver::apply_moves(const std::vector<StableId>& moved_ids) {
+  // The selector must tell the packets before a change of the hop-by-hop route from those after it.
+  if (has_seen_gateway_ && !clients_[0].selector.is_confirmed()) {
+    const std::optional<GatewayId> id = node_.find_gateways(false).routed_gateway;
+    if (std::exchange(routed_gateway_, id) != id) next_poll_ = {};
+  }
   if (moved_ids.empty() || !tunnel_driver_.is_active()) return;
   const Instant now = read_clock();
   for (const StableId id : moved_ids) {
@@ -345,6 +350,7 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
     const auto has_increased = [&](std::uint64_t TrafficCounts::*count) {
       return counts.*count != previous.*count && counts.*count != 0;
     };
+    if (!client.is_ipv4) routed_gateway_ = view.routed_gateway;
     // A relay that refuses the nearest gateway passes on no default route, so no packet can start a session.
     client.route_deadline = view.routed_gateway || view.candidates.empty()
                                 ? kNever
@@ -493,7 +499,7 @@ std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source
 }
 
 Instant SessionDriver::get_next_deadline() const {
-  if (has_changed_) return {};
+  if (has_changed_ || next_poll_ == Instant{}) return {};
   // An idle client notices its first packets at the daemon's next wakeup.
   return clients_[0].selector.is_idle() && clients_[1].selector.is_idle() ? kNever : next_poll_;
 }

@@ -137,7 +137,9 @@ class SessionDriver {
   /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.
   std::vector<IpRoute> inherited_routes_;
   Instant inherited_expiry_ = kNever;
+  /// Zero if a poll is due even for idle clients.
   Instant next_poll_{};
+  std::optional<GatewayId> routed_gateway_;
   Instant next_maintenance_{};
   bool has_seen_gateway_ = false;
   bool has_changed_ = false;

@@ -5,6 +5,7 @@ import signal
 import socket
 import subprocess
 import time
+from contextlib import suppress
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -25,6 +26,7 @@ from edge_network import (
     transfer_bytes,
 )
 from edge_traffic import UdpFlow, open_socket, repeat_in_background
+from known_issues import expect_known_issue, mark_known_issue
 from transport_peer import PORT
 
 SERVERS = [SERVER, IPV4_SERVER]
@@ -425,7 +427,7 @@ def test_downloads_survive_a_failed_health_check(network, has_other_gateway):
         add_gateway(network, far, 1)
     downloads = start_downloads(host)
     # An overloaded uplink drops the echo requests, and delivers some other packets.
-    upstream.add_firewall_rule("input", "meta l4proto { icmp, icmpv6 } @th,0,8 { 8, 128 } drop")
+    drop_echo_requests(upstream)
     wait_until(lambda: near.get_report("status")["ipv4_announcement"] == "no_reply")
     if has_other_gateway:
         wait_until(lambda: get_gateways(router) == {get_stable_address(far)})
@@ -463,3 +465,118 @@ def test_connection_from_before_the_session_survives_an_outage(network):
     wait_until(lambda: send_datagram(router, SERVER, 0.1) == "2001:db8:2::3")
     near.run_command("nft delete table inet test")
     finish_downloads(downloads)
+
+
+def start_upload(network, prefix, server, kind=socket.SOCK_STREAM):
+    """Returns a gateway for `prefix`, its upstream, and a function that continues the upload of a client."""
+    gateway, client = network.start_chain(2)
+    upstream = add_home_uplink(network, gateway)
+    assert gateway.reload_daemon(f'announce = "{prefix}"\nhealth-check = "{server}"') is None
+    if server == IPV4_SERVER:
+        assert client.reload_daemon(add_lan(network, client)[1]) is None
+    wait_until(lambda: send_datagram(client, server))
+    sender = open_socket(client, server, kind)
+    sender.connect((server, PORT))
+    sender.sendall(b"9" * 12)
+    sender.setblocking(False)
+
+    def send_data():
+        with suppress(BlockingIOError):
+            sender.send(bytes(1000))
+
+    return gateway, upstream, send_data
+
+
+def count_failed_checks(gateway):
+    return sum("no_reply" in event for event in gateway.get_events("gateway"))
+
+
+def drop_echo_requests(upstream):
+    upstream.add_firewall_rule("input", "meta l4proto { icmp, icmpv6 } @th,0,8 { 8, 128 } drop")
+
+
+@pytest.mark.parametrize(
+    ("prefix", "server"), [("::/0", SERVER), ("0.0.0.0/0", IPV4_SERVER), ("2001:db8:9::/48", SERVER)]
+)
+def test_acknowledgments_extend_the_health_check_timeout_up_to_a_limit(network, prefix, server):
+    gateway, upstream, send_data = start_upload(network, prefix, server)
+    with repeat_in_background(send_data):
+        failure_count = count_failed_checks(gateway)
+        drop_echo_requests(upstream)
+        time.sleep(2.5)
+        assert count_failed_checks(gateway) == failure_count
+        wait_until(lambda: count_failed_checks(gateway) > failure_count, 5)
+
+
+@pytest.mark.parametrize("is_uplink_silent", [True, False])
+def test_ipv6_upload_extends_the_ipv4_timeout_only_if_both_checks_are_overdue(network, is_uplink_silent):
+    gateway, upstream, send_data = start_upload(network, "::/0", SERVER)
+    assert gateway.reload_daemon(read_recipe("A gateway")) is None
+    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced")
+    with repeat_in_background(send_data):
+        time.sleep(1.5)
+        failure_count = count_failed_checks(gateway)
+        if is_uplink_silent:
+            drop_echo_requests(upstream)
+        else:
+            upstream.add_firewall_rule("input", "meta nfproto ipv4 drop")
+        time.sleep(2)
+        assert (count_failed_checks(gateway) == failure_count) == is_uplink_silent
+
+
+def test_upstream_failure_during_an_upload_is_found_in_time(network):
+    gateway, upstream, send_data = start_upload(network, "::/0", SERVER)
+    with repeat_in_background(send_data):
+        time.sleep(0.5)
+        failure_count = count_failed_checks(gateway)
+        upstream.add_firewall_rule("input", "drop")
+        wait_until(lambda: count_failed_checks(gateway) > failure_count, 2)
+
+
+@mark_known_issue("a queue that fills without TCP traffic from the prefix fails the health check")
+def test_udp_burst_in_a_deep_queue_keeps_the_health_check(network):
+    gateway, upstream, send_data = start_upload(network, "::/0", SERVER, socket.SOCK_DGRAM)
+    upstream.add_firewall_rule("input", f"udp dport {PORT} drop")
+    gateway.run_command(f"tc qdisc add dev wan-{upstream.name} root tbf rate 200kbit burst 4k limit 80k")
+    failure_count = count_failed_checks(gateway)
+    for _ in range(80):
+        send_data()
+    time.sleep(3)
+    with expect_known_issue():
+        assert count_failed_checks(gateway) == failure_count
+
+
+def test_idle_connection_survives_a_nearer_gateway_before_the_first_answer(network):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, far, 1)
+    wait_until_settled([near, router, far])
+    far.add_firewall_rule("input", "udp dport 26904 drop")
+    wait_until(lambda: send_datagram(router, SERVER))
+    connection = open_socket(router, SERVER, socket.SOCK_STREAM)
+    connection.settimeout(10)
+    connection.connect((SERVER, PORT))
+    # A client that waits for a reply changes its gateway, so the replies continue.
+    with repeat_in_background(UdpFlow(router, SERVER).query_source):
+        add_gateway(network, near)
+        wait_until(lambda: router.get_events("gateway_selected"))
+        time.sleep(0.5)
+    far.run_command("nft delete table inet test")
+    connection.sendall(b"1".zfill(12) + b"x")
+    assert connection.recv(1) == bytes(1)
+
+
+@mark_known_issue("a busy connection follows a relay's route before the first answer")
+def test_download_survives_a_nearer_gateway_before_the_first_answer(network, chain):
+    router, relay, far = chain
+    add_gateway(network, far, 1)
+    wait_until_settled(chain)
+    far.add_firewall_rule("input", "udp dport 26904 drop")
+    downloads = start_downloads(router, [SERVER])
+    # The client hears of the change late, as it does behind a slow link.
+    router.daemon.send_signal(signal.SIGSTOP)
+    add_gateway(network, relay)
+    time.sleep(0.1)
+    router.daemon.send_signal(signal.SIGCONT)
+    far.run_command("nft delete table inet test")
+    with expect_known_issue():
+        finish_downloads(downloads)

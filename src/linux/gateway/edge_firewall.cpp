@@ -39,7 +39,9 @@ std::vector<Ipv6Prefix> list_acknowledged_prefixes(const EdgePolicy& policy) {
   return prefixes;
 }
 
-std::string get_acknowledgment_counter(std::size_t index) { return "acknowledgments_" + std::to_string(index); }
+std::string get_acknowledgment_counter(std::size_t index) {
+  return "acknowledgments_" + std::to_string(index);
+}
 
 void queue_shared_sets(NftablesTable& table, const EdgePolicy& policy) {
   table.queue_set(kMeshSet, kInterfaceNameType, sizeof(PaddedName), true);

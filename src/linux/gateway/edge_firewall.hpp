@@ -50,8 +50,8 @@ class EdgeFirewall {
   TrafficCounts read_traffic_counts(bool is_ipv4);
   /// Returns the forwarding probes that have reached an uplink.
   std::uint64_t read_probe_count(bool is_ipv4);
-  /// Returns the TCP acknowledgments without data that have arrived from the configured `prefix`, and not from
-  /// a longer one or, for a default prefix, the site. A change of the policy resets the count.
+  /// Returns the TCP acknowledgments without data that have arrived from the configured `prefix`, and not
+  /// from a longer one or, for a default prefix, the site. A change of the policy resets the count.
   std::uint64_t read_acknowledgment_count(const Ipv6Prefix& prefix);
 
  private:

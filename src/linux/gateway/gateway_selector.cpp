@@ -102,6 +102,7 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     // No connection is left, and slot 0 needs no marks.
     if (!is_idle()) slot_ = 0;
     forget_gateway();
+    idle_routed_gateway_ = input.routed_gateway.value_or(0);
     return {};
   }
   const bool is_new_epoch = std::exchange(epoch_, input.epoch) != input.epoch;
@@ -138,11 +139,19 @@ bool GatewaySelector::poll_former_gateway(Instant now, bool has_traffic, bool is
 }
 
 void GatewaySelector::update_provisional_gateway(Instant now, const Input& input) {
+  // The first packets have left before this poll, and so before a change of the route that caused it.
+  if (is_idle() && has_gateway(candidates_, idle_routed_gateway_))
+    select_gateway(now, idle_routed_gateway_, State::kProvisional);
   if (candidates_.empty() || is_routed_without_session(input)) {
     forget_gateway();
   } else if (const GatewayId id = input.routed_gateway.value_or(candidates_.front()); id != gateway_) {
-    // The first connections are already translated by the routed gateway.
-    select_gateway(now, id, State::kProvisional);
+    // The first connections are already translated by the routed gateway, and stay there if the route
+    // changes.
+    if (!input.is_required && !has_refused_ && now < failure_time_ && has_gateway(candidates_, gateway_)) {
+      state_ = State::kConfirmed;
+    } else {
+      select_gateway(now, id, State::kProvisional);
+    }
   }
 }
 

@@ -11,7 +11,7 @@
 // one stays as the former gateway, for its TCP connections, unless its silence lasts. It takes over again
 // when the other session ends. If only a routed gateway without sessions is left, the silent one stays
 // confirmed for its TCP connections, and other packets bypass it. A temporary refusal counts as a silence
-// whose timeout has passed.
+// whose timeout has passed. A provisional gateway is also confirmed when the route changes to another one.
 #pragma once
 
 #include <map>
@@ -114,6 +114,8 @@ class GatewaySelector {
   std::uint64_t nonce_;
   State state_ = State::kIdle;
   GatewayId gateway_ = 0;
+  /// Input::routed_gateway of the last idle poll, or 0. The host polls at once when that changes.
+  GatewayId idle_routed_gateway_ = 0;
   std::uint32_t ipv4_address_ = 0;
   std::optional<Ipv6Address> echo_address_;
   FormerGateway former_gateway_;

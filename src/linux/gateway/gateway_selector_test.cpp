@@ -39,6 +39,32 @@ class GatewaySelectorTest : public testing::Test {
   int request_count = 0;
 };
 
+TEST_F(GatewaySelectorTest, StaysWhenTheRouteChangesBeforeTheFirstAnswer) {
+  selector.forget_gateway();
+  accepting = {2};
+  run_for(400ms);
+  input = {.candidates = {2, 1}, .routed_gateway = 2, .has_sent = true};
+  run_for(200ms);
+  EXPECT_TRUE(selector.is_confirmed());
+  EXPECT_EQ(selector.get_gateway(), 1U);
+  run_for(800ms);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+  EXPECT_EQ(selector.get_former_gateway().id, 1U);
+}
+
+TEST_F(GatewaySelectorTest, FirstPacketsBelongToTheRoutedGatewayOfThePreviousPoll) {
+  for (const bool is_sent_before_change : {true, false}) {
+    selector.forget_gateway();
+    input = {.candidates = {1}, .routed_gateway = 1};
+    run_for(200ms);
+    input = {.candidates = {2, 1}, .routed_gateway = 2, .has_sent = is_sent_before_change};
+    run_for(200ms);
+    input.has_sent = true;
+    run_for(1s);
+    EXPECT_EQ(selector.get_gateway(), is_sent_before_change ? 1U : 2U);
+  }
+}
+
 TEST_F(GatewaySelectorTest, StaysWhenANearerGatewayAppears) {
   input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true};
   run_for(10min);
