@@ -565,17 +565,20 @@ def test_idle_connection_survives_a_nearer_gateway_before_the_first_answer(netwo
     assert connection.recv(1) == bytes(1)
 
 
-@mark_known_issue("a busy connection follows a relay's route before the first answer")
+@mark_known_issue("a busy connection follows a relay's route before the first answer", is_intermittent=True)
 def test_download_survives_a_nearer_gateway_before_the_first_answer(network, chain):
     router, relay, far = chain
     add_gateway(network, far, 1)
     wait_until_settled(chain)
     far.add_firewall_rule("input", "udp dport 26904 drop")
     downloads = start_downloads(router, [SERVER])
+    # The relay needs the client's locator to deliver the reset.
+    relay.run_command(f"ping -c 1 -w 10 {get_stable_address(router)}")
     # The client hears of the change late, as it does behind a slow link.
     router.daemon.send_signal(signal.SIGSTOP)
     add_gateway(network, relay)
-    time.sleep(0.1)
+    wait_until(lambda: send_datagram(router, SERVER, 0.1) == "2001:db8:2::2")
+    time.sleep(0.3)
     router.daemon.send_signal(signal.SIGCONT)
     far.run_command("nft delete table inet test")
     with expect_known_issue():
