@@ -157,7 +157,7 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
   retry_count_ = final_retry_count_ = stall_retry_limit_ = kernel_answer_count_ = 0;
-  has_exited_ = has_outdated_routes_ = has_rebooted_ = false;
+  has_exited_ = has_rebooted_ = false;
   reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
@@ -176,7 +176,7 @@ void Liveness::record_probe(Instant now) {
   const bool is_urgent = now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
   ProbeReason reason = is_urgent ? ProbeReason::kTraffic : ProbeReason::kIdle;
   if (now < verification_end_) reason = ProbeReason::kHint;
-  suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason);
+  suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason, has_outdated_routes());
   const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
   is_kernel_probe_due_ =
       !is_on_standby_ && (is_suspicion_near || has_exited_ || retry_count_ % kRetriesPerKernelProbe == 0);
@@ -218,9 +218,7 @@ void Liveness::schedule_final_retry(Instant now) {
 
 void Liveness::record_kernel_answer(Instant now) {
   has_kernel_answered_ = true;
-  // A hint means that another link of the neighbor has failed, and no daemon there reroutes.
-  has_outdated_routes_ |= has_exited_ && verification_end_ > get_alive_time();
-  if (has_outdated_routes_) return;
+  if (has_outdated_routes()) return;
   heard_at_ = now;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);

@@ -116,6 +116,10 @@ class Liveness {
     return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
   }
   [[nodiscard]] Instant get_alive_time() const { return std::max(progress_at_, beacon_at_); }
+  /// A hint means that another link of the neighbor has failed, and no daemon there reroutes.
+  [[nodiscard]] bool has_outdated_routes() const {
+    return has_exited_ && verification_end_ > get_alive_time();
+  }
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   [[nodiscard]] Duration get_failure_timeout() const;
@@ -175,8 +179,6 @@ class Liveness {
   /// The neighbor's kernel has answered at least once, so no firewall hides a stall or an exit.
   bool has_kernel_answered_ = false;
   bool has_exited_ = false;
-  /// The kernel of an exited neighbor may forward to a link that has failed.
-  bool has_outdated_routes_ = false;
   bool is_kernel_probe_due_ = false;
   bool is_on_standby_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.

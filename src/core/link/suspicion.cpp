@@ -52,7 +52,7 @@ void Suspicion::record_answer(Instant now) {
   trusted_at_ = now;
 }
 
-void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason) {
+void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent) {
   if (++timeout_count_ == 1) silent_since_ = sent_at;
   const float loss =
       std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
@@ -62,7 +62,7 @@ void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason)
                 get_min_silence(now < postponement_end_ ? ProbeReason::kIdle : reason)});
   // A queue drops probes in bursts, and no echo requests accompany them.
   const std::uint32_t probe_count =
-      get_suspicion_probe_count(loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);
+      get_suspicion_probe_count(is_daemon_absent ? 0 : loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);
   if (timeout_count_ >= probe_count && now - silent_since_ >= min_silence)
     suspected_at_ = std::min(suspected_at_, now);
 }

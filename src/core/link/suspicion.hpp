@@ -30,8 +30,9 @@ class Suspicion {
   /// Until `end_time`, every silence needs the length that is suspect on an idle link.
   void postpone_suspicion(Instant end_time) { postponement_end_ = end_time; }
   void record_answer(Instant now);
-  /// Records that the packet sent at `sent_at` has timed out.
-  void record_timeout(Instant now, Instant sent_at, ProbeReason reason);
+  /// Records that the packet sent at `sent_at` has timed out. If `is_daemon_absent`, loss does not explain
+  /// that.
+  void record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent = false);
 
   [[nodiscard]] bool is_suspect() const { return suspected_at_ != kNever; }
 

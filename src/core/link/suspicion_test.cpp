@@ -127,6 +127,21 @@ TEST_P(SuspicionTest, VerificationFindsTheCutOfAnIdleLink) {
   EXPECT_TRUE(network.run_until(100ms, [&] { return is_suspicious(network.left); }));
 }
 
+TEST_P(SuspicionTest, LossDoesNotDelayTheSuspicionOfAnExitedNeighborAfterAHint) {
+  network.set_loss(60);
+  network.run_busy_for(2min);
+  ASSERT_TRUE(network.run_until(1min, [&] { return !is_suspicious(network.left); }));
+  network.right.stalled_until = network.now + 1min;
+  network.left.send_messages(Priority::kControl, 1, 60);
+  network.run_for(500ms);
+  network.left.link->report_stall(network.now, {kInterface, network.right.interface.link_local_address},
+                                  false);
+  network.run_for(2s);
+  EXPECT_FALSE(is_suspicious(network.left));
+  network.left.link->verify_neighbor(network.left.neighbor);
+  EXPECT_TRUE(network.run_until(500ms, [&] { return is_suspicious(network.left); }));
+}
+
 TEST_P(SuspicionTest, RandomLossIsRarelySuspect) {
   network.set_loss(GetParam() % 2 == 0 ? 5 : 30);
   run_one_way_flow(1min);
