@@ -171,7 +171,9 @@ void Host::exit_daemon() {
   state_ = ProcessState::kExited;
   call_core([&] { node_.reset(); });
   shutdown_timer_.set_deadline(Duration::max());
-  recorded_identities_.clear();
+  // A deferred start is already in the record, so the next daemon would appear to have these identities.
+  if (!std::exchange(recorded_identities_, {}).empty() && !operations_after_exit_.empty())
+    recorder_.record_entry(IdentitiesEntry{index_, {}});
   failed_removals_ = {};
   unread_packets_.clear();
   unread_carrier_changes_.clear();

@@ -73,6 +73,21 @@ TEST_F(ChainOfThree, StateOperationsApplyAfterAStoppingDaemonExits) {
   EXPECT_EQ(get_node_id(1), get_node_id(0));
 }
 
+TEST_F(ChainOfThree, IdentitiesOfAStoppingDaemonEndBeforeADeferredStart) {
+  bool has_identity = false;
+  mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
+    const auto* identities = std::get_if<IdentitiesEntry>(&entry.body);
+    if (identities != nullptr && identities->node == 1) has_identity = !identities->identities.empty();
+  });
+  apply_to_middle({kPowerOff});
+  mesh.apply_operation({kStart, {1}});
+  while (!has_identity && mesh.get_time() < 1min) run_for(10us);
+  ASSERT_TRUE(has_identity);
+  // The kill ends the shutdown at once, and then the next daemon.
+  apply_to_middle({kStop, kStart, kKill});
+  EXPECT_FALSE(has_identity);
+}
+
 std::string record_merge(std::uint64_t seed, bool dumps_state, std::uint32_t thread_count = 1) {
   Simulation simulation(
       {generate_scenario(
