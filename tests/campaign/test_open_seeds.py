@@ -18,6 +18,7 @@ OPEN_SEEDS = [
     (30202229, "during migrations in one window", "a sender switches to a clone before that yields"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
+    (61000052, "only a detour connects", "the checker misses a renumbering that a quick return follows"),
 ]
 
 
