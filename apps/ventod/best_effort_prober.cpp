@@ -35,6 +35,14 @@ constexpr Duration kMinEchoQueueDelay = 50ms;
 /// longest wait leaves time to reroute within 30 s.
 constexpr std::int64_t kMaxEchoQueueSize = 1'800'000;
 constexpr Duration kMaxEchoQueueDelay = 26s;
+/// A radio may deliver only this fraction of its known rate.
+constexpr int kDrainRateDivisor = 2;
+/// A poll sees the bytes of the interface this late, so they may have been sent at an earlier rate.
+constexpr Duration kMaxCounterDelay = 3s;
+/// An interface has inbound load if it receives this many bytes per second, and this multiple of what it
+/// sends. The neighbor's retries alone can be twice the replies.
+constexpr std::int64_t kMinInboundLoad = 8000;
+constexpr int kInboundLoadFactor = 4;
 /// With this many replies, a link counts those of all links of its interface, if no request was answered
 /// there.
 constexpr int kPooledReplyCount = 2;
@@ -69,6 +77,11 @@ std::uint16_t encode_send_time(Instant time) {
   return static_cast<std::uint16_t>(time.time_since_epoch() / kEchoTimeUnit);
 }
 
+/// Returns the time of `size` bytes at `rate` bytes per second, or 0 if the rate is 0.
+Duration compute_transfer_time(std::int64_t size, std::int64_t rate) {
+  return rate > 0 ? Duration(1s) * size / rate : 0s;
+}
+
 /// Returns how long a request and its reply take at the pacing rate.
 Duration compute_exchange_time(const NeighborStatus& neighbor) {
   return Duration(8ms) * kEchoExchangeSize / std::max(neighbor.pacing_rate_kbit, 1U);
@@ -81,8 +94,9 @@ bool is_link_layer_affected(const NeighborStatus& neighbor) {
 
 }  // namespace
 
-BestEffortProber::BestEffortProber(LinkLayer& link_layer)
+BestEffortProber::BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver)
     : link_layer_(link_layer),
+      link_driver_(link_driver),
       socket_(open_best_effort_socket),
       priority_socket_(open_priority_echo_socket),
       request_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})),
@@ -96,6 +110,7 @@ void BestEffortProber::poll(Instant now) {
   update_links(neighbors);
   receive_replies(now);
   receive_requests();
+  update_traffic(now, neighbors);
   const SegmentMap segments = summarize_segments();
   is_awaiting_reply_ = false;
   for (const NeighborStatus& neighbor : neighbors)
@@ -117,6 +132,31 @@ void BestEffortProber::update_links(const std::vector<NeighborStatus>& neighbors
           .answered_at = neighbor.established_at,
           .is_defective = neighbor.has_defect(LinkDefect::kBestEffortLoss)};
     }
+  }
+}
+
+void BestEffortProber::update_traffic(Instant now, const std::vector<NeighborStatus>& neighbors) {
+  const Duration elapsed = std::min(now - std::exchange(polled_at_, now), kMaxEchoQueueDelay);
+  for (const NeighborStatus& neighbor : neighbors) {
+    const LinkDriver::ActiveInterface* interface = link_driver_.find_interface(neighbor.info.interface_index);
+    if (interface == nullptr || !interface->counters) continue;
+    Link& link = links_.at(neighbor.get_peer_address());
+    const InterfaceCounters& current = *interface->counters;
+    const InterfaceCounters previous = std::exchange(link.counters, current).value_or(current);
+    const auto transmitted_size =
+        static_cast<std::int64_t>(current.transmitted_byte_count - previous.transmitted_byte_count);
+    link.transmitted_size += transmitted_size;
+    link.received_size +=
+        static_cast<std::int64_t>(current.received_byte_count - previous.received_byte_count);
+    if (std::exchange(link.rate, neighbor.rate) > kDrainRateDivisor * neighbor.rate)
+      link.rate_reduced_at = now;
+    const bool has_earlier_rate =
+        now < std::max(link.established_at, link.rate_reduced_at) + kMaxCounterDelay;
+    const Duration transfer_time = has_earlier_rate ? 0s : compute_transfer_time(transmitted_size, link.rate);
+    link.backlog = std::clamp<Duration>(link.backlog + transfer_time - elapsed, 0s, kMaxEchoQueueDelay);
+    // Later traffic is behind the first request.
+    if (now < link.unanswered_since + kMaxCounterDelay)
+      link.max_backlog = std::max(link.max_backlog, link.backlog);
   }
 }
 
@@ -166,12 +206,24 @@ BestEffortProber::SegmentMap BestEffortProber::summarize_segments() const {
   return segments;
 }
 
+Duration BestEffortProber::compute_drain_time(Instant now, const NeighborStatus& neighbor, const Link& link) {
+  // This end knows the rate only of its own direction. The sender of inbound load knows the other, and
+  // reports a defect.
+  const std::int64_t received_rate =
+      link.received_size * 1000 / std::max<std::int64_t>((now - link.unanswered_since) / 1ms, 1);
+  const bool has_inbound_load =
+      received_rate >= kMinInboundLoad && link.received_size >= kInboundLoadFactor * link.transmitted_size;
+  return std::min(kMaxEchoQueueDelay,
+                  std::max({compute_transfer_time(kMaxEchoQueueSize, neighbor.drain_rate),
+                            kDrainRateDivisor * link.max_backlog,
+                            compute_transfer_time(kMaxEchoQueueSize, has_inbound_load ? received_rate : 0)}));
+}
+
 bool BestEffortProber::has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                   const Segment& segment) {
   const Duration queue_delay = link.round_trip_time - neighbor.info.round_trip_time;
   const bool is_loaded = neighbor.drain_rate > 0;
-  const Duration drain_time = is_loaded ? Duration(1s) * kMaxEchoQueueSize / neighbor.drain_rate : 0s;
-  const Duration timeout = std::max(2 * queue_delay, std::min(drain_time, kMaxEchoQueueDelay));
+  const Duration timeout = std::max(2 * queue_delay, compute_drain_time(now, neighbor, link));
   const int unqueued_reply_count = is_loaded ? kLoadedDefectReplyCount : kDefectReplyCount;
   const bool has_own_evidence =
       link.priority_reply_count >=
@@ -254,7 +306,11 @@ void BestEffortProber::send_requests(Instant now, const NeighborStatus& neighbor
     link_layer_.charge_host_packet(now, neighbor.id, kEchoExchangeSize);
   };
   send_request(socket_, identifier_);
-  if (link.request_count == 0) link.unanswered_since = now;
+  if (link.request_count == 0) {
+    link.unanswered_since = now;
+    link.received_size = link.transmitted_size = 0;
+    link.max_backlog = link.backlog;
+  }
   if (++link.request_count > 1 && !link.is_defective) send_request(priority_socket_, identifier_ + 1);
   link.probed_at = now;
   is_awaiting_reply_ = true;

@@ -12,13 +12,14 @@
 #include <map>
 
 #include "link/link_layer.hpp"
+#include "link_driver.hpp"
 #include "os/datagram_socket.hpp"
 
 namespace vento {
 
 class BestEffortProber {
  public:
-  explicit BestEffortProber(LinkLayer& link_layer);
+  BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver);
 
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return is_awaiting_reply_ ? poll_at_ : kNever; }
@@ -37,6 +38,18 @@ class BestEffortProber {
     /// Both count from `answered_at`.
     int request_count = 0;
     int priority_reply_count = 0;
+    /// Those of the interface at the latest poll.
+    std::optional<InterfaceCounters> counters{};
+    /// The bytes that the interface has received and transmitted after `unanswered_since`.
+    std::int64_t received_size = 0;
+    std::int64_t transmitted_size = 0;
+    /// NeighborStatus::rate at the latest poll, and when it was last less than half of the previous value.
+    std::int64_t rate = 0;
+    Instant rate_reduced_at{};
+    /// The time to drain what the interface has sent above that rate, which a bridged radio has to queue, and
+    /// its maximum around `unanswered_since`.
+    Duration backlog{};
+    Duration max_backlog{};
     bool is_defective = false;
   };
 
@@ -54,9 +67,13 @@ class BestEffortProber {
   using SegmentMap = std::map<InterfaceIndex, Segment>;
 
   [[nodiscard]] SegmentMap summarize_segments() const;
+  /// Returns how long a working queue may hold a request or its reply, given the traffic of the interface.
+  [[nodiscard]] static Duration compute_drain_time(Instant now, const NeighborStatus& neighbor,
+                                                   const Link& link);
   [[nodiscard]] static bool has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                        const Segment& segment);
   void update_links(const std::vector<NeighborStatus>& neighbors);
+  void update_traffic(Instant now, const std::vector<NeighborStatus>& neighbors);
   void receive_replies(Instant now);
   void receive_requests();
   /// Updates the defect of the link, and repeats an unanswered request if that is due.
@@ -66,6 +83,7 @@ class BestEffortProber {
   void send_requests(Instant now, const NeighborStatus& neighbor, Link& link);
 
   LinkLayer& link_layer_;
+  const LinkDriver& link_driver_;
   /// It receives the replies to the requests of both sockets.
   DatagramSocket socket_;
   DatagramSocket priority_socket_;
@@ -75,6 +93,7 @@ class BestEffortProber {
   std::uint16_t identifier_;
   std::map<PeerAddress, Link> links_;
   std::map<InterfaceIndex, Instant> interface_probe_times_;
+  Instant polled_at_{};
   Instant poll_at_{};
   bool is_awaiting_reply_ = false;
 };

@@ -62,7 +62,7 @@ class Daemon {
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
   StallProber stall_prober_{node_.get_link_layer()};
-  BestEffortProber best_effort_prober_{node_.get_link_layer()};
+  BestEffortProber best_effort_prober_{node_.get_link_layer(), link_driver_};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   TunnelDriver tunnel_driver_{node_.get_directory(), config_, kernel_, event_loop_, logger_};
   NoRouteNotifier no_route_notifier_{tunnel_driver_.get_fragmenter(), event_loop_,

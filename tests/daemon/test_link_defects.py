@@ -274,21 +274,62 @@ def add_bridge_rule(switch, rule):
     switch.run_command(["nft", f"table bridge test {{ {chain}; }}"])
 
 
-def test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect(network):
-    first, second, switch = start_bridged_radio(network)
+def add_bridge_queue(switch):
+    """Limits the direction to the second host to 512 kbit/s, with 1,000 packets for each priority."""
     switch.run_command("tc qdisc add dev mesh1-1 root handle 1: tbf rate 512kbit burst 4000 latency 1s")
     switch.run_command("tc qdisc add dev mesh1-1 parent 1:1 pfifo_fast")
     add_bridge_rule(switch, "ip6 dscp cs6 meta priority set 6")
-    second.add_firewall_rule("input", "udp dport 10 counter drop")
+
+
+def deliver_burst(source, target, address, packet_count):
+    """Returns once the packets have reached target. At 512 kbit/s, 50 of them take 1 s."""
+    target.add_firewall_rule("input", "udp dport 10 counter drop")
+    with source.namespace.enter(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as client:
+        destination = socket.getaddrinfo(address, 10)[0][4]
+        for _ in range(packet_count):
+            client.sendto(bytes(1200), destination)
+    wait_until(lambda: f"packets {packet_count} " in target.run_command("nft list table inet test").stdout)
+
+
+def test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect(network):
+    first, second, switch = start_bridged_radio(network)
+    add_bridge_queue(switch)
     start_udp_flow(first, second, 400)
     time.sleep(4)
-    # The burst takes 14 s.
-    with first.namespace.enter(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as client:
-        destination = (second.get_locator(), 10)
-        for _ in range(700):
-            client.sendto(bytes(1200), destination)
-    wait_until(lambda: "packets 700 " in second.run_command("nft list table inet test").stdout)
+    deliver_burst(first, second, second.get_locator(), 700)
     assert not first.get_events("neighbor_suspected") + second.get_events("neighbor_suspected")
+
+
+def test_burst_in_the_queue_of_an_asymmetric_bridge_is_no_defect(network):
+    """The burst has left the interface of the sender, and is a small load at the rate of the receiver."""
+    first, second = hosts = [network.add_host(), network.add_host()]
+    add_bridge_queue(network.add_segment(hosts))
+    start_mesh(hosts)
+    for host, peer, rate_kbit in (first, second, 512), (second, first, 100000):
+        assert host.reload_daemon(f'interface-rate = ["mesh*={rate_kbit}"]') is None
+        start_udp_flow(host, peer, 20)
+    time.sleep(4)
+    deliver_burst(first, second, second.get_locator(), 600)
+    assert not first.get_events("neighbor_suspected") + second.get_events("neighbor_suspected")
+
+
+@pytest.mark.parametrize(
+    "rate_kbit",
+    [400, pytest.param(20, marks=mark_known_issue("a queue that another host fills looks stopped"))],
+    ids=["loaded", "lightly_loaded"],
+)
+def test_burst_of_another_host_in_a_shared_queue_is_no_defect(network, rate_kbit):
+    first, second, station = hosts = [network.add_host() for _ in range(3)]
+    switch = network.add_segment(hosts)
+    add_bridge_queue(switch)
+    start_mesh([first, second], "--interface-rate=mesh*=512")
+    start_udp_flow(first, second, rate_kbit)
+    address = f"{second.get_report('interfaces')[0]['address']}%mesh2-{switch.name}"
+    wait_until(lambda: station.send_ping(address))
+    time.sleep(4)
+    deliver_burst(station, second, address, 600)
+    with expect_known_issue():
+        assert not first.get_events("neighbor_suspected") + second.get_events("neighbor_suspected")
 
 
 def start_probed_radio(network, tbf_options):

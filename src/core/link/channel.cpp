@@ -255,9 +255,12 @@ std::int64_t Channel::get_capacity() const {
                   cost_.is_marginal() && is_short ? kMarginalCapacity : 0);
 }
 
+std::int64_t Channel::get_link_rate() const {
+  return policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_unlimited_rate();
+}
+
 void Channel::update_load(Instant now) {
-  const std::int64_t rate =
-      policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_unlimited_rate();
+  const std::int64_t rate = get_link_rate();
   const bool has_byte_load = policy_.load * kLoadedRateDivisor >= rate;
   // On a radio, a small frame can take nearly the airtime of a full one.
   const bool has_packet_load = policy_.packet_rate >= std::max(rate / kFullPacketSize, kMinLoadedPacketRate);
@@ -588,6 +591,7 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
       is_shared() && pacer_.get_rate() == kMinRate ? policy_.configured_capacity * kFullLoadPercent / 100 : 0;
   const std::int64_t min_load = std::max(drain_rate_ / kLoadedRateDivisor, max_control_load);
   const bool is_draining = is_loaded_ && (status.has_queue || policy_.load >= min_load);
+  status.rate = get_link_rate();
   status.drain_rate = is_draining ? drain_rate_ : 0;
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);

@@ -110,6 +110,8 @@ class Channel {
   [[nodiscard]] Instant get_measurement_time() const;
   /// Returns when LinkCost::is_recovering calls for the next probe.
   [[nodiscard]] Instant get_recovery_probe_time() const;
+  /// See NeighborStatus::rate.
+  [[nodiscard]] std::int64_t get_link_rate() const;
   void update_load(Instant now);
   [[nodiscard]] bool may_be_fast() const;
   /// Returns whether this channel has used up its minimum share of a slow segment.

@@ -147,6 +147,8 @@ struct NeighborStatus {
   bool has_spare_budget = false;
   /// Unanswered probes, and not only a defect, make the link suspect.
   bool has_missed_probes = false;
+  /// The configured or measured rate of the link in bytes per second, or 0.
+  std::int64_t rate = 0;
   /// If the load of the interface is near the rate of the link: the lesser, in bytes per second. Otherwise 0.
   std::int64_t drain_rate = 0;
   /// When the latest acknowledged link packet of 1,280 bytes was sent.
