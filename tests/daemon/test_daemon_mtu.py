@@ -6,7 +6,9 @@ import time
 
 import pytest
 from daemon_network import start_mesh, wait_until
-from edge_network import add_lan
+from edge_network import SERVER as INTERNET_SERVER
+from edge_network import add_lan, send_datagram
+from test_daemon_sessions import add_gateway, get_gateways
 
 TRANSFER_SIZE = 2_000_000
 SERVER = f"""
@@ -90,6 +92,31 @@ def test_errors_about_tunnel_packets_pass_a_firewall_that_drops_invalid_packets(
     assert hosts[router_index].reload_daemon(f'lan-interface = "lan-{network.hosts[-1].name}"') is None
     for hook in ("input", "forward"):
         hosts[router_index].add_firewall_rule(hook, "ct state invalid drop")
+    assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
+
+
+@pytest.mark.parametrize("is_transit", [False, True], ids=["own", "transit"])
+def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit):
+    near_gateway, router, relay, client, far_gateway = hosts = network.add_chain(5)
+    set_link_mtu(relay, client, 1420)
+    disable_segmentation_offload(hosts)
+    start_mesh(hosts)
+    for index, gateway in enumerate((near_gateway, far_gateway)):
+        add_gateway(network, gateway, index)
+    wait_until(
+        lambda: send_datagram(router, INTERNET_SERVER)
+        and get_stable_address(near_gateway) in get_gateways(router)
+    )
+    near_gateway.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    wait_until(
+        lambda: send_datagram(router, INTERNET_SERVER)
+        and get_stable_address(far_gateway) in get_gateways(router)
+    )
+    near_gateway.run_command("nft delete table inet test")
+    router.run_command("nft list table inet vento_pins")
+    router.add_firewall_rule("forward", "ct state invalid drop")
+    router.add_firewall_rule("input", "icmpv6 type packet-too-big ct state != related drop")
+    server = near_gateway if is_transit else router
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
 

@@ -94,8 +94,9 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
                                     const Ipv6Prefix& stable_prefix) {
   // On a node without an edge, this table is what enables connection tracking.
   table.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
-  queue_tunnel_exemptions(table, "raw");
+  queue_tunnel_exemption(table, "raw");
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
+  queue_tunnel_error_exemption(table, "prerouting");
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
   table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
   for (const bool is_ipv4 : {false, true}) {

@@ -290,7 +290,8 @@ void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
   for (const auto& [chain, hook] :
        {std::pair{"raw_prerouting", NF_INET_PRE_ROUTING}, {"raw_output", NF_INET_LOCAL_OUT}}) {
     table_.queue_base_chain(chain, hook, kRawPriority);
-    queue_tunnel_exemptions(table_, chain);
+    queue_tunnel_exemption(table_, chain);
+    queue_tunnel_error_exemption(table_, chain);
   }
   const auto add_lookup_rule = [&] {
     return table_.queue_rule("raw_prerouting").match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName));

@@ -71,12 +71,16 @@ inline RuleWriter match_bridged_frame(const RuleWriter& rule, std::string_view n
 
 /// Exempts the tunnel's packets from connection tracking, where every encapsulated flow of the mesh would
 /// take an entry.
-inline void queue_tunnel_exemptions(NftablesTable& table, const char* chain) {
+inline void queue_tunnel_exemption(NftablesTable& table, const char* chain) {
   table.queue_rule(chain)
       .match_udp_ports(kTunnelPort, kTunnelPort)
       .match_prefix(AddressField::kDestination, kLocatorSpace)
       .skip_tracking();
-  // An error that quotes an untracked packet would be invalid, and other firewalls drop those.
+}
+
+/// An error that quotes an untracked packet would be invalid, and other firewalls drop those. In a chain that
+/// follows connection tracking, an error about a tracked packet stays related.
+inline void queue_tunnel_error_exemption(NftablesTable& table, const char* chain) {
   constexpr std::uint32_t kQuoteOffset = sizeof(icmp6_hdr);
   table.queue_rule(chain)
       .match_prefix(AddressField::kDestination, kLocatorSpace)
