@@ -10,6 +10,6 @@ In between they were members, but the record showed neither a locator nor an ide
 
 **Fix.** From 2 s before a locator's deadline, the log lists its groups as an identity, as it does until a new locator is active. The checker is unchanged.
 
-**Cost.** The end of any identity is logged up to 2 s late while a locator expires.
+A model's review found that the first version also logged the end of every other identity up to 2 s late, which could have hidden a split. It now adds only those groups.
 
 **Test.** `test_groups_of_a_locator_are_logged_as_an_identity_before_the_kernel_expires_it` failed 8 of 8 times without the fix, and passed 8 of 8 times with it.

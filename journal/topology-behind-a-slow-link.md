@@ -8,6 +8,6 @@
 
 **Fix.** The timeout grows with the cost of the path's slowest link, up to 20 s. In the same case 8 of 8 collections were complete, after 2 to 53 s.
 
-**Cost.** A node behind such a link that never replies delays the result by up to a minute.
+**Cost.** A node that never replies, such as a daemon that has just restarted, delays the result if its path has a high cost: a model tester measured 80 s instead of 8 s behind an `interface-cost` of 2,000.
 
 **Test.** `SlowCollection.WaitsForAReportBehindASlowLink` fails without the fix (simulated).

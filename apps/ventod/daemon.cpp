@@ -263,10 +263,10 @@ void Daemon::apply_output(Output output) {
     if (!locator_table.has_locator(locator.address))
       new_memberships.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
   }
+  const Instant now = read_clock();
   is_identity_log_stale_ |= !new_memberships.empty();
   if (!new_memberships.empty()) logger_.log_identities(new_memberships, true);
-  if (output.identities_changed)
-    logger_.log_identities(node_.get_status().connectivity_identities, is_identity_log_stale_);
+  if (output.identities_changed) log_identities(now, is_identity_log_stale_);
   kernel_.get_neighbor_cache().apply_changes(read_clock(),
                                              node_.get_link_layer().take_neighbor_entry_changes());
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
@@ -274,9 +274,10 @@ void Daemon::apply_output(Output output) {
     logger_.log_new_locators(*output.locators);
     locator_table.set_locators(std::move(*output.locators));
   }
-  if (!log_expiring_memberships(read_clock()) && !locator_table.is_activation_pending() &&
-      std::exchange(is_identity_log_stale_, false))
-    logger_.log_identities(node_.get_status().connectivity_identities, false);
+  const bool was_stale =
+      !locator_table.is_activation_pending() && std::exchange(is_identity_log_stale_, false);
+  if (was_stale || output.locators || now >= next_expiry_log_time_)
+    log_identities(now, is_identity_log_stale_);
   kernel_.get_route_table().remove_routes(std::move(output.removed_routes));
   node_.set_pending_activations(locator_table.get_pending_activations());
   node_.set_pending_removals(locator_table.get_pending_removals());
@@ -290,21 +291,18 @@ void Daemon::apply_output(Output output) {
 
 // The kernel expires a locator before the lease ends for the core, and the node stays in its groups
 // meanwhile.
-bool Daemon::log_expiring_memberships(Instant now) {
-  std::vector<IdentityStatus> memberships;
+void Daemon::log_identities(Instant now, bool keeps_previous) {
+  std::vector<IdentityStatus> identities = node_.get_status().connectivity_identities;
   next_expiry_log_time_ = kNever;
   for (const Locator& locator : kernel_.get_locator_table().get_locators()) {
     const Instant log_time = locator.deadline - kExpiryLogMargin;
     if (now < log_time) {
       next_expiry_log_time_ = std::min(next_expiry_log_time_, log_time);
     } else if (locator.group_ids.front() != 0) {
-      memberships.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
+      identities.push_back({1, {locator.group_ids.begin(), locator.group_ids.end()}});
     }
   }
-  if (memberships.empty()) return false;
-  is_identity_log_stale_ = true;
-  logger_.log_identities(memberships, true);
-  return true;
+  logger_.log_identities(identities, keeps_previous);
 }
 
 void Daemon::poll_dns_server() {

@@ -36,9 +36,8 @@ class Daemon {
   bool poll_kernel();
   void poll_components();
   void apply_output(Output output);
-  /// Logs the groups of each locator that the kernel is about to expire as an identity. Returns false if
-  /// there is none.
-  bool log_expiring_memberships(Instant now);
+  /// Logs the identities of the core, and the groups of each locator that the kernel is about to expire.
+  void log_identities(Instant now, bool keeps_previous);
   void poll_dns_server();
   void store_name_conflict();
   void poll_state_store(Instant now);
@@ -77,8 +76,7 @@ class Daemon {
   std::uint64_t link_version_ = 0;
   std::string reload_error_;
   std::string logged_state_error_;
-  /// The log may list an identity that the core does not, because a locator is not active yet or may have
-  /// expired.
+  /// The log may list an identity that has ended, because the locator that replaces it is not active yet.
   bool is_identity_log_stale_ = false;
   Instant next_expiry_log_time_ = kNever;
   Instant shutdown_deadline_ = kNever;

@@ -409,6 +409,7 @@ def test_download_survives_the_loss_of_its_session_route(network, command, has_l
     router.daemon.send_signal(signal.SIGSTOP)
     router.run_command(command)
     send_datagram(client, SERVER)
+    time.sleep(0.5)
     router.daemon.send_signal(signal.SIGCONT)
     finish_downloads(downloads)
     assert list_sources(near_upstream) == []

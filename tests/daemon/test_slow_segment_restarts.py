@@ -71,9 +71,11 @@ def test_quick_upgrade_renumbers_nobody(released_daemon, network, monkeypatch):
         host.stop_daemon()
         host.start_daemon()
         time.sleep(RESTART_INTERVAL_S)
+    deadline = time.monotonic() + 30
+    wait_until(lambda: has_one_network(hosts) or time.monotonic() > deadline, 60)
+    outcome = has_one_network(hosts), [host.get_kernel_locators() for host in hosts]
     with expect_known_issue():
-        wait_until(lambda: has_one_network(hosts))
-        assert [host.get_kernel_locators() for host in hosts] == locators
+        assert outcome == (True, locators)
 
 
 @mark_known_issue("the retries of all pairs keep the shared queue full", is_intermittent=True)
@@ -85,6 +87,7 @@ def test_restart_behind_a_shared_queue_ends_no_other_adjacency(network):
     hosts[0].stop_daemon()
     hosts[0].start_daemon()
     time.sleep(30)
+    is_settled = has_one_network(hosts)
     with expect_known_issue():
         assert all(len(host.get_events("neighbor_lost")) <= 1 for host in hosts[1:])
-        assert has_one_network(hosts)
+        assert is_settled

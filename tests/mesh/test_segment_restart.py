@@ -1,17 +1,19 @@
 """Simulates a restart of all daemons on a chain of shared segments with a long round trip."""
 
 import json
+import re
 import subprocess
 from itertools import combinations
 
+import pytest
 from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 SEGMENT_SIZE = 12
 
 
-def find_failed_seed(tmp_path, seeds, segment_count, **link_attributes):
-    """Returns the first seed under which the restart breaks a promise, or None."""
+def list_violations(tmp_path, seeds, segment_count, **link_attributes):
+    """Yields the messages of the violations under each seed. A duplicate is an error."""
     nodes = list(range(segment_count * (SEGMENT_SIZE - 1) + 1))
     scenario = {
         "nodes": [{"id": node} for node in nodes],
@@ -26,21 +28,35 @@ def find_failed_seed(tmp_path, seeds, segment_count, **link_attributes):
     }
     scenario_path = tmp_path / "scenario.json"
     scenario_path.write_text(json.dumps(scenario))
-    command = [get_program_path("vento-sim"), "run", scenario_path]
+    report_path = tmp_path / "report.json"
+    command = [get_program_path("vento-sim"), "run", scenario_path, "--report", report_path]
     for seed in seeds:
         status = subprocess.run([*command, f"--seed={seed}"]).returncode
-        assert status in (0, 1)
-        if status == 1:
-            return seed
-    return None
+        promises = json.loads(report_path.read_text())["promises"]
+        assert promises["unique_addresses"]["status"] == "held"
+        messages = [violation["message"] for check in promises.values() for violation in check["violations"]]
+        assert status == int(bool(messages))
+        yield from messages
 
 
 def test_traffic_returns_in_time_on_fast_segments(tmp_path):
-    assert find_failed_seed(tmp_path, range(1, 4), 7, delay_ms=30, rate_kbit=20000) is None
+    assert list(list_violations(tmp_path, range(1, 4), 7, delay_ms=30, rate_kbit=20000)) == []
 
 
-@mark_known_issue("after a joint restart on slow segments, a stable address is out for over 12 s")
-def test_traffic_returns_in_time_on_slow_segments(tmp_path):
-    failed_seed = find_failed_seed(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)
+OUTAGE = mark_known_issue("after a joint restart on slow segments, a stable address is out for over 12 s")
+ROUTE_FAILURE = mark_known_issue("after that restart, a route can loop or be lost", is_intermittent=True)
+
+
+@pytest.mark.parametrize(
+    "pattern",
+    [
+        pytest.param("stable address.*for over 12 s", marks=OUTAGE),
+        pytest.param("loops|lost its route", marks=ROUTE_FAILURE),
+    ],
+    ids=["outage", "routes"],
+)
+def test_traffic_returns_in_time_on_slow_segments(tmp_path, pattern):
+    messages = list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)
+    message = next((message for message in messages if re.search(pattern, message)), None)
     with expect_known_issue():
-        assert failed_seed is None
+        assert message is None
