@@ -1,6 +1,6 @@
 # Open failures of the fault campaign
 
-**Found by** 21,000 fresh **simulated** `mixed` seeds, 30300171 by `move-timeouts` and 61000052 by `radio`. Each is traced, and no fix has been tried. `test_open_replay_lacks_its_symptom` replays them as expected failures.
+**Found by** 21,000 fresh **simulated** `mixed` seeds, 30300171 and 77100026 by `move-timeouts` and 61000052 by `radio`. All but the last are traced, and no fix has been tried. `test_open_replay_lacks_its_symptom` replays them as expected failures.
 
 | Seed | Symptom | Cause | Obstacle |
 |---|---|---|---|
@@ -10,3 +10,4 @@
 | 30202229 | A flow to a stable address loses 12 of 983 packets | Five nodes started with the target's key. The sender took one of them for a successor, until that clone yielded. Seed 30202249 lost one packet as a clone yielded | A successor and a clone differ only in that the original still answers |
 | 30300171 | A flow is out for over 12 s | All members of a group restarted, so their inherited locators had no routes after 4 s. They got new ones only after 17 s, because Notify waited for paused daemons | The inherited locator of a group of one does work, and a node cannot tell the two cases apart |
 | 61000052 | The checker reports that a detour still connects a group after 60 s | A false report. All 160 running holders renumbered out of the split group, 21 s after the split. A merge and a division took many of them back under new slots before their old locators were removed, so the checker saw uninterrupted holders | The checker has to tell such a return from a move within a part, and must not become less strict |
+| 77100026 | A flow to a stable address is out for over 12 s after a merge | Both networks had a node with the target's key. The merge was interrupted once, and the target yielded its address only 11.4 s after the link had come up. The lookups were not traced | |

@@ -19,6 +19,7 @@ OPEN_SEEDS = [
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
     (61000052, "only a detour connects", "the checker misses a renumbering that a quick return follows"),
+    (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
 ]
 
 
