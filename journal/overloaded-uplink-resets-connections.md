@@ -8,6 +8,9 @@ both downloads of a home ended. Three runs with other queues and loads kept the 
 **Fix.** The refusal says whether only the health check fails (`is_temporary`). The client changes at once, as before, and treats the gateway
 like a silent one: its TCP connections stay with it for 50 s, and for good if it accepts again. Without another gateway the session stays.
 
+A model tester of gateways then found that such a refusal skipped a healthy former gateway while a probe to it was in flight, and a third gateway displaced it.
+A former gateway that has accepted now counts as silent only after 3 s without an answer.
+
 **Fix of the check.** A late reply always counted, but a queue that fills at once leaves a gap between two replies. The edge firewall now counts TCP acknowledgments without data
 from each announced prefix, which show that the uplink delivers in both directions. Each keeps the check alive for 0.7 s, up to 5 s after the last echo reply.
 They count for the other prefixes on the same uplink only while their own echo replies are missing too.

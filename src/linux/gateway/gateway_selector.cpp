@@ -226,11 +226,18 @@ SessionMessage GatewaySelector::make_request(Instant now) const {
   return {SessionMessageKind::kRequest, is_ipv4_, nonce_, now.time_since_epoch()};
 }
 
+// A withdrawal causes a probe to the former gateway too, whose answer may arrive after the refusal.
+bool GatewaySelector::is_former_gateway_usable(Instant now) const {
+  const auto& former = former_gateway_;
+  return former.id != 0 && (former.failure_time == kNever ||
+                            (former.has_accepted && now < former.failure_time - kRouteRetentionTime + kMaxRoundTrip));
+}
+
 bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
   if (!is_temporary) {
     end_session(now);
     if (is_confirmed()) return true;
-  } else if (const FormerGateway former = former_gateway_; former.id != 0 && former.failure_time == kNever) {
+  } else if (const FormerGateway former = former_gateway_; is_former_gateway_usable(now)) {
     select_gateway(now, former.id, State::kConfirmed);
     ipv4_address_ = former.ipv4_address;
     return true;
@@ -247,6 +254,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
                           ? FormerGateway{sender, reply.ipv4_address, now + kFormerGatewayProbeInterval}
                           : FormerGateway{};
   }
+  if (sender == former_gateway_.id) former_gateway_.has_accepted = is_accepted;
   if (sender != gateway_) {
     if (!is_accepted || failure_time_ == kNever || !has_gateway(candidates_, sender)) return false;
     Alternative& alternative = alternatives_[sender];

@@ -49,6 +49,8 @@ class GatewaySelector {
     Instant next_probe{};
     /// kNever unless a probe is unanswered.
     Instant failure_time = kNever;
+    /// Its last answer since it became the former gateway was an acceptance.
+    bool has_accepted = false;
   };
 
   GatewaySelector(bool is_ipv4, std::uint64_t nonce) : is_ipv4_(is_ipv4), nonce_(nonce) {}
@@ -106,6 +108,7 @@ class GatewaySelector {
   bool poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due);
   /// Returns true if a poll is due at once.
   bool handle_refusal(Instant now, bool is_temporary);
+  [[nodiscard]] bool is_former_gateway_usable(Instant now) const;
   void clear_suspicion();
   std::vector<GatewayId> list_probe_targets(Instant now);
   [[nodiscard]] Duration get_timeout() const;

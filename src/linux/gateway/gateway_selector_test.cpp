@@ -65,6 +65,24 @@ TEST_F(GatewaySelectorTest, FirstPacketsBelongToTheRoutedGatewayOfThePreviousPol
   }
 }
 
+TEST_F(GatewaySelectorTest, TemporaryRefusalSelectsTheFormerGatewayWhileAProbeToItIsInFlight) {
+  accepting = {2};
+  run_for(2s);
+  accepting = {1, 2, 3};
+  input.candidates = {3, 2, 1};
+  run_for(5s);
+  ASSERT_EQ(selector.get_gateway(), 2U);
+  // The withdrawal changes the epoch, so one poll probes both, and the former gateway answers last.
+  ++input.epoch;
+  is_refusal_temporary = true;
+  accepting = {3};
+  refusing = {2};
+  run_for(600ms);
+  accepting = {1, 3};
+  run_for(2s);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
 TEST_F(GatewaySelectorTest, StaysWhenANearerGatewayAppears) {
   input = {.candidates = {2}, .routed_gateway = 2, .has_sent = true};
   run_for(10min);
