@@ -164,11 +164,8 @@ def test_only_a_routing_protocol_reaches_the_lan_from_a_mesh_link(network, pair)
     wait_until(lambda: not send_datagram(peer, LAN_HOST, 1, "10.9.0.2"), 5)
 
 
-@pytest.mark.parametrize("route_options, source", [("", "10.9.0.1"), ("src 10.9.1.1", "10.9.1.1")])
-def test_lan_reaches_the_internet_through_the_default_route_of_another_protocol(
-    network, pair, route_options, source
-):
-    router, peer = pair
+def add_lan_beside_another_protocol(network, router, peer):
+    """Returns a LAN host of `router`. `peer` has a server, and no route to the LAN."""
     run_script(
         router,
         "sysctl net.ipv4.ip_forward=1",
@@ -181,11 +178,35 @@ def test_lan_reaches_the_internet_through_the_default_route_of_another_protocol(
         f"ip address add {IPV4_SERVER} dev lo",
     )
     start_server(peer)
-    host, _ = add_lan_server(network, router)
+    return add_lan_server(network, router)[0]
+
+
+@pytest.mark.parametrize(
+    "has_return_route",
+    [
+        True,
+        pytest.param(False, marks=mark_known_issue("another protocol's default route takes an unrouted LAN")),
+    ],
+)
+def test_lan_keeps_its_source_on_a_default_route_without_a_preferred_source(network, pair, has_return_route):
+    router, peer = pair
+    host = add_lan_beside_another_protocol(network, router, peer)
+    peer.run_command("ip route add 192.168.1.0/24 via 10.9.0.1")
+    router.run_command("ip route add default via 10.9.0.2 proto babel")
+    assert wait_until(lambda: send_datagram(host, IPV4_SERVER), 10) == LAN_HOST
+    if not has_return_route:
+        peer.run_command("ip route delete 192.168.1.0/24")
+    with expect_known_issue():
+        assert send_datagram(host, IPV4_SERVER, 3)
+
+
+def test_lan_reaches_the_internet_through_the_default_route_of_another_protocol(network, pair):
+    router, peer = pair
+    host = add_lan_beside_another_protocol(network, router, peer)
     flow = UdpFlow(host, IPV4_SERVER)
     flow.query_source()
-    router.run_command(f"ip route add default via 10.9.0.2 proto babel {route_options}")
-    wait_until(lambda: flow.query_source() == source, 10)
+    router.run_command("ip route add default via 10.9.0.2 proto babel src 10.9.1.1")
+    wait_until(lambda: flow.query_source() == "10.9.1.1", 10)
     assert transfer_bytes(host, IPV4_SERVER, 100_000, 10)
     peer.run_command("ip route add 192.168.1.0/24 via 10.9.0.1")
     assert send_datagram(host, "10.9.0.2", 5) == LAN_HOST

@@ -50,17 +50,17 @@ Translation make_masquerading(const LinkEntry& link, const Ipv6Prefix& prefix,
 }
 
 /// Such a default route wins over the session, and its network may have no route to a private LAN. The LAN
-/// gets the source address of the node's own packets.
+/// gets the route's preferred source. The address of an interface may have no return route, and would change
+/// with the route.
 void add_mesh_translations(EdgePolicy& policy, const LinkMap& links, InterfaceIndex lan_index,
                            const UplinkTable& uplink_table) {
   const IpRoute* route = uplink_table.find_selected_route(kIpv4Space);
-  if (route == nullptr || policy.ipv4.is_gateway) return;
+  if (route == nullptr || route->preferred_source == Ipv6Address{} || policy.ipv4.is_gateway) return;
   const LinkEntry& link = links.at(route->interface_index);
   if (!policy.shared_routes.contains({link.name, kIpv4Space})) return;
   Translation translation = make_masquerading(link, kIpv4Space, uplink_table);
   translation.spares_answered_flows = true;
-  if (route->preferred_source != Ipv6Address{}) translation.address = route->preferred_source;
-  if (!translation.address && translation.preferred_addresses.empty()) return;
+  translation.address = route->preferred_source;
   for (const Ipv6Prefix& subnet : uplink_table.list_subnets(lan_index)) {
     translation.source = subnet;
     if (std::ranges::any_of(kPrivateIpv4Prefixes, [&](const auto& space) { return space.contains(subnet); }))

@@ -229,8 +229,9 @@ SessionMessage GatewaySelector::make_request(Instant now) const {
 // A withdrawal causes a probe to the former gateway too, whose answer may arrive after the refusal.
 bool GatewaySelector::is_former_gateway_usable(Instant now) const {
   const auto& former = former_gateway_;
-  return former.id != 0 && (former.failure_time == kNever ||
-                            (former.has_accepted && now < former.failure_time - kRouteRetentionTime + kMaxRoundTrip));
+  return former.id != 0 &&
+         (former.failure_time == kNever ||
+          (former.has_accepted && now < former.failure_time - kRouteRetentionTime + kMaxRoundTrip));
 }
 
 bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
