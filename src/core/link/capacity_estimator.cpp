@@ -10,6 +10,8 @@ constexpr std::int64_t kShaperBurstSize = 4096;
 /// A train with a lower rate counts as slow.
 constexpr std::int64_t kMinMeasuredCapacity = kDefaultCapacity * 3 / 2;
 constexpr std::int64_t kMinTrainSize = 400;
+/// Fewer large packets may all have met one queue.
+constexpr int kMinLargePacketCount = 3;
 constexpr Duration kMinTrainDuration = 50us;
 constexpr Duration kMaxTrainDuration = 10s;
 constexpr Duration kShortRoundTrip = 5ms;
@@ -101,6 +103,8 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
   uses_shared_result_ =
       !is_measured_ && (min_round_trip < kMaxRadioRoundTrip ||
                         (is_shared && is_similar_round_trip(min_round_trip, schedule_.round_trip)));
+  shared_result_limit_ =
+      min_round_trip < kMaxRadioRoundTrip ? kMaxCapacity : compute_shared_result_limit(min_round_trip);
   // While the neighbor stalls, no round trip is short.
   if (2 * min_round_trip < limiting_round_trip_) {
     limiting_round_trip_ = schedule_.backoff = {};
@@ -148,6 +152,24 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
     schedule_.capacity = std::max(schedule_.capacity, kDefaultCapacity);
   uses_shared_result_ &= !is_measured_;
   has_result_ |= capacity_ > kDefaultCapacity || schedule_.backoff > 0s;
+}
+
+std::int64_t CapacityEstimator::PacketSample::compute_rate(Duration min_round_trip) const {
+  return size * 1s / std::max(round_trip - min_round_trip, Duration(1us));
+}
+
+void CapacityEstimator::record_packet(std::int64_t size, Duration round_trip, Duration min_round_trip) {
+  if (size < kMinTrainSize) return;
+  large_packet_count_ = std::min(large_packet_count_ + 1, kMinLargePacketCount);
+  const PacketSample sample{size, round_trip};
+  if (sample.compute_rate(min_round_trip) > fastest_packet_.compute_rate(min_round_trip))
+    fastest_packet_ = sample;
+}
+
+std::int64_t CapacityEstimator::compute_shared_result_limit(Duration min_round_trip) const {
+  if (large_packet_count_ < kMinLargePacketCount) return kMaxCapacity;
+  const std::int64_t rate = fastest_packet_.compute_rate(min_round_trip);
+  return rate > kMinMeasuredCapacity ? rate : kDefaultCapacity;
 }
 
 bool CapacityEstimator::may_be_fast(Duration min_round_trip) const {

@@ -61,6 +61,9 @@ class CapacityEstimator {
 
   /// `is_shared` is true if the interface has other neighbors.
   void record_train(Instant now, const TrainReport& train, Duration min_round_trip, bool is_shared = false);
+  /// Records the `round_trip` of a packet of `size` bytes. On a link with a long round trip, the time that
+  /// large packets take beyond `min_round_trip` limits the capacity inherited from other neighbors.
+  void record_packet(std::int64_t size, Duration round_trip, Duration min_round_trip);
   /// Records by how much a round trip exceeded the minimum. A standing queue lowers the estimate.
   void record_excess_delay(Instant now, Duration excess_delay);
   /// Returns how many padded packets to send at once: 0 if the link was tried or found slow recently.
@@ -71,7 +74,8 @@ class CapacityEstimator {
   int start_short_trial(Instant now, Duration retry_timeout);
   /// In bytes per second.
   [[nodiscard]] std::int64_t get_capacity() const {
-    return uses_shared_result_ ? std::max(capacity_, schedule_.capacity) : capacity_;
+    return uses_shared_result_ ? std::max(capacity_, std::min(schedule_.capacity, shared_result_limit_))
+                               : capacity_;
   }
   /// Returns whether a recent train was undisturbed, so that another would only use up the budget.
   [[nodiscard]] bool is_exact(Instant now) const { return now < exact_until_; }
@@ -79,9 +83,23 @@ class CapacityEstimator {
   [[nodiscard]] bool may_be_fast(Duration min_round_trip) const;
 
  private:
+  struct PacketSample {
+    std::int64_t size = 0;
+    Duration round_trip{};
+
+    /// Returns the bytes per second at which `size` takes the excess of `round_trip` over `min_round_trip`.
+    [[nodiscard]] std::int64_t compute_rate(Duration min_round_trip) const;
+  };
+
+  [[nodiscard]] std::int64_t compute_shared_result_limit(Duration min_round_trip) const;
+
   TrialSchedule& schedule_;
 
   std::int64_t capacity_ = kDefaultCapacity;
+  std::int64_t shared_result_limit_ = kMaxCapacity;
+  /// The large packet with the highest rate. It is kept as a sample, because the minimum round trip can fall.
+  PacketSample fastest_packet_;
+  int large_packet_count_ = 0;
   Instant queue_seen_at_;
   Instant exact_until_ = Instant::min();
   /// The minimum round trip for whose jitter a fast train has counted as slow, or 0.

@@ -230,6 +230,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
       }
+      capacity_estimator_.record_packet(packet->size, round_trip, quality_.get_min_round_trip());
       capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
       const Duration excluded_delay = received_.contains(fields.number - 1)

@@ -332,6 +332,46 @@ TEST(CapacityEstimatorTest, ResultStandsForOtherNeighborsOfASegmentWithASimilarR
   EXPECT_EQ(estimate_capacity(45ms, false), link_detail::kDefaultCapacity);
 }
 
+TEST_P(ChannelTest, SlowStationDoesNotKeepTheCapacityOfAFastSegment) {
+  Network network(GetParam(), {.delay = 30ms, .rate_kbit = 20'000}, 3);
+  network.hosts.back().stalled_until = network.now + 10s;
+  network.run_for(20s);
+  Host& sender = network.left;
+  const auto get_pacing_rate = [&](int index) {
+    return sender.link->get_neighbors().at(index).pacing_rate_kbit;
+  };
+  const auto fast_rate_kbit = get_pacing_rate(0);
+  ASSERT_GT(fast_rate_kbit, 300U);
+  ASSERT_EQ(get_pacing_rate(1), fast_rate_kbit);
+  // The messages go only to the last host, and are spaced so that they form no train.
+  sender.conditions.rate_kbit = 300;
+  sender.sent_packets.clear();
+  for (int index = 0; index < 100; ++index) {
+    sender.send_messages(Priority::kRouting, 1, 1000);
+    network.run_for(50ms);
+  }
+  EXPECT_LT(sender.get_peak_byte_count(), 300'000U / 8);
+  EXPECT_EQ(get_pacing_rate(0), fast_rate_kbit);
+}
+
+TEST(CapacityEstimatorTest, DelayOfLargePacketsLimitsTheInheritedCapacity) {
+  link_detail::TrialSchedule schedule{.capacity = 600'000, .round_trip = 60ms};
+  link_detail::CapacityEstimator estimator(schedule);
+  const auto record_packet = [&](std::int64_t size, Duration round_trip, Duration min_round_trip) {
+    estimator.record_packet(size, round_trip, min_round_trip);
+    estimator.record_train(Instant{1h}, {}, min_round_trip, true);
+    return estimator.get_capacity();
+  };
+  // The first packet sets the minimum round trip, which must not count as an infinite rate later.
+  record_packet(400, 74ms, 74ms);
+  EXPECT_EQ(record_packet(100, 64ms, 64ms), 600'000);
+  EXPECT_EQ(record_packet(1000, 90ms, 64ms), 600'000);
+  EXPECT_EQ(record_packet(1000, 90ms, 64ms), link_detail::kDefaultCapacity);
+  EXPECT_EQ(record_packet(1000, 74ms, 64ms), 100'000);
+  EXPECT_EQ(record_packet(1000, 65ms, 64ms), 600'000);
+  EXPECT_EQ(record_packet(1000, 150ms, 64ms), 600'000);
+}
+
 TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
   const auto fail_test = [](Priority, ByteSpan) { FAIL() << "no message is complete"; };
   const Bytes data(kMaxMessageSize / 2 + 1);
