@@ -24,6 +24,8 @@ in a failure. Acknowledgments from an unchecked prefix would hide a failure of t
 **Cost.** After a real upstream failure, TCP connections stall for 50 s before they are reset, and a client without another gateway gets no local error for as long.
 If the check fails, UDP flows still get another public address. Version 0.2.0 skips the field and never sends it, so both ends need the fix.
 
+A model tester of the fix showed that IPv4 uploads still fail a check that has only IPv6 hosts. Counting IPv4 acknowledgments for it would delay the detection of every IPv6 outage to 5 s, so that stays open.
+
 **Tests.** `test_acknowledgments_extend_the_health_check_timeout_up_to_a_limit`, `test_upstream_failure_during_an_upload_is_found_in_time`,
 `test_ipv6_upload_extends_the_ipv4_timeout_only_if_both_checks_are_overdue`,
 `test_downloads_survive_a_failed_health_check`, `GatewaySelectorTest.TemporaryRefusal*`.

@@ -44,3 +44,6 @@ We limited the allowance to what the interface had sent above the link's rate, a
 A model tester of that change showed that plain traffic made healthy links defective and moved their routes: downloads to another station of an access point in 11 of 11 runs, and
 another router's traffic in a shared bridge in 10 of 10. Neither end sees what fills such a queue, so we undid the change.
 `test_burst_of_another_host_in_a_shared_queue_is_no_defect[loaded]` fails with it.
+
+The allowance for inbound load relies on the neighbor to test its own direction, which 0.2.0 does not. Beside such a neighbor, a model tester measured 26.6 s instead of 4.1 s with 300 kbit/s of inbound UDP.
+We keep the allowance, since without it plain downloads make healthy links defective.

@@ -1,6 +1,7 @@
 """IPv4 for LAN hosts, and clients that stay with their gateway. The settings are the operator's guide's."""
 
 import re
+import select
 import signal
 import socket
 import subprocess
@@ -584,3 +585,26 @@ def test_download_survives_a_nearer_gateway_before_the_first_answer(network, cha
     far.run_command("nft delete table inet test")
     with expect_known_issue():
         finish_downloads(downloads)
+
+
+@mark_known_issue("a restored connection mark replaces the packet mark of a slot")
+def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network):
+    near, router, _, far = network.start_chain(4)
+    upstream = add_gateway(network, near)
+    add_gateway(network, far, 1)
+    client = add_home(network, router)
+    wait_until(lambda: send_datagram(client, SERVER) and get_gateways(router) == {get_stable_address(near)})
+    chain = "chain restore { type filter hook prerouting priority -149; meta mark set ct mark; }"
+    router.run_command(["nft", f"table inet own {{ {chain}; }}"])
+    listener, connection = (open_socket(host, SERVER, socket.SOCK_STREAM) for host in (upstream, client))
+    listener.bind((SERVER, 0))
+    listener.listen()
+    connection.connect(listener.getsockname())
+    server = network.resources.enter_context(listener.accept()[0])
+    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    wait_until(lambda: send_datagram(client, SERVER) and get_stable_address(far) in get_gateways(router))
+    connection.send(b"x")
+    time.sleep(1)
+    near.run_command("nft delete table inet test")
+    with expect_known_issue():
+        assert select.select([server], [], [], 10)[0]
