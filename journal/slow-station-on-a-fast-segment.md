@@ -14,6 +14,8 @@ The highest such rate counts, once three packets of at least 400 bytes have give
 **Failed attempt.** Ending the inheritance at the first slow train left 23%. One neighbor relayed 49 kB without forming a train.
 
 **Cost.** A fast neighbor whose large packets all meet a queue gets less than the segment's capacity, until one is prompt or a trial measures the pair. No packet is added, and the wire format is the same.
+Six simulated joint restarts had the same outages as before. Four with real daemons had outages of 7.1 to 11.0 s and settled in 26 to 44 s, against 4.6 to 6.7 s and 13 to 20 s in two without the fix.
+The relay of the lab stalled only in the runs with the fix, so the cause of that difference is not established.
 
 **Still open.** With a round trip under 20 ms, the inherited capacity has no limit. The same mesh with a round trip of 8 ms took 36%. Version 0.2.0 took 37%.
 The limit is untested there: a busy host delays packets by as much as a slow link does, and dense segments depend on the inherited capacity.
