@@ -587,24 +587,72 @@ def test_download_survives_a_nearer_gateway_before_the_first_answer(network, cha
         finish_downloads(downloads)
 
 
-@mark_known_issue("a restored connection mark replaces the packet mark of a slot")
-def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network):
+def add_mark_rule(router, hook, rule):
+    """Adds `rule` at the priority of an iptables `mangle` chain, and at that of an ordinary filter."""
+    kind = "route" if hook == "output" else "filter"
+    for index, priority in enumerate((-149, 1)):
+        chain = f"chain marks{index} {{ type {kind} hook {hook} priority {priority}; {rule}; }}"
+        router.run_command(["nft", f"table inet own {{ {chain}; }}"])
+
+
+def fail_gateway_of_connections(network, hook, rule):
+    """Returns a home router, its client, and for each of SERVERS both ends of a connection through the former
+    gateway. That gateway's tunnel has failed, and works again."""
     near, router, _, far = network.start_chain(4)
     upstream = add_gateway(network, near)
     add_gateway(network, far, 1)
-    client = add_home(network, router)
-    wait_until(lambda: send_datagram(client, SERVER) and get_gateways(router) == {get_stable_address(near)})
-    chain = "chain restore { type filter hook prerouting priority -149; meta mark set ct mark; }"
-    router.run_command(["nft", f"table inet own {{ {chain}; }}"])
-    listener, connection = (open_socket(host, SERVER, socket.SOCK_STREAM) for host in (upstream, client))
-    listener.bind((SERVER, 0))
-    listener.listen()
-    connection.connect(listener.getsockname())
-    server = network.resources.enter_context(listener.accept()[0])
+    host = add_home(network, router)
+    client = router if hook == "output" else host
+
+    def wait_for_gateway(gateway):
+        wait_until(
+            lambda: all([send_datagram(host, server) for server in SERVERS])
+            and get_gateways(router) == {get_stable_address(gateway)}
+        )
+
+    wait_for_gateway(near)
+    add_mark_rule(router, hook, rule)
+    connections = []
+    for address in SERVERS:
+        listener, connection = (open_socket(end, address, socket.SOCK_STREAM) for end in (upstream, client))
+        listener.bind((address, 0))
+        listener.listen()
+        connection.settimeout(10)
+        connection.connect(listener.getsockname())
+        connections.append((connection, network.resources.enter_context(listener.accept()[0])))
     near.add_firewall_rule("prerouting", "udp dport 26903 drop")
-    wait_until(lambda: send_datagram(client, SERVER) and get_stable_address(far) in get_gateways(router))
-    connection.send(b"x")
-    time.sleep(1)
+    wait_for_gateway(far)
     near.run_command("nft delete table inet test")
+    return router, client, connections
+
+
+def exchange_bytes(connection, server):
+    for sender, receiver in ((connection, server), (server, connection)):
+        sender.send(b"x")
+        assert receiver in select.select([receiver, sender], [], [], 10)[0]
+        assert receiver.recv(1) == b"x"
+
+
+@pytest.mark.parametrize("hook", ["prerouting", "output"])
+def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network, hook):
+    _, client, connections = fail_gateway_of_connections(network, hook, "meta mark set ct mark")
+    for ends in connections:
+        exchange_bytes(*ends)
+    assert all(transfer_bytes(client, server, 100_000, 10) for server in SERVERS)
+
+
+@mark_known_issue("a packet with another program's mark and no slot takes the present gateway")
+def test_connection_with_an_own_restored_mark_survives_an_outage(network):
+    rule = "ct mark set ct mark | 1 meta mark set ct mark"
+    _, _, (ipv6_ends, ipv4_ends) = fail_gateway_of_connections(network, "prerouting", rule)
+    exchange_bytes(*ipv4_ends)
     with expect_known_issue():
-        assert select.select([server], [], [], 10)[0]
+        exchange_bytes(*ipv6_ends)
+
+
+@pytest.mark.parametrize("hook", ["prerouting", "output"])
+def test_routing_rule_for_a_mark_applies_beside_a_former_gateway(network, hook):
+    router, client, _ = fail_gateway_of_connections(network, hook, f"tcp dport {PORT} meta mark set 1")
+    assert all(transfer_bytes(client, server, 1, 10) for server in SERVERS)
+    run_script(router, *(f"ip -{version} rule add fwmark 1 blackhole priority 100" for version in (4, 6)))
+    assert not any(transfer_bytes(client, server) for server in SERVERS)

@@ -7,9 +7,8 @@ namespace vento {
 namespace {
 
 constexpr std::uint32_t kClosingMetric = 1024;
+/// The chains of other programs neither see nor replace this mark.
 constexpr std::uint32_t kFirewallMark = 1U << 28;
-/// The chains of other programs neither see nor replace the mark.
-constexpr int kLastChainPriority = 1000;
 /// Reserved addresses, which no host has. A reverse path filter looks the LAN's sources up without the mark,
 /// and would reject them if their route were a `blackhole`.
 constexpr Ipv6Address kUnusedIpv6NextHop{0xfe, 0x80, 0,    0,    0,    0,    0,    0,

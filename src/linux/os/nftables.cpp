@@ -270,8 +270,7 @@ void NftablesTable::queue_chain(const char* name) {
 
 void NftablesTable::queue_unmarking_chain(std::uint32_t mark_bits) {
   constexpr const char* kChain = "unmark";
-  constexpr int kPriority = 1000;
-  queue_base_chain(kChain, NF_INET_POST_ROUTING, kPriority);
+  queue_base_chain(kChain, NF_INET_POST_ROUTING, kLastChainPriority);
   queue_rule(kChain).set_packet_mark(mark_bits, 0);
 }
 

@@ -14,6 +14,8 @@ namespace vento {
 inline constexpr int kRawPriority = -300;
 /// The priority of a chain that follows it, and precedes the destination translation.
 inline constexpr int kMarkingPriority = -150;
+/// The priority of a chain that follows those of other programs.
+inline constexpr int kLastChainPriority = 1000;
 
 enum class AddressField : std::uint8_t { kSource, kDestination };
 
@@ -60,6 +62,9 @@ class RuleWriter {
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
   RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
+  RuleWriter& match_packet_mark(std::uint32_t mask, std::uint32_t value) {
+    return load_metadata(NFT_META_MARK).apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
+  }
   /// `mask` and `value` are unions of IPS_ values.
   RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
   /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
