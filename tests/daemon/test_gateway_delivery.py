@@ -484,6 +484,22 @@ def test_firewall_that_overwrites_packet_marks_keeps_the_announcements(pair, hoo
     uplink.wait_for_flows([UdpFlow(client, SERVER)])
 
 
+def test_late_forwarding_probe_after_a_pause_keeps_the_announcements(network):
+    [gateway] = network.start_chain(1)
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    event_count = len(gateway.get_events("gateway"))
+    gateway.daemon.send_signal(signal.SIGSTOP)
+    # A busy kernel forwards the probes only after the daemon has read their counter.
+    gateway.add_firewall_rule("prerouting", "iif lo udp dport 26903 counter drop")
+    time.sleep(5)
+    gateway.daemon.send_signal(signal.SIGCONT)
+    wait_until(lambda: "packets 0 " not in gateway.run_command("nft list table inet test").stdout)
+    gateway.run_command("nft delete table inet test")
+    wait_until(lambda: set(get_states(gateway).values()) == {"announced"})
+    assert not [event for event in gateway.get_events("gateway")[event_count:] if "no_forwarding" in event]
+
+
 def test_local_process_without_the_probe_mark_cannot_send_into_the_tunnel(pair):
     router = pair[0]
     wait_until(lambda: "vento-stable" in router.run_command("ip link").stdout)

@@ -70,7 +70,9 @@ void ForwardingProbe::poll(Instant now, EdgeFirewall& firewall, const Ipv6Prefix
                            std::vector<Ipv6Address> destinations) {
   if (next_probe_ == kNever) restart_probes();
   if (now < next_probe_) return;
-  next_probe_ = now + interval_.take_interval();
+  // The time for which this process did not run says nothing about the firewalls.
+  if (now > scheduled_probe_ && expiry_ > scheduled_probe_) expiry_ += now - scheduled_probe_;
+  scheduled_probe_ = next_probe_ = now + interval_.take_interval();
   if (!socket_.is_open()) {
     socket_ = open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK);
     set_socket_option(socket_, SOL_SOCKET, SO_MARK, kForwardingProbeMark);

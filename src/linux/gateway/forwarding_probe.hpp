@@ -19,7 +19,7 @@ class ForwardingProbe {
   /// block.
   void poll(Instant now, EdgeFirewall& firewall, const Ipv6Prefix& stable_prefix,
             std::vector<Ipv6Address> destinations);
-  void stop_probes() { next_probe_ = kNever; }
+  void stop_probes() { scheduled_probe_ = next_probe_ = kNever; }
 
   [[nodiscard]] bool is_forwarding(Instant now) const { return now < expiry_; }
   [[nodiscard]] Instant get_next_deadline() const { return next_probe_; }
@@ -29,6 +29,8 @@ class ForwardingProbe {
   FileDescriptor socket_;
   Backoff interval_{20ms, 1s};
   Instant next_probe_ = kNever;
+  /// `next_probe_` without the effect of restart_probes.
+  Instant scheduled_probe_ = kNever;
   Instant expiry_{};
   std::uint64_t packet_count_ = 0;
 };
