@@ -14,5 +14,8 @@ the two gateways moves, restarts or changes its announcements.
 
 **Test.** `test_gateways_that_offer_the_same_destination_are_both_known`.
 
+**Open.** Until the first move, the two hide each other. Only the nodes between them hear both offers, so an earlier move would need a new message from those.
+`test_client_probes_both_gateways_that_start_together` is the expected failure.
+
 The collision in a partition has no test. Each gateway draws its destination at random, so a test would wait for 32 moves of about 6 s on average, and then
 need a healing that moves neither gateway.

@@ -254,8 +254,9 @@ def test_restart_of_a_gateway_without_a_health_check_keeps_a_one_way_flow(networ
     assert list_sources(far_uplink.upstream) == []
 
 
-def test_gateways_that_offer_the_same_destination_are_both_known(network):
-    near, client, relay, far = hosts = network.add_chain(4)
+def start_colliding_gateways(network):
+    """Returns a chain of four nodes whose ends choose the same destination for their first offers."""
+    near, _, _, far = hosts = network.add_chain(4)
 
     def draw_offer_destination(gateway):
         (gateway.state_directory / "state").unlink(missing_ok=True)
@@ -270,16 +271,45 @@ def test_gateways_that_offer_the_same_destination_are_both_known(network):
         states[destination] = (near.state_directory / "state").read_bytes()
     (far.state_directory / "state").write_bytes(states[destination])
     start_mesh(hosts)
-    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    return hosts
+
+
+def announce_together(gateways, relay):
     relay.daemon.send_signal(signal.SIGSTOP)
-    for gateway in (near, far):
+    for gateway in gateways:
         start_announcing(gateway)
     relay.daemon.send_signal(signal.SIGCONT)
+
+
+def test_gateways_that_offer_the_same_destination_are_both_known(network):
+    near, client, relay, far = start_colliding_gateways(network)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    announce_together([near, far], relay)
     flow = UdpFlow(client, SERVER)
     wait_until(lambda: flow.query_source() and client.get_report("status")["ipv6_gateway"])
     near_uplink.wait_for_flows([flow])
     near.add_firewall_rule("prerouting", 'iifname "mesh*" udp dport 26903 drop')
     far_uplink.wait_for_flows([flow], 20)
+
+
+@mark_known_issue("two offers with one destination hide each other until one of them moves")
+def test_client_probes_both_gateways_that_start_together(network):
+    near, client, relay, far = start_colliding_gateways(network)
+    Uplink(near, 1)
+    Uplink(far, 2)
+    far.add_firewall_rule("input", f"ip6 saddr {get_stable_address(client)} udp dport 26904 counter")
+    flow = UdpFlow(client, SERVER)
+
+    def has_probed_far_gateway():
+        flow.query_source(0.05)
+        return "packets 0 " not in far.run_command("nft list table inet test").stdout
+
+    # A client probes the next gateway with its first packets. No offer moves in its first 2 s.
+    deadline = time.monotonic() + 2
+    announce_together([near, far], relay)
+    wait_until(has_probed_far_gateway)
+    with expect_known_issue():
+        assert time.monotonic() < deadline
 
 
 @pytest.mark.parametrize(
