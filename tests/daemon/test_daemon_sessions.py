@@ -6,7 +6,7 @@ import signal
 import socket
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from ipaddress import ip_address
 from pathlib import Path
 
@@ -567,8 +567,9 @@ def test_idle_connection_survives_a_nearer_gateway_before_the_first_answer(netwo
     assert connection.recv(1) == bytes(1)
 
 
-@mark_known_issue("a busy connection follows a relay's route before the first answer", is_intermittent=True)
-def test_download_survives_a_nearer_gateway_before_the_first_answer(network, chain):
+@contextmanager
+def add_gateway_before_the_first_answer(network, chain):
+    """Yields the client's download through the far gateway, while its route leads to a nearer one."""
     router, relay, far = chain
     add_gateway(network, far, 1)
     wait_until_settled(chain)
@@ -576,15 +577,37 @@ def test_download_survives_a_nearer_gateway_before_the_first_answer(network, cha
     downloads = start_downloads(router, [SERVER])
     # The relay needs the client's locator to deliver the reset.
     relay.run_command(f"ping -c 1 -w 10 {get_stable_address(router)}")
+    # A client that has not yet polled the replies would count its pause as the gateway's silence.
+    time.sleep(0.5)
     # The client hears of the change late, as it does behind a slow link.
     router.daemon.send_signal(signal.SIGSTOP)
     add_gateway(network, relay)
     wait_until(lambda: send_datagram(router, SERVER, 0.1) == "2001:db8:2::2")
     time.sleep(0.3)
+    yield downloads
     router.daemon.send_signal(signal.SIGCONT)
     far.run_command("nft delete table inet test")
+    wait_until(lambda: router.get_events("gateway_selected"))
+
+
+def test_download_survives_a_nearer_gateway_before_the_first_answer(network, chain):
+    with add_gateway_before_the_first_answer(network, chain) as downloads:
+        pass
+    finish_downloads(downloads)
+
+
+@mark_known_issue("the session's gateway takes a connection that was opened through a nearer one")
+def test_connection_through_a_nearer_gateway_survives_the_first_answer(network, chain):
+    router, _, far = chain
+    with add_gateway_before_the_first_answer(network, chain):
+        connection = open_socket(router, SERVER, socket.SOCK_STREAM)
+        connection.settimeout(10)
+        connection.connect((SERVER, PORT))
+    wait_until(lambda: send_datagram(router, SERVER))
+    connection.sendall(b"1".zfill(12) + b"x")
     with expect_known_issue():
-        finish_downloads(downloads)
+        assert select.select([connection], [], [], 10)[0]
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
 
 
 def add_mark_rule(router, hook, rule):

@@ -1,5 +1,7 @@
 #include "gateway/edge_filter.hpp"
 
+#include <netinet/tcp.h>
+
 #include "gateway/advertisement_listener.hpp"
 #include "gateway/closing_routes.hpp"
 #include "gateway/edge_firewall.hpp"
@@ -51,6 +53,18 @@ void queue_internet_chain(NftablesTable& table, const EdgePolicy& policy) {
   RuleWriter state_rule = add_rule();
   if (!policy.admitted_uplinks.empty()) state_rule.match_family(NFPROTO_IPV4);
   state_rule.match_connection_states(~(kNewState | kReplyStates)).drop_packet();
+  // The hop-by-hop route can change before a client has its session, and the server would reset a connection
+  // that another gateway translates. The client retransmits through the tunnel.
+  if (policy.admitted_uplinks.empty()) {
+    add_rule()
+        .match_connection_status(IPS_CONFIRMED, 0)
+        .match_prefix(AddressField::kSource, kStableSpace)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName), NFT_CMP_NEQ)
+        .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(tcphdr, th_flags), 1)
+        .match_any_bit(std::uint8_t{TH_ACK})
+        .drop_packet();
+  }
   match_external_address(add_rule(), AddressField::kSource).set_verdict(NFT_JUMP, kExternalSourceChain);
   add_rule().match_prefix(AddressField::kDestination, kGlobalSpace, NFT_CMP_NEQ).drop_packet();
   for (const Ipv6Prefix& prefix : policy.site_prefixes)
