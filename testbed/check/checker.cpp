@@ -253,6 +253,7 @@ class Checker::Components {
     }
     reachability_.invalidate_prefix(entry.node, *address);
     if (entry.present) kernel.set_locator(*address, entry.preferred);
+    if (entry.present && entry.preferred) detours_.record_preferred_locator(entry.node);
     mesh_.update_membership(entry.node);
     restarts_.update_locator(entry.node, *address);
     uniqueness_.update_address(entry, *address);

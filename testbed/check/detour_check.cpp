@@ -12,6 +12,10 @@ constexpr Duration kCheckInterval = 200ms;
 /// A daemon may miss a cut this short, so a member may leave during it as if it were not needed.
 constexpr Duration kMaxShortCut = 3s;
 
+bool is_in_group(const KernelModel::HeldLocator& locator, GroupId group_id) {
+  return std::ranges::count(locator.group_ids, group_id) > 0;
+}
+
 }  // namespace
 
 void DetourCheck::add_event(const EventEntry& entry) {
@@ -65,14 +69,34 @@ void DetourCheck::add_final_identities(const IdentitiesEntry& entry) {
   }
 }
 
+void DetourCheck::record_preferred_locator(NodeIndex node) {
+  const auto& locators = context_.mesh.get_kernel(node).get_locators();
+  const KernelModel::HeldLocator& preferred = locators.front();
+  for (auto& [key, detours] : detours_) {
+    if (const auto draining = detours.draining_locators.find(node);
+        draining != detours.draining_locators.end()) {
+      // The holder has undone its move.
+      if (std::ranges::count(draining->second, preferred.address) > 0)
+        detours.draining_locators.erase(draining);
+    } else if (preferred.group_ids != GroupIds{} && !is_in_group(preferred, key.second)) {
+      for (const auto& locator : locators) {
+        if (is_in_group(locator, key.second)) detours.draining_locators[node].push_back(locator.address);
+      }
+    }
+  }
+}
+
 void DetourCheck::record_locator_removal(NodeIndex node) {
   const auto& locators = context_.mesh.get_kernel(node).get_locators();
   if (locators.empty() || !context_.mesh.is_running(node)) return;
   for (auto& [key, detours] : detours_) {
-    const auto is_in_group = [group_id = key.second](const auto& locator) {
-      return std::ranges::count(locator.group_ids, group_id) > 0;
+    const auto draining = detours.draining_locators.find(node);
+    const bool has_moved_out = draining != detours.draining_locators.end();
+    const auto is_from_split = [&, group_id = key.second](const auto& locator) {
+      return is_in_group(locator, group_id) &&
+             (!has_moved_out || std::ranges::count(draining->second, locator.address) > 0);
     };
-    if (std::ranges::none_of(locators, is_in_group)) detours.holders.erase(node);
+    if (std::ranges::none_of(locators, is_from_split)) detours.holders.erase(node);
   }
 }
 

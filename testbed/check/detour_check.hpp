@@ -23,7 +23,9 @@ class DetourCheck {
   void record_node_operation(NodeIndex node);
   /// Records the identities of a daemon that is shutting down.
   void add_final_identities(const IdentitiesEntry& entry);
-  /// A holder that has moved out is renumbered, even if it joins the group again before the next check.
+  /// A holder that has moved out is renumbered, even if it joins the group again before the next check, or
+  /// before its old locators are removed.
+  void record_preferred_locator(NodeIndex node);
   void record_locator_removal(NodeIndex node);
   void check_deadlines();
 
@@ -36,6 +38,8 @@ class DetourCheck {
     std::set<NodeIndex> initial_members;
     /// The part of each holder when the first detour was built.
     std::map<NodeIndex, PartLabel> holders;
+    /// The locators that each holder had in the group when it preferred one outside the group.
+    std::map<NodeIndex, std::vector<PrefixKey>> draining_locators;
     /// For how long only holders that could not renumber were left to do so.
     Duration suspended_time{};
   };

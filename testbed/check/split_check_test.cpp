@@ -251,6 +251,44 @@ TEST_F(DetourTest, PassesIfTheSmallerPartIsRenumberedAndReturnsAtOnce) {
   EXPECT_FALSE(has_detour_violation());
 }
 
+/// Node 0 prefers a locator in group B, while it still has its initial one.
+class DetourWithDrainingLocatorTest : public DetourTest {
+ protected:
+  DetourWithDrainingLocatorTest() {
+    add_locator(20s, 0, make_locator(1, 3), kGroupB);
+    add_locator(20s, 0, get_initial_locator(0), kGroupA, false);
+  }
+
+  void return_to_group(const Prefix& locator) {
+    add_locator(21s, 0, locator, kGroupA);
+    remove_locator(22s, 0, make_locator(1, 3));
+  }
+};
+
+TEST_F(DetourWithDrainingLocatorTest, PassesIfTheHolderReturnsUnderANewSlot) {
+  return_to_group(make_locator(0, 7));
+  remove_locator(30s, 0, get_initial_locator(0));
+  EXPECT_FALSE(has_detour_violation());
+}
+
+TEST_F(DetourWithDrainingLocatorTest, FailsIfTheOldLocatorStays) {
+  return_to_group(make_locator(0, 7));
+  EXPECT_TRUE(has_detour_violation());
+}
+
+TEST_F(DetourWithDrainingLocatorTest, FailsIfTheHolderPrefersItsOldLocatorAgainAndThenMovesWithinItsPart) {
+  return_to_group(get_initial_locator(0));
+  move_node(30s, 0, make_locator(0, 7), kGroupA);
+  EXPECT_TRUE(has_detour_violation());
+}
+
+TEST_F(DetourTest, FailsIfTheSmallerPartMovesWithinTheGroup) {
+  add_locator(20s, 0, make_locator(1, 3), kGroupB, false);
+  move_node(21s, 0, make_locator(0, 7), kGroupA);
+  remove_locator(22s, 0, make_locator(1, 3));
+  EXPECT_TRUE(has_detour_violation());
+}
+
 TEST_F(DetourTest, FailsIfTheSmallerPartAbandonsItsMove) {
   add_locator(20s, 0, make_locator(1, 3), kGroupB, false);
   remove_locator(21s, 0, make_locator(1, 3));
