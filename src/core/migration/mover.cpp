@@ -340,7 +340,9 @@ void Mover::poll_drain(std::uint32_t lost_count) {
   const bool is_routed =
       ancestry.is_complete() || (ancestry.failed_group != nullptr && ancestry.failed_group->is_ready &&
                                  !groups_.is_address_expiring(holder_.id));
-  if (!is_routed && holder_.state.bindings.size() < kMaxBindings) return;
+  // A move in progress already has its binding.
+  const bool needs_capacity = state_ == State::kIdle && holder_.state.bindings.size() >= kMaxBindings;
+  if (!is_routed && !needs_capacity) return;
   drain_state_ = DrainState::kNone;
   drop_bindings(BindingState::kDraining);
 }

@@ -327,6 +327,42 @@ TEST_F(MoverTest, ARepairEndsWithinItsLimitAlthoughAMemberAnswersNoWave) {
   EXPECT_EQ(group_state.find_binding(kDraining), nullptr);
 }
 
+/// The coordinator of kDestination, whose new parent has no view. Only its sealed root binding is routed.
+class UnroutedParentMoverTest : public MoverTest {
+ public:
+  UnroutedParentMoverTest() {
+    constexpr GroupId kUnknownParent = 10;
+    group_state.bindings.front().parent = kUnknownParent;
+    group_state.add_binding(
+        {.network_id = 5, .grant = 6, .state = kDraining, .is_sealed = true, .deadline = context.now + kLease});
+    poll_for(kMoveTimeout + 2 * kMergeDrainTime);
+    group_state.add_binding({.parent = kSource, .grant = 7, .state = kDropped});
+  }
+
+  void poll_for(Duration duration) {
+    for (; duration > 0s; duration -= 100ms) {
+      context.request_pass();
+      advance_time(100ms);
+      group_mover.poll({2});
+    }
+  }
+
+  HolderState& group_state = destination.view.holder;
+  Mover group_mover{services, {kDestination, 1, group_state}};
+};
+
+TEST_F(UnroutedParentMoverTest, ARepairThatAddsTheLastBindingKeepsTheDrainingOneUntilItEnds) {
+  ASSERT_NE(group_state.find_binding(kDraining), nullptr);
+  group_mover.found_network();
+  ASSERT_EQ(group_state.bindings.size(), kMaxBindings);
+  poll_for(100ms);
+  ASSERT_FALSE(group_mover.is_idle());
+  EXPECT_NE(group_state.find_binding(kDraining), nullptr);
+  group_mover.abandon_move();
+  poll_for(100ms);
+  EXPECT_EQ(group_state.find_binding(kDraining), nullptr);
+}
+
 TEST_F(MoverTest, ATimeoutDoesNotRemoveTheOnlyLocator) {
   order_move();
   answer_request(Result::kGranted);
