@@ -143,6 +143,7 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
     verified.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
+    verified.query_time = context_.now - *verified.round_trip;
   }
   const bool may_be_clone =
       entry.locator && entry.locator != answer.locator && answer.incarnation != entry.incarnation;
@@ -156,7 +157,8 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
              (!entry.lookup->successor || verified.start_time < entry.lookup->successor->start_time)) {
     const Instant query_time = context_.now - verified.round_trip.value_or(Duration{});
     entry.lookup->successor = std::make_unique<Answer>(verified);
-    entry.lookup->succession_time = query_time + entry.succession_delay;
+    const bool is_clone = verified.start_time < entry.proof_time;
+    entry.lookup->succession_time = query_time + (is_clone ? kLookupTimeout : entry.succession_delay);
     next_deadline_ = std::min(next_deadline_, entry.lookup->succession_time);
   }
 }
@@ -191,6 +193,7 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   entry.failure_backoff.reset();
   entry.round_trip = answer.round_trip.value_or(entry.round_trip);
   entry.incarnation_start_time = answer.start_time;
+  entry.proof_time = answer.query_time;
   entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
   const Duration min_interval =
       answer.record.incarnation == entry.incarnation ? kConfirmInterval : kFirstConfirmInterval;

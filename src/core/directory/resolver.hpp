@@ -87,6 +87,8 @@ class Resolver {
     Instant start_time;
     /// No value if the owner has echoed no timestamp.
     std::optional<Duration> round_trip;
+    /// When the answered query left, if `round_trip` has a value.
+    Instant query_time = Instant::min();
   };
 
   struct BufferedPacket {
@@ -118,6 +120,8 @@ class Resolver {
     Incarnation incarnation = 0;
     std::uint64_t sequence = 0;
     Instant incarnation_start_time{};
+    /// Answer::query_time of `incarnation`. Another one that had started by then is a clone.
+    Instant proof_time = Instant::min();
     /// The time that `incarnation` gets to answer a query before a later one replaces it.
     Duration succession_delay{};
     std::optional<Lookup> lookup;

@@ -678,6 +678,41 @@ TEST_F(SuccessionTest, SilentIncarnationIsReplacedUntilItAnswers) {
   EXPECT_EQ(client.poll().routes.at(get_stable_prefix(server.id)), make_locator(2));
 }
 
+TEST_F(SuccessionTest, OneLostAnswerGivesNoRouteToAProvenClone) {
+  const auto confirm_locator = [&] {
+    client.resolver.confirm_locator(server.id);
+    const Bytes payload = client.poll().datagrams.at(0).payload;
+    nonces[make_locator(2)] = nonces[make_locator(9)] =
+        decode_message<DirectMessage>(payload).value_or(DirectMessage{}).query.value_or(Query{}).nonce;
+  };
+  answer_query(server);
+  for (TestNode* node : {&client, &server, &later_incarnation}) node->poll(1s);
+  confirm_locator();
+  const Duration timestamp = client.endpoint.signer.get_uptime(client.context.now);
+  client.resolver.handle_answer(
+      server.endpoint.signer.sign_answer(server.context.now, nonces.at(make_locator(2))), timestamp);
+  confirm_locator();
+  answer_query(later_incarnation);
+  EXPECT_TRUE(client.poll(kMaxSuccessionDelay).routes.empty());
+  EXPECT_EQ(client.poll(kLookupTimeout).routes.at(get_stable_prefix(server.id)), make_locator(9));
+}
+
+TEST_F(SuccessionTest, DelayedAnswerDoesNotMakeASuccessorAClone) {
+  const Duration timestamp = 1ms;
+  client.poll(1ms);
+  client.context.now += 200ms;
+  // The later incarnation has started while the last answer of the server was in flight.
+  later_incarnation.context.now += 100ms;
+  client.resolver.handle_answer(
+      server.endpoint.signer.sign_answer(server.context.now, nonces.at(make_locator(2))), timestamp);
+  client.resolver.confirm_locator(server.id);
+  const Bytes payload = client.poll().datagrams.at(0).payload;
+  nonces[make_locator(9)] =
+      decode_message<DirectMessage>(payload).value_or(DirectMessage{}).query.value_or(Query{}).nonce;
+  answer_query(later_incarnation);
+  EXPECT_EQ(client.poll(400ms).routes.at(get_stable_prefix(server.id)), make_locator(9));
+}
+
 TEST_F(ResolverTest, OnlyTheCloneThatStartedLaterYields) {
   TestNode clone(2, 9);
   server.context.now += 10s;
