@@ -106,6 +106,21 @@ TEST_P(StableChain, PublicationThatIsLostInACutIsRepeated) {
   }
 }
 
+TEST_P(StableChain, CloneThatStartedDuringAPauseOfTheOriginalYieldsSoonAfterIt) {
+  const Ipv6Address address = get_address(0);
+  run_for(400s);
+  mesh.apply_operation({OperationKind::kPause, {0}});
+  run_for(15s);
+  mesh.apply_operation({OperationKind::kCloneState, {0, kOwner}});
+  mesh.apply_operation({OperationKind::kStart, {kOwner}});
+  run_for(100s);
+  ASSERT_EQ(get_address(kOwner), address);
+  mesh.apply_operation({OperationKind::kResume, {0}});
+  run_for(6s);
+  EXPECT_EQ(get_address(0), address);
+  EXPECT_NE(get_address(kOwner), address);
+}
+
 TEST_P(StableChain, SenderKeepsARoutedLocatorUntilTheNewOneHasARoute) {
   Host& host = mesh.get_host(0);
   Host& neighbor = mesh.get_host(1);

@@ -142,6 +142,11 @@ void Directory::handle_search(const Search& search) {
   search_router_.forward_search(search);
 }
 
+void Directory::handle_stall() {
+  if (next_republication_ != kNever && first_clone_search_ == kNever)
+    schedule_clone_search(get_network_node_count());
+}
+
 void Directory::observe_groups() {
   const std::optional<Prefix> own_locator = find_own_locator(groups_);
   if (!own_locator) return;

@@ -44,6 +44,8 @@ class Directory {
   void receive_unreachable_error(const Ipv6Prefix& prefix);
   Resolution resolve_id(Instant now, StableId id);
 
+  /// Call after a stall of the daemon, during which it has answered no search for clones.
+  void handle_stall();
   /// Call in every pass, after GroupSet::poll and before Waves::poll.
   void observe_groups();
   /// Call after the last pass.

@@ -243,6 +243,7 @@ Output Node::poll(Instant now) {
   context.now = now;
   if (now - kMinStallTime > components_->expected_poll_time) {
     components_->daemon.stall_recovery_end = now + kStallRecoveryTime;
+    if (components_->directory) components_->directory->handle_stall();
     if (components_->names) components_->names->handle_stall();
     context.request_pass();
   }
