@@ -15,17 +15,13 @@ OPEN_SEEDS = [
     (30106553, "at none of its locators", "an export is missing for the hold time after its origin changes"),
     (30107919, "a smaller part kept the prefix", "nodes that joined just before a split are not counted"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
-    (30202229, "during migrations in one window", "a sender switches to a clone before that yields"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
-    (40100163, "for over 12 s", "not traced"),
     (40100180, "during migrations in one window", "not traced"),
     (40100317, "a smaller part kept the prefix", "not traced"),
-    (40100762, "during migrations in one window", "not traced"),
     (40100792, "disconnected without a fault", "not traced"),
     (40100995, "during migrations in one window", "not traced"),
     (40109939, "during migrations in one window", "not traced"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
-    (61000052, "only a detour connects", "the checker misses a renumbering that a quick return follows"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
 ]
 

@@ -333,8 +333,11 @@ class UnroutedParentMoverTest : public MoverTest {
   UnroutedParentMoverTest() {
     constexpr GroupId kUnknownParent = 10;
     group_state.bindings.front().parent = kUnknownParent;
-    group_state.add_binding(
-        {.network_id = 5, .grant = 6, .state = kDraining, .is_sealed = true, .deadline = context.now + kLease});
+    group_state.add_binding({.network_id = 5,
+                             .grant = 6,
+                             .state = kDraining,
+                             .is_sealed = true,
+                             .deadline = context.now + kLease});
     poll_for(kMoveTimeout + 2 * kMergeDrainTime);
     group_state.add_binding({.parent = kSource, .grant = 7, .state = kDropped});
   }

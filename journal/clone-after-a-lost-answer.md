@@ -1,0 +1,19 @@
+# One lost datagram gives a flow to a clone (partly open)
+
+**Found by** the **simulated** seeds 30202229 and 30202249.
+
+**Symptom.** A flow to a stable address lost 11 packets, which went to a clone until that yielded.
+
+**Cause.** The known incarnation gets one and a half round trips to answer before a later one replaces it, which allows no retry. In the seed, the original had answered
+the lookup that the clone's start caused. The clone's move caused a second one, whose answer was lost.
+
+**Fix.** An incarnation that has answered a query sent after the other one started has not rebooted into it. It gets 3 s.
+
+**Cost.** If such an original fails before the clone has yielded, the clone gets the flow up to 3 s later.
+
+**Open.** If the first answer after the clone's start is lost, the sender has the same evidence as after a reboot. With 15% loss in each direction, 9 of 200 **simulated** runs
+lose packets to the clone, 47 on average, and 11 runs did before the fix. Each retry would add 250 ms or more to the recovery after a reboot, which takes 0.76 s against a target of 1 s.
+The absence of ICMPv6 errors does not tell the cases apart, since a quick reboot causes none either.
+
+**Tests.** `SuccessionTest.OneLostAnswerGivesNoRouteToAProvenClone` and `DelayedAnswerDoesNotMakeASuccessorAClone`.
+`test_clone_takes_no_flow_from_an_original_behind_a_lossy_link` is expected to fail.
