@@ -13,7 +13,7 @@ The highest such rate counts, once three packets of at least 400 bytes have give
 
 **Failed attempt.** Ending the inheritance at the first slow train left 23%. One neighbor relayed 49 kB without forming a train.
 
-**Cost.** A fast neighbor whose large packets all meet a queue gets less than the segment's capacity, until one is prompt or a trial measures the pair. No packet is added, and the wire format is the same.
+**Cost.** A fast neighbor whose large packets all meet a queue gets less than the segment's capacity, until one is prompt or a trial measures the pair. That [slowed joint restarts](queue-delay-limits-inherited-capacity.md). No packet is added, and the wire format is the same.
 Six simulated joint restarts had the same outages as before. Four with real daemons had outages of 7.1 to 11.0 s and settled in 26 to 44 s, against 4.6 to 6.7 s and 13 to 20 s in two without the fix.
 The relay of the lab stalled only in the runs with the fix, so the cause of that difference is not established.
 

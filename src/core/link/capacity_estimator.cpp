@@ -12,6 +12,8 @@ constexpr std::int64_t kMinMeasuredCapacity = kDefaultCapacity * 3 / 2;
 constexpr std::int64_t kMinTrainSize = 400;
 /// Fewer large packets may all have met one queue.
 constexpr int kMinLargePacketCount = 3;
+/// A large packet counts if its excess delay is this many times that of the small packet before it.
+constexpr int kMinLargePacketDelayFactor = 4;
 constexpr Duration kMinTrainDuration = 50us;
 constexpr Duration kMaxTrainDuration = 10s;
 constexpr Duration kShortRoundTrip = 5ms;
@@ -136,7 +138,8 @@ void CapacityEstimator::record_train(Instant now, const TrainReport& train, Dura
       exact_until_ = now + kExactResultLifetime;
     schedule_ = {
         .next_trial_at = std::min(schedule_.next_trial_at, now + Duration(1s) * kBytesBetweenTrials / rate),
-        .capacity = get_capacity(),
+        // The limit of this neighbor does not apply to the others.
+        .capacity = std::max(capacity_, uses_shared_result_ ? schedule_.capacity : 0),
         .round_trip = min_round_trip};
   } else if (size >= kShaperBurstSize + kFullPacketSize ||
              (schedule_.broken_trial_count > 0 && !is_fast(train))) {
@@ -159,8 +162,14 @@ std::int64_t CapacityEstimator::PacketSample::compute_rate(Duration min_round_tr
 }
 
 void CapacityEstimator::record_packet(std::int64_t size, Duration round_trip, Duration min_round_trip) {
+  // The first small packet after a large one may have waited for it.
+  if (size < kMinTrainSize / 2)
+    small_packet_delay_ = small_packet_delay_ ? round_trip - min_round_trip : Duration{};
   if (size < kMinTrainSize) return;
-  large_packet_count_ = std::min(large_packet_count_ + 1, kMinLargePacketCount);
+  // A queue or a busy host delays small packets too, and says nothing about the rate of the link.
+  const Duration queue_delay = std::exchange(small_packet_delay_, std::nullopt).value_or(Duration{});
+  if (kMinLargePacketDelayFactor * queue_delay <= round_trip - min_round_trip)
+    large_packet_count_ = std::min(large_packet_count_ + 1, kMinLargePacketCount);
   const PacketSample sample{size, round_trip};
   if (sample.compute_rate(min_round_trip) > fastest_packet_.compute_rate(min_round_trip))
     fastest_packet_ = sample;

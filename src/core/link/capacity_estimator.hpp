@@ -6,6 +6,8 @@
 // a train, a *trial* makes one from padded packets: first a single one, and a full train if that was fast.
 #pragma once
 
+#include <optional>
+
 #include "link/packet.hpp"
 
 namespace vento::link_detail {
@@ -99,7 +101,10 @@ class CapacityEstimator {
   std::int64_t shared_result_limit_ = kMaxCapacity;
   /// The large packet with the highest rate. It is kept as a sample, because the minimum round trip can fall.
   PacketSample fastest_packet_;
+  /// The large packets whose delay no queue explains.
   int large_packet_count_ = 0;
+  /// The excess delay of the latest small packet, if there was one since the last large packet.
+  std::optional<Duration> small_packet_delay_;
   Instant queue_seen_at_;
   Instant exact_until_ = Instant::min();
   /// The minimum round trip for whose jitter a fast train has counted as slow, or 0.

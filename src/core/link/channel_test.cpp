@@ -372,6 +372,34 @@ TEST(CapacityEstimatorTest, DelayOfLargePacketsLimitsTheInheritedCapacity) {
   EXPECT_EQ(record_packet(1000, 150ms, 64ms), 600'000);
 }
 
+TEST(CapacityEstimatorTest, DelayThatSmallPacketsShareDoesNotLimitTheInheritedCapacity) {
+  const auto estimate_capacity = [](int small_packet_count, Duration small_round_trip) {
+    link_detail::TrialSchedule schedule{.capacity = 600'000, .round_trip = 60ms};
+    link_detail::CapacityEstimator estimator(schedule);
+    for (int round = 0; round < 3; ++round) {
+      for (int index = 0; index < small_packet_count; ++index)
+        estimator.record_packet(120, small_round_trip, 60ms);
+      estimator.record_packet(500, 90ms, 60ms);
+    }
+    estimator.record_train(Instant{1h}, {}, 60ms, true);
+    return estimator.get_capacity();
+  };
+  EXPECT_EQ(estimate_capacity(2, 78ms), 600'000);
+  EXPECT_EQ(estimate_capacity(2, 61ms), link_detail::kDefaultCapacity);
+  // On a slow link, a single small packet waits for the large one before it.
+  EXPECT_EQ(estimate_capacity(1, 78ms), link_detail::kDefaultCapacity);
+}
+
+TEST(CapacityEstimatorTest, LimitOfOneNeighborDoesNotLowerTheCapacityOfTheSegment) {
+  link_detail::TrialSchedule schedule{.capacity = 600'000, .round_trip = 60ms};
+  link_detail::CapacityEstimator estimator(schedule);
+  for (int index = 0; index < 3; ++index) estimator.record_packet(500, 90ms, 60ms);
+  estimator.record_train(Instant{1h}, {.size = 4600, .duration = 4ms, .longest_gap = 1ms}, 60ms, true);
+  ASSERT_GT(estimator.get_capacity(), link_detail::kDefaultCapacity);
+  ASSERT_LT(estimator.get_capacity(), 600'000);
+  EXPECT_EQ(schedule.capacity, 600'000);
+}
+
 TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
   const auto fail_test = [](Priority, ByteSpan) { FAIL() << "no message is complete"; };
   const Bytes data(kMaxMessageSize / 2 + 1);
