@@ -15,7 +15,7 @@ gets the same messages as if that node were only cut off, with its locator in it
 
 No merge is therefore allowed in that run, and a daemon cannot act differently in the first. The networks route to each other meanwhile, and merge once the slot has expired.
 
-**Rebooted nodes.** Their old slots stay leased too, because an empty kernel proves nothing about the one that had the locator. In the simulator, five reboots in a network of 14 with 16 locators left a node
-refused for over 30 s under 3 of 6 seeds. With 40 nodes and 64 locators, every node had a locator within 6 s.
+**Rebooted nodes.** Their old slots stay leased too, because an empty kernel proves nothing about the one that had the locator. A rebooted node that is refused
+[founds a network](refused-after-a-restart.md), which merges once a slot is free.
 
 **Test.** `tests/daemon/test_daemon_slot_reuse.py` checks the routes and the later merge. Its assertion of a merge before the expiry is expected to fail.

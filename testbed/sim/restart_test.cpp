@@ -138,6 +138,23 @@ TEST_P(Restart, CarrierLossDuringTheDowntimeDelaysNeitherTransitNorTheNewDaemon)
   }
 }
 
+TEST_P(Restart, NodeWhosePreviousDaemonHasTheLastSlotFoundsANetworkUntilItExpires) {
+  // A reboot cannot reclaim its slot, and a crash ends the slot table of a group of one.
+  const std::array<std::pair<OperationKind, GroupSizes>, 2> cases{
+      {{kPowerOff, {4, 1, 1, 1, 1, 1}}, {kKill, {1, 2, 2, 1, 1, 1}}}};
+  for (const auto& [kind, group_sizes] : cases) {
+    RunInput input = build_mesh(Shape::kChain, 4, 2 * GetParam() + 1);
+    input.settings.group_sizes = group_sizes;
+    input.settings.lease_duration = 60s;
+    append_restart(input.scenario, kind, 3, 1s, 125s);
+    SCOPED_TRACE(format_run_input(input));
+    const Report report = Simulation(input).run_scenario();
+    EXPECT_EQ(report["passed"], true);
+    EXPECT_LT(report["restart_latency_max_s"], 12);
+    EXPECT_EQ(report["network_count"], 1);
+  }
+}
+
 TEST_P(Restart, AttachesToNoGroupThatThePreviousDaemonWasNotIn) {
   RunInput input = build_mesh(Shape::kChain, 12, 6 * GetParam() + 1);
   append_rolling_restart(input, kStop, 2s);

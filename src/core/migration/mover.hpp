@@ -45,6 +45,8 @@ class Mover {
   void cancel_request();
   /// Returns to kIdle, and gives up the new slot, unless the holder prefers it already.
   void abandon_move();
+  /// Lets the next order start without the delay that follows a refusal.
+  void clear_backoff() { acquirer_.clear_backoff(); }
   /// Gives up the slots of a group that has no holders.
   void drop_all_bindings();
   /// For a group, call only while its bindings are committed and published.

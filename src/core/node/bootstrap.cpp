@@ -76,6 +76,8 @@ void Bootstrap::poll() {
       groups_.get_network_routes().require_network(network);
       groups_.get_network_routes().publish_network(network);
     }
+    // The founded group closes unless the node joins it at once.
+    if (mover_.was_refused()) mover_.clear_backoff();
     mover_.handle_order({has_binding ? MoveReason::kSplit : MoveReason::kJoin, context_.self, 0,
                          std::exchange(founded_group_, 0)},
                         {});
@@ -113,8 +115,10 @@ void Bootstrap::poll() {
 void Bootstrap::poll_stalled_join() {
   // Another network would need the same notification, and each attempt adds to the load that delays it.
   const bool is_notifying = mover_.get_state() == Mover::State::kNotify;
+  // The slot that a restarted node lacks may be that of its previous daemon, which stays leased for minutes.
+  const bool accepts_refusal = mover_.was_refused() && !had_previous_locator_;
   const bool has_timed_out =
-      join_timer_.poll(groups_.get_own_addresses().empty() && !mover_.was_refused() && !is_notifying);
+      join_timer_.poll(groups_.get_own_addresses().empty() && !accepts_refusal && !is_notifying);
   if (is_reclaim_possible()) return;
   if (has_timed_out) {
     mover_.abandon_move();

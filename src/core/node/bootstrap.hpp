@@ -43,7 +43,8 @@ class Bootstrap {
         hint_(hint),
         inherited_locators_(std::move(inherited_locators)),
         inherited_routes_(std::move(inherited_routes)),
-        stored_identity_groups_(hint.value_or(RestartHint{}).identity_groups) {}
+        stored_identity_groups_(hint.value_or(RestartHint{}).identity_groups),
+        had_previous_locator_(hint_.has_value() || !inherited_locators_.empty()) {}
 
   /// Founds a network and moves the node into it.
   void found_network() { founded_group_ = committees_.found_network(); }
@@ -80,6 +81,8 @@ class Bootstrap {
   std::vector<KernelRoute> inherited_routes_;
   /// RestartHint::identity_groups of the previous daemon.
   std::vector<GroupId> stored_identity_groups_;
+  /// The state file or the kernel had a locator of a previous daemon.
+  bool had_previous_locator_;
   /// The groups that have contained one of inherited_locators_.
   std::set<GroupId> inherited_groups_;
   /// For how long the node has had a locator of its own.
