@@ -21,6 +21,9 @@ in a failure. Acknowledgments from an unchecked prefix would hide a failure of t
 
 **Rejected.** A longer timeout, or silence instead of the refusal, misses the failover time of 2 s. Received traffic is no evidence under a UDP upload.
 
+A prototype stopped the timeout, up to the limit of 5 s, while no echo request left the gateway's own queue (`SIOCOUTQ`). It kept the check under a UDP burst and a continuous upload through `tbf`.
+But an uplink whose queue has stopped, like a modem without signal, was found after 5.1 s instead of 1.5 s, and a gateway cannot see the usual deep queue, which is in the modem.
+
 **Cost.** After a real upstream failure, TCP connections stall for 50 s before they are reset, and a client without another gateway gets no local error for as long.
 If the check fails, UDP flows still get another public address. Version 0.2.0 skips the field and never sends it, so both ends need the fix.
 
