@@ -16,6 +16,6 @@ The failing run kept no logs. Sixteen more runs with that seed did not show it.
 | The host's neighbor table overflowed | Its counters show no overflow since the boot |
 
 Why the echo replies were missing is unknown. One candidate is outside the daemon: Linux sends the ICMPv6 replies of all network namespaces through one socket for each processor
-(`ipv6_icmp_sk` in `net/ipv6/icmp.c`), so another test's queued packets might exhaust it. That is unconfirmed: 20 minutes of echo requests on every processor of the busy host lost none.
+(`ipv6_icmp_sk` in `net/ipv6/icmp.c`), so another test's queued packets might exhaust it. That is unconfirmed: over 15 minutes of echo requests on every processor of the busy host lost none.
 
 **Test.** None.
