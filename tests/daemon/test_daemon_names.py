@@ -1,11 +1,13 @@
 """Names of nodes, as dig, dnsmasq, a LAN host and ventoctl see them."""
 
 import re
+import shutil
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
@@ -175,6 +177,14 @@ def test_backup_of_the_state_directory_restores_no_conflict(cut_off_twin):
     path = cut_off_twin.state_directory / "name-conflict"
     name, owner, write_time = path.read_text().split()
     path.write_text(f"{name} {owner} {int(write_time) - 60}\n")
+    cut_off_twin.start_daemon()
+    assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
+
+
+def test_conflict_from_before_a_downgrade_is_not_restored(cut_off_twin):
+    simulate_reboot(cut_off_twin, signal.SIGTERM)
+    assert (cut_off_twin.state_directory / "name-conflict").exists()
+    shutil.copy(Path(__file__).parent / "released_states/3ef29cd/state/state", cut_off_twin.state_directory)
     cut_off_twin.start_daemon()
     assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
 

@@ -43,6 +43,7 @@ endef
 
 define Package/vento/prerm
 #!/bin/sh
+rm -f "$${IPKG_INSTROOT}/etc/vento/state/name-conflict"
 [ -n "$${IPKG_INSTROOT}" ] || [ "$${PKG_UPGRADE}" = 1 ] || /usr/libexec/vento/configure-system remove
 endef
 
