@@ -100,7 +100,9 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
            });
   }
   const Route* route = groups_.get_global_routes().find_route({DestinationKind::kNetwork, other_network});
-  return state.local.stable_network != 0 && other_network != network_.id &&
+  // An admission outlasts its route for as long as the kernel does, so traffic may still cross the link.
+  const bool is_routed = has_been_stable_ && groups_.get_network_routes().is_admitted(other_network);
+  return (state.local.stable_network != 0 || is_routed) && other_network != network_.id &&
          (route == nullptr || route->next_hop == neighbor || route->cost >= kFailedGroupCost);
 }
 
