@@ -313,6 +313,15 @@ bool GroupSet::has_route_to_working_network() const {
                              [](const Route* route) { return route->cost < kFailedGroupCost; });
 }
 
+bool GroupSet::has_draining_export() const {
+  const auto has_own_drain = [](const RouteScope& scope) {
+    return std::ranges::any_of(scope.get_export_drains().get_drains(),
+                               [](const auto& drain) { return drain.second.next_hop == 0; });
+  };
+  return has_own_drain(global_routes_) ||
+         std::ranges::any_of(memberships_, [&](const auto& entry) { return has_own_drain(entry.second.routes); });
+}
+
 bool GroupSet::has_export_overflow() const {
   return global_routes_.has_export_overflow() || std::ranges::any_of(memberships_, [](const auto& entry) {
            return entry.second.routes.has_export_overflow();

@@ -114,6 +114,8 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.
   [[nodiscard]] bool has_export_overflow() const;
+  /// Returns whether neighbors may still forward to this node by an export that it has withdrawn.
+  [[nodiscard]] bool has_draining_export() const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 

@@ -43,6 +43,11 @@ bool is_local(const Prefix& parent, bool is_removing, const Route& route) {
   return parent.level == 1 && route.next_hop == 0 && !is_removing;
 }
 
+bool has_locator(const GroupSet& groups, const Prefix& prefix) {
+  return std::ranges::count(groups.get_own_addresses(), prefix, &GroupAddress::prefix) > 0 ||
+         contains(groups.get_inherited_locators(), prefix);
+}
+
 bool has_exports(const RouteScope& scope) {
   return !scope.list_routes(DestinationKind::kExport).empty() ||
          !scope.get_export_drains().get_drains().empty();
@@ -101,7 +106,8 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   }
   const auto add_export = [&](const std::optional<Prefix>& prefix, const Route& route) {
     // An own export is suspect only while it drains, and the peers still send its packets here.
-    if (prefix && (route.next_hop != 0 || route.is_suspect)) add_entry(prefix->to_ipv6(), route);
+    if (prefix && (route.next_hop != 0 || (route.is_suspect && !has_locator(groups_, *prefix))))
+      add_entry(prefix->to_ipv6(), route);
   };
   visit_exports(groups_.get_global_routes(),
                 [&](const Route& route) { add_export(parse_global_export_route(route), route); });

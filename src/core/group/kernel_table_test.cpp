@@ -39,6 +39,24 @@ struct Forwarder : TestLayers {
   RouteMap kernel_routes;
 };
 
+TEST(KernelTable, TheOriginOfADrainingLocatorDropsItsPacketsOnceTheLocatorIsRemoved) {
+  Forwarder node;
+  const Prefix locator = Prefix{100}.get_ancestor(0);
+  RouteScope& scope = node.groups.get_global_routes();
+  scope.set_export_filter(node.neighbor, ExportFilter::kAll);
+  const auto has_route_after_withdrawal = [&] {
+    for (const bool is_present : {true, false})
+      scope.set_origin(make_export_route(locator, kTopLevel + 1), is_present);
+    node.apply_changes();
+    const auto route = node.kernel_routes.find(locator.to_ipv6());
+    return route != node.kernel_routes.end() && route->second.interface_index == 0;
+  };
+  node.groups.set_inherited_locators({locator});
+  EXPECT_FALSE(has_route_after_withdrawal());
+  node.groups.set_inherited_locators({});
+  EXPECT_TRUE(has_route_after_withdrawal());
+}
+
 TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
   Forwarder node;
   const KernelRoute inherited{Prefix{100}.get_ancestor(1).to_ipv6(), 7};

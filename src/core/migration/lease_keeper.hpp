@@ -63,7 +63,8 @@ class LeaseKeeper {
   /// Returns whether the set of revoked grants changed.
   bool update_revocations();
   [[nodiscard]] std::vector<const Binding*> list_pending_revocations(const Binding& binding) const;
-  /// Returns whether no kernel at or below the holder has a locator under the dropped or revoked `grant`.
+  /// Returns whether no kernel at or below the holder has a locator under the dropped or revoked `grant`,
+  /// and no export of such a locator is still draining.
   [[nodiscard]] bool is_unused(GrantId grant) const;
   /// Returns whether `grant` is unused and recorded as revoked, so that no stale view can make it usable.
   [[nodiscard]] bool is_revocation_complete(GrantId grant) const;

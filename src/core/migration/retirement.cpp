@@ -57,18 +57,6 @@ bool has_unready_peer(const GroupSet& groups, const Membership& group) {
   });
 }
 
-/// Returns whether neighbors may still forward to this node by an export that it has withdrawn. Only a member
-/// of the exported group can deliver those packets.
-bool has_draining_export(const GroupSet& groups) {
-  const auto has_own_drain = [](const RouteScope& scope) {
-    return std::ranges::any_of(scope.get_export_drains().get_drains(),
-                               [](const auto& drain) { return drain.second.next_hop == 0; });
-  };
-  return has_own_drain(groups.get_global_routes()) ||
-         std::ranges::any_of(groups.get_memberships(),
-                             [&](const auto& entry) { return has_own_drain(entry.second.routes); });
-}
-
 }  // namespace
 
 Retirement::Retirement(const Services& services, std::function<bool(GroupId)> is_committee_member)
@@ -131,7 +119,7 @@ void Retirement::poll() {
           context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
     }
     if (poll_identity(group, identity) && !has_unready_peer(groups_, group) &&
-        !has_draining_export(groups_)) {
+        !groups_.has_draining_export()) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {

@@ -18,7 +18,7 @@ Duration get_drain_timeout(const Route& route) {
   // The farthest nodes time out first, which keeps the order of the removal.
   const auto hop_count = std::ssize(route.path);
   // An origin that has lost the quorum of the exported group sends the packets for the other part back.
-  return hop_count > 0 && (route.is_overlapping || route.is_exported_locator)
+  return route.is_exported_locator || (hop_count > 0 && route.is_overlapping)
              ? 2s - hop_count * 25ms
              : Duration(12s) / (40 + hop_count);
 }
@@ -663,7 +663,7 @@ void RouteScope::update_drain(const std::optional<Route>& previous, const Route*
     acknowledge_withdrawal(previous ? previous->next_hop : export_drains_.remove_drain(id), id);
   } else if (previous && export_drains_.get_drains().size() >= kMaxDestinationsPerScope) {
     acknowledge_withdrawal(previous->next_hop, previous->destination.id);
-  } else if (previous && (previous->next_hop != 0 || !previous->is_exported_locator)) {
+  } else if (previous) {
     ExportDrains::Drain drain{previous->destination.id, previous->value, previous->next_hop,
                               context_.now + get_drain_timeout(*previous)};
     for (const auto& [neighbor, peer] : peers_) {
