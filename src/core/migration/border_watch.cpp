@@ -25,6 +25,7 @@ const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int l
 }  // namespace
 
 void BorderWatch::poll() {
+  announce_missed_move();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   const bool has_binding = groups_.get_own_state().find_binding(BindingState::kActive) != nullptr;
   // A failure without a hold gets kRejoinDelay at each level.
@@ -152,6 +153,20 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
     groups_.attach_group(destination->id, destination->level, kGrantPinTime);
   send_order(relay_, {}, level,
              {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
+}
+
+// An isolated coordinator moves its group without Notify, and may remove the old binding before the other
+// members return. Their old locators are then gone at once, and no node routes the new network.
+void BorderWatch::announce_missed_move() {
+  const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
+  const NetworkId new_network = addresses.empty() ? 0 : addresses.front().prefix.network_id;
+  const NetworkId old_network = std::exchange(preferred_network_, new_network);
+  const auto is_old = [&](const GroupAddress& address) { return address.prefix.network_id == old_network; };
+  if (old_network == 0 || new_network == 0 || std::ranges::any_of(addresses, is_old) ||
+      groups_.get_global_routes().get_peers().empty())
+    return;
+  groups_.get_network_routes().record_change({old_network, new_network}, NetworkRoutes::ChangeState::kPending);
+  context_.request_pass();
 }
 
 // A merge may wait for a division, a hold or a free slot, and routing must not wait for it. A neighbor

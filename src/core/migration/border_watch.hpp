@@ -30,6 +30,8 @@ class BorderWatch {
   /// Returns whether every group above the working ones has failed, and their routes lead to few nodes.
   [[nodiscard]] bool is_in_small_part(const Ancestry& ancestry) const;
   void unite_part(const Ancestry& ancestry, const JoinTarget& target);
+  /// Makes the nodes that route the previous network admit the new one, if it was left without a drain.
+  void announce_missed_move();
   void publish_unmerged_network();
   /// Returns null if the node has to move alone.
   [[nodiscard]] const Membership* select_block(const Ancestry& ancestry, const JoinTarget& target) const;
@@ -45,6 +47,8 @@ class BorderWatch {
   std::size_t working_level_count_ = 0;
   /// For how long this node has had a locator, and a neighbor outside its network.
   ConditionTimer border_timer_;
+  /// The network of the preferred locator at the previous poll, or 0.
+  NetworkId preferred_network_ = 0;
   /// The node count of this network has kept rising until shortly before growth_end_.
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;

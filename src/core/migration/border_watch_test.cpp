@@ -48,6 +48,43 @@ class BorderWatchTest : public testing::Test, public TestLayers {
   std::vector<MoveOrder> orders;
 };
 
+/// The group of BorderWatchTest, in which the neighbor routes kNetwork.
+class MissedMoveTest : public BorderWatchTest {
+ public:
+  MissedMoveTest() {
+    advertise_network(kNetwork);
+    advance_time({});
+  }
+
+  /// Makes the group the root of the next network. Returns whether a notice of that change is due.
+  bool is_announced_after_move(bool has_drain) {
+    GroupView view = group.view;
+    view.version = {1, 2};
+    view.holder.change_state(BindingState::kActive, BindingState::kDraining);
+    if (!has_drain) view.holder.bindings.clear();
+    view.holder.add_binding({.network_id = kNetwork + 1, .grant = 3, .deadline = context.now + kLease});
+    groups.accept_view(view, 0);
+    advance_time({});
+    return contains(groups.get_network_routes().take_due_changes(), NetworkChange{kNetwork, kNetwork + 1});
+  }
+};
+
+TEST_F(MissedMoveTest, AMemberThatLosesItsLocatorWithoutADrainAnnouncesTheNewNetwork) {
+  EXPECT_TRUE(is_announced_after_move(false));
+}
+
+TEST_F(MissedMoveTest, AMoveWithADrainNeedsNoAnnouncement) { EXPECT_FALSE(is_announced_after_move(true)); }
+
+TEST_F(MissedMoveTest, AChangeThatNotifyHasCoveredIsNotAnnouncedAgain) {
+  groups.get_network_routes().record_change({kNetwork, kNetwork + 1}, NetworkRoutes::ChangeState::kForwarded);
+  EXPECT_FALSE(is_announced_after_move(false));
+}
+
+TEST_F(MissedMoveTest, AnIsolatedNodeAnnouncesNothing) {
+  gossip.remove_neighbor(neighbor);
+  EXPECT_FALSE(is_announced_after_move(false));
+}
+
 TEST_F(BorderWatchTest, OrdersItsGroupIntoAGreaterNetwork) {
   set_adjacent_network(kGreaterNetwork);
   ASSERT_EQ(orders.size(), 1U);
