@@ -44,6 +44,8 @@ in which they fell. A peer with 0.2.0 sends no reports, so the first four correc
   waiting for a responsive peer. Reports cannot order that: without a route there is no tree, so two peers would wait for each other.
 - A drain still ends by a timeout, and does not wait for a suspect peer. A node cannot tell that peer from a dead one, and waiting for the end of the adjacency would
   prolong each real failover by as much.
+- The end of a bypass is not ordered. In the two loops of the ring that we traced, a member became the owner again and restored its routes to the children, while its next hop still forwarded the
+  group's prefix to it. Each lasted one link delay, 2 ms. Waiting for that peer's report would drop the same packets instead, because an owner has no route to another part.
 - An answer proves only the state of the neighbor, not of the nodes behind it; see [cold-start-on-slow-links.md](cold-start-on-slow-links.md).
 - None of this has run with thousands of daemons.
 

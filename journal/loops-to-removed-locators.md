@@ -9,6 +9,7 @@
 | A node advertised its position under a prefix that was being removed, and sent the packets back along its default hop | It has an `unreachable` route for that locator |
 | A stale route led to a neighbor that had left the group, or to its origin, which had returned with another locator | The route ends |
 | A route that had never had a settled next hop kept its last one, while its neighbor returned to a settled hop through it | It ends after 0.3 s |
+| A link delayed the withdrawal of an exported locator, and its origin returned the packets | The origin [drains it too](slot-reused-during-export-drain.md) |
 | A default hop led to a member that forwarded the group's prefix back | Only a leaf has such a default hop |
 
 In six churn storms of 100 nodes, the loops of over 0.2 s fell from 47 with a sum of 93 s to 12 with 8.5 s.
@@ -19,7 +20,7 @@ In six churn storms of 100 nodes, the loops of over 0.2 s fell from 47 with a su
 
 ## Open
 
-Loops of up to 2 s remain. In one, a link delayed the withdrawal of an exported locator, whose origin keeps no `unreachable` route after it. In another, a node of a failed group
+Loops of up to 2 s remain. In one, a node of a failed group
 kept a default hop to a neighbor that forwarded the group back. A leaf must keep that hop, because it stands for all the exports that the leaf filters.
 
 `test_routes_to_removed_locators_do_not_loop` in `tests/campaign/test_split_limits.py` is expected to fail. Its first version could not pass: it took each neighbor's

@@ -34,14 +34,22 @@ And when that step timed out after the node's old lease had ended, abandoning th
 
 After a provisional result the holder prefers a locator that the nodes behind the silent link may not route yet. They still reach the old one.
 
+## A member that missed the whole move
+
+| | |
+|---|---|
+| Found by | The simulated campaign, `move-timeouts` seed 20100131 |
+| Symptom | A flow lost 30 of 619 packets, because its sender had no route to the target's new network for 1 s |
+| Cause | An isolated coordinator founded a network 2 s before its lease ended, and had nobody to notify. The other members got its view through a daemon that ran for 2 ms, and lost their old locators at once. No other node admitted the small network until it was published |
+| Fix | A node with a neighbor, whose preferred locator changes its network without a drain, starts the notices of a late admission. They reach every node that routes the old network |
+| Test | `MissedMoveTest` |
+| Failed attempt | Publishing the network at once had no effect, because only an origin publishes, and the members originated it only 1 s later |
+| Cost | One flood of notices for each such pair of networks, in place of the Notify wave. Packets are still lost while it spreads |
+
 ## Open
 
-Both need a daemon that is paused during the move, and `test_mover_stays_reachable_next_to_a_paused_daemon` replays them.
+In `mixed` seed 32000128, a sender behind a paused node has founded a network of one node, which is announced only 2 s after the pause. The Switch wave has completed without that sender, so the drain ends
+0.6 s before an update reaches it. `test_mover_stays_reachable_next_to_a_paused_daemon` replays it.
 
-| Seed | Order of events |
-|---|---|
-| `move-timeouts` 20100131 | An isolated coordinator founds a network 2 s before its lease ends, and has nobody to notify. The other members get its view through a node that runs for 2 ms, and prefer the new locators. They advertise the network only 1 s later. Keeping the old binding is the first rejected design |
-| `mixed` 32000128 | A sender behind a paused node has founded a network, which the mover does not route for the first second after the pause. The Switch wave has completed without that sender, so the drain ends 0.6 s before an update reaches it |
-
-**Failed attempts.** In both, a small network is not admitted in time. Publishing a network at once if it has replaced a locator without a drain changed neither result.
-Publishing every network at once passes both, but changes the timing of the whole run, and gives up the delay that prevents the [route storm](stall-recovery.md) of a mass start. We did not keep it.
+**Failed attempts.** The notices above do not help, because an isolated founder sends none. Publishing every network at once passes the replay, but changes the timing of the whole run, and gives up the delay that prevents the
+[route storm](stall-recovery.md) of a mass start. We did not keep it.

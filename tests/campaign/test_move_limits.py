@@ -61,9 +61,8 @@ def test_returning_bridge_keeps_its_control_budget(run_scenario):
         assert report["bridge_peak_control_percent"] <= 20
 
 
-@mark_known_issue("a paused daemon hides a move from some nodes for up to 1 s", is_intermittent=True)
-@pytest.mark.parametrize("name", ["move-timeouts-20100131", "mixed-32000128"])
-def test_mover_stays_reachable_next_to_a_paused_daemon(run_scenario, name):
-    report = run_scenario(json.loads((Path(__file__).parent / f"open/{name}.json").read_text()))
+@mark_known_issue("a paused daemon hides a move from an isolated sender for up to 1 s", is_intermittent=True)
+def test_mover_stays_reachable_next_to_a_paused_daemon(run_scenario):
+    report = run_scenario(json.loads((Path(__file__).parent / "open/mixed-32000128.json").read_text()))
     with expect_known_issue():
         assert report["promises"]["traffic_continuity"]["violations"] == []

@@ -12,15 +12,13 @@ SIMULATOR = get_program_path("vento-sim")
 REPLAY_PATHS = sorted(Path(__file__).parent.glob("replays/*.json"))
 # The seed, a part of the violation's message, and the known issue.
 OPEN_SEEDS = [
-    (30106553, "at none of its locators", "an export is missing for the hold time after its origin changes"),
+    (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30107919, "a smaller part kept the prefix", "nodes that joined just before a split are not counted"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
-    (40100180, "during migrations in one window", "not traced"),
+    (40100180, "during migrations in one window", "starting nodes put their only link on standby"),
     (40100317, "a smaller part kept the prefix", "not traced"),
     (40100792, "disconnected without a fault", "not traced"),
-    (40100995, "during migrations in one window", "not traced"),
-    (40109939, "during migrations in one window", "not traced"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
 ]
