@@ -318,8 +318,9 @@ bool GroupSet::has_draining_export() const {
     return std::ranges::any_of(scope.get_export_drains().get_drains(),
                                [](const auto& drain) { return drain.second.next_hop == 0; });
   };
-  return has_own_drain(global_routes_) ||
-         std::ranges::any_of(memberships_, [&](const auto& entry) { return has_own_drain(entry.second.routes); });
+  return has_own_drain(global_routes_) || std::ranges::any_of(memberships_, [&](const auto& entry) {
+           return has_own_drain(entry.second.routes);
+         });
 }
 
 bool GroupSet::has_export_overflow() const {

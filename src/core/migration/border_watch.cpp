@@ -165,7 +165,8 @@ void BorderWatch::announce_missed_move() {
   if (old_network == 0 || new_network == 0 || std::ranges::any_of(addresses, is_old) ||
       groups_.get_global_routes().get_peers().empty())
     return;
-  groups_.get_network_routes().record_change({old_network, new_network}, NetworkRoutes::ChangeState::kPending);
+  groups_.get_network_routes().record_change({old_network, new_network},
+                                             NetworkRoutes::ChangeState::kPending);
   context_.request_pass();
 }
 
