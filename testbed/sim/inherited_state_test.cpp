@@ -88,5 +88,30 @@ TEST(InheritedState, ANodeThatRestartsWithAllItsNeighborsHidesNoSplit) {
   EXPECT_GT(split_count, 0);
 }
 
+TEST(InheritedState, ANodeKeepsItsLocatorBehindAnIdentityFromAnotherNetwork) {
+  // The chain of nodes 0 to 4 meets the star around node 5, whose only free slot node 1 takes.
+  RunInput input{{}, {.group_sizes = {8, 1, 1, 1, 1, 1}}};
+  input.scenario.links.push_back({1, 5, false});
+  for (NodeIndex node = 0; node < 12; ++node) {
+    input.scenario.nodes.push_back({node});
+    if (node != 0 && node != 5) input.scenario.links.push_back({node < 5 ? node - 1 : 5, node});
+  }
+  Mesh mesh(input);
+  mesh.start_hosts();
+  mesh.run_until(10s);
+  mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{0, 1}}});
+  mesh.run_until(30s);
+  const Locator locator = get_locator(mesh, 0);
+  ASSERT_EQ(get_locator(mesh, 1).group_ids, get_locator(mesh, 5).group_ids);
+  ASSERT_EQ(get_locator(mesh, 2).group_ids, locator.group_ids);
+  ASSERT_NE(get_locator(mesh, 1).group_ids, locator.group_ids);
+  mesh.apply_operation({.kind = OperationKind::kKill, .nodes = {0}});
+  mesh.run_until(31s);
+  mesh.apply_operation({.kind = OperationKind::kStart, .nodes = {0}});
+  mesh.run_until(60s);
+  ASSERT_TRUE(mesh.get_host(0).get_kernel().has_address(locator.address));
+  EXPECT_EQ(get_locator(mesh, 0).group_ids, locator.group_ids);
+}
+
 }  // namespace
 }  // namespace vento::sim

@@ -162,7 +162,10 @@ void Bootstrap::restore_memberships() {
                                      std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
                                        return entry.second.find_membership(other.id) != nullptr;
                                      }) > 1;
-      const bool may_have_been_member = is_starting && was_peer && (was_member || !is_list_known);
+      // A neighbor in another network may be a connectivity identity in a former group.
+      const bool is_working_former_group = was_member && !other.is_failed && !inherited_locators_.empty();
+      const bool may_have_been_member =
+          is_starting && (was_peer ? was_member || !is_list_known : is_working_former_group);
       if ((may_have_been_member || may_connect_parts) && restored_groups_.insert(other.id).second)
         groups_.attach_group(other.id, other.level, kReclaimTimeout);
       Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
