@@ -15,7 +15,11 @@ The next crash then left no majority. We did not check whether the hold time of 
 | Single links | 4 of 1,500 | 0 of 1,500 |
 | Two parallel links at the crashing node | 5 of 400 | 4 of 2,400 |
 
-**Still open.** In the one remaining run that we traced, the new voter crashed during the round that added it. Removing the lost voter before the addition should close that window.
-We have not tried it: it reorders every replacement, and leaves a committee of two for as long as the learner lags.
+**Second fix.** In the one remaining run that we traced, the new voter crashed during the round that added it. An unreachable voter now leaves in the round before that addition.
+It still waits until its successor has caught up, so a committee of two lasts for one round, and needs only the voters that the committee of three needed.
+Of 2,400 simulated crash loops with random downtimes, none renumbered, instead of 12.
+Of 2,000 simulated double restarts of an inner node among 4 to 24 nodes, 1 renumbered other nodes, instead of 4. [quick-hub-reboot.md](quick-hub-reboot.md) has a case that remains.
 
-**Test.** `VoterRemovalTest`. `tests/mesh/test_crash_loop.py` has the open case as an expected failure.
+**Cost.** The new voter counts one round later.
+
+**Test.** `VoterRemovalTest` and `tests/mesh/test_crash_loop.py`.

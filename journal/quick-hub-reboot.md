@@ -24,7 +24,11 @@ The simulator was patched to change the addresses:
 | Also new MAC addresses | 181 | 0 |
 | A second reboot within 2 s | 60 | 1 |
 
-**What remains.** A second reboot during the replacement of the first daemon's vote can cost the quorum, because the committee then has two dead voters of four.
+**A second reboot** during the replacement of the first daemon's vote cost the quorum, because the committee then had two dead voters of four. [crash-loop-of-a-voter.md](crash-loop-of-a-voter.md) has that fix.
+
+**What remains.** In a group of three, the two survivors' committee shrinks to one voter, and grows again through a committee of two that needs the hub.
+A second reboot in those four round trips renumbers the group. `test_second_reboot_of_a_hub_renumbers_no_other_node[three]` is an expected failure.
+We have not tried to keep both survivors as voters: such a committee fails with either of them.
 With groups of 5 or 8, a part renumbered in 8 of 400 runs, instead of 94, and in 58 of 400 after two reboots, instead of 137. We did not trace each; a [group of two](reboot-in-a-group-of-two.md) that loses its coordinator always renumbers.
 No neighbor recognizes a node that loses both its state file and its MAC address.
 

@@ -201,11 +201,13 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
       2 * std::ranges::count_if(voters,
                                 [&](Incarnation voter) { return voter != removal && is_reachable(voter); }) >=
       std::ssize(voters);
+  // An addition before this removal would raise the quorum, so that it might need the new voter.
+  const bool must_remove_first = removal != 0 && !is_reachable(removal) && keeps_quorum && voters.size() > 2;
   assert_invariant(replica_.is_committed(), "the voters change by one for each committed round");
   if (const bool is_pair = voters.size() == 2 && selected_paths_.size() == 2 && !has_learner;
       is_pair != replica_.is_paired()) {
     replica_.set_paired(is_pair);
-  } else if (addition != 0 && voters.size() < kMaxVoters) {
+  } else if (addition != 0 && voters.size() < kMaxVoters && !must_remove_first) {
     replica_.toggle_voter(addition);
   } else if (removal != 0 && keeps_quorum && is_removal_due) {
     replica_.toggle_voter(removal);

@@ -70,6 +70,16 @@ TEST_F(VoterRemovalTest, ALostSurplusVoterDoesNotWaitForALearner) {
   EXPECT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 12}));
 }
 
+TEST_F(VoterRemovalTest, ALostVoterLeavesOnceItsSuccessorHasCaughtUpAndBeforeThatVotes) {
+  const std::vector<Route> routes{make_voter_route(11), make_voter_route(13)};
+  poll_manager(routes, 3);
+  ASSERT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 12}));
+  poll_manager(routes, 3);
+  ASSERT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11}));
+  poll_manager(routes, 4);
+  EXPECT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 13}));
+}
+
 TEST_F(VoterRemovalTest, ALostVoterLeavesBeforeAHealthyOne) {
   poll_manager({make_voter_route(11), make_voter_route(12)}, 3);
   ASSERT_EQ(replica.get_voters().size(), 3);
