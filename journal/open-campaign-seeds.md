@@ -1,17 +1,21 @@
 # Open failures of the fault campaign
 
-**Found by** 21,000 fresh **simulated** `mixed` seeds. They are traced, and no fix has been tried. `test_open_replay_lacks_its_symptom` replays them as expected failures.
+**Found by** fresh **simulated** seeds. `test_open_replay_lacks_its_symptom` replays them as expected failures. These have no file of their own, and no fix has been tried:
 
-| Seed | Symptom | Cause | Obstacle |
+| Seed | Kind | Symptom | Cause |
 |---|---|---|---|
-| 30107919 | A part of one node keeps a prefix that a larger part has left | Four nodes entered a new, empty group 40 ms before it was cut off. Its parent still had a count of 0, and missed nobody | Treating an unknown count as large would close a parent whenever the founder of an empty group fails |
-| 30108532 | A detour still connects a group after 60 s | A node and all its neighbors restarted during a split. The node had the exports of that group in its kernel, and took them for the routes of a member | The kernel's routes do not show which are exports |
+| 41700396 | `move-restarts` | The checker reports that a detour still connects a group after 60 s | A node crashed repeatedly, from 140 ms after the group was founded. Two identities that predate the first crash briefly took themselves for detours. The checker believes that event, and the group healed with its former members |
+| 41800058 | `move-restarts`, `move-timeouts` | A node has no locator for 1.9 s | With a lease of 20 s, the node repaired a split by a move within its network, and the neighbor that it had moved to crashed. It lost both locators at one instant, presumably with the lease of their common ancestor. We did not trace why it founded no network before that |
 
-## Not traced
+## Without a replay
 
-A later run had 10,000 `mixed` seeds, and 1,000 of each other kind. None had a duplicate. These failed, and the same test replays them:
+One run of `scenarios/old-locator-removed-after-resume.json` had a loop of 1.8 s, on a build that was never committed. While a daemon was paused, two neighbors kept stale routes for one export.
+After 1 s, one of them returned to its previous next hop, which was the other. Later changes redrew the run, and no test shows it.
 
-| Seed | Kind | Symptom |
-|---|---|---|
-| 40100317 | `mixed`, `failed-removals` | A smaller part keeps the prefix |
-| 40100792 | `move-restarts` | A node leaves a group that needs it, without a fault |
+## Traced in other files
+
+| Seed | File |
+|---|---|
+| 30107919 | [smaller-part-keeps-prefix.md](smaller-part-keeps-prefix.md) |
+| 30108532 | [restarted-detour.md](restarted-detour.md) |
+| 40100317 | [loss-expires-before-the-next-split.md](loss-expires-before-the-next-split.md) |

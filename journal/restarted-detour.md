@@ -11,3 +11,13 @@
 
 Uniqueness does not depend on the hint. A wrong one keeps a detour, or renumbers a part that was already unreachable.
 We did not store all memberships, because each move would then write the file three times.
+
+## Still open: inherited exports
+
+In `mixed` seed 30108532 the split came first, and the node had installed the exports of the cut-off part. An export and a member's route to a child
+look the same in the kernel, so the node took itself for a former member. All traffic is delivered, but the part does not renumber.
+
+We tried to accept only the restart hint as evidence. The detour then ended. But the hint lacks an identity that has lost no neighbor, and in 1 of 30 simulated
+joint restarts without any split, a node then renumbered that otherwise keeps its locator. That is worse than a detour. A fix needs a mark on the kernel's exports, or a write of the state file for each membership.
+
+`test_restart_of_a_node_with_exports_hides_no_split` is an expected failure.

@@ -15,3 +15,5 @@ Campaign seed 6032 showed that, and `SplitDetectorTest.JoinersHideNoUndecidedLos
 
 A node that joins behind the cut, less than one report (0.1 to 0.5 s per level) before it, is in no baseline. The part with the quorum sees exactly the same messages
 whether or not that join happened. Only a join that waits for a commit at every level would close this gap, and every join would then depend on the root.
+
+Campaign seed 30107919 is such a case: four nodes entered a new group 40 ms before it was cut off. `test_new_nodes_behind_a_split_count_for_their_part` aims a split at the last join, and is an expected failure.

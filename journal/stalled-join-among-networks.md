@@ -19,6 +19,10 @@ With 150 or 250 nodes behind the stall, or 100 next to a network of 3, the estab
 **Second regression.** A model tester of that change linked a pair of routers to a crowd of 31 that had settled after the stalled network had failed. The limit of 1 was still in force, so all 31 renumbered.
 The limit now also ends once the coordinator routes no other network. While it does, the limit applies against all networks, because ranks have to be totally ordered.
 
+**Still open.** The crowd's own former networks have routes until their drains end, so a pair that appears in those seconds can absorb 41 nodes.
+`test_draining_crowd_is_not_absorbed_by_a_pair` is an expected failure (simulated). No fix has been tried. The coordinator cannot tell which of the routed networks is the stalled one,
+and with a limit against that network alone, three networks could each rank below the next.
+
 **Cost.** The request, the table and the view have one more field each. A router with 0.2.0 ignores them. As a member it reports the full size, which can delay the merge by those 50 s.
 The limit ends when a network outgrows one level-1 group, which takes about 1,800 nodes behind one stall at the default sizes.
 

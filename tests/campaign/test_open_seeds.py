@@ -17,8 +17,9 @@ OPEN_SEEDS = [
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (40100180, "during migrations in one window", "starting nodes put their only link on standby"),
-    (40100317, "a smaller part kept the prefix", "not traced"),
-    (40100792, "disconnected without a fault", "not traced"),
+    (40100317, "a smaller part kept the prefix", "a loss expires before the next one is detected"),
+    (41700396, "only a detour connects", "the checker believes a member that takes itself for a detour"),
+    (41800058, "has no locator", "both locators of a repair expire together"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
 ]

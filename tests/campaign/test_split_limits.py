@@ -144,3 +144,74 @@ def test_simultaneous_restarts_cause_no_lasting_loop(tmp_path):
         loop_time_s = json.loads((tmp_path / "report.json").read_text())["max_loop_s"]
         with expect_known_issue():
             assert loop_time_s < 1
+
+
+def run_stars(tmp_path, leaves_by_hub, events, extra_links=(), **fields):
+    """Returns the trace and the summary of a mesh of stars. `fields` override those of the scenario."""
+    links = [{"source": hub, "target": leaf} for hub, leaves in leaves_by_hub.items() for leaf in leaves]
+    nodes = [{"id": node} for node in range(len(links) + 1)]
+    scenario = {"nodes": nodes, "links": [*links, *extra_links], "events": events, "duration_s": 90, **fields}
+    (tmp_path / "scenario.json").write_text(json.dumps(scenario))
+    return run_simulator(tmp_path / "scenario.json", "--trace")
+
+
+SILENT_SECOND_SPLIT = pytest.param(
+    "link_cut", marks=mark_known_issue("a loss expires before the next one is detected")
+)
+
+
+@pytest.mark.parametrize("fault", ["link_down", SILENT_SECOND_SPLIT])
+def test_losses_within_20_s_add_up(tmp_path, fault):
+    # The first split leaves 8 of 15 nodes, and the second 6. The pause keeps the other 7 at their locators.
+    other_part = list(range(8, 15))
+    events = [
+        {"at_s": 5, "op": "link_down", "links": [[7, 8]]},
+        {"at_s": 5, "op": "pause", "nodes": other_part},
+        {"at_s": 21, "op": "resume", "nodes": other_part},
+        {"at_s": 24, "op": fault, "links": [[0, 1], [0, 2]]},
+    ]
+    for seed in range(1, 7):
+        lines = run_stars(
+            tmp_path, {0: range(1, 8), 8: [7, *other_part[1:]]}, events, simulator={"seed": seed}
+        )
+        with expect_known_issue():
+            assert ["renumbered_count", "15"] in map(str.split, lines), f"seed is {seed}"
+
+
+@mark_known_issue("nodes that join just before a split are not counted")
+def test_new_nodes_behind_a_split_count_for_their_part(tmp_path):
+    # The part of node 6 has 10 of 16 nodes, but only after 9 have started.
+    stars = {0: range(1, 7), 6: range(7, 16)}
+    nodes = [{"id": node, "up": node < 7} for node in range(16)]
+    start = {"at_s": 5, "op": "start", "nodes": list(stars[6])}
+    for seed in range(1, 21):
+        fields = {"nodes": nodes, "simulator": {"seed": seed, "group_sizes": 6 * [4]}}
+        trace = [line.split() for line in run_stars(tmp_path, stars, [start], **fields)]
+        time_zero_s = next(float(words[0]) for words in trace if words[1:] == ["time_zero"])
+        join_times_s = {words[2]: float(words[0]) for words in reversed(trace) if words[3:4] == ["locator"]}
+        split = {
+            "at_s": max(join_times_s.values()) - time_zero_s + 0.001,
+            "op": "link_down",
+            "links": [[0, 6]],
+        }
+        lines = run_stars(tmp_path, stars, [start, split], **fields)
+        with expect_known_issue():
+            assert [line for line in lines if "a smaller part kept the prefix" in line] == []
+
+
+@mark_known_issue("a restarted node takes inherited exports for a membership")
+def test_restart_of_a_node_with_exports_hides_no_split(tmp_path):
+    for member in range(1, 13):
+        neighbor = member % 12 + 1
+        events = [
+            {"at_s": 10, "op": "link_up", "links": [[member, neighbor]]},
+            {"at_s": 15, "op": "link_down", "links": [[0, member]]},
+            {"at_s": 18, "op": "kill", "nodes": [0, member, neighbor]},
+            {"at_s": 18.1, "op": "start", "nodes": [0, member, neighbor]},
+        ]
+        bypass = {"source": member, "target": neighbor, "up": False}
+        lines = run_stars(
+            tmp_path, {0: range(1, 13)}, events, extra_links=[bypass], simulator={"group_sizes": 6 * [8]}
+        )
+        with expect_known_issue():
+            assert [line for line in lines if "only a detour connects" in line] == []

@@ -54,7 +54,12 @@ GROUP_OF_THREE = pytest.param(
 def test_second_reboot_of_a_hub_renumbers_no_other_node(tmp_path, links):
     # The step is shorter than a round trip, so the second reboot hits each change of the committee.
     for uptime_ms in range(30, 1700, 30):
-        operations = [(0, "power_off"), (300, "start"), (300 + uptime_ms, "power_off"), (600 + uptime_ms, "start")]
+        operations = [
+            (0, "power_off"),
+            (300, "start"),
+            (300 + uptime_ms, "power_off"),
+            (600 + uptime_ms, "start"),
+        ]
         scenario = {
             "nodes": [{"id": node} for node in range(len(links) + 1)],
             "links": [{"source": source, "target": target, "delay_ms": 20} for source, target in links],

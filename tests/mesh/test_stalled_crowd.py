@@ -5,10 +5,12 @@ import subprocess
 from ipaddress import ip_address
 
 import pytest
+from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 OUTAGE_LIMIT_S = 12
 MEMBERS = list(range(1, 7))
+PAIR = [47, 48]
 
 
 def simulate_crowd(tmp_path, crowd, *events):
@@ -53,22 +55,49 @@ def test_stalled_crowd_gets_locators_within_the_outage_limit(tmp_path, crowd_siz
     assert longest_wait_s < OUTAGE_LIMIT_S
 
 
-@pytest.mark.parametrize("seed", [1, 2])
-def test_merged_crowd_is_not_absorbed_by_a_pair(tmp_path, seed):
-    crowd, pair = range(7, 47), [47, 48]
+def simulate_crowd_and_pair(tmp_path, seed, link_time_s):
+    """Returns the run record of a crowd whose network has failed, and which meets PAIR at link_time_s."""
+    crowd = range(7, PAIR[0])
     scenario = {
-        "nodes": [{"id": node, "up": node not in crowd} for node in range(pair[1] + 1)],
+        "nodes": [{"id": node, "up": node not in crowd} for node in range(PAIR[1] + 1)],
         "links": [{"source": 0, "target": node} for node in range(1, crowd.stop)]
-        + [{"source": pair[0], "target": pair[1]}, {"source": crowd[0], "target": pair[0], "up": False}],
+        + [{"source": PAIR[0], "target": PAIR[1]}, {"source": crowd[0], "target": PAIR[0], "up": False}],
         "events": [
             {"at_s": 5, "op": "power_off", "nodes": MEMBERS},
             {"at_s": 5, "op": "start", "nodes": list(crowd)},
-            {"at_s": 45, "op": "link_up", "links": [[crowd[0], pair[0]]]},
+            {"at_s": link_time_s, "op": "link_up", "links": [[crowd[0], PAIR[0]]]},
         ],
         "duration_s": 55,
         "simulator": {"seed": seed},
     }
-    entries = simulate_scenario(tmp_path, scenario)
-    link_time = next(entry["t"] for entry in entries if entry.get("op") == "link_up")
+    return simulate_scenario(tmp_path, scenario)
+
+
+def get_link_time(entries):
+    return next(entry["t"] for entry in entries if entry.get("op") == "link_up")
+
+
+@pytest.mark.parametrize("seed", [1, 2])
+def test_merged_crowd_is_not_absorbed_by_a_pair(tmp_path, seed):
+    entries = simulate_crowd_and_pair(tmp_path, seed, 45)
+    link_time = get_link_time(entries)
     changes = [entry for entry in entries if entry["type"] == "address" and entry["t"] > link_time]
-    assert {entry["node"] for entry in changes if not entry["present"]} == set(pair)
+    assert {entry["node"] for entry in changes if not entry["present"]} == set(PAIR)
+
+
+def list_added_locators(entries):
+    return [entry for entry in entries if entry["type"] == "address" and entry["present"]]
+
+
+@mark_known_issue("the size limit of a crowd's network applies to every network while a third has a route")
+def test_draining_crowd_is_not_absorbed_by_a_pair(tmp_path):
+    for seed in range(1, 13):
+        entries = simulate_crowd_and_pair(tmp_path, seed, 45)
+        link_time = get_link_time(entries)
+        merge_time = max(entry["t"] for entry in list_added_locators(entries) if entry["t"] < link_time)
+        # The crowd is in one network, and its former networks have routes until their drains end.
+        entries = simulate_crowd_and_pair(tmp_path, seed, 45 - (link_time - merge_time) + 0.1)
+        link_time = get_link_time(entries)
+        moved_nodes = {entry["node"] for entry in list_added_locators(entries) if entry["t"] > link_time}
+        with expect_known_issue():
+            assert len(moved_nodes) < 20, f"seed is {seed}"
