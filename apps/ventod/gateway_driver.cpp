@@ -253,7 +253,9 @@ void GatewayDriver::update_pins() {
   if (!state || (!pinner_ && !session_driver_.has_seen_gateway())) return;
   try {
     if (!pinner_) pinner_.emplace();
-    pinner_->set_state(*state, get_stable_prefix(id_));
+    std::set<std::string> mesh_bridges;
+    if (firewall_ && firewall_->get_policy()) mesh_bridges = firewall_->get_policy()->mesh_bridges;
+    pinner_->set_state(*state, get_stable_prefix(id_), mesh_bridges);
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
   }

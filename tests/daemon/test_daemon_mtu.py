@@ -7,7 +7,8 @@ import time
 import pytest
 from daemon_network import start_mesh, wait_until
 from edge_network import SERVER as INTERNET_SERVER
-from edge_network import add_lan, send_datagram
+from edge_network import add_lan, run_script, send_datagram
+from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_sessions import add_gateway, get_gateways
 
 TRANSFER_SIZE = 2_000_000
@@ -95,12 +96,8 @@ def test_errors_about_tunnel_packets_pass_a_firewall_that_drops_invalid_packets(
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
 
-@pytest.mark.parametrize("is_transit", [False, True], ids=["own", "transit"])
-def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit):
-    near_gateway, router, relay, client, far_gateway = hosts = network.add_chain(5)
-    set_link_mtu(relay, client, 1420)
-    disable_segmentation_offload(hosts)
-    start_mesh(hosts)
+def pin_connections(network, router, near_gateway, far_gateway):
+    """Makes router change from near_gateway to far_gateway, which installs inet vento_pins."""
     for index, gateway in enumerate((near_gateway, far_gateway)):
         add_gateway(network, gateway, index)
     wait_until(
@@ -114,9 +111,61 @@ def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit)
     )
     near_gateway.run_command("nft delete table inet test")
     router.run_command("nft list table inet vento_pins")
+
+
+@pytest.mark.parametrize("is_transit", [False, True], ids=["own", "transit"])
+def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit):
+    near_gateway, router, relay, client, far_gateway = hosts = network.add_chain(5)
+    set_link_mtu(relay, client, 1420)
+    disable_segmentation_offload(hosts)
+    start_mesh(hosts)
+    pin_connections(network, router, near_gateway, far_gateway)
     router.add_firewall_rule("forward", "ct state invalid drop")
     router.add_firewall_rule("input", "icmpv6 type packet-too-big ct state != related drop")
     server = near_gateway if is_transit else router
+    assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
+
+
+def bridge_mesh_interface(host, peer):
+    """Makes the link to peer the port of a bridge, which becomes the mesh interface."""
+    run_script(
+        host,
+        f"ip link set mesh-{peer.name} down",
+        f"ip link set mesh-{peer.name} name port-{peer.name}",
+        f"ip link add mesh-{peer.name} up type bridge mcast_snooping 0",
+        f"ip link set port-{peer.name} master mesh-{peer.name} up",
+    )
+
+
+@pytest.mark.parametrize(
+    "tracking_reason",
+    [
+        "lan",
+        "pins",
+        pytest.param("other_firewall", marks=mark_known_issue("a bridged relay enlarges tunnel fragments")),
+    ],
+)
+def test_tunnel_fragments_cross_a_bridged_relay_with_connection_tracking(network, tracking_reason):
+    server, relay, second_relay, last_relay, client = hosts = network.add_chain(5)
+    set_link_mtu(second_relay, last_relay, 1280)
+    disable_segmentation_offload(hosts)
+    bridge_mesh_interface(relay, server)
+    bridge_mesh_interface(client, last_relay)
+    if relay.run_command("sysctl net.bridge.bridge-nf-call-ip6tables=1", check=False).returncode != 0:
+        pytest.skip("needs br_netfilter")
+    start_mesh(hosts)
+    if tracking_reason == "lan":
+        for router in (relay, client):
+            assert router.reload_daemon(add_lan(network, router)[1]) is None
+        # The receiver must still reassemble before its firewall, since only the first fragment has a port.
+        client.add_firewall_rule("input", "exthdr frag exists drop")
+    elif tracking_reason == "pins":
+        pin_connections(network, relay, server, client)
+    relay.add_firewall_rule("forward", "ct state invalid drop")
+    arguments = f"-M do -s 1232 {get_stable_address(client)}"
+    wait_until(lambda: server.send_ping(get_stable_address(client)))
+    with expect_known_issue():
+        wait_until(lambda: server.send_ping(arguments), 10)
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
 

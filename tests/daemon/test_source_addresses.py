@@ -6,7 +6,9 @@ import time
 
 import pytest
 from daemon_network import start_mesh, wait_until, wait_until_settled
-from edge_network import get_stable_address, run_script, send_datagram, start_server, transfer_bytes
+from edge_network import SERVER, get_stable_address, run_script, send_datagram, start_server, transfer_bytes
+from known_issues import expect_known_issue, mark_known_issue
+from test_daemon_sessions import add_gateway, add_home
 
 
 def open_udp_socket(host):
@@ -109,3 +111,15 @@ def test_source_of_packets_to_a_learned_prefix(pair, prefix):
         wait_until(lambda: send_datagram(router, f"{prefix}1") == stable_address, 10)
     assert router.reload_daemon("no-stable-address = true") is None
     wait_until(lambda: send_datagram(router, f"{prefix}1") == router.get_locator(), 10)
+
+
+@mark_known_issue("a LAN host's other unique local source is not translated")
+def test_lan_host_with_a_second_unique_local_prefix_reaches_the_internet(network, pair):
+    gateway, router = pair
+    add_gateway(network, gateway)
+    host = add_home(network, router)
+    router.run_command(f"ip address add fd12::1/64 dev lan-{host.name} nodad")
+    host.run_command(f"ip address add fd12::5/64 dev lan-{router.name} nodad")
+    assert get_source(host, SERVER) == "fd12::5"
+    with expect_known_issue():
+        assert send_datagram(host, SERVER, 3)

@@ -85,9 +85,10 @@ ConnectionPinner::ConnectionPinner()
     : table_("vento_pins",
              "cannot keep connections on their gateway (needs CONFIG_NFT_CT, _NAT and _FIB_INET)") {}
 
-void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix) {
-  if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && table_.has_changed())) {
+void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix, const std::set<std::string>& mesh_bridges) {
+  if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
     stable_prefix_.reset();
+    mesh_bridges_ = mesh_bridges;
     replace_table(state, stable_prefix);
     if (has_packet_marks(state)) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
@@ -110,6 +111,7 @@ void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stabl
   if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
   if (state != State{}) {
     table_.queue_creation();
+    queue_fragment_exemption(table_, mesh_bridges_);
     queue_chains(table_, state, stable_prefix);
   }
   table_.commit_transaction();

@@ -42,7 +42,7 @@ class ConnectionPinner {
   ConnectionPinner();
 
   /// Also restores whatever another program has changed, so call it periodically.
-  void set_state(const State& state, const Ipv6Prefix& stable_prefix);
+  void set_state(const State& state, const Ipv6Prefix& stable_prefix, const std::set<std::string>& mesh_bridges);
 
  private:
   void replace_table(const State& state, const Ipv6Prefix& stable_prefix);
@@ -59,6 +59,7 @@ class ConnectionPinner {
   NftablesTable table_;
   GuardTable guard_table_{"vento_pins_guard "};
   State state_{};
+  std::set<std::string> mesh_bridges_;
   /// No value until the table is known to match `state_`.
   std::optional<Ipv6Prefix> stable_prefix_;
   /// For each IP version, whether the kernel may have the rules.

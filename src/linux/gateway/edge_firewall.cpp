@@ -289,6 +289,7 @@ void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
 }
 
 void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
+  queue_fragment_exemption(table_, policy.mesh_bridges);
   for (const auto& [chain, hook] :
        {std::pair{"raw_prerouting", NF_INET_PRE_ROUTING}, {"raw_output", NF_INET_LOCAL_OUT}}) {
     table_.queue_base_chain(chain, hook, kRawPriority);

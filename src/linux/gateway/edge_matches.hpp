@@ -78,6 +78,29 @@ inline void queue_tunnel_exemption(NftablesTable& table, const char* chain) {
       .skip_tracking();
 }
 
+/// Connection tracking reassembles fragments. With br_netfilter it does so in the bridge, whose delivery to
+/// IPv6 clears the fragment size, so the node would forward the tunnel's packets whole. Untracked fragments are
+/// not reassembled. Only the first one has ports, so this exempts all UDP fragments in transit between locators.
+inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::string>& mesh_bridges) {
+  constexpr const char* kChain = "before_reassembly";
+  // Below NF_IP6_PRI_CONNTRACK_DEFRAG.
+  constexpr int kPriority = -450;
+  if (!mesh_bridges.empty()) table.queue_base_chain(kChain, NF_INET_PRE_ROUTING, kPriority);
+  for (const std::string& name : mesh_bridges) {
+    table.queue_rule(kChain)
+        .match_prefix(AddressField::kDestination, kLocatorSpace)
+        .load_payload(NFT_PAYLOAD_NETWORK_HEADER, offsetof(ip6_hdr, ip6_nxt), 1)
+        .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_FRAGMENT})
+        .load_payload(NFT_PAYLOAD_NETWORK_HEADER, sizeof(ip6_hdr) + offsetof(ip6_frag, ip6f_nxt), 1)
+        .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
+        .match_prefix(AddressField::kSource, kLocatorSpace)
+        .match_metadata(NFT_META_IIFNAME, pad_name(name))
+        .load_address_type(AddressField::kDestination)
+        .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
+        .skip_tracking();
+  }
+}
+
 /// An error that quotes an untracked packet would be invalid, and other firewalls drop those. In a chain that
 /// follows connection tracking, an error about a tracked packet stays related.
 inline void queue_tunnel_error_exemption(NftablesTable& table, const char* chain) {

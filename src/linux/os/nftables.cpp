@@ -148,11 +148,10 @@ RuleWriter& RuleWriter::match_reverse_path() {
   return compare_value(NFT_CMP_NEQ, std::uint32_t{0});
 }
 
-RuleWriter& RuleWriter::match_local_source(std::uint32_t operation) {
-  start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
+RuleWriter& RuleWriter::load_address_type(AddressField field) {
+  return start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
                            {NFTA_FIB_RESULT, NFT_FIB_RESULT_ADDRTYPE},
-                           {NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR}});
-  return compare_value(operation, std::uint32_t{RTN_LOCAL});
+                           {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
 }
 
 RuleWriter& RuleWriter::match_tcp_syn() {

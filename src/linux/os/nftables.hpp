@@ -4,6 +4,7 @@
 #include <arpa/inet.h>
 #include <linux/netfilter.h>
 #include <linux/netfilter/nf_tables.h>
+#include <linux/rtnetlink.h>
 
 #include "address/ipv6.hpp"
 #include "os/netlink_socket.hpp"
@@ -72,7 +73,11 @@ class RuleWriter {
   /// Matches if a route to the source address leads through the input interface.
   RuleWriter& match_reverse_path();
   /// Matches if the source address is one of this host.
-  RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ);
+  RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ) {
+    return load_address_type(AddressField::kSource).compare_value(operation, std::uint32_t{RTN_LOCAL});
+  }
+  /// Loads the route type of the address, such as RTN_LOCAL.
+  RuleWriter& load_address_type(AddressField field);
   RuleWriter& match_tcp_syn();
 
   /// These three keep the other bits of the mark.

@@ -1,0 +1,17 @@
+# A bridged relay enlarged the tunnel's fragments
+
+**Found by** a model tester of clients. 0.2.0 has it too.
+
+**Symptom.** TCP to a stable address stalled for good if a home with a bridge as its mesh interface preceded a link with an MTU of 1,280.
+
+**Cause.** With br_netfilter, connection tracking reassembles in the bridge. The delivery to IPv6 clears the fragment size, so the relay forwarded the packet whole.
+The sender already used the minimum MTU and could not react to the error.
+
+**Fix.** `vento_edge` and `vento_pins` mark UDP fragments between locators as untracked before the reassembly, if they arrive on a mesh bridge and are for another node.
+
+**Cost.** Another firewall on such a relay sees the single fragments, of which only the first has ports.
+
+**Open.** A relay on which only another firewall tracks connections has neither chain. The rule needs the `ct` and `fib` expressions, which a plain relay does not require,
+so it was not added to the tables that every node has.
+
+**Test.** `test_tunnel_fragments_cross_a_bridged_relay_with_connection_tracking`. The cases `lan` and `pins` fail without the fix; `other_firewall` is expected to fail.
