@@ -24,7 +24,6 @@ IpRoute make_throw_route(const Ipv6Prefix& prefix, std::uint32_t metric) {
 }  // namespace
 
 std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_table, const LinkMap& links) {
-  constexpr Ipv6Prefix kLocatorSpaceEnd{{kLocatorSpace.address[0], kLocatorSpace.address[1] + 1}, 0};
   const auto& learned_routes = route_table.get_routes();
   std::vector<IpRoute> routes;
   const auto add_route = [&](const auto& entry) {

@@ -214,8 +214,8 @@ std::optional<std::string> Kernel::poll(Instant now) {
     }
   }
   if (now >= verify_routes_at_) verify_routes();
-  if (has_transit_rules_ != route_table_.has_route(kDefaultPrefix) ||
-      (has_transit_rules_ && have_links_changed_)) {
+  if (transit_sources_ != list_transit_sources(route_table_) ||
+      (!transit_sources_.empty() && have_links_changed_)) {
     update_transit_rules();
   }
   if (const auto error = rtnetlink_.take_failure()) {
@@ -262,14 +262,14 @@ void Kernel::reconcile_tables(Instant now, const Snapshot& snapshot) {
 }
 
 void Kernel::update_transit_rules() {
-  has_transit_rules_ = route_table_.has_route(kDefaultPrefix);
+  transit_sources_ = list_transit_sources(route_table_);
   have_links_changed_ = false;
   std::vector<std::string> names;
-  if (has_transit_rules_) {
+  if (!transit_sources_.empty()) {
     for (const auto& [index, interface] : interface_table_.get_interfaces())
       names.push_back(interface.link.name);
   }
-  reconcile_transit_rules(rtnetlink_, names);
+  reconcile_transit_rules(rtnetlink_, names, transit_sources_);
 }
 
 }  // namespace vento

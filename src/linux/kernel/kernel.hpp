@@ -90,7 +90,8 @@ class Kernel {
   KernelIpv6Settings ipv6_settings_{rtnetlink_, interface_table_};
   KernelTunnelMonitor tunnel_monitor_{rtnetlink_};
   KernelSourceSelector source_selector_{tunnel_monitor_};
-  bool has_transit_rules_ = false;
+  /// Empty without transit rules.
+  std::vector<Ipv6Prefix> transit_sources_;
   bool have_links_changed_ = false;
   /// The interfaces that have gone down or up since their routes were written.
   std::set<InterfaceIndex> toggled_indexes_;

@@ -10,6 +10,8 @@ namespace vento {
 
 /// Holds a copy of the learned default route. See transit_rules.hpp.
 inline constexpr std::uint8_t kTransitTable = 118;
+/// In the order of prefixes, it directly follows those of the locator space.
+inline constexpr Ipv6Prefix kLocatorSpaceEnd{{kLocatorSpace.address[0], kLocatorSpace.address[1] + 1}, 0};
 
 /// All zero lets the kernel choose.
 struct PreferredSources {

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "kernel/route_table.hpp"
 #include "os/special_prefixes.hpp"
 
 namespace vento {
@@ -11,6 +10,8 @@ namespace {
 /// The rules directly precede the one for the main table, at 32766, so that an operator's rules come first.
 constexpr std::uint32_t kSpecificRoutePriority = 32764;
 constexpr std::uint32_t kTransitPriority = 32765;
+/// Each source takes one rule per interface.
+constexpr std::size_t kMaxSourceCount = 8;
 /// The kernel's initial rules, without which no route or address has any effect.
 constexpr std::array<std::pair<std::uint32_t, std::uint8_t>, 2> kInitialRules{
     {{0, RT_TABLE_LOCAL}, {32766, RT_TABLE_MAIN}}};
@@ -29,7 +30,19 @@ void replace_rules(Rtnetlink& rtnetlink, const std::vector<RuleEntry>& installed
   rtnetlink.commit_changes();
 }
 
-void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names) {
+std::vector<Ipv6Prefix> list_transit_sources(const KernelRouteTable& route_table) {
+  if (!route_table.has_route(kDefaultPrefix)) return {};
+  std::vector<Ipv6Prefix> sources(kMeshSpaces.begin(), kMeshSpaces.end());
+  const auto& routes = route_table.get_routes();
+  const auto add_source = [&](const auto& entry) {
+    if (kUniqueLocalSpace.contains(entry.first)) sources.push_back(entry.first);
+  };
+  std::for_each(routes.lower_bound(kUniqueLocalSpace), routes.lower_bound(kLocatorSpace), add_source);
+  std::for_each(routes.lower_bound(kLocatorSpaceEnd), routes.end(), add_source);
+  return sources.size() > kMaxSourceCount ? std::vector{kUniqueLocalSpace} : sources;
+}
+
+void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names, const std::vector<Ipv6Prefix>& sources) {
   const auto installed = rtnetlink.dump_entries<RuleEntry>();
   if (!installed) return;
   std::vector<RuleEntry> missing;
@@ -47,7 +60,7 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
                        .max_ignored_length = kMaxDefaultRouteLength});
   }
   for (const std::string& name : interface_names) {
-    missing.push_back({kTransitPriority, kUniqueLocalSpace, name, kTransitTable});
+    for (const Ipv6Prefix& source : sources) missing.push_back({kTransitPriority, source, name, kTransitTable});
   }
   replace_rules(rtnetlink, *installed, missing,
                 [](const RuleEntry& rule) { return rule.protocol == kRouteProtocol; });

@@ -5,6 +5,7 @@
 // health check.
 #pragma once
 
+#include "kernel/route_table.hpp"
 #include "kernel/rtnetlink.hpp"
 
 namespace vento {
@@ -16,9 +17,13 @@ inline constexpr std::uint8_t kMaxDefaultRouteLength = 4;
 void replace_rules(Rtnetlink& rtnetlink, const std::vector<RuleEntry>& installed,
                    std::vector<RuleEntry> rules, const std::function<bool(const RuleEntry&)>& is_owned);
 
-/// Makes packets from mesh addresses that arrive on `interface_names` use the learned default route, unless
-/// the main table has a match longer than kMaxDefaultRouteLength. An empty list removes the rules. Also
+/// Returns the mesh spaces and the learned unique local prefixes, or nothing without a learned default route.
+/// Other unique local sources may belong to another routing protocol. If there are too many, returns fc00::/7.
+std::vector<Ipv6Prefix> list_transit_sources(const KernelRouteTable& route_table);
+
+/// Makes packets from `sources` that arrive on `interface_names` use the learned default route, unless
+/// the main table has a match longer than kMaxDefaultRouteLength. Empty `interface_names` remove the rules. Also
 /// restores the kernel's rules for the local and main tables, if no other rule refers to those.
-void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names);
+void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names, const std::vector<Ipv6Prefix>& sources);
 
 }  // namespace vento
