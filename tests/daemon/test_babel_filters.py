@@ -65,7 +65,9 @@ def test_unique_local_transit_follows_the_default_route_of_babel(network, has_la
 
 
 @pytest.mark.parametrize("prefix_count", [2, 7])
-def test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route(network, chain, prefix_count):
+def test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route(
+    network, chain, prefix_count
+):
     gateway, relay, site_router = chain
     add_gateway(network, gateway)
     add_home_uplink(network, relay)
@@ -88,14 +90,21 @@ def test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route
 
 @pytest.mark.parametrize(
     "has_preferred_source",
-    [True, pytest.param(False, marks=mark_known_issue("the stable address is the source on Babel's default route"))],
+    [
+        True,
+        pytest.param(
+            False, marks=mark_known_issue("the stable address is the source on Babel's default route")
+        ),
+    ],
 )
 def test_router_keeps_its_unique_local_source_on_the_default_route_of_babel(network, has_preferred_source):
     router = network.add_host()
     run_script(router, "ip link set lo up", "ip address add fd12::2 dev lo")
     peer = add_babel_neighbor(network, router, SERVER, "default")
     if has_preferred_source:
-        router.run_command(f"ip -6 route change default via fe80::2 dev mesh-{peer.name} proto babel src fd12::2")
+        router.run_command(
+            f"ip -6 route change default via fe80::2 dev mesh-{peer.name} proto babel src fd12::2"
+        )
     assert wait_until(lambda: send_datagram(router, SERVER), 10) == "fd12::2"
     router.start_daemon()
     wait_until(lambda: get_stable_address(router) in router.run_command("ip -6 address").stdout)

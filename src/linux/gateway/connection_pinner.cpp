@@ -85,8 +85,10 @@ ConnectionPinner::ConnectionPinner()
     : table_("vento_pins",
              "cannot keep connections on their gateway (needs CONFIG_NFT_CT, _NAT and _FIB_INET)") {}
 
-void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix, const std::set<std::string>& mesh_bridges) {
-  if (state != state_ || stable_prefix != stable_prefix_ || (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
+void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix,
+                                 const std::set<std::string>& mesh_bridges) {
+  if (state != state_ || stable_prefix != stable_prefix_ ||
+      (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
     stable_prefix_.reset();
     mesh_bridges_ = mesh_bridges;
     replace_table(state, stable_prefix);

@@ -42,7 +42,8 @@ class ConnectionPinner {
   ConnectionPinner();
 
   /// Also restores whatever another program has changed, so call it periodically.
-  void set_state(const State& state, const Ipv6Prefix& stable_prefix, const std::set<std::string>& mesh_bridges);
+  void set_state(const State& state, const Ipv6Prefix& stable_prefix,
+                 const std::set<std::string>& mesh_bridges);
 
  private:
   void replace_table(const State& state, const Ipv6Prefix& stable_prefix);

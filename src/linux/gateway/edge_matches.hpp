@@ -79,8 +79,9 @@ inline void queue_tunnel_exemption(NftablesTable& table, const char* chain) {
 }
 
 /// Connection tracking reassembles fragments. With br_netfilter it does so in the bridge, whose delivery to
-/// IPv6 clears the fragment size, so the node would forward the tunnel's packets whole. Untracked fragments are
-/// not reassembled. Only the first one has ports, so this exempts all UDP fragments in transit between locators.
+/// IPv6 clears the fragment size, so the node would forward the tunnel's packets whole. Untracked fragments
+/// are not reassembled. Only the first one has ports, so this exempts all UDP fragments in transit between
+/// locators.
 inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::string>& mesh_bridges) {
   constexpr const char* kChain = "before_reassembly";
   // Below NF_IP6_PRI_CONNTRACK_DEFRAG.

@@ -42,7 +42,8 @@ std::vector<Ipv6Prefix> list_transit_sources(const KernelRouteTable& route_table
   return sources.size() > kMaxSourceCount ? std::vector{kUniqueLocalSpace} : sources;
 }
 
-void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names, const std::vector<Ipv6Prefix>& sources) {
+void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names,
+                             const std::vector<Ipv6Prefix>& sources) {
   const auto installed = rtnetlink.dump_entries<RuleEntry>();
   if (!installed) return;
   std::vector<RuleEntry> missing;
@@ -60,7 +61,8 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
                        .max_ignored_length = kMaxDefaultRouteLength});
   }
   for (const std::string& name : interface_names) {
-    for (const Ipv6Prefix& source : sources) missing.push_back({kTransitPriority, source, name, kTransitTable});
+    for (const Ipv6Prefix& source : sources)
+      missing.push_back({kTransitPriority, source, name, kTransitTable});
   }
   replace_rules(rtnetlink, *installed, missing,
                 [](const RuleEntry& rule) { return rule.protocol == kRouteProtocol; });

@@ -18,12 +18,14 @@ void replace_rules(Rtnetlink& rtnetlink, const std::vector<RuleEntry>& installed
                    std::vector<RuleEntry> rules, const std::function<bool(const RuleEntry&)>& is_owned);
 
 /// Returns the mesh spaces and the learned unique local prefixes, or nothing without a learned default route.
-/// Other unique local sources may belong to another routing protocol. If there are too many, returns fc00::/7.
+/// Other unique local sources may belong to another routing protocol. If there are too many, returns
+/// fc00::/7.
 std::vector<Ipv6Prefix> list_transit_sources(const KernelRouteTable& route_table);
 
 /// Makes packets from `sources` that arrive on `interface_names` use the learned default route, unless
-/// the main table has a match longer than kMaxDefaultRouteLength. Empty `interface_names` remove the rules. Also
-/// restores the kernel's rules for the local and main tables, if no other rule refers to those.
-void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names, const std::vector<Ipv6Prefix>& sources);
+/// the main table has a match longer than kMaxDefaultRouteLength. Empty `interface_names` remove the rules.
+/// Also restores the kernel's rules for the local and main tables, if no other rule refers to those.
+void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string>& interface_names,
+                             const std::vector<Ipv6Prefix>& sources);
 
 }  // namespace vento

@@ -149,9 +149,10 @@ RuleWriter& RuleWriter::match_reverse_path() {
 }
 
 RuleWriter& RuleWriter::load_address_type(AddressField field) {
-  return start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
-                           {NFTA_FIB_RESULT, NFT_FIB_RESULT_ADDRTYPE},
-                           {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
+  return start_expression(
+      "fib", {{NFTA_FIB_DREG, NFT_REG_1},
+              {NFTA_FIB_RESULT, NFT_FIB_RESULT_ADDRTYPE},
+              {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
 }
 
 RuleWriter& RuleWriter::match_tcp_syn() {
