@@ -208,6 +208,60 @@ TEST_P(NamedGroupChain, IncompleteSearchDoesNotReturnTheFormerOwner) {
   EXPECT_EQ(resolve_name(0, "node1").state, State::kIncomplete);
 }
 
+TEST_P(NamedGroupChain, SlowSearchDoesNotExtendTheLifetimeOfAFormerName) {
+  ASSERT_TRUE(resolves_to_owner(0, "node1", 1));
+  run_for(NameResolver::kCacheLifetime + 1s);
+  mesh.apply_operation({OperationKind::kPause, {6, 7, 8, kLastNode}});
+  Host& client = mesh.get_host(0);
+  client.run_command(
+      [&](Node& daemon) { daemon.get_name_service().resolve_name(client.get_local_time(), "node1"); });
+  run_for(300ms);
+  set_host_name(1, "attic");
+  run_for(NameResolver::kCacheLifetime);
+  EXPECT_NE(resolve_name(0, "node1").state, State::kResolved);
+}
+
+/// A ring of one group with many leaves at node 0, one of which is usually the replica.
+class RingWithLeaves : public NameTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  static constexpr NodeIndex kLeafCount = 25;
+
+  RingWithLeaves() : NameTest(build_input()) { run_for(40s); }
+
+  static RunInput build_input() {
+    RunInput input{{}, {.seed = GetParam()}};
+    for (NodeIndex node = 0; node < kChainLength + kLeafCount; ++node) {
+      input.scenario.nodes.push_back({node});
+      input.scenario.links.push_back(
+          {.source = node, .target = node < kLastNode ? node + 1 : 0, .delay_ms = 3});
+    }
+    return input;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RingWithLeaves, testing::Range<std::uint64_t>(1, 9));
+
+// A leaf does not learn the cause of a loss, so each one lengthens its hold of the route.
+TEST_P(RingWithLeaves, NameBehindAFlappingRedundantLinkIsNotUnknown) {
+  for (const LinkIndex link : {1, 2, 3}) {
+    const std::string name = fmt::format("roof{}", link);
+    set_host_name(link + 1, name);
+    for (int flap = 0; flap < 7; ++flap) {
+      mesh.apply_operation({OperationKind::kLinkUp, {}, {{link, link}}});
+      run_for(2s);
+      mesh.apply_operation({OperationKind::kLinkDown, {}, {{link, link}}});
+      run_for(2s);
+    }
+    // The stale route has expired, and the longest hold has not.
+    run_for(kStaleRouteLifetime - 1600ms);
+    for (NodeIndex client = 0; client < kChainLength; ++client) {
+      EXPECT_NE(resolve_name(client, name).state, State::kUnknown) << name << " at node " << client;
+      run_for(100ms);
+    }
+    mesh.apply_operation({OperationKind::kLinkUp, {}, {{link, link}}});
+    run_for(60s);
+  }
+}
+
 TEST_P(NamedCycle, ResumedReplicaDoesNotReturnTheFormerOwner) {
   for (NodeIndex paused = 0; paused < kChainLength; ++paused) {
     const NodeIndex former_owner = (paused + 3) % kChainLength;

@@ -26,7 +26,9 @@ NameResolution NameResolver::resolve_query(const NameQuery& query) {
   const auto [item, is_new] = entries_.try_emplace(query);
   Entry& entry = item->second;
   if (is_new || (entry.resolution.state != State::kPending && context_.now >= entry.deadline)) {
-    entry = {.deadline = context_.now + kNameLookupTimeout, .unique_node = entry.unique_node};
+    entry = {.start_time = context_.now,
+             .deadline = context_.now + kNameLookupTimeout,
+             .unique_node = entry.unique_node};
     context_.request_pass();
   }
   return entry.resolution;
@@ -77,7 +79,7 @@ void NameResolver::apply_owner_result(Entry& entry, const NameRecord& match, con
 }
 
 void NameResolver::finish_lookup(Entry& entry, std::vector<NamedNode> nodes) const {
-  entry.deadline = context_.now + (nodes.empty() ? kFailureLifetime : kCacheLifetime);
+  entry.deadline = nodes.empty() ? context_.now + kFailureLifetime : entry.start_time + kCacheLifetime;
   entry.unique_node = nodes.size() == 1 ? std::optional(nodes.front()) : std::nullopt;
   entry.conflicted_record.reset();
   const State state = nodes.size() == 1 ? State::kResolved : State::kAmbiguous;

@@ -44,6 +44,8 @@ class NameResolver {
  private:
   struct Entry {
     NameResolution resolution;
+    /// Of the lookup. Its matches may be this old, so their lifetime counts from here.
+    Instant start_time{};
     /// The end of the lookup while it is pending, and afterwards that of the result's lifetime.
     Instant deadline{};
     Instant next_attempt{};

@@ -803,6 +803,15 @@ std::vector<const Route*> RouteScope::list_routes(DestinationKind kind) const {
   return routes;
 }
 
+std::vector<std::uint64_t> RouteScope::list_held_ids(DestinationKind kind) const {
+  std::vector<std::uint64_t> ids;
+  for (const auto& [destination, hold_end] : held_) {
+    const Entry* entry = destination.kind == kind ? find_entry(destination) : nullptr;
+    if (entry != nullptr && !entry->best && !entry->candidates.empty()) ids.push_back(destination.id);
+  }
+  return ids;
+}
+
 bool RouteScope::is_released(Destination destination) const {
   const Entry* entry = find_entry(destination);
   return entry != nullptr && !entry->best && entry->is_released;

@@ -226,6 +226,8 @@ class RouteScope {
   /// Returns whether the route was lost just now because its origin withdrew it, and not by a failure.
   [[nodiscard]] bool is_released(Destination destination) const;
   [[nodiscard]] std::vector<const Route*> list_routes(DestinationKind kind) const;
+  /// Returns the IDs of the destinations that have no route, while a peer's path to them waits for a hold.
+  [[nodiscard]] std::vector<std::uint64_t> list_held_ids(DestinationKind kind) const;
   /// Returns the route to the reachable coordinator with the highest term, or null.
   [[nodiscard]] const Route* find_coordinator() const { return coordinator_; }
   /// Returns the route to the coordinator or, without one, to the voter that all members select. May be null.
