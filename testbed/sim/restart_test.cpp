@@ -155,6 +155,20 @@ TEST_P(Restart, NodeWhosePreviousDaemonHasTheLastSlotFoundsANetworkUntilItExpire
   }
 }
 
+// A link that user traffic fills delays the handshake and the routes as these delays do.
+TEST_P(Restart, ReclaimWaitsForTheVotersBehindALongRoundTrip) {
+  for (const double delay_ms : {600.0, 750.0, 900.0}) {
+    RunInput input{{.duration = 20s}, {.seed = GetParam()}};
+    for (NodeIndex node = 0; node < 7; ++node) input.scenario.nodes.push_back({node});
+    input.scenario.links = {{.source = 0, .target = 1}, {.source = 0, .target = 2},
+                            {.source = 3, .target = 4}, {.source = 3, .target = 5},
+                            {.source = 4, .target = 6}, {.source = 0, .target = 3, .delay_ms = delay_ms}};
+    append_restart(input.scenario, kStop, 0, 100ms, 20s);
+    append_restart(input.scenario, kStop, 3, 100ms, 20s);
+    EXPECT_EQ(Simulation(input).run_scenario()["renumbered_count"], 0) << format_run_input(input);
+  }
+}
+
 TEST_P(Restart, AttachesToNoGroupThatThePreviousDaemonWasNotIn) {
   RunInput input = build_mesh(Shape::kChain, 12, 6 * GetParam() + 1);
   append_rolling_restart(input, kStop, 2s);

@@ -10,6 +10,20 @@ constexpr Duration kSynchronizationTimeout = 2s;
 
 }  // namespace
 
+bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups, std::span<const KernelRoute> routes, bool requires_carrier) {
+  const auto& summaries = groups.get_summaries();
+  if (summaries.empty()) return false;
+  std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
+  for (const auto& [neighbor, summary] : summaries) {
+    const NeighborInfo& info = links.get_neighbor(neighbor);
+    next_hops.emplace(info.interface_index, info.address);
+  }
+  return std::ranges::all_of(routes, [&](const KernelRoute& route) {
+    return route.interface_index == 0 || (requires_carrier && !links.has_interface(route.interface_index)) ||
+           next_hops.contains({route.interface_index, route.gateway});
+  });
+}
+
 RestartFilter::RestartFilter(Context& context, const LinkLayer& links, const GroupSet& groups,
                              std::vector<KernelRoute> inherited_routes)
     : context_(context),
@@ -44,7 +58,7 @@ bool RestartFilter::poll_synchronization() {
       !groups_.get_own_state().bindings.empty() ||
       contact_timer_.has_lasted(context_, kSynchronizationTimeout))
     return false;
-  return !have_next_hops_returned(true) || !std::ranges::all_of(summaries, [&](const auto& entry) {
+  return !have_next_hops_returned(links_, groups_, inherited_routes_, true) || !std::ranges::all_of(summaries, [&](const auto& entry) {
     return has_all_routes(entry.first, entry.second) && !links_.get_neighbor(entry.first).is_unproven;
   });
 }
@@ -72,21 +86,7 @@ bool RestartFilter::has_rejoined() {
   if (std::exchange(neighbor_count_, summaries.size()) < summaries.size()) no_new_neighbor_timer_.reset();
   no_new_neighbor_timer_.update(context_, !summaries.empty());
   if (no_new_neighbor_timer_.has_lasted(context_, kNextHopTimeout)) return true;
-  return pending_peers_.empty() && have_next_hops_returned(false);
-}
-
-bool RestartFilter::have_next_hops_returned(bool requires_carrier) const {
-  const auto& summaries = groups_.get_summaries();
-  if (summaries.empty()) return false;
-  std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
-  for (const auto& [neighbor, summary] : summaries) {
-    const NeighborInfo& info = links_.get_neighbor(neighbor);
-    next_hops.emplace(info.interface_index, info.address);
-  }
-  return std::ranges::all_of(inherited_routes_, [&](const KernelRoute& route) {
-    return route.interface_index == 0 || (requires_carrier && !links_.has_interface(route.interface_index)) ||
-           next_hops.contains({route.interface_index, route.gateway});
-  });
+  return pending_peers_.empty() && have_next_hops_returned(links_, groups_, inherited_routes_, false);
 }
 
 bool RestartFilter::is_postponed(const KernelRoute& route, NeighborId origin) const {

@@ -8,6 +8,10 @@
 
 namespace vento {
 
+/// Returns whether each next hop of the inherited `routes` is a neighbor again.
+/// With `requires_carrier`, only those on an interface with a carrier count.
+bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups, std::span<const KernelRoute> routes, bool requires_carrier);
+
 class RestartFilter {
  public:
   RestartFilter(Context& context, const LinkLayer& links, const GroupSet& groups,
@@ -31,9 +35,6 @@ class RestartFilter {
     kFinished,
   };
 
-  /// Returns whether each next hop of an inherited route is a neighbor again.
-  /// With `requires_carrier`, only those on an interface with a carrier count.
-  [[nodiscard]] bool have_next_hops_returned(bool requires_carrier) const;
   bool has_rejoined();
   [[nodiscard]] bool has_all_routes(NeighborId neighbor, const NodeSummary& summary) const;
 

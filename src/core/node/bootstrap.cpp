@@ -1,5 +1,6 @@
 #include "node/bootstrap.hpp"
 
+#include "group/restart_filter.hpp"
 #include "migration/join_target.hpp"
 
 namespace vento {
@@ -188,9 +189,21 @@ bool Bootstrap::is_reclaim_possible() const {
              std::min(contact_time_ + kMaxJoinTime, get_reclaim_deadline(kRepairLeaseMargin))) &&
          std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
            const Membership& group = entry.second;
-           return group.has_locator_prefix(to_prefix(locator)) && group.routes.has_quorum() &&
-                  !group.is_failed() && groups_.get_ancestry(group.id).is_complete();
+           if (!group.has_locator_prefix(to_prefix(locator))) return false;
+           return (group.routes.has_quorum() && !group.is_failed() &&
+                   groups_.get_ancestry(group.id).is_complete()) || is_awaiting_routes(group);
          });
+}
+
+// Across a link that user traffic fills, the handshake alone takes as long as kReclaimTimeout.
+bool Bootstrap::is_awaiting_routes(const Membership& group) const {
+  const auto has_pending_routes = [](const Membership* ancestor) {
+    return std::ranges::any_of(ancestor->routes.get_peers(),
+                               [](const auto& peer) { return !peer.second.is_synchronized; });
+  };
+  return !context_.has_reached(contact_time_ + kJoinTimeout) &&
+         (!have_next_hops_returned(links_, groups_, inherited_routes_, true) ||
+          std::ranges::any_of(groups_.list_ancestors(group), has_pending_routes));
 }
 
 // A member that connects two children has two next hops, and aggregation omits the routes of only one.
