@@ -18,6 +18,13 @@ An unlimited reclaim did not prevent that in two of three runs. So upgrade the n
 `test_quick_upgrade_renumbers_nobody` builds version 0.2.0 from the history, and is expected to fail. It upgrades all 30 routers 0.5 s apart, which failed in two of three runs;
 every second router, 1.5 s apart, passed in three of three. Its rate is only configured, because [a shared queue fails without an upgrade](retries-fill-a-slow-segment.md). With only current daemons, restarts of all 30, 1.5 s apart, renumbered nobody.
 
+Of three later runs, one renumbered nobody, one a single router, and one all 30. In both failures, no upgraded daemon had been coordinator by the last restart:
+
+| Run | Cause | Why the upgraded daemons cannot prevent it |
+|---|---|---|
+| All 30 | Version 0.2.0 replaced three of the seven voters in 15 s, and none in the next 12 s, in which the other four exited | Only the coordinator changes the committee |
+| One | The first upgraded coordinator took office 27.3 s after that router's start | A longer reclaim would exceed the limit of 27 s for a join |
+
 **Cost.** A restarted node whose working group never answers keeps its inherited locator for 17 s longer before it takes another.
 
 **Tests.** `BootstrapTest`.
