@@ -114,7 +114,8 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
       unaddressed_timer_.has_lasted(context_, kMaxWakeDelay))
     return true;
   if (carries_foreign_route(neighbor)) return true;
-  // The groups of a neighbor on standby are unknown. A link that proves to be a bypass enters the anchor tree.
+  // The groups of a neighbor on standby are unknown. A link that proves to be a bypass enters the anchor
+  // tree.
   if (bypass_timer_.has_lasted(context_, kBypassTrialDelay) &&
       !bypass_timer_.has_lasted(context_, kBypassTrialDelay + kBypassTrialDuration))
     return true;

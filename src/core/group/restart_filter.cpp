@@ -10,7 +10,8 @@ constexpr Duration kSynchronizationTimeout = 2s;
 
 }  // namespace
 
-bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups, std::span<const KernelRoute> routes, bool requires_carrier) {
+bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups,
+                             std::span<const KernelRoute> routes, bool requires_carrier) {
   const auto& summaries = groups.get_summaries();
   if (summaries.empty()) return false;
   std::set<std::pair<InterfaceIndex, Ipv6Address>> next_hops;
@@ -58,9 +59,10 @@ bool RestartFilter::poll_synchronization() {
       !groups_.get_own_state().bindings.empty() ||
       contact_timer_.has_lasted(context_, kSynchronizationTimeout))
     return false;
-  return !have_next_hops_returned(links_, groups_, inherited_routes_, true) || !std::ranges::all_of(summaries, [&](const auto& entry) {
-    return has_all_routes(entry.first, entry.second) && !links_.get_neighbor(entry.first).is_unproven;
-  });
+  return !have_next_hops_returned(links_, groups_, inherited_routes_, true) ||
+         !std::ranges::all_of(summaries, [&](const auto& entry) {
+           return has_all_routes(entry.first, entry.second) && !links_.get_neighbor(entry.first).is_unproven;
+         });
 }
 
 // A neighbor that is synchronizing too has no group that is ready.

@@ -10,7 +10,8 @@ namespace vento {
 
 /// Returns whether each next hop of the inherited `routes` is a neighbor again.
 /// With `requires_carrier`, only those on an interface with a carrier count.
-bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups, std::span<const KernelRoute> routes, bool requires_carrier);
+bool have_next_hops_returned(const LinkLayer& links, const GroupSet& groups,
+                             std::span<const KernelRoute> routes, bool requires_carrier);
 
 class RestartFilter {
  public:

@@ -191,7 +191,8 @@ bool Bootstrap::is_reclaim_possible() const {
            const Membership& group = entry.second;
            if (!group.has_locator_prefix(to_prefix(locator))) return false;
            return (group.routes.has_quorum() && !group.is_failed() &&
-                   groups_.get_ancestry(group.id).is_complete()) || is_awaiting_routes(group);
+                   groups_.get_ancestry(group.id).is_complete()) ||
+                  is_awaiting_routes(group);
          });
 }
 

@@ -65,7 +65,8 @@ class Bootstrap {
   bool try_reclaim();
   /// Returns whether the group of the inherited locator works or may prove to, and can still grant its slot.
   [[nodiscard]] bool is_reclaim_possible() const;
-  /// Returns whether the quorum of `group`, or of one above it, may be behind a neighbor whose routes are late.
+  /// Returns whether the quorum of `group`, or of one above it, may be behind a neighbor whose routes are
+  /// late.
   [[nodiscard]] bool is_awaiting_routes(const Membership& group) const;
   /// Returns the time `margin` before the inherited locator expires, or half of its lifetime if that is less.
   [[nodiscard]] Instant get_reclaim_deadline(Duration margin) const;
