@@ -100,5 +100,33 @@ TEST(LargerPart, KeepsItsLocatorsInAMergeWithANetworkThatIsOneNodeSmaller) {
   EXPECT_TRUE(list_locators(mesh, smaller_hub) == locators);
 }
 
+// The root adds a level for a merge. The leaf has that group's routes a round trip after its ID, and has a
+// network of one node beside it in the meantime.
+TEST(LargerPart, KeepsItsLocatorsIfTheRoutesOfANewLevelAreLate) {
+  constexpr NodeIndex kLargerSize = 8;
+  constexpr NodeIndex kLeaf = kLargerSize - 1;
+  for (const Duration delay : {0s, 1s, 2s}) {
+    RunInput input;
+    Scenario& scenario = input.scenario;
+    const NodeIndex hub = add_star(scenario, kLargerSize);
+    scenario.links.back().delay_ms = 900;
+    const NodeIndex smaller_hub = add_star(scenario, 5);
+    const NodeIndex single_node = add_star(scenario, 1);
+    const auto bridge = static_cast<LinkIndex>(scenario.links.size());
+    // Across a link with this delay, the smaller network moves as a block.
+    scenario.links.push_back({.source = hub, .target = smaller_hub, .up = false, .delay_ms = 25});
+    scenario.links.push_back({kLeaf, single_node, false});
+    Mesh mesh(input);
+    mesh.start_hosts();
+    mesh.get_scheduler().run_until(50s);
+    const auto locators = list_locators(mesh, kLargerSize);
+    mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{bridge, hub}}});
+    mesh.get_scheduler().run_until(50s + delay);
+    mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{bridge + 1, kLeaf}}});
+    mesh.get_scheduler().run_until(90s);
+    EXPECT_TRUE(list_locators(mesh, kLargerSize) == locators) << "second link after " << delay / 1s << " s";
+  }
+}
+
 }  // namespace
 }  // namespace vento::sim

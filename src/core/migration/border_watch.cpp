@@ -22,6 +22,13 @@ const MembershipSummary* find_preferred_group(const NodeSummary& neighbor, int l
   return found;
 }
 
+/// Returns the network's rank, or a lower bound while the routes of a new ancestor have not arrived.
+NetworkRank get_known_rank(const Ancestry& ancestry) {
+  const bool is_attaching =
+      ancestry.failed_group != nullptr && !ancestry.failed_group->is_ready && !ancestry.groups.empty();
+  return is_attaching ? NetworkRank{.node_count = ancestry.groups.back()->view.node_count} : ancestry.network;
+}
+
 }  // namespace
 
 void BorderWatch::poll() {
@@ -73,7 +80,7 @@ void BorderWatch::poll() {
       is_slow = false;
     }
   }
-  if (!target || target->summary->network < ancestry.network) {
+  if (!target || target->summary->network < get_known_rank(ancestry)) {
     last_order_ = {};
     return;
   }
