@@ -679,3 +679,18 @@ def test_routing_rule_for_a_mark_applies_beside_a_former_gateway(network, hook):
     assert all(transfer_bytes(client, server, 1, 10) for server in SERVERS)
     run_script(router, *(f"ip -{version} rule add fwmark 1 blackhole priority 100" for version in (4, 6)))
     assert not any(transfer_bytes(client, server) for server in SERVERS)
+
+
+def test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients(network):
+    router, gateway, near, far = network.start_chain(4)
+    add_gateway(network, gateway)
+    host = add_home(network, router)
+    upstream = add_gateway(network, near, 1)
+    assert gateway.reload_daemon(add_lan(network, gateway)[1] + read_recipe("A gateway")) is None
+    wait_until(lambda: gateway.get_report("status")["ipv4_gateway"] == get_stable_address(near))
+    add_gateway(network, far, 2)
+    upstream.add_firewall_rule("input", "icmp type echo-request drop")
+    wait_until(lambda: "32763:" in gateway.run_command("ip -4 rule").stdout)
+    upstream.run_command("nft delete table inet test")
+    assert transfer_bytes(host, IPV4_SERVER, 100_000, 10)
+    assert router.get_report("status")["ipv4_gateway"] == get_stable_address(gateway)

@@ -195,6 +195,9 @@ void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, con
 void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
                                         const GatewaySlots& slots) {
   table.queue_chain(chain);
+  // A gateway's routes to its clients use the device of a session too.
+  if (is_ipv4)
+    table.queue_rule(chain).match_prefix(AddressField::kDestination, kIpv4LeaseSpace).accept_packet();
   table.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
   table.queue_rule(chain).match_tcp_syn().set_connection_mark(
       kSlotBit | kHandshakeBit | kIpv4Bit, slots.slot * kSlotBit | (is_ipv4 ? kHandshakeBit | kIpv4Bit : 0));
