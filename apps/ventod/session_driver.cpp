@@ -358,6 +358,7 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
     const GatewaySelector::Input input{
         .candidates = std::move(view.candidates),
         .routed_gateway = view.routed_gateway,
+        .needs_locator = std::ranges::count(view.prefixes, kDefaultPrefix, &GatewayPrefix::prefix) != 0,
         .has_sent = has_increased(&TrafficCounts::sent),
         .has_received =
             has_increased(&TrafficCounts::received) &&

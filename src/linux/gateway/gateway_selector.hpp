@@ -31,6 +31,8 @@ class GatewaySelector {
     std::vector<GatewayId> candidates;
     /// The origin of the hop-by-hop default route, which carries the packets until a gateway is confirmed.
     std::optional<GatewayId> routed_gateway;
+    /// That route states that its origin has no tunnel.
+    bool needs_locator = false;
     /// Whether packets have left for the Internet, and arrived from it, since the last poll.
     bool has_sent = false;
     bool has_received = false;

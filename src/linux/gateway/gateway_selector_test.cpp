@@ -301,6 +301,49 @@ TEST_F(GatewaySelectorTest, YieldsToARoutedGatewayWithoutSessions) {
   EXPECT_TRUE(selector.is_idle());
 }
 
+class FormerGatewayTest : public GatewaySelectorTest {
+ protected:
+  /// Makes 1 the former gateway of 2, and then cuts both off.
+  void start_outage(bool is_former_probed) {
+    selector.forget_gateway();
+    input = {.candidates = {1, 2}, .routed_gateway = 1, .has_sent = true};
+    for (const std::set<GatewayId>& ids : {std::set<GatewayId>{1, 2}, {2}, {1, 2}}) {
+      accepting = ids;
+      run_for(3s);
+    }
+    ASSERT_EQ(selector.get_former_gateway().id, 1U);
+    accepting = {};
+    input = {.has_sent = true, .epoch = is_former_probed ? 1U : 0U};
+    run_for(1400ms);
+  }
+};
+
+TEST_F(FormerGatewayTest, DefaultRouteWithoutItsOfferEndsNoSession) {
+  for (const bool is_former_probed : {true, false}) {
+    for (const GatewayId id : {1, 2, 3}) {
+      start_outage(is_former_probed);
+      input.routed_gateway = id;
+      run_for(5s);
+      accepting = {1, 2};
+      input.candidates = {1, 2};
+      input.routed_gateway = 1;
+      run_for(5s);
+      EXPECT_EQ(selector.get_gateway(), 2U);
+      EXPECT_EQ(selector.get_former_gateway().id, 1U);
+    }
+  }
+}
+
+TEST_F(FormerGatewayTest, YieldsToARouteThatStatesThatItHasNoSessions) {
+  for (const GatewayId id : {0, 3}) {
+    start_outage(true);
+    input.routed_gateway = id;
+    input.needs_locator = id != 0;
+    run_for(kSelectorPollInterval);
+    EXPECT_TRUE(selector.is_bypassed());
+  }
+}
+
 TEST_F(GatewaySelectorTest, OnlyAnAcceptanceReturnsToABypassedGateway) {
   accepting = {};
   input = {.routed_gateway = 0, .has_sent = true};
