@@ -6,10 +6,25 @@
 
 #include <array>
 #include <cstdio>
+#include <tuple>
 
 #include "os/file_descriptor.hpp"
 
 namespace vento {
+namespace {
+
+/// Gives `file` the owner of `directory`, or if that is root, of its entry `name`.
+void inherit_owner(const FileDescriptor& file, const FileDescriptor& directory, const std::string& name) {
+  for (const char* entry : {".", name.c_str()}) {
+    struct stat status {};
+    if (fstatat(directory.get(), entry, &status, AT_SYMLINK_NOFOLLOW) != 0 || status.st_uid == 0) continue;
+    // Without CAP_CHOWN, or on a file system without owners, the content must still be saved.
+    std::ignore = fchown(file.get(), status.st_uid, status.st_gid);
+    return;
+  }
+}
+
+}  // namespace
 
 std::string read_file_prefix(const std::string& path, std::size_t max_size) {
   const FileDescriptor file(check_system_call(open(path.c_str(), O_RDONLY | O_CLOEXEC), path));
@@ -29,24 +44,30 @@ std::string read_file(const std::string& path, std::size_t max_size) {
   return content;
 }
 
-void replace_file(const std::string& path, ByteSpan content) {
-  const std::string temporary_path = path + ".new";
-  unlink(temporary_path.c_str());
-  const FileDescriptor file(
-      check_system_call(open(temporary_path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), path));
+void replace_file(const std::string& path, ByteSpan content, FileOwner owner) {
+  const std::size_t name_offset = path.rfind('/') + 1;
+  const std::string name = path.substr(name_offset);
+  const std::string temporary_name = name + ".new";
+  // The path is resolved once, so that a changed link cannot apply one directory's owner to a file in
+  // another.
+  const FileDescriptor directory(check_system_call(
+      open((path.substr(0, name_offset) + ".").c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC), path));
+  unlinkat(directory.get(), temporary_name.c_str(), 0);
+  const FileDescriptor file(check_system_call(
+      openat(directory.get(), temporary_name.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0600), path));
   try {
     while (!content.empty()) {
       content = content.subspan(check_system_call(write(file.get(), content.data(), content.size()), path));
     }
+    if (owner == FileOwner::kInherited && geteuid() == 0) inherit_owner(file, directory, name);
     check_system_call(fsync(file.get()), path);
-    check_system_call(rename(temporary_path.c_str(), path.c_str()), path);
+    check_system_call(renameat(directory.get(), temporary_name.c_str(), directory.get(), name.c_str()), path);
   } catch (const std::system_error&) {
-    unlink(temporary_path.c_str());
+    unlinkat(directory.get(), temporary_name.c_str(), 0);
     throw;
   }
-  const std::string directory_path = path.substr(0, path.rfind('/') + 1) + ".";
-  const FileDescriptor directory(open(directory_path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  fsync(directory.get());  // Some file systems cannot synchronize a directory.
+  // Some file systems cannot synchronize a directory.
+  fsync(FileDescriptor(openat(directory.get(), ".", O_RDONLY | O_CLOEXEC)).get());
 }
 
 void create_parent_directories(const std::string& path) {

@@ -67,7 +67,8 @@ void save_backup(const std::string& base_path, const Bytes& content) {
     const StoredFile file = read_stored_file(path);
     if (file.content == content) return;
     if (file.content || !file.read_error.empty()) continue;
-    replace_file(path, content);
+    // `content` is that of any file that a symbolic link in the directory names.
+    replace_file(path, content, FileOwner::kCaller);
     return;
   }
 }
