@@ -129,9 +129,9 @@ void StateStore::poll(Instant now) {
 }
 
 void StateStore::flush_state() {
-  if (state_ == saved_state_) return;
-  is_directory_missing_ = false;
   const StoredFile file = read_stored_file(path_);
+  if (state_ == saved_state_ && (file.state || !file.read_error.empty())) return;
+  is_directory_missing_ = false;
   has_read_failed_ = !file.read_error.empty();
   if (has_read_failed_) {
     error_ = file.read_error + (saved_state_ ? "" : kTemporaryKeyNotice);
@@ -174,7 +174,7 @@ std::string StateStore::verify_storage() const {
   if (!file.read_error.empty()) return file.read_error;
   if (!file.state)
     return path_ + (file.content ? " is corrupt" : " is missing") +
-           ", so the next start draws a new node key";
+           ", so a crash before the next write loses the node key";
   return file.state->node_key == state_.node_key ? "" : path_ + kOtherKeyNotice;
 }
 

@@ -35,7 +35,7 @@ class StateStore {
   /// Reads or writes the file if that is due.
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return write_at_; }
-  /// Writes any unsaved change, regardless of the rate limit.
+  /// Writes any unsaved change, or replaces a missing or damaged file, regardless of the rate limit.
   void flush_state();
 
   /// Describes the last failed read or write. A successful write clears it.

@@ -133,6 +133,32 @@ TEST(StateStore, FileThatIsRestoredAtRunTimeIsNotOverwritten) {
   EXPECT_NE(store.get_error(), "");
 }
 
+TEST(StateStore, FlushReplacesAFileThatWasDeletedOrDamagedAtRunTime) {
+  TemporaryDirectory directory;
+  const std::string path = directory.write_file("state", encode_key(1));
+  StateStore store(kStart, directory.get_path());
+  std::filesystem::remove(path);
+  store.flush_state();
+  EXPECT_EQ(load_key(directory), NodeKey{1});
+  directory.write_file("state", "corrupt");
+  store.flush_state();
+  EXPECT_EQ(load_key(directory), NodeKey{1});
+  EXPECT_EQ(read_file(directory.get_path("state.damaged"), 100), "corrupt");
+}
+
+TEST(StateStore, FlushWithoutAChangeKeepsARestoredFile) {
+  TemporaryDirectory directory;
+  directory.write_file("state", encode_key(1));
+  StateStore store(kStart, directory.get_path());
+  store.set_restart_hint(kStart, {1});
+  store.flush_state();
+  for (const std::uint8_t key : {1, 2}) {
+    const std::string path = directory.write_file("state", encode_key(key));
+    store.flush_state();
+    EXPECT_EQ(read_file(path, 100), encode_key(key));
+  }
+}
+
 TEST(StateStore, NewKeyIgnoresTheWriteLimitAndKeepsEachReplacedKey) {
   TemporaryDirectory directory;
   directory.write_file("state", encode_key(1));
