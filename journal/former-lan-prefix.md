@@ -8,6 +8,6 @@
   It advertises them and their resolvers with lifetime 0 for 30 minutes. A former LAN gets three final advertisements.
 - **Decisions:** the default route stays if the router has another subnet there, because odhcpd advertises from the same address.
   A failed tunnel or firewall only pauses the advertisements, because it is usually brief.
-- **Limit:** a prefix stays unknown if the state directory is replaced as a whole and the router then reboots.
+- **Limit:** a prefix stays unknown if the state directory is replaced as a whole while no daemon runs, and the router then reboots.
 - **Cost:** a file write when the advertised prefixes change.
 - **Tests:** `test_prefix_of_a_former_key_is_deprecated` and `test_former_lan_*` in `tests/daemon/test_lan_interface.py`.

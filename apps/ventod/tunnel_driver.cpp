@@ -38,6 +38,7 @@ TunnelDriver::~TunnelDriver() {
   } catch (const std::system_error& error) {
     logger_.log_warning(std::string("first packets are dropped until the next start: ") + error.what());
   }
+  lan_table_.reconcile_file();
 }
 
 void TunnelDriver::poll(Instant now) {

@@ -68,6 +68,36 @@ def test_prefix_of_a_former_key_is_deprecated(home, method):
     wait_until(lambda: host.send_ping(get_stable_address(peer)))
 
 
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "running"])
+def test_restored_prefix_file_is_merged_with_the_advertised_prefix(home, is_stopped):
+    router, host, _ = home
+    prefix_path = router.state_directory / "lan-prefixes"
+    expected_lines = {prefix_path.read_text().strip(), f"lan-{host.name} fc12:3456:789a:bcde::"}
+    backup_path = router.directory / "backup"
+    backup_path.write_text(f"lan-{host.name} fc12:3456:789a:bcde::\n")
+    backup_path.replace(prefix_path)
+    if is_stopped:
+        router.stop_daemon()
+    wait_until(lambda: set(prefix_path.read_text().splitlines()) == expected_lines, 15)
+
+
+def test_failed_write_of_the_prefix_file_is_repeated(network, pair):
+    router, peer = pair
+    host, setting = add_lan(network, router)
+    # A directory in place of the temporary file makes the write fail.
+    blocking_path = router.state_directory / "lan-prefixes.new"
+    blocking_path.mkdir()
+    router.reload_daemon(setting)
+    wait_until(lambda: host.send_ping(get_stable_address(peer)))
+    former_address = get_lan_address(router)
+    blocking_path.rmdir()
+    router.stop_daemon()
+    (router.state_directory / "state").unlink()
+    run_script(router, "ip -6 address flush scope global")
+    router.start_daemon()
+    wait_until(lambda: former_address not in list_preferred_addresses(host), 10)
+
+
 @pytest.mark.parametrize("method", ["reload", "restart", "reboot"])
 @pytest.mark.parametrize("setting", ["", 'lan-interface = "lan-3"', "no-stable-address = true"])
 def test_former_lan_loses_the_prefix_and_the_default_route(network, home, method, setting):

@@ -20,6 +20,8 @@ constexpr int kFinalAdvertisementCount = 3;
 constexpr std::size_t kMaxLanNameSize = 15;
 constexpr std::uint32_t kMinLanMtu = 1280;
 constexpr Duration kLanRetryInterval = 2s;
+constexpr Duration kFileCheckInterval = 5s;
+constexpr Duration kWriteRetryInterval = 60s;
 
 /// Returns the address that the kernel generates by default (RFC 4291, appendix A).
 Ipv6Address make_link_local_address(const MacAddress& mac) {
@@ -33,20 +35,34 @@ Ipv6Address make_link_local_address(const MacAddress& mac) {
 
 LanTable::LanTable(EventLoop& event_loop, NetlinkClient& client, const std::string& state_directory)
     : event_loop_(event_loop), client_(client), path_(state_directory + "/lan-prefixes") {
+  // Without the file, the kernel's addresses show the last prefix, unless the host has rebooted.
+  load_prefixes();
+  saved_text_ = file_text_;
+}
+
+bool LanTable::load_prefixes() {
+  std::string text;
   try {
-    saved_text_ = read_file(path_, kMaxPrefixFileSize);
-  } catch (const std::system_error&) {
-    // Unless the host has rebooted, the kernel's addresses show the last prefix.
-    return;
+    text = read_file(path_, kMaxPrefixFileSize);
+  } catch (const std::system_error& error) {
+    if (error.code().value() != ENOENT) return false;
   }
-  for (std::size_t start = 0, end = 0; (end = saved_text_.find('\n', start)) != std::string::npos;
-       start = end + 1) {
-    const std::string line = saved_text_.substr(start, end - start);
+  if (std::exchange(file_text_, text) == text) return false;
+  for (std::size_t start = 0, end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1) {
+    const std::string line = text.substr(start, end - start);
     const std::size_t separator = line.find(' ');
     if (separator > kMaxLanNameSize) continue;
     const auto address = parse_address(line.substr(separator + 1));
     if (address && kStableSpace.contains({*address, 128})) add_prefix(line.substr(0, separator), *address);
   }
+  return true;
+}
+
+void LanTable::reconcile_file() {
+  if (expiries_.empty() && saved_text_ == file_text_) return;
+  if (load_prefixes()) update_at_ = {};
+  saved_text_ = file_text_;
+  save_prefixes();
 }
 
 void LanTable::add_prefix(const std::string& interface_name, const Ipv6Address& address) {
@@ -153,12 +169,17 @@ void LanTable::save_prefixes() {
   if (std::exchange(saved_text_, text) == text) return;
   try {
     replace_file(path_, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()});
+    file_text_ = text;
   } catch (const std::system_error& error) {
     file_error_ = error.what();
   }
 }
 
 void LanTable::poll(Instant now) {
+  if (now >= next_file_check_) {
+    reconcile_file();
+    next_file_check_ = now + (saved_text_ == file_text_ ? kFileCheckInterval : kWriteRetryInterval);
+  }
   if (now >= update_at_) update_interfaces(now);
   for (auto entry = advertisers_.begin(); entry != advertisers_.end();) {
     entry->second.poll(now);

@@ -24,6 +24,8 @@ class LanTable {
   /// even if another was its own, as that of a clone.
   void set_router_prefixes(const std::vector<Ipv6Prefix>& prefixes, std::vector<Ipv6Prefix> failed_prefixes);
   void poll(Instant now);
+  /// Merges a file that another program has replaced, and repeats a failed write. Call it before the exit.
+  void reconcile_file();
 
   [[nodiscard]] Instant get_next_deadline() const;
   /// Returns 0 unless a prefix is advertised.
@@ -39,12 +41,18 @@ class LanTable {
   /// `address` has no value on a former LAN interface. Throws std::system_error.
   void start_advertiser(const LinkEntry& link, const std::optional<Ipv6Address>& address,
                         std::vector<Ipv6Prefix> former_prefixes);
+  /// Adds the prefixes of the file and returns true, if its content differs from `file_text_`.
+  bool load_prefixes();
   void save_prefixes();
 
   EventLoop& event_loop_;
   NetlinkClient& client_;
   const std::string path_;
+  /// The content of the last write, even if it failed.
   std::string saved_text_;
+  /// The content of the last successful read or write.
+  std::string file_text_;
+  Instant next_file_check_{};
   std::string interface_name_;
   std::optional<Ipv6Address> address_;
   InterfaceIndex lan_index_ = 0;
