@@ -1,5 +1,6 @@
 #include "gateway/edge_routes.hpp"
 
+#include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
 
 namespace vento {
@@ -8,6 +9,8 @@ namespace {
 constexpr std::uint32_t kEdgeRouteMetric = 1024;
 /// Identifies the `throw` routes of announced prefixes.
 constexpr std::uint32_t kAnnouncementMetric = 1;
+/// Identifies the `throw` route of a withdrawn default prefix.
+constexpr std::uint32_t kWithdrawalMetric = 2;
 /// No rule refers to this table. The metric of a route says what it records.
 constexpr std::uint32_t kTranslationRecordTable = 126;
 constexpr std::uint32_t kTranslatedPrefixMetric = 1;
@@ -45,6 +48,8 @@ std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_tabl
 void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
                           std::vector<IpRoute>& routes) {
   const IpRoute* uplink = uplink_table.find_route(prefix);
+  if (prefix == kDefaultPrefix && (uplink == nullptr || !is_announced))
+    routes.push_back(make_throw_route(prefix, kWithdrawalMetric));
   if (uplink == nullptr) return;
   if (is_announced) routes.push_back(make_throw_route(prefix, kAnnouncementMetric));
   // A learned route that encloses the prefix would win over a shorter own one, and lead back into the mesh.
@@ -83,6 +88,16 @@ std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes)
       prefixes.insert(route.prefix);
   }
   return prefixes;
+}
+
+bool is_unrecorded_default_gateway(const std::vector<IpRoute>& routes) {
+  bool has_probe_route = false;
+  for (const IpRoute& route : routes) {
+    if (route.table == kFixedPrefixTable && route.prefix == kDefaultPrefix) return false;
+    has_probe_route |= kStableSpace.contains(route.prefix) &&
+                       route.prefix == get_probe_source(false, make_prefix(route.prefix.address, 64));
+  }
+  return has_probe_route;
 }
 
 void append_translation_records(const std::vector<GatewayPrefix>& prefixes, const Ipv6Address& locator,
