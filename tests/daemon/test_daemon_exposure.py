@@ -18,6 +18,7 @@ from edge_network import (
     start_server,
     transfer_bytes,
 )
+from vento_lab.namespaces import is_host_root
 
 REPAIR_TIMEOUT_S = 3
 
@@ -179,3 +180,22 @@ def test_node_accepts_only_the_listed_prefixes_and_gateways(network, chain):
     wait_until(lambda: find_upstream() is upstreams[0] and not client.query_ip("route show default"))
     client.reload_daemon('accept-prefixes = "default"')
     wait_until(lambda: not client.query_ip("route show 2001:db8:9::/48") and find_upstream())
+
+
+def test_longest_lists_fit_the_firewall_and_longer_ones_are_refused(network, pair, lan):
+    if not is_host_root():
+        pytest.skip("net.core.wmem_max limits the transaction in a user namespace")
+    (router, peer), (_, setting) = pair, lan
+    add_home_uplink(network, router)
+    address = get_lan_address(router)
+
+    def reload_lists(expose_count, announce_count):
+        exposed = [f"2001:db8:a::{index:x}:0/113" for index in range(expose_count - 1)] + ["::5"]
+        announced = [f"2001:db8:b{index:03x}::/49" for index in range(announce_count - 1)] + ["default"]
+        return router.reload_daemon(f"{setting}\nexpose = {exposed}\nannounce = {announced}")
+
+    assert reload_lists(1024, 256) is None
+    wait_until(lambda: transfer_bytes(peer, address))
+    assert "expose: expected at most 1024 values, got 1025" in (reload_lists(1025, 256) or "")
+    assert "announce: expected at most 256 values, got 257" in (reload_lists(1024, 257) or "")
+    assert router.get_report("status")["edge_firewall_error"] is None

@@ -14,6 +14,14 @@ namespace {
 
 constexpr std::size_t kMaxSocketPathSize = 107;
 constexpr std::size_t kMaxInterfaceNameSize = 15;
+/// The rules of both lists must fit the one netlink transaction that replaces the edge firewall.
+constexpr std::size_t kMaxExposeCount = 1024;
+constexpr std::size_t kMaxAnnounceCount = 256;
+
+void check_value_count(const OptionValues& values, std::size_t max_count) {
+  if (values.size() > max_count)
+    throw ConfigError(fmt::format("expected at most {} values, got {}", max_count, values.size()));
+}
 
 std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std::uint32_t maximum) {
   std::uint32_t value = 0;
@@ -162,6 +170,7 @@ constexpr auto kOptions = std::to_array<Option>({
     {"announce", Kind::kList, "PREFIX",
      "Be a gateway to PREFIX, or to 'default', while its health check passes",
      [](Config& config, const OptionValues& values) {
+       check_value_count(values, kMaxAnnounceCount);
        config.announced_prefixes = parse_list<parse_announced_prefix>(values);
        if (std::ranges::count(values, "default") != 0) config.announced_prefixes.push_back(kIpv4Space);
      }},
@@ -193,7 +202,10 @@ constexpr auto kOptions = std::to_array<Option>({
      }},
     {"expose", Kind::kList, "HOST",
      "Let the mesh connect to HOST: ::5 or ::/64 in the stable /64, or any address or prefix",
-     apply_list<&Config::exposed_prefixes, parse_exposed_prefix>},
+     [](Config& config, const OptionValues& values) {
+       check_value_count(values, kMaxExposeCount);
+       config.exposed_prefixes = parse_list<parse_exposed_prefix>(values);
+     }},
     {"host-name", Kind::kScalar, "NAME", "Name of this node in the mesh (default: the system's host name)",
      [](Config& config, const OptionValues& values) {
        config.host_name = make_host_name(values[0]);

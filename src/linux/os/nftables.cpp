@@ -15,7 +15,7 @@ namespace {
 constexpr std::uint32_t kDestinationPortOffset = 2;
 constexpr std::uint32_t kTcpFlagsOffset = 13;
 constexpr std::uint32_t kMssValueOffset = 2;
-constexpr std::size_t kMaxTransactionSize = 1 << 20;
+constexpr std::size_t kMaxTransactionSize = 4 << 20;
 
 /// The user data with which nft(8) marks a set whose keys are in host byte order.
 struct [[gnu::packed]] HostByteOrderData {
