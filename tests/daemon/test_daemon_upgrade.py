@@ -1,4 +1,4 @@
-"""The state directories and kernel state that released versions leave. The node keys are for this test only."""
+"""The files and kernel state that released versions leave. Their node keys are for this test only."""
 
 import json
 import shutil
