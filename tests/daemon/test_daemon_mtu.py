@@ -7,7 +7,7 @@ import time
 import pytest
 from daemon_network import start_mesh, wait_until
 from edge_network import SERVER as INTERNET_SERVER
-from edge_network import add_lan, run_script, send_datagram
+from edge_network import add_lan, run_script, send_datagram, start_server
 from known_issues import expect_known_issue, mark_known_issue
 from test_daemon_sessions import add_gateway, get_gateways
 
@@ -167,6 +167,37 @@ def test_tunnel_fragments_cross_a_bridged_relay_with_connection_tracking(network
     with expect_known_issue():
         wait_until(lambda: server.send_ping(arguments), 10)
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
+
+
+def start_bridged_home(network):
+    """Returns a chain with a bridged home as its second host, and an MTU of 1,420 on its last link."""
+    sender, home, relay, _ = hosts = network.add_chain(4)
+    set_link_mtu(relay, hosts[-1], 1420)
+    disable_segmentation_offload(hosts)
+    bridge_mesh_interface(home, sender)
+    if home.run_command("sysctl net.bridge.bridge-nf-call-ip6tables=1", check=False).returncode != 0:
+        pytest.skip("needs br_netfilter")
+    start_mesh(hosts)
+    assert home.reload_daemon(add_lan(network, home)[1]) is None
+    start_server(hosts[-1])
+    return hosts
+
+
+def test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_packets(network):
+    sender, home, _, receiver = start_bridged_home(network)
+    home.add_firewall_rule("forward", "ct state invalid drop")
+    locator = receiver.get_locator()
+    wait_until(lambda: send_datagram(sender, locator))
+    wait_until(lambda: send_datagram(sender, locator, size=3000), 10)
+
+
+@mark_known_issue("a bridged home enlarges the fragments of packets that it tracks")
+def test_fragments_from_a_stable_address_cross_a_bridged_home(network):
+    sender, _, _, receiver = start_bridged_home(network)
+    locator, source = receiver.get_locator(), get_stable_address(sender)
+    wait_until(lambda: send_datagram(sender, locator, source=source, size=3000), 10)
+    with expect_known_issue():
+        wait_until(lambda: send_datagram(sender, locator, source=source, size=1450), 3)
 
 
 def add_bridged_chain(network):

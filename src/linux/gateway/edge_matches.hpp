@@ -78,15 +78,40 @@ inline void queue_tunnel_exemption(NftablesTable& table, const char* chain) {
       .skip_tracking();
 }
 
+inline constexpr std::uint32_t kQuotedPayloadOffset = sizeof(icmp6_hdr) + sizeof(ip6_hdr);
+
+/// Starts a rule for the ICMPv6 errors to a locator whose quoted packet has `next_header`.
+inline RuleWriter queue_error_rule(NftablesTable& table, const char* chain, std::uint8_t next_header) {
+  return table.queue_rule(chain)
+      .match_prefix(AddressField::kDestination, kLocatorSpace)
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_nxt), 1)
+      .compare_value(NFT_CMP_EQ, next_header);
+}
+
 /// Connection tracking reassembles fragments. With br_netfilter it does so in the bridge, whose delivery to
 /// IPv6 clears the fragment size, so the node would forward the tunnel's packets whole. Untracked fragments
 /// are not reassembled. Only the first one has ports, so this exempts all UDP fragments in transit between
-/// locators.
+/// locators, and the errors about them, which would be invalid.
 inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::string>& mesh_bridges) {
   constexpr const char* kChain = "before_reassembly";
   // Below NF_IP6_PRI_CONNTRACK_DEFRAG.
   constexpr int kPriority = -450;
-  if (!mesh_bridges.empty()) table.queue_base_chain(kChain, NF_INET_PRE_ROUTING, kPriority);
+  if (mesh_bridges.empty()) return;
+  for (const auto& [chain, hook] :
+       {std::pair{kChain, NF_INET_PRE_ROUTING}, {"fragment_errors", NF_INET_LOCAL_OUT}}) {
+    table.queue_base_chain(chain, hook, kPriority);
+    queue_error_rule(table, chain, IPPROTO_FRAGMENT)
+        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + offsetof(ip6_frag, ip6f_nxt), 1)
+        .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
+        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_dst), 2)
+        .compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]})
+        .load_address_type(AddressField::kDestination)
+        .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
+        .skip_tracking();
+  }
   for (const std::string& name : mesh_bridges) {
     table.queue_rule(kChain)
         .match_prefix(AddressField::kDestination, kLocatorSpace)
@@ -105,15 +130,8 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
 /// An error that quotes an untracked packet would be invalid, and other firewalls drop those. In a chain that
 /// follows connection tracking, an error about a tracked packet stays related.
 inline void queue_tunnel_error_exemption(NftablesTable& table, const char* chain) {
-  constexpr std::uint32_t kQuoteOffset = sizeof(icmp6_hdr);
-  table.queue_rule(chain)
-      .match_prefix(AddressField::kDestination, kLocatorSpace)
-      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
-      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuoteOffset + offsetof(ip6_hdr, ip6_nxt), 1)
-      .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuoteOffset + sizeof(ip6_hdr) + sizeof(kTunnelPort),
+  queue_error_rule(table, chain, IPPROTO_UDP)
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + sizeof(kTunnelPort),
                     sizeof(kTunnelPort))
       .compare_value(NFT_CMP_EQ, htons(kTunnelPort))
       .skip_tracking();
