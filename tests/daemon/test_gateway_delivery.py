@@ -4,6 +4,7 @@ import shutil
 import signal
 import time
 from contextlib import suppress
+from functools import partial
 from ipaddress import ip_address
 
 import pytest
@@ -11,11 +12,14 @@ from daemon_network import start_mesh, wait_until, wait_until_settled
 from edge_network import (
     IPV4_SERVER,
     SERVER,
+    add_home_uplink,
     add_lan,
+    get_lan_address,
     get_stable_address,
     list_sources,
     run_script,
     send_datagram,
+    start_server,
     transfer_bytes,
 )
 from edge_traffic import (
@@ -391,6 +395,42 @@ def test_small_packets_need_no_daemon_on_a_path_with_the_minimum_mtu(network):
         node.daemon.send_signal(signal.SIGSTOP)
     uplink.wait_for_flows(flows, 3)
     assert router.send_ping(f"-s 1176 {address}")
+
+
+def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
+    client, relay, router = hosts = network.add_chain(3)
+    set_link_mtu(client, relay, 1280)
+    start_mesh(hosts)
+    host, setting = add_lan(network, router)
+    assert router.reload_daemon(setting + 'expose = "::5"') is None
+    for hook, kind in (("prerouting", "filter"), ("output", "route")):
+        chain = f"chain restore_{hook} {{ type {kind} hook {hook} priority mangle; meta mark set ct mark; }}"
+        router.run_command(["nft", f"table inet own {{ {chain}; }}"])
+    addresses = [get_stable_address(router), get_lan_address(router)]
+    for server, address in zip((router, host), addresses, strict=True):
+        start_server(server)
+        wait_until(partial(transfer_bytes, client, address))
+    transfer_bytes(client, addresses[0], 100_000, 5)
+    wait_until(lambda: "vento_small" in router.run_command("nft list tables").stdout)
+    assert [transfer_bytes(client, address, 100_000, 10) for address in addresses] == [True, True]
+
+
+@mark_known_issue("the daemon does not resolve the next-hop objects of routes")
+def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
+    [gateway] = network.start_chain(1)
+    device = f"wan-{add_home_uplink(network, gateway).name}"
+    run_script(
+        gateway,
+        f"ip nexthop add id 1 via 203.0.113.1 dev {device}",
+        "ip route replace default nhid 1",
+    )
+    start_announcing(gateway, 'announce = "default"')
+    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced")
+    gateway.stop_daemon()
+    gateway.run_command("sysctl net.ipv4.nexthop_compat_mode=0")
+    gateway.start_daemon()
+    with expect_known_issue():
+        wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced", 5)
 
 
 def test_small_transit_packets_ignore_the_fragmented_session_of_a_relay(network):

@@ -1,0 +1,11 @@
+# A restored connection mark sent large packets past the fragmenter
+
+**Found by** a model tester of the gateway fixes. No release has it.
+
+**Symptom.** With `meta mark set ct mark` on a home and a link of MTU 1,280 on the path, TCP connections from the mesh to the home or its LAN stalled.
+
+**Cause.** Bit 27 means "from the mesh" in the connection mark, and "small packet" in the packet mark.
+
+**Fix.** The chains of `inet vento_small` clear the bit before they set it. It costs one rule in each. They have priority 0, so they follow `mangle` chains; a rule that restores marks still later must leave the bit out.
+
+**Test.** `test_restored_mark_does_not_send_large_packets_past_the_fragmenter` fails without the fix.
