@@ -19,6 +19,9 @@ The nearer gateway needs the fix; the client does not.
 **Open.** A connection that is opened in that moment passes the nearer gateway, and is reset when the session starts with the first. Holding the first packets until the lookup ends would
 delay every new session, and was not built. `test_connection_through_a_nearer_gateway_survives_the_first_answer` is the expected failure.
 
+A nearer gateway with `no-masquerade` has no such rule, since its connections may take asymmetric paths, and still causes the reset. A model tester of the gateway fixes found that.
+`test_download_survives_a_nearer_unmasqueraded_gateway_before_the_first_answer` is the expected failure.
+
 The IPv4 download that stalled in the same record was older than the reboot, which had removed its translation at the home and at the gateway.
 
 **Tests.** `test_connection_from_before_the_session_survives_an_outage`, `test_idle_connection_survives_a_nearer_gateway_before_the_first_answer`,

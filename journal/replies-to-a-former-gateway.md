@@ -6,6 +6,6 @@
 
 **Cause.** The late chain follows the reverse translation, so a reply's destination is the client's lease. Its route uses the tunnel device, which the chain took for the route of a session.
 
-**Fix.** Packets to `100.64.0.0/10` get no slot. No gateway forwards that prefix to the Internet. It costs one rule.
+**Fix.** The late chain is gone. An exception for `100.64.0.0/10` worked too, but the chain had another regression.
 
-**Test.** `test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients` fails without the fix.
+**Test.** `test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients` fails with the chain.

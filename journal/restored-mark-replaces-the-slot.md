@@ -1,19 +1,22 @@
-# A restored connection mark defeated the pinning of connections
+# A restored connection mark defeats the pinning of connections
 
-**Found by** a model tester of gateways. Release 0.2.0 has it too.
+**Open;** a fix was undone. **Found by** a model tester of gateways. Release 0.2.0 has it too.
 
-**Symptom.** With `meta mark set ct mark` in a home's prerouting hook, a change of the gateway reset its established IPv6 connections, and new IPv4 connections timed out.
+**Symptom.** With `meta mark set ct mark` in a home's prerouting or output hook, a change of the gateway resets its established IPv6 connections, and new IPv4 connections time out.
+With that rule in the forward or postrouting hook, a model tester of the gateway fixes saw the failover of TCP-only IPv4 traffic take 12 s, not 1.2 s.
 
-**Cause.** That rule can run after `inet vento_pins`, and bits 24 to 26 and 29 mean different things in the two marks.
+**Cause.** The rule can run after `inet vento_pins`, and bits 24 to 26 and 29 mean different things in the two marks. Bit 26 makes the counters attribute a packet to the former gateway.
 
-**Fix.** Chains of priority 999 in the prerouting and output hooks clear those bits where the connection mark has them, and mark the packet again.
-The counters of received traffic follow them.
+**Failed attempt.** Chains of priority 999 cleared those bits and marked the packet again. That passed the first test below, but the second tester found two regressions:
 
-**Open.** The late chains skip a packet that has another program's mark and none of those bits. An added bit would defeat a rule such as `fwmark 1 lookup vpn`,
-and send that traffic to the mesh. An IPv6 connection in slot 0 whose restored mark has other bits therefore still takes the next gateway, and is reset.
-`test_connection_with_an_own_restored_mark_survives_an_outage` is the expected failure.
+| Regression | Test |
+|---|---|
+| [A gateway with a LAN misrouted its clients' IPv4 replies](replies-to-a-former-gateway.md), in plain use | `test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients` |
+| A connection whose restored mark selects a second uplink got a slot, and stalled | `test_routing_rule_for_a_restored_mark_applies_beside_a_former_gateway` |
 
-**Cost.** Two more base chains on a client, and a second route lookup for each forwarded TCP packet while there is a former gateway.
+A late chain sees translated addresses, and cannot tell whether another program's mark selects a route. The chains ran on every client with a former gateway,
+while the bug needs a rule that the manual forbids, so we removed them.
 
-**Tests.** `test_connection_survives_an_outage_beside_a_rule_that_restores_marks` fails without the fix, for both hooks.
-`test_routing_rule_for_a_mark_applies_beside_a_former_gateway` covers the exception.
+**Fix to try.** Use disjoint bits for the two marks. That needs more bits than the daemon reserves.
+
+**Tests.** `test_connection_survives_an_outage_beside_a_rule_that_restores_marks` and `test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks` are expected to fail.

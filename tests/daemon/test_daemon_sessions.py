@@ -568,21 +568,26 @@ def test_idle_connection_survives_a_nearer_gateway_before_the_first_answer(netwo
 
 
 @contextmanager
-def add_gateway_before_the_first_answer(network, chain):
+def add_gateway_before_the_first_answer(network, chain, is_masquerading=True):
     """Yields the client's download through the far gateway, while its route leads to a nearer one."""
     router, relay, far = chain
     add_gateway(network, far, 1)
     wait_until_settled(chain)
     far.add_firewall_rule("input", "udp dport 26904 drop")
     downloads = start_downloads(router, [SERVER])
+    source = "2001:db8:2::2" if is_masquerading else get_stable_address(router)
     # The relay needs the client's locator to deliver the reset.
     relay.run_command(f"ping -c 1 -w 10 {get_stable_address(router)}")
     # A client that has not yet polled the replies would count its pause as the gateway's silence.
     time.sleep(0.5)
     # The client hears of the change late, as it does behind a slow link.
     router.daemon.send_signal(signal.SIGSTOP)
-    add_gateway(network, relay)
-    wait_until(lambda: send_datagram(router, SERVER, 0.1) == "2001:db8:2::2")
+    if is_masquerading:
+        add_gateway(network, relay)
+    else:
+        add_home_uplink(network, relay).run_command("ip -6 route add fc00::/7 via 2001:db8:2::2")
+        assert relay.reload_daemon(read_recipe("A gateway") + "no-masquerade = true") is None
+    wait_until(lambda: send_datagram(router, SERVER, 0.1) == source)
     time.sleep(0.3)
     yield downloads
     router.daemon.send_signal(signal.SIGCONT)
@@ -594,6 +599,14 @@ def test_download_survives_a_nearer_gateway_before_the_first_answer(network, cha
     with add_gateway_before_the_first_answer(network, chain) as downloads:
         pass
     finish_downloads(downloads)
+
+
+@mark_known_issue("a gateway that does not masquerade forwards another gateway's connections")
+def test_download_survives_a_nearer_unmasqueraded_gateway_before_the_first_answer(network, chain):
+    with add_gateway_before_the_first_answer(network, chain, False) as downloads:
+        pass
+    with expect_known_issue():
+        finish_downloads(downloads)
 
 
 @mark_known_issue("the session's gateway takes a connection that was opened through a nearer one")
@@ -656,21 +669,60 @@ def exchange_bytes(connection, server):
         assert receiver.recv(1) == b"x"
 
 
+@mark_known_issue("a restored connection mark replaces the packet mark of a slot")
 @pytest.mark.parametrize("hook", ["prerouting", "output"])
 def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network, hook):
     _, client, connections = fail_gateway_of_connections(network, hook, "meta mark set ct mark")
-    for ends in connections:
-        exchange_bytes(*ends)
-    assert all(transfer_bytes(client, server, 100_000, 10) for server in SERVERS)
-
-
-@mark_known_issue("a packet with another program's mark and no slot takes the present gateway")
-def test_connection_with_an_own_restored_mark_survives_an_outage(network):
-    rule = "ct mark set ct mark | 1 meta mark set ct mark"
-    _, _, (ipv6_ends, ipv4_ends) = fail_gateway_of_connections(network, "prerouting", rule)
-    exchange_bytes(*ipv4_ends)
     with expect_known_issue():
-        exchange_bytes(*ipv6_ends)
+        for ends in connections:
+            exchange_bytes(*ends)
+        assert all(transfer_bytes(client, server, 100_000, 10) for server in SERVERS)
+
+
+@mark_known_issue("without its rule, a pinned packet takes the present gateway")
+def test_connection_on_the_former_gateway_survives_a_flush_of_the_routing_rules(network):
+    router, _, ((connection, server), _) = fail_gateway_of_connections(network, "prerouting", "counter")
+    exchange_bytes(connection, server)
+    router.daemon.send_signal(signal.SIGSTOP)
+    router.run_command("ip -6 rule flush priority 32763")
+    connection.send(b"x")
+    time.sleep(0.3)
+    router.daemon.send_signal(signal.SIGCONT)
+    with expect_known_issue():
+        assert server in select.select([server, connection], [], [], 10)[0]
+
+
+@mark_known_issue("the rule of a slot precedes the owner's rules of the default priority")
+def test_routing_rule_for_the_lan_applies_beside_a_former_gateway(network):
+    router, host, _ = fail_gateway_of_connections(network, "prerouting", "counter")
+    assert all(transfer_bytes(host, server, 1, 10) for server in SERVERS)
+    run_script(router, *(f"ip -{v} rule add iif lan-{host.name} blackhole priority 32765" for v in (4, 6)))
+    assert not any(send_datagram(host, server) for server in SERVERS)
+    with expect_known_issue():
+        assert not any(transfer_bytes(host, server) for server in SERVERS)
+
+
+@mark_known_issue("a restored connection mark makes packets count as those of a former gateway")
+def test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks(network):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, near)
+    host = add_home(network, router)
+    add_gateway(network, far, 1)
+    wait_until_settled([near, router, far])
+    add_mark_rule(router, "forward", "meta mark set ct mark")
+    assert transfer_bytes(host, IPV4_SERVER, 1, 10)
+    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    with expect_known_issue():
+        wait_until(lambda: transfer_bytes(host, IPV4_SERVER), 6)
+
+
+def test_routing_rule_for_a_restored_mark_applies_beside_a_former_gateway(network):
+    # Bit 29 is that of a connection that the daemon translates at a second uplink.
+    rule = f"tcp dport {PORT} ct mark set 0x20000001 meta mark set ct mark"
+    router, host, _ = fail_gateway_of_connections(network, "prerouting", rule)
+    assert transfer_bytes(host, SERVER, 1, 10)
+    router.run_command("ip -6 rule add fwmark 1/1 blackhole priority 32765")
+    assert not transfer_bytes(host, SERVER)
 
 
 @pytest.mark.parametrize("hook", ["prerouting", "output"])

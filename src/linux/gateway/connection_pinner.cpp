@@ -18,11 +18,6 @@ constexpr std::uint32_t kHandshakeBit = 1U << 25;
 constexpr std::uint32_t kIpv4Bit = 1U << 26;
 /// The packet mark that selects the hop-by-hop default route.
 constexpr std::uint32_t kBypassMark = 1U << 29;
-/// The bits of a packet mark that the daemon's tables use.
-constexpr std::uint32_t kOwnMarkBits = 0x7fU << 24;
-/// The chains that mark forwarded packets, and the node's own.
-constexpr const char* kForwardedChain = "pin_forwarded";
-constexpr const char* kLocalChain = "pin_local";
 /// Directly before the transit rules.
 constexpr std::uint32_t kSlotRulePriority = 32763;
 /// Before the masquerading of the edge firewall, whose connections end with the leased address.
@@ -33,33 +28,12 @@ constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit <<
 /// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
 void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
   for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
-    add_rule(kForwardedChain)
+    add_rule("prerouting")
         .load_route_interface(AddressField::kDestination)
         .compare_value(NFT_CMP_EQ, pad_name(device))
         .set_verdict(NFT_GOTO, chain);
-    add_rule(kLocalChain).match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
+    add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
   }
-}
-
-/// Adds a base chain that follows the chains of other programs. Those may have copied the connection mark, in
-/// which the same bits have other meanings, to the packet. If `has_marks`, `chain` marks the packet again.
-void queue_correction_chain(NftablesTable& table, const char* chain, bool is_local, bool has_marks) {
-  const char* name = is_local ? "correct_local" : "correct_forwarded";
-  table.queue_base_chain(name, is_local ? NF_INET_LOCAL_OUT : NF_INET_PRE_ROUTING, kLastChainPriority - 1,
-                         is_local ? "route" : "filter");
-  // A routing rule may compare another program's mark without a mask.
-  table.queue_rule(name)
-      .load_metadata(NFT_META_MARK)
-      .match_any_bit(~kOwnMarkBits)
-      .match_packet_mark(kSlotBit | kHandshakeBit | kIpv4Bit | kBypassMark, 0)
-      .accept_packet();
-  for (const std::uint32_t bit : {kSlotBit, kHandshakeBit, kIpv4Bit, kBypassMark})
-    table.queue_rule(name).match_connection_mark(bit, bit).set_packet_mark(bit, 0);
-  if (has_marks) table.queue_rule(name).set_verdict(NFT_GOTO, chain);
-}
-
-bool has_packet_marks(const ConnectionPinner::State& state) {
-  return state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway;
 }
 
 }  // namespace
@@ -92,7 +66,7 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
     stable_prefix_.reset();
     mesh_bridges_ = mesh_bridges;
     replace_table(state, stable_prefix);
-    if (has_packet_marks(state)) {
+    if (state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
     } else {
       guard_table_.remove_table();
@@ -128,12 +102,6 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
   queue_tunnel_error_exemption(table, "prerouting");
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
-  for (const bool is_local : {false, true}) {
-    const char* chain = is_local ? kLocalChain : kForwardedChain;
-    table.queue_chain(chain);
-    table.queue_rule(is_local ? "output" : "prerouting").set_verdict(NFT_GOTO, chain);
-    queue_correction_chain(table, chain, is_local, has_packet_marks(state));
-  }
   table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
   for (const bool is_ipv4 : {false, true}) {
     const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
@@ -153,7 +121,7 @@ void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
     };
     // Before its session is confirmed, a connection follows the hop-by-hop route to the same gateway.
     if (!is_ipv4 && slots.slot != 0) {
-      for (const char* hook_chain : {kForwardedChain, kLocalChain})
+      for (const char* hook_chain : {"prerouting", "output"})
         add_rule(hook_chain).match_tcp_syn().set_connection_mark(kSlotBit, kSlotBit);
     }
     queue_session_jumps(add_rule, chain);
@@ -180,7 +148,7 @@ void ConnectionPinner::queue_bypass_rules(NftablesTable& table, const GatewaySlo
 
 void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots) {
   const auto add_rule = [&] {
-    return RuleWriter(table.queue_rule(kForwardedChain)
+    return RuleWriter(table.queue_rule("prerouting")
                           .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
                           .match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6)
                           .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}));
@@ -195,9 +163,6 @@ void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, con
 void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
                                         const GatewaySlots& slots) {
   table.queue_chain(chain);
-  // A gateway's routes to its clients use the device of a session too.
-  if (is_ipv4)
-    table.queue_rule(chain).match_prefix(AddressField::kDestination, kIpv4LeaseSpace).accept_packet();
   table.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
   table.queue_rule(chain).match_tcp_syn().set_connection_mark(
       kSlotBit | kHandshakeBit | kIpv4Bit, slots.slot * kSlotBit | (is_ipv4 ? kHandshakeBit | kIpv4Bit : 0));

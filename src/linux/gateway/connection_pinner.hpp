@@ -4,7 +4,7 @@
 // `inet vento_pins` stores the slot in the mark of a new connection. While there is a former gateway, it
 // copies the slot to the packets, and a rule selects the routing table of that slot. While the
 // IPv6 gateway is bypassed, it marks all packets but those of that gateway's connections for the hop-by-hop
-// route. A late chain repeats the marking, because other programs may replace the packet mark.
+// route.
 #pragma once
 
 #include "gateway/guard_table.hpp"

@@ -249,9 +249,7 @@ void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
     const std::uint32_t key = is_sent ? NFT_META_OIFNAME : NFT_META_IIFNAME;
     const AddressField remote = is_sent ? kDestination : kSource;
     for (const char* counter : counters) table_.queue_counter(counter);
-    // Another program's chain may replace kFormerGatewayMark, which ConnectionPinner then corrects.
-    table_.queue_base_chain(chain, is_sent ? NF_INET_POST_ROUTING : NF_INET_PRE_ROUTING,
-                            is_sent ? 0 : kLastChainPriority);
+    table_.queue_base_chain(chain, is_sent ? NF_INET_POST_ROUTING : NF_INET_PRE_ROUTING);
     for (std::size_t index = 0; !is_sent && index < kGatewayCounters.size(); ++index) {
       table_.queue_counter(kGatewayCounters.at(index));
       if (const Ipv6Address& locator = policy.gateway_locators.at(index); locator != Ipv6Address{})

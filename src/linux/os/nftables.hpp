@@ -63,9 +63,6 @@ class RuleWriter {
   /// `states` is a union of NF_CT_STATE_BIT values.
   RuleWriter& match_connection_states(std::uint32_t states);
   RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
-  RuleWriter& match_packet_mark(std::uint32_t mask, std::uint32_t value) {
-    return load_metadata(NFT_META_MARK).apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
-  }
   /// `mask` and `value` are unions of IPS_ values.
   RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
   /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
