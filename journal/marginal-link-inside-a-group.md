@@ -20,7 +20,7 @@ That passed the test, and with real daemons no pair crossed the link in 2 of 2 r
 |---|--:|--:|
 | 150 rings with chords and one to three links that become marginal | 0 | 0 |
 | The same, but half of the nodes lack the change | | 1 |
-| The same, and those nodes exchange no usage reports, like 0.2.0 | 0 | 19, of which 12 loop for over 2 minutes |
+| The same, and those nodes exchange no usage reports, like 0.2.0 | 0 | 19, of which 13 loop for over 2 minutes |
 | 800 pairs of clusters that only marginal links connect, with one fault | 3 | 10, mostly by loops of under 30 ms during a move |
 
 Nodes with and without the change rank the same routes differently. In the loop that we examined, one neighbor forwarded by an export and the other by its route to the child.
