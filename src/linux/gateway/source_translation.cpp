@@ -160,6 +160,9 @@ std::vector<TranslationCase> list_translation_cases(const EdgePolicy& policy) {
 
 void queue_translation_chain(NftablesTable& table, const EdgePolicy& policy) {
   table.queue_base_chain(kTranslationChain, NF_INET_POST_ROUTING, kTranslationPriority, "nat");
+  // The chain also sees an unanswered connection that is older than every translation chain. The kernel would
+  // not translate it, so it must not get kTranslatedBit.
+  table.queue_rule(kTranslationChain).match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED).accept_packet();
   queue_exemptions(table, kTranslationChain, policy);
   for (const TranslationCase& entry : list_translation_cases(policy)) {
     RuleWriter rule = match_untranslated_packet(table.queue_rule(kTranslationChain), entry);
