@@ -17,6 +17,21 @@ void set_ipv4_forwarding(const LinkMap& links, InterfaceIndex index, int value) 
   }
 }
 
+/// A redirect would give forwarded packets a next hop that the edge firewall does not permit. The setting needs
+/// no restoration: without forwarding, the interface accepts redirects again if `all` does.
+void disable_redirects(const LinkMap& links, InterfaceIndex index) {
+  constexpr const char* kSetting = "accept_redirects";
+  const auto link = links.find(index);
+  try {
+    if (link != links.end() && read_ipv4_setting("all", kSetting) != 0 &&
+        read_ipv4_setting(link->second.name, kSetting) != 0)
+      write_ipv4_setting(link->second.name, kSetting, 0);
+  } catch (const std::system_error&) {
+    // With read-only settings, forwarding may be enabled already. The next call tries again.
+    return;
+  }
+}
+
 }  // namespace
 
 const std::set<InterfaceIndex>& Ipv4Forwarding::set_interfaces(const std::set<InterfaceIndex>& indexes) {
@@ -47,7 +62,10 @@ bool Ipv4Forwarding::disable_forwarding(InterfaceIndex index) const {
 }
 
 void Ipv4Forwarding::enable_forwarding() const {
-  for (const InterfaceIndex index : required_indexes_) set_ipv4_forwarding(links_, index, 1);
+  for (const InterfaceIndex index : required_indexes_) {
+    set_ipv4_forwarding(links_, index, 1);
+    disable_redirects(links_, index);
+  }
 }
 
 bool is_ipv4_router() { return read_ipv4_setting("all", "forwarding") != 0; }

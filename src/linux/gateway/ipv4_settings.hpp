@@ -25,7 +25,7 @@ class Ipv4Forwarding {
   /// Disables forwarding on the owned interfaces that are not in `indexes`. Returns the owned interfaces,
   /// which include those on which that has failed.
   const std::set<InterfaceIndex>& set_interfaces(const std::set<InterfaceIndex>& indexes);
-  /// Call periodically.
+  /// Also makes those interfaces ignore ICMP redirects, as net.ipv4.ip_forward would. Call periodically.
   void enable_forwarding() const;
 
  private:
