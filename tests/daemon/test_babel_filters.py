@@ -122,3 +122,18 @@ def test_lan_reaches_the_internet_beside_the_ipv6_default_route_of_babel(network
     assert wait_until(lambda: send_datagram(router, SERVER), 10) == "fd12::2"
     with expect_known_issue():
         assert send_datagram(host, SERVER, 3)
+
+
+@mark_known_issue("the daemon's link-local address becomes the source of Babel's packets")
+def test_first_start_keeps_the_link_local_source_of_other_programs(network):
+    router, peer = network.add_chain(2)
+
+    def get_multicast_source():
+        command = f"ip -6 route get ff02::1:6 oif mesh-{peer.name}"
+        return re.findall(r"src (fe80:\S+)", router.run_command(command, check=False).stdout)
+
+    source = wait_until(get_multicast_source)
+    router.start_daemon()
+    wait_until(lambda: "fe80::7665:" in router.run_command("ip -6 address").stdout)
+    with expect_known_issue():
+        assert get_multicast_source() == source
