@@ -136,7 +136,9 @@ def test_own_ipv4_connection_ends_when_the_gateway_refuses(network, chain):
     # The server reads this many bytes before it answers.
     connection.sendall(b"%012d" % 1000)
     assert near.reload_daemon("") is None
-    wait_until(lambda: send_datagram(router, IPV4_SERVER) and get_stable_address(near) not in get_gateways(router))
+    wait_until(
+        lambda: send_datagram(router, IPV4_SERVER) and get_stable_address(near) not in get_gateways(router)
+    )
     connection.send(b"x")
     with expect_known_issue():
         assert select.select([connection], [], [], 3)[0]

@@ -17,8 +17,8 @@ void set_ipv4_forwarding(const LinkMap& links, InterfaceIndex index, int value) 
   }
 }
 
-/// A redirect would give forwarded packets a next hop that the edge firewall does not permit. The setting needs
-/// no restoration: without forwarding, the interface accepts redirects again if `all` does.
+/// A redirect would give forwarded packets a next hop that the edge firewall does not permit. The setting
+/// needs no restoration: without forwarding, the interface accepts redirects again if `all` does.
 void disable_redirects(const LinkMap& links, InterfaceIndex index) {
   constexpr const char* kSetting = "accept_redirects";
   const auto link = links.find(index);
