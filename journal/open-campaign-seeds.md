@@ -16,6 +16,6 @@ After 1 s, one of them returned to its previous next hop, which was the other. L
 
 | Seed | File |
 |---|---|
-| 30107919 | [smaller-part-keeps-prefix.md](smaller-part-keeps-prefix.md) |
+| 30107919, which later changes redrew; an aimed test shows its bug | [smaller-part-keeps-prefix.md](smaller-part-keeps-prefix.md) |
 | 30108532 | [restarted-detour.md](restarted-detour.md) |
 | 40100317 | [loss-expires-before-the-next-split.md](loss-expires-before-the-next-split.md) |

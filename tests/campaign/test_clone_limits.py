@@ -12,7 +12,9 @@ def run_scenario(directory, scenario, seed):
     scenario_path.write_text(json.dumps(scenario))
     command = [get_program_path("vento-sim"), "run", scenario_path, f"--seed={seed}", "--report", report_path]
     assert subprocess.run(command, stdout=subprocess.DEVNULL).returncode in (0, 1)
-    return json.loads(report_path.read_text())
+    report = json.loads(report_path.read_text())
+    assert report["promises"]["unique_addresses"]["status"] == "held"
+    return report
 
 
 @mark_known_issue("a sender takes a clone for a successor if one answer is lost", is_intermittent=True)

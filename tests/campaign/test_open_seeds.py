@@ -13,7 +13,6 @@ REPLAY_PATHS = sorted(Path(__file__).parent.glob("replays/*.json"))
 # The seed, a part of the violation's message, and the known issue.
 OPEN_SEEDS = [
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
-    (30107919, "a smaller part kept the prefix", "nodes that joined just before a split are not counted"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (40100180, "during migrations in one window", "starting nodes put their only link on standby"),

@@ -152,7 +152,9 @@ def run_stars(tmp_path, leaves_by_hub, events, extra_links=(), **fields):
     nodes = [{"id": node} for node in range(len(links) + 1)]
     scenario = {"nodes": nodes, "links": [*links, *extra_links], "events": events, "duration_s": 90, **fields}
     (tmp_path / "scenario.json").write_text(json.dumps(scenario))
-    return run_simulator(tmp_path / "scenario.json", "--trace")
+    lines = run_simulator(tmp_path / "scenario.json", "--trace")
+    assert ["unique_addresses", "held"] in (line.split()[:2] for line in lines)
+    return lines
 
 
 SILENT_SECOND_SPLIT = pytest.param(
@@ -176,6 +178,7 @@ def test_losses_within_20_s_add_up(tmp_path, fault):
         )
         with expect_known_issue():
             assert ["renumbered_count", "15"] in map(str.split, lines), f"seed is {seed}"
+        assert [line for line in lines if line.split()[1:2] == ["violated"]] == [], f"seed is {seed}"
 
 
 @mark_known_issue("nodes that join just before a split are not counted")

@@ -296,7 +296,7 @@ def test_gateways_that_offer_the_same_destination_are_both_known(network):
     far_uplink.wait_for_flows([flow], 20)
 
 
-@mark_known_issue("two offers with one destination hide each other until one of them moves")
+@mark_known_issue("two offers with one destination hide each other until one of them moves", is_intermittent=True)
 def test_client_probes_both_gateways_that_start_together(network):
     near, client, relay, far = start_colliding_gateways(network)
     Uplink(near, 1)
@@ -309,8 +309,8 @@ def test_client_probes_both_gateways_that_start_together(network):
         return "packets 0 " not in far.run_command("nft list table inet test").stdout
 
     # A client probes the next gateway with its first packets. No offer moves in its first 2 s.
-    deadline = time.monotonic() + 2
     announce_together([near, far], relay)
+    deadline = time.monotonic() + 2
     wait_until(has_probed_far_gateway)
     with expect_known_issue():
         assert time.monotonic() < deadline
@@ -429,6 +429,7 @@ def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
     gateway.stop_daemon()
     gateway.run_command("sysctl net.ipv4.nexthop_compat_mode=0")
     gateway.start_daemon()
+    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] in ("announced", "no_route"))
     with expect_known_issue():
         wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced", 5)
 

@@ -291,6 +291,24 @@ def deliver_burst(source, target, address, packet_count):
     wait_until(lambda: f"packets {packet_count} " in target.run_command("nft list table inet test").stdout)
 
 
+LONG_QUEUE_ALLOWANCE = mark_known_issue("a stopped queue looks like a full one", is_intermittent=True)
+
+
+@pytest.mark.parametrize(
+    "rates_kbit",
+    [pytest.param(rates, marks=LONG_QUEUE_ALLOWANCE) for rates in [(400, 400), (900, 400), (900,), (400, 900)]],
+    ids=str,
+)
+def test_stopped_queue_of_a_loaded_bridge_is_found_in_time(network, rates_kbit):
+    first, second, switch = start_bridged_radio(network)
+    for (source, target), rate_kbit in zip([(first, second), (second, first)], rates_kbit):
+        start_udp_flow(source, target, rate_kbit)
+    time.sleep(4)
+    add_bridge_rule(switch, "oifname mesh1-1 ip6 dscp != cs6 drop")
+    with expect_known_issue():
+        wait_until(lambda: first.get_report("neighbors")[0]["is_suspect"], FAULT_TIMEOUT_S)
+
+
 def test_burst_in_the_queue_of_a_loaded_bridge_is_no_defect(network):
     first, second, switch = start_bridged_radio(network)
     add_bridge_queue(switch)

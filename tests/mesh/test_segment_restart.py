@@ -45,18 +45,21 @@ def test_traffic_returns_in_time_on_fast_segments(tmp_path):
 
 OUTAGE = mark_known_issue("after a joint restart on slow segments, a stable address is out for over 12 s")
 ROUTE_FAILURE = mark_known_issue("after that restart, a route can loop or be lost", is_intermittent=True)
+OUTAGE_PATTERN = "stable address.*for over 12 s"
+ROUTE_FAILURE_PATTERN = "loops|lost its route"
 
 
 @pytest.mark.parametrize(
     "pattern",
     [
-        pytest.param("stable address.*for over 12 s", marks=OUTAGE),
-        pytest.param("loops|lost its route", marks=ROUTE_FAILURE),
+        pytest.param(OUTAGE_PATTERN, marks=OUTAGE),
+        pytest.param(ROUTE_FAILURE_PATTERN, marks=ROUTE_FAILURE),
     ],
     ids=["outage", "routes"],
 )
 def test_traffic_returns_in_time_on_slow_segments(tmp_path, pattern):
     messages = list_violations(tmp_path, range(1, 25), 4, delay_ms=25, rate_kbit=1000, loss_percent=2)
-    message = next((message for message in messages if re.search(pattern, message)), None)
-    with expect_known_issue():
-        assert message is None
+    for message in messages:
+        assert re.search(f"{OUTAGE_PATTERN}|{ROUTE_FAILURE_PATTERN}", message)
+        with expect_known_issue():
+            assert not re.search(pattern, message)
