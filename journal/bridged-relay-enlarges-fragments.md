@@ -9,7 +9,7 @@ The sender already used the minimum MTU and could not react to the error.
 
 **Fix.** `vento_edge` and `vento_pins` mark UDP fragments between locators as untracked before the reassembly, if they arrive on a mesh bridge and are for another node.
 
-A model tester of that fix found a regression: the errors about those fragments were invalid, so another firewall dropped them. They are untracked too
+A model tester of that fix found a regression: the errors about those fragments were invalid, so another firewall dropped them. They are untracked too. A second tester found that a later router can quote the reassembled packet, so this covers all errors in transit about UDP between locators
 (`test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_packets`, which fails without that).
 
 **Cost.** Another firewall on such a relay sees the single fragments, of which only the first has ports.

@@ -183,8 +183,11 @@ def start_bridged_home(network):
     return hosts
 
 
-def test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_packets(network):
-    sender, home, _, receiver = start_bridged_home(network)
+@pytest.mark.parametrize("is_reassembled", [False, True], ids=["fragment", "reassembled"])
+def test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_packets(network, is_reassembled):
+    sender, home, relay, receiver = start_bridged_home(network)
+    if is_reassembled:
+        assert relay.reload_daemon(add_lan(network, relay)[1]) is None
     home.add_firewall_rule("forward", "ct state invalid drop")
     locator = receiver.get_locator()
     wait_until(lambda: send_datagram(sender, locator))

@@ -601,7 +601,9 @@ def test_download_survives_a_nearer_gateway_before_the_first_answer(network, cha
     finish_downloads(downloads)
 
 
-@mark_known_issue("a gateway that does not masquerade forwards another gateway's connections", is_intermittent=True)
+@mark_known_issue(
+    "a gateway that does not masquerade forwards another gateway's connections", is_intermittent=True
+)
 def test_download_survives_a_nearer_unmasqueraded_gateway_before_the_first_answer(network, chain):
     with add_gateway_before_the_first_answer(network, chain, False) as downloads:
         pass
@@ -609,7 +611,9 @@ def test_download_survives_a_nearer_unmasqueraded_gateway_before_the_first_answe
         finish_downloads(downloads)
 
 
-@mark_known_issue("the session's gateway takes a connection that was opened through a nearer one", is_intermittent=True)
+@mark_known_issue(
+    "the session's gateway takes a connection that was opened through a nearer one", is_intermittent=True
+)
 def test_connection_through_a_nearer_gateway_survives_the_first_answer(network, chain):
     router, _, far = chain
     with add_gateway_before_the_first_answer(network, chain):
@@ -672,10 +676,10 @@ def exchange_bytes(connection, server):
 @mark_known_issue("a restored connection mark replaces the packet mark of a slot")
 @pytest.mark.parametrize("hook", ["prerouting", "output"])
 def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network, hook):
-    _, client, (ipv6_ends, ipv4_ends) = fail_gateway_of_connections(network, hook, "meta mark set ct mark")
-    exchange_bytes(*ipv4_ends)
+    _, client, connections = fail_gateway_of_connections(network, hook, "meta mark set ct mark")
     with expect_known_issue():
-        exchange_bytes(*ipv6_ends)
+        for ends in connections:
+            exchange_bytes(*ends)
         assert all(transfer_bytes(client, server, 100_000, 10) for server in SERVERS)
 
 

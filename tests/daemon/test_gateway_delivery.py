@@ -296,7 +296,9 @@ def test_gateways_that_offer_the_same_destination_are_both_known(network):
     far_uplink.wait_for_flows([flow], 20)
 
 
-@mark_known_issue("two offers with one destination hide each other until one of them moves", is_intermittent=True)
+@mark_known_issue(
+    "two offers with one destination hide each other until one of them moves", is_intermittent=True
+)
 def test_client_probes_both_gateways_that_start_together(network):
     near, client, relay, far = start_colliding_gateways(network)
     Uplink(near, 1)

@@ -296,7 +296,10 @@ LONG_QUEUE_ALLOWANCE = mark_known_issue("a stopped queue looks like a full one",
 
 @pytest.mark.parametrize(
     "rates_kbit",
-    [pytest.param(rates, marks=LONG_QUEUE_ALLOWANCE) for rates in [(400, 400), (900, 400), (900,), (400, 900)]],
+    [
+        pytest.param(rates, marks=LONG_QUEUE_ALLOWANCE)
+        for rates in [(400, 400), (900, 400), (900,), (400, 900)]
+    ],
     ids=str,
 )
 def test_stopped_queue_of_a_loaded_bridge_is_found_in_time(network, rates_kbit):

@@ -103,14 +103,20 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
   for (const auto& [chain, hook] :
        {std::pair{kChain, NF_INET_PRE_ROUTING}, {"fragment_errors", NF_INET_LOCAL_OUT}}) {
     table.queue_base_chain(chain, hook, kPriority);
-    queue_error_rule(table, chain, IPPROTO_FRAGMENT)
-        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + offsetof(ip6_frag, ip6f_nxt), 1)
-        .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
-        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_dst), 2)
-        .compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]})
-        .load_address_type(AddressField::kDestination)
-        .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
-        .skip_tracking();
+    // A later router that has reassembled the fragments quotes plain UDP.
+    for (const bool is_fragment : {false, true}) {
+      RuleWriter rule = queue_error_rule(
+          table, chain, is_fragment ? std::uint8_t{IPPROTO_FRAGMENT} : std::uint8_t{IPPROTO_UDP});
+      if (is_fragment)
+        rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + offsetof(ip6_frag, ip6f_nxt),
+                          1)
+            .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP});
+      rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_dst), 2)
+          .compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]})
+          .load_address_type(AddressField::kDestination)
+          .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
+          .skip_tracking();
+    }
   }
   for (const std::string& name : mesh_bridges) {
     table.queue_rule(kChain)
