@@ -23,3 +23,7 @@ and is hidden in both, could be missed. Cost: up to 16 prefixes in a reply. Test
 **Follow-up.** The model tester of clients still got `NXDOMAIN` when the adjacency of a paused daemon ended. A waiting search completed in the pass that withdrew
 the routes, before the kernel table had marked them stale. A step now also lists the kernel's routes that have no current one.
 Test: `NamedChain.RouteThatIsWithdrawnDuringASearchCountsAsStale` (simulated).
+
+**Follow-up.** A model tester of the edge fixes got `NXDOMAIN` at a leaf for its own neighbor, for 11 to 13 s after one cut. The leaf delegated only to a neighbor whose
+summary had its network, and a router beneath a failed group reports none. The leaf then searched without exports. It now also delegates to a neighbor that is in the
+network's root group, and does so for each network that it is in. Cost: none in messages or formats. Test: `RingWithOneLeafEach.NameOfItsNeighborIsNotUnknownToALeaf` (simulated), which fails without the fix.

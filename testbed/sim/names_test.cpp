@@ -327,6 +327,42 @@ TEST_P(NamedRing, NameInAnExportedPartIsNotUnknown) {
   }
 }
 
+/// Each router of a ring has one leaf, whose index is greater by kRingLength.
+class RingWithOneLeafEach : public NameTest, public testing::WithParamInterface<std::uint64_t> {
+ protected:
+  static constexpr NodeIndex kRingLength = 12;
+
+  RingWithOneLeafEach() : NameTest(build_input()) { run_for(60s); }
+
+  static RunInput build_input() {
+    RunInput input{{}, {.seed = GetParam(), .group_sizes = {4, 4, 4, 4, 4, 4}}};
+    for (NodeIndex node = 0; node < 2 * kRingLength; ++node) {
+      input.scenario.nodes.push_back({node});
+      input.scenario.links.push_back(
+          {.source = node, .target = (node < kRingLength ? node + 1 : node) % kRingLength, .delay_ms = 3});
+    }
+    return input;
+  }
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, RingWithOneLeafEach, testing::Range<std::uint64_t>(1, 5));
+
+// The summary of a router in a failed part has no network.
+TEST_P(RingWithOneLeafEach, NameOfItsNeighborIsNotUnknownToALeaf) {
+  for (LinkIndex link = 0; link < kRingLength; ++link) {
+    for (NodeIndex node = 0; node < kRingLength; ++node)
+      set_host_name(node, fmt::format("roof{}-{}", link, node));
+    run_for(5s);
+    mesh.apply_operation({OperationKind::kLinkDown, {}, {{link, link}}});
+    run_for(5s);
+    for (NodeIndex node = 0; node < kRingLength; ++node) {
+      const std::string name = fmt::format("roof{}-{}", link, node);
+      EXPECT_NE(resolve_name(kRingLength + node, name).state, State::kUnknown) << name;
+    }
+    mesh.apply_operation({OperationKind::kLinkUp, {}, {{link, link}}});
+    run_for(60s);
+  }
+}
+
 // The replica waits for the records behind the failed link, and loses their routes meanwhile.
 TEST_P(NamedChain, RouteThatIsWithdrawnDuringASearchCountsAsStale) {
   for (LinkIndex link = 1; link < kLastNode; ++link) {

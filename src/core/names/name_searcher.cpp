@@ -60,17 +60,27 @@ const Membership* NameSearcher::find_searched_group(const NameSearch& search) co
   return found != nullptr && found->is_ready && !found->is_failed() ? found : nullptr;
 }
 
+Path NameSearcher::select_delegate_path(NetworkId network) const {
+  const auto& summaries = groups_.get_summaries();
+  if (summaries.size() != 1) return {};
+  const auto& [neighbor, summary] = *summaries.begin();
+  // A neighbor in a failed part reports no network, but it is still in the root group and has its exports.
+  const Membership* root = find_searched_group({.group = network, .level = NameSearch::kWholeNetwork});
+  if (summary.network.id != network && (root == nullptr || summary.find_membership(root->id) == nullptr))
+    return {};
+  return {links_.get_neighbor(neighbor).incarnation};
+}
+
 std::vector<NameSearcher::Part> NameSearcher::list_networks() const {
   if (groups_.get_own_addresses().empty()) return {};
   const NetworkId own_network = groups_.get_own_addresses().front().prefix.network_id;
   std::vector<Part> parts{{own_network, NameSearch::kWholeNetwork}};
-  // A leaf gets no exports, so its neighbor searches for it.
-  if (const auto& summaries = groups_.get_summaries();
-      summaries.size() == 1 && summaries.begin()->second.network.id == own_network)
-    parts.front().path = {links_.get_neighbor(summaries.begin()->first).incarnation};
   for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kNetwork)) {
     if (route->destination.id != own_network)
       parts.push_back({route->destination.id, NameSearch::kWholeNetwork, route->path});
+  }
+  for (Part& part : parts) {
+    if (part.path.empty()) part.path = select_delegate_path(part.group);
   }
   return parts;
 }

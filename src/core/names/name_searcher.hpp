@@ -48,6 +48,8 @@ class NameSearcher {
   };
 
   void start_step(const NameSearch& search);
+  /// A leaf gets no exports. Returns the path to its neighbor if that is in `network`, or else an empty one.
+  [[nodiscard]] Path select_delegate_path(NetworkId network) const;
   [[nodiscard]] std::vector<Part> list_networks() const;
   /// Returns the children of `group` and the exports inside them, or the replica of a level 1 group.
   [[nodiscard]] std::vector<Part> list_parts(const NameSearch& search, const Membership& group) const;
