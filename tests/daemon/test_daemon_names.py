@@ -189,6 +189,20 @@ def test_conflict_from_before_a_downgrade_is_not_restored(cut_off_twin):
     assert wait_for_answer(cut_off_twin, "roof") == get_address(cut_off_twin)
 
 
+def test_power_loss_just_after_an_upgrade_keeps_a_conflict(cut_off_twin):
+    twin = cut_off_twin
+    conflict_path = twin.state_directory / "name-conflict"
+    twin.stop_daemon(signal.SIGKILL)
+    conflict_path.unlink()
+    shutil.copy(Path(__file__).parent / "released_states/3ef29cd/state/state", twin.state_directory)
+    # Table 127 provides the conflict before the daemon has a locator.
+    twin.start_daemon()
+    wait_until(conflict_path.exists)
+    simulate_reboot(twin)
+    twin.start_daemon()
+    assert wait_for_answer(twin, "roof") == "NXDOMAIN"
+
+
 def test_read_only_storage_restores_no_conflict(cut_off_twin):
     simulate_reboot(cut_off_twin)
     directory = cut_off_twin.state_directory
