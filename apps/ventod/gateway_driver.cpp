@@ -280,12 +280,10 @@ void GatewayDriver::update_routes() {
   append_translation_records(gateway_prefixes_, locator_, routes);
   append_transit_routes(fixed_prefix_routes_, config_, routes);
   std::vector<RuleEntry> rules;
-  if (!fixed_prefix_routes_.empty()) {
-    for (const auto& [index, interface] : kernel_.get_interface_table().get_interfaces())
-      rules.push_back(make_edge_rule(interface.link.name, kFixedPrefixTable));
-  }
+  if (!fixed_prefix_routes_.empty())
+    rules = list_fixed_prefix_rules(kernel_.get_interface_table(), uplink_table_);
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
-    rules.push_back(make_edge_rule(config_.lan_interface, kLanRouterTable));
+    rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));
   if (session_driver_.get_selector(false).is_bypassed()) rules.push_back(make_bypass_rule());
   if (firewall_ && firewall_->get_policy())
     append_closing_routes(*firewall_->get_policy(), kernel_.get_links(), uplink_table_, routes, rules);

@@ -123,12 +123,28 @@ std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
   return {prefixes, locator};
 }
 
-RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table) {
+RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_name, std::uint8_t table) {
   return {.priority = kEdgeRulePriority,
-          .source = kUniqueLocalSpace,
+          .source = source,
           .input_interface = interface_name,
           .table = table,
           .protocol = kGatewayRouteProtocol};
+}
+
+std::vector<RuleEntry> list_fixed_prefix_rules(const KernelInterfaceTable& interface_table,
+                                               const UplinkTable& uplink_table) {
+  const auto& interfaces = interface_table.get_interfaces();
+  const bool has_other_protocol = std::ranges::any_of(interfaces, [&](const auto& entry) {
+    return !std::ranges::all_of(uplink_table.list_shared_prefixes(entry.first), is_ipv4_prefix);
+  });
+  const auto sources = has_other_protocol ? std::span<const Ipv6Prefix>(kMeshSpaces)
+                                          : std::span<const Ipv6Prefix>(&kUniqueLocalSpace, 1);
+  std::vector<RuleEntry> rules;
+  for (const auto& [index, interface] : interfaces) {
+    for (const Ipv6Prefix& source : sources)
+      rules.push_back(make_edge_rule(source, interface.link.name, kFixedPrefixTable));
+  }
+  return rules;
 }
 
 }  // namespace vento

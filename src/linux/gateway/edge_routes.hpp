@@ -30,7 +30,11 @@ void append_translation_records(const std::vector<GatewayPrefix>& prefixes, cons
 /// Returns what append_translation_records has stored in `routes`.
 std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
     const std::vector<IpRoute>& routes);
-/// Returns the rule that selects `table` for packets from mesh addresses that arrive on `interface_name`.
-RuleEntry make_edge_rule(const std::string& interface_name, std::uint8_t table);
+/// Returns the rule that selects `table` for packets from `source` that arrive on `interface_name`.
+RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_name, std::uint8_t table);
+/// Returns the rules for kFixedPrefixTable. They match fc00::/7, or only the mesh spaces if another routing
+/// protocol has IPv6 routes through a mesh interface, since the table would override even its longer routes.
+std::vector<RuleEntry> list_fixed_prefix_rules(const KernelInterfaceTable& interface_table,
+                                               const UplinkTable& uplink_table);
 
 }  // namespace vento
