@@ -27,3 +27,7 @@ Test: `NamedChain.RouteThatIsWithdrawnDuringASearchCountsAsStale` (simulated).
 **Follow-up.** A model tester of the edge fixes got `NXDOMAIN` at a leaf for its own neighbor, for 11 to 13 s after one cut. The leaf delegated only to a neighbor whose
 summary had its network, and a router beneath a failed group reports none. The leaf then searched without exports. It now also delegates to a neighbor that is in the
 network's root group, and does so for each network that it is in. Cost: none in messages or formats. Test: `RingWithOneLeafEach.NameOfItsNeighborIsNotUnknownToALeaf` (simulated), which fails without the fix.
+
+**Open.** In simulated meshes of 32 routers, a name that was set within 5 s after a silent cut sometimes gave `NXDOMAIN`. Without renamings, five of those seeds gave none.
+The probable cause is that the changed record is lost on the failed link, while the replica still has a route to the router and trusts the former record.
+No fix was tried, it was not reproduced on real daemons, and it has no test.
