@@ -48,6 +48,18 @@ def test_run_as_root_leaves_the_state_to_the_service_user(network, owned_name):
     assert (state_path.stat().st_uid, state_path.stat().st_mode & 0o777) == (SERVICE_USER_ID, 0o600)
 
 
+def test_root_that_cannot_read_other_users_files_keeps_its_key(network):
+    router = network.add_host()
+    give_to_service_user(router.state_directory)
+    router.state_directory.chmod(0o777)
+    stable_addresses = []
+    for _ in range(2):
+        router.start_daemon(environment=["setpriv", "--bounding-set=-dac_override,-dac_read_search"])
+        stable_addresses.append(router.get_report("status")["stable_address"])
+        router.stop_daemon()
+    assert stable_addresses[0] == stable_addresses[1]
+
+
 def test_run_as_root_gives_the_service_user_no_linked_file_of_root(network):
     router = network.add_host()
     target_path = router.directory / "private"

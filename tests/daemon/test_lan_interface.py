@@ -7,7 +7,8 @@ import time
 
 import pytest
 from daemon_network import start_mesh, wait_until
-from edge_network import add_lan, get_lan_address, get_stable_address, run_script
+from edge_network import add_home_uplink, add_lan, get_lan_address, get_stable_address, run_script
+from known_issues import expect_known_issue, mark_known_issue
 
 
 @pytest.fixture
@@ -79,6 +80,28 @@ def test_restored_prefix_file_is_merged_with_the_advertised_prefix(home, is_stop
     if is_stopped:
         router.stop_daemon()
     wait_until(lambda: set(prefix_path.read_text().splitlines()) == expected_lines, 15)
+
+
+def test_unreadable_prefix_file_is_replaced(home):
+    prefix_path = home[0].state_directory / "lan-prefixes"
+    expected_text = prefix_path.read_text()
+    # A file that exceeds the size limit is unreadable for root too.
+    prefix_path.write_text("x" * 10_000)
+    wait_until(lambda: prefix_path.read_text() == expected_text, 15)
+
+
+@mark_known_issue("a former LAN with another subnet is advertised as a default route")
+def test_restored_prefix_file_makes_no_default_route_on_an_uplink(network, pair):
+    router, _ = pair
+    upstream = add_home_uplink(network, router)
+    upstream.run_command(f"sysctl net.ipv6.conf.wan-{router.name}.accept_ra=2")
+    router.stop_daemon()
+    (router.state_directory / "lan-prefixes").write_text(f"wan-{upstream.name} fc12:3456:789a:bcde::\n")
+    router.start_daemon()
+    time.sleep(3)
+    routes = upstream.run_command("ip -6 route show default proto ra").stdout
+    with expect_known_issue():
+        assert routes == ""
 
 
 def test_failed_write_of_the_prefix_file_is_repeated(network, pair):

@@ -13,13 +13,19 @@
 namespace vento {
 namespace {
 
-/// Gives `file` the owner of `directory`, or if that is root, of its entry `name`.
-void inherit_owner(const FileDescriptor& file, const FileDescriptor& directory, const std::string& name) {
+/// Gives `file`, which is the entry `temporary_name`, the owner of `directory`, or if that is root, of its
+/// entry `name`.
+void inherit_owner(const FileDescriptor& file, const FileDescriptor& directory, const std::string& name,
+                   const std::string& temporary_name) {
   for (const char* entry : {".", name.c_str()}) {
     struct stat status {};
     if (fstatat(directory.get(), entry, &status, AT_SYMLINK_NOFOLLOW) != 0 || status.st_uid == 0) continue;
     // Without CAP_CHOWN, or on a file system without owners, the content must still be saved.
     std::ignore = fchown(file.get(), status.st_uid, status.st_gid);
+    // Without CAP_DAC_OVERRIDE, root could not read the file at its next start.
+    constexpr int kFlags = O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC;
+    if (!FileDescriptor(openat(directory.get(), temporary_name.c_str(), kFlags)).is_open())
+      std::ignore = fchown(file.get(), 0, getegid());
     return;
   }
 }
@@ -59,7 +65,8 @@ void replace_file(const std::string& path, ByteSpan content, FileOwner owner) {
     while (!content.empty()) {
       content = content.subspan(check_system_call(write(file.get(), content.data(), content.size()), path));
     }
-    if (owner == FileOwner::kInherited && geteuid() == 0) inherit_owner(file, directory, name);
+    if (owner == FileOwner::kInherited && geteuid() == 0)
+      inherit_owner(file, directory, name, temporary_name);
     check_system_call(fsync(file.get()), path);
     check_system_call(renameat(directory.get(), temporary_name.c_str(), directory.get(), name.c_str()), path);
   } catch (const std::system_error&) {

@@ -45,7 +45,9 @@ bool LanTable::load_prefixes() {
   try {
     text = read_file(path_, kMaxPrefixFileSize);
   } catch (const std::system_error& error) {
-    if (error.code().value() != ENOENT) return false;
+    // These errors last, so the file counts as empty and is replaced.
+    const int code = error.code().value();
+    if (code != ENOENT && code != EACCES && code != EFBIG) return false;
   }
   if (std::exchange(file_text_, text) == text) return false;
   for (std::size_t start = 0, end = 0; (end = text.find('\n', start)) != std::string::npos; start = end + 1) {
