@@ -15,7 +15,8 @@ constexpr Duration kEdgeCheckInterval = 500ms;
 constexpr Duration kRouteRepairDelay = 100ms;
 constexpr std::uint32_t kUplinkMetric = 1024;
 constexpr std::size_t kMaxUncountedPrefixes = 64;
-constexpr std::size_t kMaxTranslatedPrefixes = 128;
+/// As many as one gateway may announce.
+constexpr std::size_t kMaxTranslatedPrefixes = 256;
 
 }  // namespace
 

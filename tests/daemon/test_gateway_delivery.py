@@ -143,6 +143,15 @@ def test_gateway_without_a_stable_address_serves_clients_that_have_one(network, 
     assert all(transfer_bytes(client, SERVER, 100_000, 10) for client in clients)
 
 
+def test_gateway_without_a_stable_address_serves_all_its_prefixes(network, chain):
+    router, _, gateway = chain
+    uplink = Uplink(gateway, 1)
+    # The prefix of SERVER is the last in sorted order.
+    prefixes = [f"2001:db8:0:{index:x}::/64" for index in range(255)] + [FIXED_PREFIX]
+    start_announcing(gateway, f"announce = {prefixes}\nno-stable-address = true")
+    uplink.wait_for_flows([UdpFlow(add_home(network, router), SERVER)], RECOVERY_TIMEOUT_S)
+
+
 @pytest.mark.parametrize("addresses", [[SERVER, "fd12::1"], ["fd12::1"]])
 def test_each_prefix_has_its_own_health_check(network, addresses):
     [gateway] = network.start_chain(1)
