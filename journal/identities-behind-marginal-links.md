@@ -14,7 +14,7 @@ costs 262,144, so its own origin always won. The link's cost was added only for 
 
 **Test.** `MarginalLink.DoesNotKeepAnIdentityWhosePeersAreAllBehindOne` failed under 5 of its 12 seeds without the fix.
 
-## The only bypass is a marginal link on standby: fixed
+## The only bypass is a marginal link on standby: open
 
 **Symptom.** A part of a group hangs on a marginal link through an identity, although one of its members has a marginal link of its own into the group.
 
@@ -23,14 +23,10 @@ costs 262,144, so its own origin always won. The link's cost was added only for 
 **Failed attempt.** A node activated its marginal links while its anchor route cost at least a marginal link plus an identity. That took the test's scenario from 11 of 12
 failing seeds to none. We removed it, because three identities on clean links can reach the same cost, and would then retire in favor of a link that loses most packets.
 
-**Fix.** The route to the coordinator as a voter has no identity penalty, so its cost shows whether every active path crosses a marginal link. If it does, and the anchor route has crossed an identity for 15 s,
-the node activates its marginal links for 20 s. A link that bypasses the identity then carries the anchor route, and stays active. No wire change.
+**Second attempt, undone.** If every active path to the coordinator crossed a marginal link, and the anchor route an identity, the node activated its marginal links for 20 s.
+That took the test's scenario from 47 of 48 failing seeds to none of 96. A model tester then showed on real daemons that the identity can be the clean path between two other members:
+it retired, and their traffic lost 96% on two marginal links, in 4 of 4 runs. A redundant identity is the lesser harm.
 
-| Simulated runs that keep a redundant identity | Before | After |
-|---|--:|--:|
-| The test's scenario | 47 of 48 | 0 of 96 |
-| Two random clusters with three to five marginal links | 7 of 1,200 | 0 of 1,200 |
+**Also open.** A *new* marginal link is active at first, so it retires such an identity in the same way (2 of 3 of that tester's runs). Retirement proves connectivity, not the quality of the remaining paths. No test shows this.
 
-**Cost.** If the identity is needed, the marginal links of the nodes behind it are active once for 20 s, and waves wait for them. Those waves cross a marginal link already.
-
-**Test.** `tests/campaign/test_identity_limits.py`.
+**Test.** `tests/campaign/test_identity_limits.py` is expected to fail.

@@ -1,7 +1,5 @@
 #include "group/link_standby.hpp"
 
-#include "link/link_cost.hpp"
-
 namespace vento {
 namespace {
 
@@ -9,31 +7,12 @@ namespace {
 constexpr Duration kNeedHoldTime = 1s;
 /// A network that keeps growing, or a join that keeps waiting, keeps a link on standby for at most this long.
 constexpr Duration kMaxWakeDelay = 15s;
-/// Most identities retire sooner without a marginal link.
-constexpr Duration kBypassTrialDelay = 15s;
-/// Long enough for the exchange of routes over a marginal link.
-constexpr Duration kBypassTrialDuration = 20s;
 
 bool is_standby_epoch(std::uint64_t epoch) { return epoch % 2 == 1; }
 
 /// An identity without further peers connects nothing. It retires once the link is on standby.
 bool serves_nodes(const Membership& group, std::size_t excluded_peer_count) {
   return group.is_holder() || group.routes.get_peers().size() > excluded_peer_count;
-}
-
-/// Returns whether the anchor route crosses an identity, and every active path to the coordinator a marginal
-/// link. Another marginal link is then no worse, and may let the identity retire.
-bool needs_marginal_bypass(const GroupSet& groups, const Membership& group) {
-  const Route* anchor = group.routes.find_route(kAnchorDestination);
-  const Route* coordinator = group.routes.find_coordinator();
-  if (anchor == nullptr || coordinator == nullptr || anchor->next_hop == 0 || group.is_failed() ||
-      coordinator->cost < link_detail::kMarginalCost || !serves_nodes(group, 1))
-    return false;
-  // Identities add their penalty only to the anchor route, and omit it next to a leaf.
-  const auto summary = groups.get_summaries().find(anchor->next_hop);
-  const MembershipSummary* peer =
-      summary != groups.get_summaries().end() ? summary->second.find_membership(group.id) : nullptr;
-  return anchor->cost >= coordinator->cost + kIdentityPenalty || (peer != nullptr && !peer->is_preferred);
 }
 
 }  // namespace
@@ -59,9 +38,6 @@ std::optional<StandbyReport> LinkStandby::take_report(NeighborId neighbor) {
 
 std::vector<NeighborId> LinkStandby::poll() {
   update_network();
-  const auto needs_bypass = [&](const auto& entry) { return needs_marginal_bypass(groups_, entry.second); };
-  bypass_timer_.update(context_,
-                       !states_.empty() && std::ranges::any_of(groups_.get_memberships(), needs_bypass));
   std::vector<NeighborId> changed;
   for (auto& [neighbor, state] : states_) {
     StandbyReport& local = state.local;
@@ -114,11 +90,6 @@ bool LinkStandby::is_needed(NeighborId neighbor, const State& state) {
       unaddressed_timer_.has_lasted(context_, kMaxWakeDelay))
     return true;
   if (carries_foreign_route(neighbor)) return true;
-  // The groups of a neighbor on standby are unknown. A link that proves to be a bypass enters the anchor
-  // tree.
-  if (bypass_timer_.has_lasted(context_, kBypassTrialDelay) &&
-      !bypass_timer_.has_lasted(context_, kBypassTrialDelay + kBypassTrialDuration))
-    return true;
   // A network that is still starting would wait for this link in each of its moves.
   const NetworkId other_network = state.remote ? state.remote->stable_network : 0;
   if (other_network == 0) return false;

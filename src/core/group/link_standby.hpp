@@ -72,8 +72,6 @@ class LinkStandby {
   bool has_address_ = false;
   ConditionTimer unaddressed_timer_;
   ConditionTimer quorum_loss_timer_;
-  /// For how long a group has been reachable only through an identity and a marginal link.
-  ConditionTimer bypass_timer_;
 };
 
 }  // namespace vento
