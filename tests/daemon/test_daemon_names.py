@@ -10,7 +10,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from daemon_network import VENTOD, wait_for_tunnels, wait_until, wait_until_settled
+from daemon_network import LINK_PORT, VENTOD, wait_for_tunnels, wait_until, wait_until_settled
 from known_issues import expect_known_issue, mark_known_issue
 
 LOCAL_SERVER = "@::1 -p 26905"
@@ -314,3 +314,28 @@ def test_invalid_host_name_is_rejected(name):
     command = [VENTOD, "--open", f"--host-name={name}", "--check-config", "mesh0"]
     result = subprocess.run(command, capture_output=True, text=True)
     assert result.returncode == 2 and "host-name" in result.stderr and f"'{name}'" in result.stderr
+
+
+@mark_known_issue("a replica trusts the former name while the new one is lost on a failed link")
+def test_name_that_is_set_during_a_silent_link_failure_is_not_unknown(network):
+    hosts = network.add_chain(3)
+    network.add_link(hosts[-1], hosts[0])
+    start_named_hosts(hosts, ["a", "b", "c"])
+    answers = []
+    # Two of the three links end at the replica.
+    for index in range(3):
+        first, second, client = hosts[index:] + hosts[:index]
+        wait_until_settled(hosts)
+        # After a complete search, the replica has the record of each member.
+        assert wait_for_answer(client, f"absent{index}") == "NXDOMAIN"
+        # Echo replies prevent a suspicion, so the routes keep the link until its adjacency ends.
+        for host, peer in [(first, second), (second, first)]:
+            host.add_firewall_rule("input", f"iifname mesh-{peer.name} udp dport {LINK_PORT} drop")
+        for host in (first, second):
+            name = f"roof{index}-{host.name}"
+            assert host.reload_daemon(f'host-name = "{name}"') is None
+            answers.append(query_dns(client, f"{name}.vento.internal AAAA"))
+        with expect_known_issue():
+            assert "NXDOMAIN" not in answers
+        for host in (first, second):
+            host.run_command("nft delete table inet test")
