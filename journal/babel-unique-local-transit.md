@@ -13,3 +13,4 @@ the replies from such a site into a relay's private uplink.
 
 **Tests.** `test_unique_local_transit_follows_the_default_route_of_babel` fails without the fix.
 `test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route` covers the announced prefixes.
+`test_announced_unique_local_prefixes_leave_other_sources_to_babel` passes with six prefixes, and is expected to fail with seven.

@@ -19,3 +19,4 @@ but would also end a true conflict at each upgrade by a reboot.
 
 **Tests.** `test_conflict_from_before_a_downgrade_is_not_restored` and `test_replaced_package_leaves_no_name_conflict`. With real 0.2.0 daemons and no package,
 two of two downgrades by a reboot gave the right answer after the fix, and none of two by a restart.
+`test_conflict_that_ended_during_a_downgrade_does_not_return_after_a_reboot` is expected to fail. A stopped daemon substitutes for 0.2.0 in it, so a fix that detects a reinstallation has to add that step.

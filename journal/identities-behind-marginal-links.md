@@ -27,6 +27,8 @@ failing seeds to none. We removed it, because three identities on clean links ca
 That took the test's scenario from 47 of 48 failing seeds to none of 96. A model tester then showed on real daemons that the identity can be the clean path between two other members:
 it retired, and their traffic lost 96% on two marginal links, in 4 of 4 runs. A redundant identity is the lesser harm.
 
-**Also open.** A *new* marginal link is active at first, so it retires such an identity in the same way (2 of 3 of that tester's runs). Retirement proves connectivity, not the quality of the remaining paths. No test shows this.
+**Also open.** A *new* marginal link is active at first, so it retires such an identity in the same way (2 of 3 of that tester's runs). Retirement proves connectivity, not the quality of the remaining paths.
+Two links on standby do the same when the clean link beside them loses its carrier (12 of 12 simulated runs).
 
-**Test.** `tests/campaign/test_identity_limits.py` is expected to fail.
+**Tests.** `test_identity_retires_in_favor_of_a_standby_link` is expected to fail. So is `test_identity_on_the_only_clean_path_stays` with a new link: the identity retires in 4 of 12 simulated runs,
+and in none without that link. With a link on standby that test passes; the second attempt retired the identity in 12 of 12.

@@ -13,4 +13,5 @@ UDP that exceeds the link's rate in both directions makes it drop control packet
 
 **Cost.** If the group has lost its quorum for good and a former next hop stays silent, the node takes another locator up to 3 s later. It keeps the inherited one meanwhile. No wire change.
 
-**Test.** `Restart.ReclaimWaitsForTheVotersBehindALongRoundTrip`.
+**Tests.** `Restart.ReclaimWaitsForTheVotersBehindALongRoundTrip`. `test_restart_at_a_loaded_link_keeps_all_locators` is expected to fail with flows that exceed the link's rate.
+Its simulated runs have no loop, so no test shows that.

@@ -22,6 +22,8 @@
 
 `radio` seeds 55000006, 30100735 and 40100180 show the first loss, for about 3 s, next to a node that is in its cold start. In the last, both ends of the link had started less than 2 s before.
 `test_route_across_a_marginal_link_between_starting_nodes_is_not_withdrawn` is expected to fail; 46 of 100 seeds of its scenario withdraw the route.
+The replays `marginal-416`, `marginal-660` and `marginal-692` in `tests/campaign/open` show it between clusters that only marginal links connect. Each route is removed 0.3 s after a node
+that has just started puts its link on standby. In 660, the other ends reactivate their links, and the route returns after 60 ms.
 
 **Failed attempt.** Starting nodes kept such a link active too, which passed the replay. A model tester of the core fixes then found with real daemons that a cold start
 with many marginal links left routes across them, presumably because its networks merged over those links. That lasts, so we undid it. A fix has to let a link carry routes but no joins.

@@ -12,6 +12,9 @@ SIMULATOR = get_program_path("vento-sim")
 REPLAY_PATHS = sorted(Path(__file__).parent.glob("replays/*.json"))
 # The seed, a part of the violation's message, and the known issue.
 OPEN_SEEDS = [
+    (416, "has no route", "a starting node puts the only link to another network on standby"),
+    (660, "has no route", "a starting node puts all links to another network on standby"),
+    (692, "has no route", "a starting node puts the only link to another network on standby"),
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),

@@ -64,6 +64,27 @@ def test_unique_local_transit_follows_the_default_route_of_babel(network, has_la
     assert wait_until(lambda: send_datagram(client, SERVER), 10) == "fd12::5"
 
 
+@pytest.mark.parametrize(
+    "prefix_count",
+    [6, pytest.param(7, marks=mark_known_issue("over six announced prefixes share one rule for fc00::/7"))],
+)
+def test_announced_unique_local_prefixes_leave_other_sources_to_babel(network, pair, prefix_count):
+    gateway, router = pair
+    add_gateway(network, gateway)
+    client = add_babel_neighbor(network, router, "fd12::5", "fd12::5")
+    server = add_babel_neighbor(network, router, SERVER, "default")
+
+    def get_transit_device(source):
+        return router.query_ip(f"route get {SERVER} from {source} iif mesh-{client.name}")[0]["dev"]
+
+    sources = [f"fd8{index}::" for index in range(prefix_count)]
+    assert gateway.reload_daemon(f"announce = {['::/0', *(source + '/64' for source in sources)]}") is None
+    wait_until(lambda: {get_transit_device(source) for source in sources} == {f"mesh-{gateway.name}"})
+    device = get_transit_device("fd12::5")
+    with expect_known_issue():
+        assert device == f"mesh-{server.name}"
+
+
 @pytest.mark.parametrize("prefix_count", [2, 7])
 def test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route(
     network, chain, prefix_count
