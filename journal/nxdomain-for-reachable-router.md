@@ -28,6 +28,23 @@ Test: `NamedChain.RouteThatIsWithdrawnDuringASearchCountsAsStale` (simulated).
 summary had its network, and a router beneath a failed group reports none. The leaf then searched without exports. It now also delegates to a neighbor that is in the
 network's root group, and does so for each network that it is in. Cost: none in messages or formats. Test: `RingWithOneLeafEach.NameOfItsNeighborIsNotUnknownToALeaf` (simulated), which fails without the fix.
 
-**Open.** In simulated meshes of 32 routers, a name that was set within 5 s after a silent cut sometimes gave `NXDOMAIN`. Without renamings, five of those seeds gave none.
-The probable cause is that the changed record is lost on the failed link, while the replica still has a route to the router and trusts the former record.
-No fix was tried, it was not reproduced on real daemons, and it has no test.
+**Open: a renaming during a silent link failure.** A model's survey of simulated meshes found it. The changed record is lost on the failed link.
+The replica still has a route to the router, trusts the former record, and calls the search complete. The new name gives `NXDOMAIN` until a repeated record arrives
+and the cached failure (2 s) expires. That breaks the promise that the name of a reachable router resolves. Version 0.2.0 shows it too.
+
+| Failure, directly before the renamings | Last `NXDOMAIN` after it |
+|---|--:|
+| Ring of 6 daemons, one link drops everything (3 cuts) | 2.8 s |
+| The same, but the link drops only the daemons' UDP packets, so it does not become suspect (2 cuts) | 12.7 s |
+| Simulated ring of 10 (4 seeds) | 4.2 s |
+| Ring of 6 daemons without a failure | None |
+
+Two changes were tried, and neither was kept:
+
+- The router repeats an unacknowledged record at each route change. That shortens the simulated time to 2.1 s, but the first wrong answers precede the route change and remain.
+- The replica asks every member in each lookup, and a silent one makes the search incomplete. No wrong answer remains in the simulated ring or in the test below.
+  But each lookup would cost two more messages for each router of the mesh, and one paused router would make every search incomplete.
+
+A replica cannot tell a lost change from no change without asking. Flooding the change in the group, which was not tried, would still miss a cut that splits the group.
+
+Test, expected to fail: `test_name_that_is_set_during_a_silent_link_failure_is_not_unknown`.
