@@ -8,10 +8,10 @@ from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 
-def list_renumberings(tmp_path, scenario, node, seed):
-    """Restarts the daemon of node at 15 s, and returns the later `renumbered` lines of the trace."""
-    restart = [{"at_s": 15, "op": operation, "nodes": [node]} for operation in ("stop", "start")]
-    scenario = {**scenario, "events": [*scenario.get("events", []), *restart], "duration_s": 35}
+def list_renumberings(tmp_path, scenario, node, seed, restart_s=15):
+    """Restarts the daemon of node at restart_s, and returns the later `renumbered` lines of the trace."""
+    restart = [{"at_s": restart_s, "op": operation, "nodes": [node]} for operation in ("stop", "start")]
+    scenario = {**scenario, "events": [*scenario.get("events", []), *restart], "duration_s": restart_s + 20}
     scenario_path, report_path = tmp_path / "scenario.json", tmp_path / "report.json"
     scenario_path.write_text(json.dumps(scenario))
     command = [get_program_path("vento-sim"), "run", scenario_path, f"--seed={seed}", "--trace"]
@@ -58,5 +58,28 @@ def test_restart_at_a_loaded_link_keeps_all_locators(tmp_path, rate_pps):
     }
     for seed in range(1, 17):
         renumberings = list_renumberings(tmp_path, scenario, node=0, seed=seed)
+        with expect_known_issue():
+            assert renumberings == []
+
+
+@pytest.mark.parametrize(
+    "group_size",
+    [16, pytest.param(8, marks=mark_known_issue("a reclaim waits only 3 s for the first view of its group"))],
+)
+def test_restart_behind_a_long_round_trip_keeps_all_locators(tmp_path, group_size):
+    """The voters of node 5 are 600 ms away. With groups of 8, its neighbor 6 is in another group."""
+    fast_links = [(0, 1), (0, 2), (1, 3), (1, 4), (6, 7), (6, 8), (6, 9), (6, 10)]
+    scenario = {
+        "nodes": [{"id": node, "up": node != 5} for node in range(11)],
+        "links": [{"source": source, "target": target} for source, target in fast_links]
+        + [{"source": 0, "target": 5, "delay_ms": 600}, {"source": 5, "target": 6, "up": False}],
+        "events": [
+            {"at_s": 1, "op": "start", "nodes": [5]},
+            {"at_s": 20, "op": "link_up", "links": [[5, 6]]},
+        ],
+        "simulator": {"group_sizes": [group_size, 8, 8]},
+    }
+    for seed in range(1, 5):
+        renumberings = list_renumberings(tmp_path, scenario, node=5, seed=seed, restart_s=60)
         with expect_known_issue():
             assert renumberings == []
