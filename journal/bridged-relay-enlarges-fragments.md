@@ -11,6 +11,8 @@ The sender already used the minimum MTU and could not react to the error.
 
 A model tester of that fix found a regression: the errors about those fragments were invalid, so another firewall dropped them. They are untracked too. A second tester found that a later router can quote the reassembled packet, so this covers all errors in transit about UDP between locators
 (`test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_packets`, which fails without that).
+A third found that errors about tracked datagrams were then no longer related. The rules now follow connection tracking, where they affect only invalid errors
+(`test_errors_about_tracked_datagrams_stay_related_on_a_bridged_home`).
 
 **Cost.** Another firewall on such a relay sees the single fragments, of which only the first has ports.
 

@@ -194,6 +194,15 @@ def test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_pac
     wait_until(lambda: send_datagram(sender, locator, size=3000), 10)
 
 
+def test_errors_about_tracked_datagrams_stay_related_on_a_bridged_home(network):
+    sender, home, _, receiver = start_bridged_home(network)
+    home.add_firewall_rule("forward", "icmpv6 type packet-too-big ct state != related drop")
+    locator = receiver.get_locator()
+    wait_until(lambda: send_datagram(sender, locator))
+    send_datagram(sender, locator, size=1400)
+    wait_until(lambda: "mtu 1420" in sender.run_command(f"ip -6 route get {locator}").stdout, 10)
+
+
 @mark_known_issue("a bridged home enlarges the fragments of packets that it tracks")
 def test_fragments_from_a_stable_address_cross_a_bridged_home(network):
     sender, _, _, receiver = start_bridged_home(network)

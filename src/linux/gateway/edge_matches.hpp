@@ -100,9 +100,11 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
   // Below NF_IP6_PRI_CONNTRACK_DEFRAG.
   constexpr int kPriority = -450;
   if (mesh_bridges.empty()) return;
+  // Just above NF_IP6_PRI_CONNTRACK, so that an error about a tracked packet stays related.
+  constexpr int kErrorPriority = -199;
   for (const auto& [chain, hook] :
-       {std::pair{kChain, NF_INET_PRE_ROUTING}, {"fragment_errors", NF_INET_LOCAL_OUT}}) {
-    table.queue_base_chain(chain, hook, kPriority);
+       {std::pair{"received_errors", NF_INET_PRE_ROUTING}, {"sent_errors", NF_INET_LOCAL_OUT}}) {
+    table.queue_base_chain(chain, hook, kErrorPriority);
     // A later router that has reassembled the fragments quotes plain UDP.
     for (const bool is_fragment : {false, true}) {
       RuleWriter rule = queue_error_rule(
@@ -118,6 +120,7 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
           .skip_tracking();
     }
   }
+  table.queue_base_chain(kChain, NF_INET_PRE_ROUTING, kPriority);
   for (const std::string& name : mesh_bridges) {
     table.queue_rule(kChain)
         .match_prefix(AddressField::kDestination, kLocatorSpace)
