@@ -403,6 +403,28 @@ def test_uplink_host_enters_the_mesh_only_if_it_is_admitted(network, pair):
         )
 
 
+def test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_them(network, pair):
+    sites = [network.add_host() for _ in pair]
+    for gateway, site, prefix in zip(pair, sites, ("fd81", "fd82")):
+        network.add_link(gateway, site, "wan")
+        gateway.run_command(f"ip address add {prefix}::1/48 dev wan-{site.name} nodad")
+        run_script(
+            site,
+            f"ip address add {prefix}::2/48 dev wan-{gateway.name} nodad",
+            f"ip route add default via {prefix}::1",
+        )
+        start_announcing(gateway, f'announce = "{prefix}::/48"\nno-masquerade = true')
+    start_server(sites[1])
+    wait_until(lambda: send_datagram(sites[0], "fd82::2") == "fd81::2", 10)
+    wait_until(lambda: sites[0].send_ping(pair[1].get_locator()), 10)
+
+    upstream = add_home_uplink(network, pair[0])
+    run_script(upstream, "ip address add fd81::9 dev lo", "ip route add fd82::/48 via 2001:db8:2::2")
+    for _ in range(3):
+        send_datagram(upstream, "fd82::2", source="fd81::9")
+    assert set(list_sources(sites[1])) == {"fd81::2"}
+
+
 @pytest.mark.parametrize("bridge", ["br-wan", "mesh-bridge"])
 def test_bridged_frames_are_not_filtered(network, bridge):
     gateway, home_router, desktop = (network.add_host() for _ in range(3))

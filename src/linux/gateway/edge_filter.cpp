@@ -13,6 +13,7 @@ namespace {
 constexpr const char* kForwardChain = "forward";
 constexpr const char* kEstablishedChain = "from_known_connection";
 constexpr const char* kOutsideChain = "from_outside";
+constexpr const char* kAdmittedSourceChain = "from_admitted_source";
 constexpr const char* kMeshChain = "from_mesh";
 constexpr const char* kIpv4Chain = "from_ipv4_client";
 constexpr const char* kExternalSourceChain = "from_external_source";
@@ -170,14 +171,32 @@ void queue_mesh_chain(NftablesTable& table, const EdgePolicy& policy) {
   add_rule().drop_packet();
 }
 
+/// Accepts a packet if the route to its source leads through its input interface.
+void queue_admitted_source_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kAdmittedSourceChain); };
+  table.queue_chain(kAdmittedSourceChain);
+  add_rule().match_reverse_path().accept_packet();
+  // That lookup uses the routing rules of the mesh interface, and can end at a `throw` route of their table.
+  for (const std::string& name : policy.site_interfaces) {
+    add_rule()
+        .match_metadata(NFT_META_IIFNAME, pad_name(name))
+        .load_route_interface(AddressField::kSource)
+        .compare_value(NFT_CMP_EQ, pad_name(name))
+        .accept_packet();
+  }
+}
+
 void queue_outside_chain(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kOutsideChain); };
   const auto add_external_rule = [&] { return match_external_address(add_rule(), AddressField::kSource); };
+  if (!policy.admitted_prefixes.empty()) queue_admitted_source_chain(table, policy);
   table.queue_chain(kOutsideChain);
   // A port forward of the operator.
   add_external_rule().match_connection_status(IPS_DST_NAT, IPS_DST_NAT).accept_packet();
   for (const Ipv6Prefix& prefix : policy.admitted_prefixes)
-    add_external_rule().match_prefix(AddressField::kSource, prefix).match_reverse_path().accept_packet();
+    add_external_rule()
+        .match_prefix(AddressField::kSource, prefix)
+        .set_verdict(NFT_JUMP, kAdmittedSourceChain);
   for (const std::string& name : policy.admitted_uplinks)
     add_external_rule().match_metadata(NFT_META_IIFNAME, pad_name(name)).accept_packet();
   if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).drop_packet();

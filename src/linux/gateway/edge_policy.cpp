@@ -37,6 +37,16 @@ void add_bridges(EdgePolicy& policy, const LinkMap& links) {
   }
 }
 
+void add_site_interfaces(EdgePolicy& policy, const LinkMap& links) {
+  // Each takes a rule.
+  constexpr std::size_t kMaxInterfaceCount = 256;
+  for (const auto& [index, link] : links) {
+    if (!link.is_port && !policy.mesh_interfaces.contains(link.name) &&
+        policy.site_interfaces.size() < kMaxInterfaceCount)
+      policy.site_interfaces.insert(link.name);
+  }
+}
+
 Translation make_masquerading(const LinkEntry& link, const Ipv6Prefix& prefix,
                               const UplinkTable& uplink_table) {
   std::vector<Ipv6Address> addresses =
@@ -183,6 +193,7 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
     std::ranges::copy(policy.announced_prefixes, back_inserter(policy.admitted_prefixes));
     if (policy.is_default_gateway) policy.admitted_uplinks = policy.uplinks;
   }
+  if (!policy.admitted_prefixes.empty()) add_site_interfaces(policy, links);
   return policy;
 }
 

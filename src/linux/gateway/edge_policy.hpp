@@ -85,6 +85,8 @@ struct EdgePolicy {
   /// Their hosts may open connections to the mesh, like those of the LAN.
   std::vector<Ipv6Prefix> admitted_prefixes;
   std::set<std::string> admitted_uplinks;
+  /// The interfaces outside the mesh. Empty without `admitted_prefixes`.
+  std::set<std::string> site_interfaces;
   std::vector<Translation> translations;
   /// The learned prefixes that an own route overrides. The LAN is masqueraded to them.
   std::vector<Ipv6Prefix> fixed_prefixes;
