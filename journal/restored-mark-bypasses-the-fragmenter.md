@@ -7,5 +7,8 @@
 **Cause.** Bit 27 means "from the mesh" in the connection mark, and "small packet" in the packet mark.
 
 **Fix.** The chains of `inet vento_small` clear the bit before they set it. It costs one rule in each. They have priority 0, so they follow `mangle` chains; a rule that restores marks still later must leave the bit out.
+The first version cleared it in every packet, and so sent a VPN's outer packets with the mark 0x6d6f6c65 into the VPN, as a model tester of the late fixes found.
+The rules now match only packets that are routed to the lookup device, which costs a route lookup in prerouting;
+`test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel` fails without that.
 
 **Test.** `test_restored_mark_does_not_send_large_packets_past_the_fragmenter` fails without the fix.

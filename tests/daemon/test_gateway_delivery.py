@@ -426,6 +426,31 @@ def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
     assert [transfer_bytes(client, address, 100_000, 10) for address in addresses] == [True, True]
 
 
+def test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel(network):
+    peer, router = hosts = network.add_chain(2)
+    set_link_mtu(peer, router, 1280)
+    start_mesh(hosts)
+    host, setting = add_lan(network, router)
+    assert router.reload_daemon(setting) is None
+    add_home_uplink(network, router)
+    start_server(peer)
+    address = get_stable_address(peer)
+    wait_until(lambda: transfer_bytes(router, address))
+    transfer_bytes(router, address, 100_000, 5)
+    wait_until(lambda: "vento_small" in router.run_command("nft list tables").stdout)
+    wait_until(lambda: send_datagram(host, SERVER))
+    mark = 0x6D6F6C65  # The mark of a VPN client. It has bit 27.
+    for hook in ("prerouting", "output"):
+        for name, priority, action in (
+            ("set", -1, f"meta mark set {mark}"),
+            ("check", 1, f"meta mark != {mark} drop"),
+        ):
+            chain = f"type filter hook {hook} priority {priority}; meta l4proto udp {action};"
+            router.run_command(["nft", f"table inet own {{ chain {name}_{hook} {{ {chain} }}; }}"])
+    for sender, server in ((router, SERVER), (router, IPV4_SERVER), (host, SERVER)):
+        assert send_datagram(sender, server, 5)
+
+
 @mark_known_issue("the daemon does not resolve the next-hop objects of routes")
 def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
     [gateway] = network.start_chain(1)

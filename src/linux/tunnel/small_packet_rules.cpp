@@ -25,8 +25,16 @@ void queue_marking_chains(NftablesTable& table, const Ipv6Prefix& stable_prefix)
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kSmallPacketChainPriority);
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kSmallPacketChainPriority, "route");
   // Another program may have copied the connection mark, in which this bit has another meaning.
-  for (const char* chain : {"prerouting", "output"})
-    table.queue_rule(chain).set_packet_mark(kSmallPacketMark, 0);
+  // Packets that are not routed to the lookup device keep their marks, on which other routing rules may
+  // depend.
+  table.queue_rule("prerouting")
+      .match_prefix(AddressField::kDestination, kLocatorSpace, NFT_CMP_NEQ)
+      .load_route_interface(AddressField::kDestination)
+      .compare_value(NFT_CMP_EQ, pad_name(kLookupDeviceName))
+      .set_packet_mark(kSmallPacketMark, 0);
+  table.queue_rule("output")
+      .match_metadata(NFT_META_OIFNAME, pad_name(kLookupDeviceName))
+      .set_packet_mark(kSmallPacketMark, 0);
   // This route lookup ignores the transit rules, so it would find the own session for other nodes' packets.
   for (const auto& [field, prefix] :
        {std::pair{AddressField::kDestination, kStableSpace}, {AddressField::kSource, stable_prefix}}) {
