@@ -8,6 +8,8 @@
 
 **Fix.** While another protocol has IPv6 routes through a mesh interface, the rules match only the two mesh spaces. The first version always did so,
 and would have let a withdrawn gateway drop the traffic between two announced sites in meshes without Babel too.
+The second did so beside any static route through a mesh interface, as a model tester of the late fixes found. A static route now counts only inside a learned
+fixed prefix; `test_static_route_affects_site_transit_only_inside_a_fixed_prefix` fails without that.
 
 **Cost.** On such a router, transit traffic from an announced site follows an own route to a fixed prefix, as in 0.2.0.
 

@@ -282,7 +282,7 @@ void GatewayDriver::update_routes() {
   append_transit_routes(fixed_prefix_routes_, config_, routes);
   std::vector<RuleEntry> rules;
   if (!fixed_prefix_routes_.empty())
-    rules = list_fixed_prefix_rules(kernel_.get_interface_table(), uplink_table_);
+    rules = list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_);
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));
   if (session_driver_.get_selector(false).is_bypassed()) rules.push_back(make_bypass_rule());

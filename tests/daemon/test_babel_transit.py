@@ -44,6 +44,22 @@ def test_site_transit_follows_the_learned_route_unless_babel_has_routes(home_and
     wait_until(lambda: get_transit_device(home, gateway, "fd81::1") == device)
 
 
+def test_static_route_affects_site_transit_only_inside_a_fixed_prefix(home_and_gateway):
+    home, gateway = home_and_gateway
+    device = f"mesh-{gateway.name}"
+    run_script(
+        home,
+        "ip link add own up type veth",
+        "ip link set veth0 up",
+        "ip route add fd12::/64 dev own",
+        f"ip route add 2001:db8:99::7 via fe80::7 dev {device}",
+        f"ip route add fd12:1::/64 via fe80::7 dev {device}",
+    )
+    wait_until(lambda: get_transit_device(home, gateway, "fd81::1") == "own")
+    home.run_command("ip route delete fd12:1::/64")
+    wait_until(lambda: get_transit_device(home, gateway, "fd81::1") == device, 10)
+
+
 @mark_known_issue("a fixed prefix takes transit from mesh addresses to a longer Babel route")
 def test_transit_from_a_mesh_address_follows_a_longer_babel_route(network, home_and_gateway):
     home, gateway = home_and_gateway

@@ -131,11 +131,18 @@ RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_
           .protocol = kGatewayRouteProtocol};
 }
 
-std::vector<RuleEntry> list_fixed_prefix_rules(const KernelInterfaceTable& interface_table,
+std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,
+                                               const KernelInterfaceTable& interface_table,
                                                const UplinkTable& uplink_table) {
   const auto& interfaces = interface_table.get_interfaces();
+  // kDefaultPrefix stands for the routes of a routing daemon, which may lie in any fixed prefix.
+  const auto is_overridden = [&](const Ipv6Prefix& prefix) {
+    return prefix == kDefaultPrefix || std::ranges::any_of(fixed_prefix_routes, [&](const IpRoute& route) {
+             return covers_prefix(route.prefix, prefix);
+           });
+  };
   const bool has_other_protocol = std::ranges::any_of(interfaces, [&](const auto& entry) {
-    return !std::ranges::all_of(uplink_table.list_shared_prefixes(entry.first), is_ipv4_prefix);
+    return std::ranges::any_of(uplink_table.list_shared_prefixes(entry.first), is_overridden);
   });
   const auto sources = has_other_protocol ? std::span<const Ipv6Prefix>(kMeshSpaces)
                                           : std::span<const Ipv6Prefix>(&kUniqueLocalSpace, 1);

@@ -34,7 +34,9 @@ std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
 RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_name, std::uint8_t table);
 /// Returns the rules for kFixedPrefixTable. They match fc00::/7, or only the mesh spaces if another routing
 /// protocol has IPv6 routes through a mesh interface, since the table would override even its longer routes.
-std::vector<RuleEntry> list_fixed_prefix_rules(const KernelInterfaceTable& interface_table,
+/// A static route counts only if one of `fixed_prefix_routes` covers it.
+std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,
+                                               const KernelInterfaceTable& interface_table,
                                                const UplinkTable& uplink_table);
 
 }  // namespace vento
