@@ -11,9 +11,12 @@ the lookup that the clone's start caused. The clone's move caused a second one, 
 
 **Cost.** If such an original fails before the clone has yielded, the clone gets the flow up to 3 s later.
 
+**Regression.** In the **simulated** `move-timeouts` seed 50100280, the known incarnation was itself a clone and yielded. It then answered no query, but kept its 3 s,
+which extended an outage beyond 12 s. The record that a node sends when it yields now ends that time. If that datagram is lost, the wait remains.
+
 **Open.** If the first answer after the clone's start is lost, the sender has the same evidence as after a reboot. With 15% loss in each direction, 9 of 200 **simulated** runs
 lose packets to the clone, 47 on average, and 11 runs did before the fix. Each retry would add 250 ms or more to the recovery after a reboot, which takes 0.76 s against a target of 1 s.
 The absence of ICMPv6 errors does not tell the cases apart, since a quick reboot causes none either.
 
-**Tests.** `SuccessionTest.OneLostAnswerGivesNoRouteToAProvenClone` and `DelayedAnswerDoesNotMakeASuccessorAClone`.
+**Tests.** `ProvenCloneTest` and `SuccessionTest.DelayedAnswerDoesNotMakeASuccessorAClone`.
 `test_clone_takes_no_flow_from_an_original_behind_a_lossy_link` is expected to fail.

@@ -7,7 +7,6 @@
 | 41700396 | `move-restarts` | The checker reports that a detour still connects a group after 60 s | A node crashed repeatedly, from 140 ms after the group was founded. Two identities that predate the first crash briefly took themselves for detours. The checker believes that event, and the group healed with its former members |
 | 41800058 | `move-restarts`, `move-timeouts` | A node has no locator for 1.9 s | With a lease of 20 s, the node repaired a split by a move within its network, and the neighbor that it had moved to crashed. It lost both locators at one instant, presumably with the lease of their common ancestor. We did not trace why it founded no network before that |
 | 50100139 | `radio` | The part of 5 nodes leaves, and a smaller one keeps the prefix | Twelve daemons restarted with old state files, and the hub of that part paused 3 s later. The leases of the part's inherited locators ended 1 s after that. We did not trace why they had not been renewed |
-| 50100280 | `move-timeouts` | A stable address is out for over 12 s | The sender used a clone, which yielded to another one. It then waited 3 s for the former to answer, because that had answered since the winner started. This is a regression of the fix in [clone-after-a-lost-answer.md](clone-after-a-lost-answer.md) |
 | 50100495 | `mixed`, `failed-removals` | A flow to a stable address loses one packet | The target resumed after 26 s, and finished a move into a group that was itself moving. It preferred that group's old locator until its removal 2 s later, so the sender learned the new one 31 ms too late. We did not trace why it did not switch earlier |
 | 50101730 | `mixed` | A stable address is out for over 12 s | Two clones started together. By their shortest round trips, of over 90 ms, each estimated that it had started first, by 41 and 56 ms. The margin grows by 1 ms per sample, so one yielded only after 23 s. The senders used the other. Before a proven original got 3 s, a lost answer could give them the clone for a moment, which hid the delay from the checker |
 | 50102290 | `mixed` | A part of 6 nodes keeps the prefix, and one of 7 leaves | Five nodes entered a new group 260 ms before the split. Its coordinator counted only 4 nodes as missing, presumably because a leaf with a paused daemon was in no baseline |

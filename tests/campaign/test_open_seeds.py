@@ -23,7 +23,6 @@ OPEN_SEEDS = [
     (41700396, "only a detour connects", "the checker believes a member that takes itself for a detour"),
     (41800058, "has no locator", "both locators of a repair expire together"),
     (50100139, "a smaller part kept the prefix", "inherited locators expire just after a split"),
-    (50100280, "for over 12 s", "a sender waits for a clone that has yielded its key"),
     (50100495, "during migrations in one window", "a resumed node misses the drain of its group"),
     (50101730, "for over 12 s", "two clones each estimate that they started first"),
     (50102290, "a smaller part kept the prefix", "a count omits the leaf of a paused daemon"),

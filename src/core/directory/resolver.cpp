@@ -211,7 +211,7 @@ void Resolver::handle_update(const LocatorRecord& update, bool is_relayed) {
     // This may be a replay. A running sender repeats the update until its incarnation is proven.
     if (update.incarnation != entry.incarnation) {
       // Only the original's record, which a clone sends when it yields, has a nonce.
-      if (entry.lookup && entry.incarnation == 0 && update.nonce != 0) entry.lookup->successor.reset();
+      if (update.nonce != 0) handle_yield(entry);
       start_lookup(entry, update.locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
       return;
     }
@@ -224,6 +224,19 @@ void Resolver::handle_update(const LocatorRecord& update, bool is_relayed) {
   }
   const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
   endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment}, is_relayed);
+}
+
+void Resolver::handle_yield(Entry& entry) {
+  // The known incarnation may be the one that has yielded, and then it answers no further query.
+  entry.proof_time = Instant::min();
+  if (!entry.lookup || !entry.lookup->successor) return;
+  if (entry.incarnation == 0) {
+    entry.lookup->successor.reset();
+  } else {
+    Instant& succession_time = entry.lookup->succession_time;
+    succession_time = std::min(succession_time, context_.now + entry.succession_delay);
+    next_deadline_ = std::min(next_deadline_, succession_time);
+  }
 }
 
 void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& record) {

@@ -173,6 +173,8 @@ class Resolver {
   /// Handles `answer` while no incarnation is proven.
   void handle_first_answer(StableId id, Entry& entry, const Answer& answer, bool is_tentative);
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
+  /// Call when a node has sent the record of the incarnation to which it has yielded the key.
+  void handle_yield(Entry& entry);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
   std::vector<BufferedPacket> take_packets(Entry& entry);

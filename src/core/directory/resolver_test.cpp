@@ -678,23 +678,48 @@ TEST_F(SuccessionTest, SilentIncarnationIsReplacedUntilItAnswers) {
   EXPECT_EQ(client.poll().routes.at(get_stable_prefix(server.id)), make_locator(2));
 }
 
-TEST_F(SuccessionTest, OneLostAnswerGivesNoRouteToAProvenClone) {
-  const auto confirm_locator = [&] {
+/// The server has answered since the later incarnation started, and the client is querying both.
+struct ProvenCloneTest : SuccessionTest {
+  ProvenCloneTest() {
+    answer_query(server);
+    for (TestNode* node : {&client, &server, &later_incarnation}) node->poll(1s);
+    confirm_locator();
+    const Duration timestamp = client.endpoint.signer.get_uptime(client.context.now);
+    client.resolver.handle_answer(
+        server.endpoint.signer.sign_answer(server.context.now, nonces.at(make_locator(2))), timestamp);
+    confirm_locator();
+  }
+
+  void confirm_locator() {
     client.resolver.confirm_locator(server.id);
     const Bytes payload = client.poll().datagrams.at(0).payload;
     nonces[make_locator(2)] = nonces[make_locator(9)] =
         decode_message<DirectMessage>(payload).value_or(DirectMessage{}).query.value_or(Query{}).nonce;
-  };
-  answer_query(server);
-  for (TestNode* node : {&client, &server, &later_incarnation}) node->poll(1s);
-  confirm_locator();
-  const Duration timestamp = client.endpoint.signer.get_uptime(client.context.now);
-  client.resolver.handle_answer(
-      server.endpoint.signer.sign_answer(server.context.now, nonces.at(make_locator(2))), timestamp);
-  confirm_locator();
+  }
+
+  /// The server yields the key, and sends the answer that the later incarnation gave to its probe.
+  void report_yield() {
+    client.resolver.handle_update(
+        later_incarnation.endpoint.signer.sign_answer(later_incarnation.context.now, 1));
+  }
+};
+
+TEST_F(ProvenCloneTest, OneLostAnswerGivesNoRouteToTheClone) {
   answer_query(later_incarnation);
   EXPECT_TRUE(client.poll(kMaxSuccessionDelay).routes.empty());
   EXPECT_EQ(client.poll(kLookupTimeout).routes.at(get_stable_prefix(server.id)), make_locator(9));
+}
+
+TEST_F(ProvenCloneTest, IncarnationThatHasYieldedGetsNoExtraTime) {
+  report_yield();
+  answer_query(later_incarnation);
+  EXPECT_EQ(client.poll(kMaxSuccessionDelay).routes.at(get_stable_prefix(server.id)), make_locator(9));
+}
+
+TEST_F(ProvenCloneTest, YieldEndsTheExtraTimeOfAWaitingSuccessor) {
+  answer_query(later_incarnation);
+  report_yield();
+  EXPECT_EQ(client.poll(kMaxSuccessionDelay).routes.at(get_stable_prefix(server.id)), make_locator(9));
 }
 
 TEST_F(SuccessionTest, DelayedAnswerDoesNotMakeASuccessorAClone) {
