@@ -12,3 +12,6 @@ The rules now match only packets that are routed to the lookup device, which cos
 `test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel` fails without that.
 
 **Test.** `test_restored_mark_does_not_send_large_packets_past_the_fragmenter` fails without the fix.
+
+**Open.** A model tester of the narrower rules found that a restored bit 27 now selects the session's route in table 128 for packets to the router's own announced prefix, if the path to its gateway needs fragmentation.
+Clearing the bit in every packet avoids that, but broke other programs' marks. `test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway` is expected to fail.

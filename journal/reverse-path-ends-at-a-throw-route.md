@@ -6,4 +6,6 @@
   Linux 7.3 does not continue with the next rule there; no other kernel was tested.
 - **Fix:** if that check fails, one rule for each of up to 256 interfaces outside the mesh compares the route to the source, without the mesh's rules, with the input interface.
 - **Cost:** a router that admits a prefix rebuilds its firewall when such an interface appears or disappears.
+- **Open:** a model tester of the fix found that a site with a multipath route is still dropped on its second next hop, apparently because that rule sees only the first. No fix was tried.
+  `test_site_with_a_multipath_route_reaches_the_mesh_through_either_next_hop` is expected to fail. From the code, and not run: if only a routing rule for an input interface routes an exposed prefix, the uplink could forge its sources.
 - **Test:** `test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_them`.

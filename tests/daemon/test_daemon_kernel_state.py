@@ -128,7 +128,11 @@ def test_daemon_starts_while_address_changes_interrupt_every_dump(network):
     additions = [f"address add 2001:db8::{index:x}/128 dev other0 nodad" for index in range(1, 2000)]
     first.run_command("ip -batch -", stdin_text="\n".join(additions))
     changes = "address add 2001:db8:1::1/128 dev other0 nodad\naddress del 2001:db8:1::1/128 dev other0"
-    first.start_process(["sh", "-c", 'timeout 2 yes "$0" | timeout 2 ip -batch -', changes])
-    wait_until(lambda: "2001:db8:1::1" in first.run_command("ip address show dev other0").stdout)
+    # A poll can miss the changing address for all 2 s, so the batch begins with one that stays.
+    marker = "address add 2001:db8:2::1/128 dev other0 nodad"
+    first.start_process(
+        ["sh", "-c", '(echo "$1"; timeout 2 yes "$0") | timeout 2 ip -batch -', changes, marker]
+    )
+    wait_until(lambda: "2001:db8:2::1" in first.run_command("ip address show dev other0").stdout)
     start_mesh(hosts)
     assert wait_until(lambda: hosts[1].send_ping(first.get_locator()))

@@ -403,7 +403,8 @@ def test_uplink_host_enters_the_mesh_only_if_it_is_admitted(network, pair):
         )
 
 
-def test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_them(network, pair):
+def add_unmasqueraded_sites(network, pair):
+    """Returns a host with fd81::2 behind the first gateway, and one with fd82::2 behind the second."""
     sites = [network.add_host() for _ in pair]
     for gateway, site, prefix in zip(pair, sites, ("fd81", "fd82")):
         network.add_link(gateway, site, "wan")
@@ -414,6 +415,33 @@ def test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_
             f"ip route add default via {prefix}::1",
         )
         start_announcing(gateway, f'announce = "{prefix}::/48"\nno-masquerade = true')
+    return sites
+
+
+@mark_known_issue("the check of an admitted source sees one next hop of its route", is_intermittent=True)
+def test_site_with_a_multipath_route_reaches_the_mesh_through_either_next_hop(network, pair):
+    gateway, locator = pair[0], pair[1].get_locator()
+    site, _ = add_unmasqueraded_sites(network, pair)
+    network.add_link(gateway, site, "alt")
+    sources = [f"fd81:0:0:1::{index}" for index in range(1, 9)]
+    run_script(
+        gateway,
+        f"ip address add fe80::1/64 dev alt-{site.name} nodad",
+        f"ip route add fd81:0:0:1::/64 nexthop via fd81::2 nexthop via fe80::2 dev alt-{site.name}",
+    )
+    run_script(
+        site,
+        f"ip address add fe80::2/64 dev alt-{gateway.name} nodad",
+        *(f"ip address add {source} dev lo" for source in sources),
+    )
+    wait_until(lambda: site.send_ping(f"-I fd81::2 {locator}"))
+    site.run_command(f"ip -6 route replace default via fe80::1 dev alt-{gateway.name}")
+    with expect_known_issue():
+        wait_until(lambda: all(site.send_ping(f"-I {source} {locator}") for source in sources), 3)
+
+
+def test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_them(network, pair):
+    sites = add_unmasqueraded_sites(network, pair)
     start_server(sites[1])
     wait_until(lambda: send_datagram(sites[0], "fd82::2") == "fd81::2", 10)
     wait_until(lambda: sites[0].send_ping(pair[1].get_locator()), 10)

@@ -426,6 +426,38 @@ def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
     assert [transfer_bytes(client, address, 100_000, 10) for address in addresses] == [True, True]
 
 
+@mark_known_issue("a restored bit 27 selects the session's route for small packets")
+def test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway(network):
+    gateway, router, peer = hosts = network.add_chain(3)
+    set_link_mtu(gateway, router, 1280)
+    start_mesh(hosts)
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    host, setting = add_lan(network, router)
+    server, address = network.add_host(), "2001:db8:700::5"
+    network.add_link(router, server, "dmz")
+    router.run_command(f"ip address add 2001:db8:700::1/64 dev dmz-{server.name} nodad")
+    run_script(
+        server,
+        f"ip address add {address}/64 dev dmz-{router.name} nodad",
+        "ip route add default via 2001:db8:700::1",
+    )
+    start_announcing(router, setting + 'announce = "2001:db8:700::/64"')
+
+    def has_fragmented_session():
+        host.send_ping(f"-s 1232 {SERVER}")
+        return "2000::/3" in router.run_command("ip -6 route show table 128", check=False).stdout
+
+    wait_until(has_fragmented_session)
+    wait_until(lambda: peer.send_ping(address))
+    chain = "chain restore { type filter hook prerouting priority mangle; meta mark set ct mark; }"
+    router.run_command(["nft", f"table inet own {{ {chain}; }}"])
+    # The connection has its mark from the second packet on.
+    result = peer.run_command(f"ping -c 5 -i 0.2 -w 3 {address}", check=False)
+    with expect_known_issue():
+        assert result.returncode == 0
+
+
 def test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel(network):
     peer, router = hosts = network.add_chain(2)
     set_link_mtu(peer, router, 1280)
