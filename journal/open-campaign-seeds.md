@@ -16,6 +16,17 @@
 
 The seeds from 50100139 on belong to the README's known issue of random faults. Seed 50102290 also resembles that of a new group before a split.
 
+## Not traced
+
+The last run had 10,000 `mixed` seeds and 1,000 of each other kind, and no duplicate. These failed, 50200600 also as `move-timeouts`. All but 50200994 fail on `9e68dcf` too.
+
+| Symptom | Seeds |
+|---|---|
+| A redundant identity stays | 50200048 (`radio`) |
+| A flow loses packets in a migration window | 50200140 (`move-timeouts`), 50200432 (`move-timeouts`), 50200522 (`move-timeouts`), 50200672 (`move-timeouts`) |
+| A flow is out for over 12 s | 50200283 (`move-timeouts`), 50200600 (`move-restarts`), 50200993 (`move-timeouts`), 50200994 (`radio`), 50203775 (`mixed`) |
+| Only a detour connects a group after 60 s | 50200332 (`move-restarts`), 50200969 (`mixed`) |
+
 ## Without a replay
 
 One run of `scenarios/old-locator-removed-after-resume.json` had a loop of 1.8 s, on a build that was never committed. While a daemon was paused, two neighbors kept stale routes for one export.

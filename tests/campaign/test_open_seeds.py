@@ -29,6 +29,18 @@ OPEN_SEEDS = [
     (50105755, "has no route", "exports end before their network is admitted"),
     (50107127, "during migrations in one window", "a silent failure cuts only the path to an old locator"),
     (50107644, "during migrations in one window", "a sender's new network is admitted after a drain"),
+    (50200048, "has a redundant identity", "not traced"),
+    (50200140, "during migrations in one window", "not traced"),
+    (50200283, "for over 12 s", "not traced"),
+    (50200332, "only a detour connects", "not traced"),
+    (50200432, "during migrations in one window", "not traced"),
+    (50200522, "during migrations in one window", "not traced"),
+    (50200600, "for over 12 s", "not traced"),
+    (50200672, "during migrations in one window", "not traced"),
+    (50200969, "only a detour connects", "not traced"),
+    (50200993, "for over 12 s", "not traced"),
+    (50200994, "for over 12 s", "not traced"),
+    (50203775, "for over 12 s", "not traced"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
 ]
@@ -45,9 +57,10 @@ def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
     [scenario_path] = Path(__file__).parent.glob(f"open/*-{seed}.json")
     report_path = tmp_path / "report.json"
     assert subprocess.run([SIMULATOR, "run", scenario_path, "--report", report_path]).returncode in (0, 1)
-    promises = json.loads(report_path.read_text())["promises"]
-    assert promises["unique_addresses"]["status"] == "held"
-    messages = [violation["message"] for check in promises.values() for violation in check["violations"]]
+    report = json.loads(report_path.read_text())
+    assert report["promises"]["unique_addresses"]["status"] == "held"
+    checks = [*report["promises"].values(), report["end_conditions"]]
+    messages = [violation["message"] for check in checks for violation in check["violations"]]
     with expect_known_issue():
         assert [message for message in messages if symptom in message] == []
 
