@@ -8,6 +8,13 @@ from known_issues import expect_known_issue, mark_known_issue
 from vento_lab import get_program_path
 
 
+def list_violated_promises(summary):
+    """Returns the promises that the summary of a run reports as violated."""
+    rows = [line.split() for line in summary.splitlines()]
+    assert ["unique_addresses", "held"] in (row[:2] for row in rows)
+    return [row[0] for row in rows if row[1:2] == ["violated"] and row[0] != "end_conditions"]
+
+
 @mark_known_issue("an identity stays if its only bypass is a marginal link on standby")
 def test_identity_retires_in_favor_of_a_standby_link(tmp_path):
     clean_links = [(0, 1), (0, 2), (1, 3), (3, 4), (5, 6), (6, 7), (7, 8)]
@@ -31,6 +38,7 @@ def test_identity_retires_in_favor_of_a_standby_link(tmp_path):
         command = [get_program_path("vento-sim"), "run", tmp_path / "scenario.json", f"--seed={seed}"]
         result = subprocess.run(command, stdout=subprocess.PIPE, text=True)
         assert result.returncode in (0, 1)
+        assert not list_violated_promises(result.stdout)
         with expect_known_issue():
             assert "has a redundant identity" not in result.stdout
 
@@ -79,6 +87,7 @@ def test_identity_on_the_only_clean_path_stays(tmp_path, second_link_up_s, seed_
         command = [get_program_path("vento-sim"), "run", path, f"--seed={seed}", "--only-nodes=0"]
         result = subprocess.run([*command, "--dump-at=80", "--dump"], stdout=subprocess.PIPE, text=True)
         assert result.returncode in (0, 1)
+        assert not list_violated_promises(result.stdout)
         _, initial_dump, final_dump = result.stdout.split("state at t=")
         assert "identity level 1" in initial_dump
         with expect_known_issue():

@@ -128,8 +128,8 @@ def test_daemon_starts_while_address_changes_interrupt_every_dump(network):
     additions = [f"address add 2001:db8::{index:x}/128 dev other0 nodad" for index in range(1, 2000)]
     first.run_command("ip -batch -", stdin_text="\n".join(additions))
     changes = "address add 2001:db8:1::1/128 dev other0 nodad\naddress del 2001:db8:1::1/128 dev other0"
-    # A poll can miss the changing address for all 2 s, so the batch begins with one that stays.
-    marker = "address add 2001:db8:2::1/128 dev other0 nodad"
+    # A poll can miss the changing address for all 2 s, so one that stays follows its first change.
+    marker = f"{changes}\naddress add 2001:db8:2::1/128 dev other0 nodad"
     first.start_process(
         ["sh", "-c", '(echo "$1"; timeout 2 yes "$0") | timeout 2 ip -batch -', changes, marker]
     )

@@ -305,9 +305,7 @@ def test_gateways_that_offer_the_same_destination_are_both_known(network):
     far_uplink.wait_for_flows([flow], 20)
 
 
-@mark_known_issue(
-    "two offers with one destination hide each other until one of them moves", is_intermittent=True
-)
+@mark_known_issue("two offers with one destination hide each other until one of them moves")
 def test_client_probes_both_gateways_that_start_together(network):
     near, client, relay, far = start_colliding_gateways(network)
     Uplink(near, 1)
@@ -320,8 +318,8 @@ def test_client_probes_both_gateways_that_start_together(network):
         return "packets 0 " not in far.run_command("nft list table inet test").stdout
 
     # A client probes the next gateway with its first packets. No offer moves in its first 2 s.
-    announce_together([near, far], relay)
     deadline = time.monotonic() + 2
+    announce_together([near, far], relay)
     wait_until(has_probed_far_gateway)
     with expect_known_issue():
         assert time.monotonic() < deadline
