@@ -120,7 +120,7 @@ def test_transit_from_an_announced_unique_local_prefix_follows_the_learned_route
 )
 def test_router_keeps_its_unique_local_source_on_the_default_route_of_babel(network, has_preferred_source):
     router = network.add_host()
-    run_script(router, "ip link set lo up", "ip address add fd12::2 dev lo")
+    run_script(router, "ip link set lo up", "ip address add fd12::2 dev lo nodad")
     peer = add_babel_neighbor(network, router, SERVER, "default")
     if has_preferred_source:
         router.run_command(
@@ -138,7 +138,7 @@ def test_lan_reaches_the_internet_beside_the_ipv6_default_route_of_babel(network
     gateway, router = pair
     add_gateway(network, gateway)
     host = add_home(network, router)
-    router.run_command("ip address add fd12::2 dev lo")
+    router.run_command("ip address add fd12::2 dev lo nodad")
     add_babel_neighbor(network, router, SERVER, "default src fd12::2")
     assert wait_until(lambda: send_datagram(router, SERVER), 10) == "fd12::2"
     with expect_known_issue():
