@@ -26,7 +26,7 @@ from edge_network import (
     start_server,
     transfer_bytes,
 )
-from edge_traffic import UdpFlow, open_socket, repeat_in_background
+from edge_traffic import UdpFlow, open_socket, repeat_in_background, start_announcing
 from known_issues import expect_known_issue, mark_known_issue
 from transport_peer import PORT
 
@@ -50,8 +50,7 @@ def add_gateway(network, router, index=0):
             f"ip address delete 2001:db8:2::2/64 dev wan-{upstream.name}",
             f"ip address add 2001:db8:2::{2 + index}/64 dev wan-{upstream.name} nodad",
         )
-    assert router.reload_daemon(read_recipe("A gateway")) is None
-    wait_until(lambda: router.get_report("status")["ipv4_announcement"] == "announced")
+    start_announcing(router, read_recipe("A gateway"))
     return upstream
 
 
@@ -65,6 +64,12 @@ def add_home(network, router):
 def get_gateways(router):
     status = router.get_report("status")
     return {status["ipv6_gateway"], status["ipv4_gateway"]}
+
+
+def wait_for_default_route(router, neighbor):
+    """Waits until the IPv6 default route of `router` leads to `neighbor`. Sends nothing to a gateway."""
+    device = f"mesh-{neighbor.name}"
+    wait_until(lambda: [route["dev"] for route in router.query_ip("route show default")] == [device])
 
 
 def start_downloads(host, servers=SERVERS):
@@ -460,6 +465,7 @@ def test_connection_from_before_the_session_survives_an_outage(network):
     add_gateway(network, near)
     add_gateway(network, far, 1)
     wait_until_settled([near, router, far])
+    wait_for_default_route(router, near)
     near.add_firewall_rule("input", "udp dport 26904 drop")
     downloads = start_downloads(router, [SERVER])
     # The hop-by-hop route stays, as it does while a rebooted gateway looks up its client.
@@ -573,6 +579,7 @@ def add_gateway_before_the_first_answer(network, chain, is_masquerading=True):
     router, relay, far = chain
     add_gateway(network, far, 1)
     wait_until_settled(chain)
+    wait_for_default_route(router, relay)
     far.add_firewall_rule("input", "udp dport 26904 drop")
     downloads = start_downloads(router, [SERVER])
     source = "2001:db8:2::2" if is_masquerading else get_stable_address(router)
