@@ -94,7 +94,11 @@ def run_nearly_full_crowd(
         "group_move_level_count", _count_group_move_levels(run), target, needs_full_size=True
     )
     path_lengths = [event["value"] for event in run.view.list_events("migration_path")]
-    trial.add_measurement("migration_path_count", len(path_lengths), ">= 1")
+    # Free slots and divisions can serve a small crowd alone, and the layout of real daemons has no seed.
+    # `retirement_cases.run_bypass` forces a path at every size.
+    trial.add_measurement(
+        "migration_path_count", len(path_lengths), ">= 1", needs_full_size=trial.runner == "lab"
+    )
     # Hubs make most groups adjacent, so only a graph of large diameter forces long paths.
     target = ">= 3" if shape == "rooftops" else ""
     trial.add_measurement(
