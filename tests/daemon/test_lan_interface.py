@@ -90,18 +90,34 @@ def test_unreadable_prefix_file_is_replaced(home):
     wait_until(lambda: prefix_path.read_text() == expected_text, 15)
 
 
-@mark_known_issue("a former LAN with another subnet is advertised as a default route")
-def test_restored_prefix_file_makes_no_default_route_on_an_uplink(network, pair):
-    router, _ = pair
-    upstream = add_home_uplink(network, router)
+def list_advertised_default_routes(router, upstream):
+    """Restores a `lan-prefixes` that names the uplink. Returns the routes that `upstream` learns from it."""
     upstream.run_command(f"sysctl net.ipv6.conf.wan-{router.name}.accept_ra=2")
     router.stop_daemon()
     (router.state_directory / "lan-prefixes").write_text(f"wan-{upstream.name} fc12:3456:789a:bcde::\n")
-    router.start_daemon()
-    time.sleep(3)
-    routes = upstream.run_command("ip -6 route show default proto ra").stdout
+    with upstream.namespace.enter():
+        listener = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+    with listener:
+        listener.settimeout(30)
+        router.start_daemon()
+        # The kernel passes an advertisement to raw sockets before it processes it.
+        for _ in range(2):
+            assert receive_resolver_lifetimes(listener) == {"fc12:3456:789a:bcde::1": 0}
+    return upstream.run_command("ip -6 route show default proto ra").stdout.splitlines()
+
+
+@pytest.mark.parametrize("route", ["default", "default from 2001:db8:5::/56", "2000::/3 table 7"])
+def test_restored_prefix_file_makes_no_default_route_on_an_uplink(network, pair, route):
+    router, _ = pair
+    assert list_advertised_default_routes(router, add_home_uplink(network, router, route)) == []
+
+
+@mark_known_issue("only an IPv6 default route distinguishes an uplink from a former LAN")
+def test_restored_prefix_file_makes_no_default_route_on_a_site_link(network, pair):
+    router, _ = pair
+    routes = list_advertised_default_routes(router, add_home_uplink(network, router, "2001:db8:5::/48"))
     with expect_known_issue():
-        assert routes == ""
+        assert routes == []
 
 
 def test_failed_write_of_the_prefix_file_is_repeated(network, pair):
@@ -157,8 +173,11 @@ def test_clone_on_the_same_lan_does_not_deprecate_the_prefix_of_the_original(net
         time.sleep(0.2)
 
 
-def test_former_lan_with_another_subnet_keeps_the_default_route(home):
+@pytest.mark.parametrize("has_uplink", [False, True])
+def test_former_lan_with_another_subnet_keeps_the_default_route(network, home, has_uplink):
     router, host, _ = home
+    if has_uplink:
+        add_home_uplink(network, router)
     router.run_command("ip address add 2001:db8::1/64 dev lan-2")
     router.reload_daemon()
     wait_until(lambda: not list_preferred_addresses(host), 10)

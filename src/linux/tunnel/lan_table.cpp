@@ -31,6 +31,17 @@ Ipv6Address make_link_local_address(const MacAddress& mac) {
   return address;
 }
 
+/// Returns whether an IPv6 default route of any table leaves through the interface `index`.
+bool has_default_route(NetlinkClient& client, InterfaceIndex index) {
+  bool is_found = false;
+  client.queue_request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET6});
+  client.send_query([&](const nlmsghdr& reply) {
+    const auto route = RouteEntry::parse_message(reply);
+    is_found |= route && route->interface_index == index && route->prefix.contains(kGlobalSpace);
+  });
+  return is_found;
+}
+
 }  // namespace
 
 LanTable::LanTable(EventLoop& event_loop, NetlinkClient& client, const std::string& state_directory)
@@ -149,6 +160,9 @@ void LanTable::start_advertiser(const LinkEntry& link, const std::optional<Ipv6A
     content.prefix = make_prefix(*address, kSubnetLength);
     if (!contains_address(installed, link.index, *address))
       queue_address(client_, RTM_NEWADDR, {link.index, *address, kSubnetLength});
+  } else if (content.is_default_router && has_default_route(client_, link.index)) {
+    // The hosts of an uplink have another router, and may never have had a default route through this one.
+    content.is_default_router = false;
   }
   // The kernel generates a link-local address only when the carrier appears.
   if (source_rank == 0 && link.has_carrier && !link.is_port) {
