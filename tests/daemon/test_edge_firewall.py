@@ -418,7 +418,6 @@ def add_unmasqueraded_sites(network, pair):
     return sites
 
 
-@mark_known_issue("the check of an admitted source sees one next hop of its route", is_intermittent=True)
 def test_site_with_a_multipath_route_reaches_the_mesh_through_either_next_hop(network, pair):
     gateway, locator = pair[0], pair[1].get_locator()
     site, _ = add_unmasqueraded_sites(network, pair)
@@ -436,8 +435,94 @@ def test_site_with_a_multipath_route_reaches_the_mesh_through_either_next_hop(ne
     )
     wait_until(lambda: site.send_ping(f"-I fd81::2 {locator}"))
     site.run_command(f"ip -6 route replace default via fe80::1 dev alt-{gateway.name}")
+    wait_until(lambda: "lookup 123" in gateway.run_command("ip -6 rule").stdout)
+    wait_until(lambda: all(site.send_ping(f"-I {source} {locator}") for source in sources))
+
+
+def test_site_beside_another_fixed_prefix_keeps_its_packet_marks(network, pair):
+    gateway, locator = pair[0], pair[1].get_locator()
+    site, _ = add_unmasqueraded_sites(network, pair)
+    wait_until(lambda: "lookup 123" in gateway.run_command("ip -6 rule").stdout)
+    for mark in (0, 0x100):
+        for name, priority, action in (
+            ("assign", -1, f"meta mark set {mark}"),
+            ("check", 1, f"meta mark != {mark} drop"),
+        ):
+            chain = f"type filter hook forward priority {priority}; ip6 saddr fd81::2 {action};"
+            gateway.run_command(["nft", f"table inet own {{ chain {name} {{ {chain} }}; }}"])
+        wait_until(lambda: site.send_ping(locator))
+        gateway.run_command("nft delete table inet own")
+
+
+def add_policy_routed_site(network, gateway, peer, rule_priority):
+    """Returns an exposed site that only rules for input interfaces route, and an uplink host that forges it."""
+    upstream, site = add_home_uplink(network, gateway), network.add_host()
+    network.add_link(gateway, site, "dmz")
+    run_script(
+        gateway,
+        f"ip address add fe80::1/64 dev dmz-{site.name} nodad",
+        f"ip route add 2001:db8:700::/64 via fe80::2 dev dmz-{site.name} table 50",
+        *(
+            f"ip -6 rule add iif {name} lookup 50 priority {rule_priority}"
+            for name in (f"mesh-{peer.name}", "vento-stable")
+        ),
+    )
+    run_script(
+        site,
+        f"ip address add fe80::2/64 dev dmz-{gateway.name} nodad",
+        f"ip address add 2001:db8:700::5 dev dmz-{gateway.name} nodad",
+        f"ip -6 route add default via fe80::1 dev dmz-{gateway.name}",
+    )
+    run_script(
+        upstream,
+        "ip address add 2001:db8:700::9 dev lo nodad",
+        "ip route add fc00::/7 via 2001:db8:2::2",
+    )
+    start_server(peer)
+    start_announcing(gateway, 'announce = "default"\nexpose = "2001:db8:700::/64"')
+    wait_until(lambda: upstream.send_ping("2001:db8:2::2"))
+    return site, upstream
+
+
+def collect_site_sources(site, upstream, peer, address):
+    """Sends from `site` and `upstream` in turn, and returns the sources that `peer` received on `address`."""
+
+    def has_site_datagrams():
+        send_forged_datagram(upstream, "2001:db8:700::9", (address, PORT), 0)
+        send_datagram(site, address, 0.2)
+        return list_sources(peer).count("2001:db8:700::5") >= 3
+
+    wait_until(has_site_datagrams)
+    return set(list_sources(peer))
+
+
+@pytest.mark.parametrize(("rule_priority", "has_fixed_prefix"), [(100, False), (100, True), (32765, True)])
+def test_uplink_cannot_forge_a_site_that_an_input_interface_rule_routes(
+    network, pair, rule_priority, has_fixed_prefix
+):
+    gateway, peer = pair
+    site, upstream = add_policy_routed_site(network, gateway, peer, rule_priority)
+    if has_fixed_prefix:
+        add_home_uplink(network, peer, "2001:db8:800::/48")
+        start_announcing(peer, 'announce = "2001:db8:800::/48"')
+        wait_until(lambda: "lookup 123" in gateway.run_command("ip -6 rule").stdout)
+    assert collect_site_sources(site, upstream, peer, peer.get_locator()) == {"2001:db8:700::5"}
+
+
+@pytest.mark.parametrize(
+    "has_lookup_rule",
+    [True, pytest.param(False, marks=mark_known_issue("the check of first packets uses vento-lookup's rules", is_intermittent=True))],
+)
+def test_uplink_cannot_forge_first_packets_of_a_site_that_an_input_interface_rule_routes(
+    network, pair, has_lookup_rule
+):
+    gateway, peer = pair
+    site, upstream = add_policy_routed_site(network, gateway, peer, 100)
+    if has_lookup_rule:
+        gateway.run_command("ip -6 rule add iif vento-lookup lookup 50 priority 100")
+    sources = collect_site_sources(site, upstream, peer, get_stable_address(peer))
     with expect_known_issue():
-        wait_until(lambda: all(site.send_ping(f"-I {source} {locator}") for source in sources), 3)
+        assert sources == {"2001:db8:700::5"}
 
 
 def test_two_unmasqueraded_sites_reach_each_other_and_no_other_interface_forges_them(network, pair):

@@ -5,6 +5,7 @@
 #include "gateway/advertisement_listener.hpp"
 #include "gateway/closing_routes.hpp"
 #include "gateway/edge_firewall.hpp"
+#include "gateway/gateway_route_table.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
@@ -14,6 +15,7 @@ constexpr const char* kForwardChain = "forward";
 constexpr const char* kEstablishedChain = "from_known_connection";
 constexpr const char* kOutsideChain = "from_outside";
 constexpr const char* kAdmittedSourceChain = "from_admitted_source";
+constexpr const char* kUnmarkedSourceChain = "from_unmarked_source";
 constexpr const char* kMeshChain = "from_mesh";
 constexpr const char* kIpv4Chain = "from_ipv4_client";
 constexpr const char* kExternalSourceChain = "from_external_source";
@@ -174,9 +176,19 @@ void queue_mesh_chain(NftablesTable& table, const EdgePolicy& policy) {
 /// Accepts a packet if the route to its source leads through its input interface.
 void queue_admitted_source_chain(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kAdmittedSourceChain); };
+  table.queue_chain(kUnmarkedSourceChain);
+  table.queue_rule(kUnmarkedSourceChain)
+      .set_packet_mark(kSourceCheckMark, kSourceCheckMark)
+      .match_reverse_path(NFTA_FIB_F_MARK)
+      .set_packet_mark(kSourceCheckMark, 0)
+      .accept_packet();
+  table.queue_rule(kUnmarkedSourceChain).set_packet_mark(kSourceCheckMark, 0);
+
   table.queue_chain(kAdmittedSourceChain);
   add_rule().match_reverse_path().accept_packet();
   // That lookup uses the routing rules of the mesh interface, and can end at a `throw` route of their table.
+  add_rule().match_metadata(NFT_META_MARK, std::uint32_t{0}).set_verdict(NFT_GOTO, kUnmarkedSourceChain);
+  // Another program's mark must stay. This lookup sees one next hop, and no rule for an input interface.
   for (const std::string& name : policy.site_interfaces) {
     add_rule()
         .match_metadata(NFT_META_IIFNAME, pad_name(name))

@@ -154,4 +154,18 @@ std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed
   return rules;
 }
 
+void append_source_check_rules(std::vector<RuleEntry>& rules) {
+  // The kernel ignores a `goto` unless a rule has its target priority.
+  RuleEntry rule{.priority = kEdgeRulePriority + 1,
+                 .table = RT_TABLE_UNSPEC,
+                 .protocol = kGatewayRouteProtocol,
+                 .mark = kSourceCheckMark,
+                 .mark_mask = UINT32_MAX,
+                 .action = FR_ACT_NOP};
+  rules.push_back(rule);
+  rule.action = FR_ACT_GOTO;
+  rule.target_priority = std::exchange(rule.priority, kClosingRulePriority);
+  rules.push_back(rule);
+}
+
 }  // namespace vento

@@ -38,5 +38,7 @@ RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_
 std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,
                                                const KernelInterfaceTable& interface_table,
                                                const UplinkTable& uplink_table);
+/// Appends the rules for kSourceCheckMark.
+void append_source_check_rules(std::vector<RuleEntry>& rules);
 
 }  // namespace vento

@@ -56,11 +56,11 @@ RuleWriter& RuleWriter::load_payload(std::uint32_t header, std::uint32_t offset,
                                       {NFTA_PAYLOAD_DREG, NFT_REG_1}});
 }
 
-RuleWriter& RuleWriter::load_route_interface(AddressField field) {
+RuleWriter& RuleWriter::load_route_interface(AddressField field, std::uint32_t lookup_flags) {
   return start_expression(
       "fib", {{NFTA_FIB_DREG, NFT_REG_1},
               {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIFNAME},
-              {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
+              {NFTA_FIB_FLAGS, lookup_flags | (field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR)}});
 }
 
 RuleWriter& RuleWriter::compare_set(std::uint32_t operation, const char* set) {
@@ -141,10 +141,10 @@ RuleWriter& RuleWriter::match_connection_direction(std::uint8_t direction) {
       .compare_value(NFT_CMP_EQ, direction);
 }
 
-RuleWriter& RuleWriter::match_reverse_path() {
+RuleWriter& RuleWriter::match_reverse_path(std::uint32_t lookup_flags) {
   start_expression("fib", {{NFTA_FIB_DREG, NFT_REG_1},
                            {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIF},
-                           {NFTA_FIB_FLAGS, NFTA_FIB_F_SADDR | NFTA_FIB_F_IIF}});
+                           {NFTA_FIB_FLAGS, lookup_flags | NFTA_FIB_F_SADDR | NFTA_FIB_F_IIF}});
   return compare_value(NFT_CMP_NEQ, std::uint32_t{0});
 }
 
@@ -167,10 +167,10 @@ RuleWriter& RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t va
   return start_expression("ct", {{NFTA_CT_KEY, NFT_CT_MARK}, {NFTA_CT_SREG, NFT_REG_1}});
 }
 
-void RuleWriter::set_packet_mark(std::uint32_t mask, std::uint32_t value) {
+RuleWriter& RuleWriter::set_packet_mark(std::uint32_t mask, std::uint32_t value) {
   const std::uint32_t kept_bits = ~mask;
   load_metadata(NFT_META_MARK).apply_mask(&kept_bits, sizeof(kept_bits), &value);
-  start_expression("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
+  return start_expression("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
 }
 
 RuleWriter& RuleWriter::clamp_mss(std::uint16_t size) {

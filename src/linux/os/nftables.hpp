@@ -34,8 +34,9 @@ class RuleWriter {
 
   RuleWriter& load_metadata(std::uint32_t key);
   RuleWriter& load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size);
-  /// Loads the name of the interface that leads to the address.
-  RuleWriter& load_route_interface(AddressField field);
+  /// Loads the name of the interface that leads to the address. The routing rules see a mark of 0, unless
+  /// `lookup_flags` is NFTA_FIB_F_MARK.
+  RuleWriter& load_route_interface(AddressField field, std::uint32_t lookup_flags = 0);
   template <typename Value>
   RuleWriter& compare_value(std::uint32_t operation, const Value& value) {
     start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
@@ -67,8 +68,9 @@ class RuleWriter {
   RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
   /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
   RuleWriter& match_connection_direction(std::uint8_t direction);
-  /// Matches if a route to the source address leads through the input interface.
-  RuleWriter& match_reverse_path();
+  /// Matches if a route to the source address leads through the input interface. `lookup_flags` is as in
+  /// load_route_interface.
+  RuleWriter& match_reverse_path(std::uint32_t lookup_flags = 0);
   /// Matches if the source address is one of this host.
   RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ) {
     return load_address_type(AddressField::kSource).compare_value(operation, std::uint32_t{RTN_LOCAL});
@@ -79,7 +81,7 @@ class RuleWriter {
 
   /// These three keep the other bits of the mark.
   RuleWriter& set_connection_mark(std::uint32_t mask, std::uint32_t value);
-  void set_packet_mark(std::uint32_t mask, std::uint32_t value);
+  RuleWriter& set_packet_mark(std::uint32_t mask, std::uint32_t value);
   void set_packet_mark_bits(std::uint32_t bits) { set_packet_mark(bits, bits); }
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);
