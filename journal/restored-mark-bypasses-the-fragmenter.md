@@ -13,5 +13,6 @@ The rules now match only packets that are routed to the lookup device, which cos
 
 **Test.** `test_restored_mark_does_not_send_large_packets_past_the_fragmenter` fails without the fix.
 
-**Open.** A model tester of the narrower rules found that a restored bit 27 now selects the session's route in table 128 for packets to the router's own announced prefix, if the path to its gateway needs fragmentation.
-Clearing the bit in every packet avoids that, but broke other programs' marks. `test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway` is expected to fail.
+**Follow-up.** A model tester of the narrower rules found that a restored bit 27 selected the session's route in table 128 for packets to the router's own announced prefix, if the path to its gateway needed fragmentation.
+The prerouting chain now also clears the bit if the packet's route leads to `vento-stable` with its mark, and elsewhere without it. That costs two route lookups for a packet that arrives with the bit.
+The output chain has no such rule, because a VPN's socket may have the bit in its mark. `test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway` fails without the fix.

@@ -424,7 +424,6 @@ def test_restored_mark_does_not_send_large_packets_past_the_fragmenter(network):
     assert [transfer_bytes(client, address, 100_000, 10) for address in addresses] == [True, True]
 
 
-@mark_known_issue("a restored bit 27 selects the session's route for small packets")
 def test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gateway(network):
     gateway, router, peer = hosts = network.add_chain(3)
     set_link_mtu(gateway, router, 1280)
@@ -452,8 +451,7 @@ def test_restored_mark_does_not_send_packets_for_an_announced_prefix_to_the_gate
     router.run_command(["nft", f"table inet own {{ {chain}; }}"])
     # The connection has its mark from the second packet on.
     result = peer.run_command(f"ping -c 5 -i 0.2 -w 3 {address}", check=False)
-    with expect_known_issue():
-        assert result.returncode == 0
+    assert result.returncode == 0
 
 
 def test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel(network):
