@@ -479,7 +479,6 @@ def test_small_packet_rules_keep_the_marks_of_packets_outside_the_tunnel(network
         assert send_datagram(sender, server, 5)
 
 
-@mark_known_issue("the daemon does not resolve the next-hop objects of routes")
 def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
     [gateway] = network.start_chain(1)
     device = f"wan-{add_home_uplink(network, gateway).name}"
@@ -494,8 +493,42 @@ def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
     gateway.run_command("sysctl net.ipv4.nexthop_compat_mode=0")
     gateway.start_daemon()
     wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] in ("announced", "no_route"))
-    with expect_known_issue():
-        wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced", 5)
+    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced")
+
+
+@pytest.mark.parametrize("is_group", [False, True])
+def test_gateway_follows_the_next_hop_objects_of_its_default_routes(network, pair, is_group):
+    gateway, router = pair
+    upstream = add_home_uplink(network, gateway)
+    device = f"wan-{upstream.name}"
+    host = add_home(network, router)
+
+    def wait_for_state(state):
+        wait_until(lambda: set(get_states(gateway).values()) == {state})
+
+    def wait_for_replies():
+        wait_until(lambda: send_datagram(host, SERVER) and send_datagram(host, IPV4_SERVER))
+
+    start_announcing(gateway, 'announce = "default"')
+    run_script(gateway, "sysctl net.ipv4.nexthop_compat_mode=0", "ip route del default", "ip -6 route del default")
+    wait_for_state("no_route")
+    for version, index, address in (("-4", 4, "203.0.113.1"), ("-6", 6, "fe80::1")):
+        run_script(
+            gateway,
+            f"ip nexthop add id {index} via {address} dev {device}",
+            f"ip nexthop add id 1{index} group {index}",
+            f"ip {version} route add default nhid {index + 10 * is_group}",
+        )
+    wait_for_state("announced")
+    wait_for_replies()
+
+    # The firewall admits only the routers of the default routes.
+    for index, address in ((4, "203.0.113.7"), (6, "fe80::7")):
+        upstream.run_command(f"ip address add {address} dev wan-{gateway.name}" + " nodad" * (index == 6))
+        gateway.run_command(f"ip nexthop replace id {index} via {address} dev {device}")
+    wait_for_replies()
+    run_script(gateway, "ip nexthop del id 4", "ip nexthop del id 6")
+    wait_for_state("no_route")
 
 
 def test_small_transit_packets_ignore_the_fragmented_session_of_a_relay(network):

@@ -1,6 +1,7 @@
 #include "gateway/route_message.hpp"
 
 #include <linux/lwtunnel.h>
+#include <linux/nexthop.h>
 
 #include <algorithm>
 
@@ -34,6 +35,21 @@ void put_ip_address(nlmsghdr& message, std::uint16_t type, const Ipv6Address& ad
 }
 
 }  // namespace
+
+NextHopObject parse_next_hop_object(const nlmsghdr& message) {
+  const NetlinkAttributes attributes(message, sizeof(nhmsg));
+  NextHopObject object{.id = attributes.get_value<std::uint32_t>(NHA_ID).value_or(0),
+                       .interface_index = attributes.get_value<InterfaceIndex>(NHA_OIF).value_or(0),
+                       .next_hop = parse_ip_address(attributes.get_bytes(NHA_GATEWAY)),
+                       .flags = static_cast<std::uint8_t>(get_header<nhmsg>(message).nh_flags & kNextHopFlags)};
+  for (ByteSpan rest = attributes.get_bytes(NHA_GROUP); rest.size() >= sizeof(nexthop_grp);
+       rest = rest.subspan(sizeof(nexthop_grp))) {
+    nexthop_grp member{};
+    std::memcpy(&member, rest.data(), sizeof(member));
+    object.member_ids.push_back(member.id);
+  }
+  return object;
+}
 
 std::vector<IpRoute> parse_routes(const nlmsghdr& message) {
   const auto& header = get_header<rtmsg>(message);
@@ -149,6 +165,8 @@ void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t 
     restart();
     if (type == RTM_GETADDR) {
       client.queue_request(type, NLM_F_DUMP, ifaddrmsg{});
+    } else if (type == RTM_GETNEXTHOP) {
+      client.queue_request(type, NLM_F_DUMP, nhmsg{});
     } else {
       client.queue_request(type, NLM_F_DUMP, rtmsg{.rtm_table = table, .rtm_protocol = protocol});
     }

@@ -39,6 +39,17 @@ struct IpAddress {
   auto operator<=>(const IpAddress&) const = default;
 };
 
+/// A next-hop object, or a group of them.
+struct NextHopObject {
+  std::uint32_t id = 0;
+  /// These three are as in IpRoute.
+  InterfaceIndex interface_index = 0;
+  Ipv6Address next_hop{};
+  std::uint8_t flags = 0;
+  std::vector<std::uint32_t> member_ids;
+};
+
+NextHopObject parse_next_hop_object(const nlmsghdr& message);
 /// Returns one route for each next hop.
 std::vector<IpRoute> parse_routes(const nlmsghdr& message);
 std::optional<IpAddress> parse_interface_address(const nlmsghdr& message);
@@ -59,7 +70,7 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
 /// `type` is RTM_NEWADDR or RTM_DELADDR.
 void queue_ipv4_address_request(NetlinkClient& client, std::uint16_t type, const IpAddress& entry);
 
-/// Dumps the routes or addresses of both IP versions. A `protocol` or `table` of 0 selects all of them.
+/// Dumps the routes, addresses or next-hop objects of both IP versions. A `protocol` or `table` of 0 selects all of them.
 /// `restart` precedes every attempt. Throws std::system_error.
 void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t protocol,
                         const NetlinkHandler& handler, const std::function<void()>& restart,

@@ -53,7 +53,14 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
   is_stale_ = true;
   const auto apply_message = [this](const nlmsghdr& message) { apply_notification(message); };
   dump_both_families(client, RTM_GETADDR, 0, apply_message, [this] { addresses_.clear(); });
-  dump_both_families(client, RTM_GETROUTE, 0, apply_message, [this] { clear_routes(); });
+  const auto load_routes = [&] {
+    dump_both_families(client, RTM_GETROUTE, 0, apply_message, [this] { clear_routes(); });
+  };
+  if (!needs_next_hops_) load_routes();
+  if (needs_next_hops_) {
+    dump_both_families(client, RTM_GETNEXTHOP, 0, apply_message, [this] { next_hops_.clear(); });
+    load_routes();
+  }
   is_stale_ = false;
   ++version_;
 }
@@ -73,6 +80,7 @@ void UplinkTable::clear_routes() {
   for (auto* routes : list_route_sets()) routes->clear();
   shared_routes_.clear();
   skipped_interfaces_.clear();
+  used_next_hop_ids_.clear();
 }
 
 void UplinkTable::clear_tables() {
@@ -85,6 +93,7 @@ void UplinkTable::apply_notification(const nlmsghdr& message) {
   const std::uint16_t type = message.nlmsg_type;
   if (type == RTM_NEWROUTE || type == RTM_DELROUTE) apply_route_message(message);
   if (type == RTM_NEWADDR || type == RTM_DELADDR) apply_address_message(message);
+  if (type == RTM_NEWNEXTHOP || type == RTM_DELNEXTHOP) apply_next_hop_message(message);
   if (type != RTM_NEWLINK && type != RTM_DELLINK) return;
   const auto link = LinkEntry::parse_message(message);
   if (!link) return;
@@ -97,9 +106,40 @@ void UplinkTable::apply_notification(const nlmsghdr& message) {
                std::ranges::count(uplink_routes_, link->index, &IpRoute::interface_index) != 0;
 }
 
+void UplinkTable::apply_next_hop_message(const nlmsghdr& message) {
+  if (!needs_next_hops_) return;
+  const NextHopObject object = parse_next_hop_object(message);
+  is_stale_ |= used_next_hop_ids_.contains(object.id);
+  next_hops_.erase(object.id);
+  if (message.nlmsg_type == RTM_NEWNEXTHOP) next_hops_[object.id] = object;
+}
+
+std::vector<IpRoute> UplinkTable::resolve_next_hops(const IpRoute& route, std::uint32_t id) {
+  is_stale_ |= !std::exchange(needs_next_hops_, true);
+  used_next_hop_ids_.insert(id);
+  const auto found = next_hops_.find(id);
+  if (found == next_hops_.end()) return {route};
+  std::vector<IpRoute> routes;
+  // The kernel does not nest groups.
+  for (const std::uint32_t member_id : found->second.member_ids.empty() ? std::vector{id} : found->second.member_ids) {
+    used_next_hop_ids_.insert(member_id);
+    IpRoute& resolved = routes.emplace_back(route);
+    const auto member = next_hops_.find(member_id);
+    if (member == next_hops_.end()) continue;
+    resolved.interface_index = member->second.interface_index;
+    resolved.next_hop = member->second.next_hop;
+    resolved.flags = member->second.flags;
+  }
+  return routes;
+}
+
 void UplinkTable::apply_route_message(const nlmsghdr& message) {
   std::vector<IpRoute> routes = parse_routes(message);
   if (routes.empty()) return;
+  if (routes[0].interface_index == 0) {
+    if (const auto id = NetlinkAttributes(message, sizeof(rtmsg)).get_value<std::uint32_t>(RTA_NH_ID))
+      routes = resolve_next_hops(routes[0], *id);
+  }
   for (IpRoute& route : routes) {
     if ((route.flags & RTNH_F_DEAD) != 0)
       skipped_interfaces_.emplace(route.interface_index, is_ipv4_prefix(route.prefix));

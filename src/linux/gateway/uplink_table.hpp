@@ -77,6 +77,9 @@ class UplinkTable {
   };
 
   void apply_route_message(const nlmsghdr& message);
+  void apply_next_hop_message(const nlmsghdr& message);
+  /// Returns `route` once for each next hop of the object `id`, or unchanged if that is unknown.
+  std::vector<IpRoute> resolve_next_hops(const IpRoute& route, std::uint32_t id);
   void apply_address_message(const nlmsghdr& message);
   void clear_routes();
   auto list_route_sets() {
@@ -108,6 +111,12 @@ class UplinkTable {
   std::set<InterfaceFamily> skipped_interfaces_;
   /// With whether the address is preferred as a source.
   std::map<IpAddress, bool> addresses_;
+  /// With nexthop_compat_mode 0, the kernel reports only the ID of a route's next-hop object, and sends no
+  /// route notification if the object changes. The table follows the objects once it has seen such a route.
+  bool needs_next_hops_ = false;
+  std::map<std::uint32_t, NextHopObject> next_hops_;
+  /// The objects that a route has referred to since the last dump.
+  std::set<std::uint32_t> used_next_hop_ids_;
   std::uint64_t version_ = 0;
   bool is_stale_ = false;
 };

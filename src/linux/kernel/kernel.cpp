@@ -25,7 +25,7 @@ constexpr Duration kInheritedNeighborLifetime = 60s;
 constexpr Duration kSettingsPollInterval = 1s;
 constexpr std::uint32_t kNotificationGroups =
     RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE |
-    RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1);
+    RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1) | 1U << (RTNLGRP_NEXTHOP - 1);
 
 }  // namespace
 
