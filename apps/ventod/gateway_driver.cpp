@@ -284,7 +284,9 @@ void GatewayDriver::update_routes() {
   if (!fixed_prefix_routes_.empty()) {
     if (firewall_ && firewall_->get_policy() && !firewall_->get_policy()->admitted_prefixes.empty())
       append_source_check_rules(rules);
-    std::ranges::copy(list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_), back_inserter(rules));
+    std::ranges::copy(
+        list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_),
+        back_inserter(rules));
   }
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));

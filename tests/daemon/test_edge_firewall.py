@@ -455,7 +455,7 @@ def test_site_beside_another_fixed_prefix_keeps_its_packet_marks(network, pair):
 
 
 def add_policy_routed_site(network, gateway, peer, rule_priority):
-    """Returns an exposed site that only rules for input interfaces route, and an uplink host that forges it."""
+    """Returns an exposed site that only `iif` rules route, and an uplink host with an address of it."""
     upstream, site = add_home_uplink(network, gateway), network.add_host()
     network.add_link(gateway, site, "dmz")
     run_script(

@@ -510,7 +510,9 @@ def test_gateway_follows_the_next_hop_objects_of_its_default_routes(network, pai
         wait_until(lambda: send_datagram(host, SERVER) and send_datagram(host, IPV4_SERVER))
 
     start_announcing(gateway, 'announce = "default"')
-    run_script(gateway, "sysctl net.ipv4.nexthop_compat_mode=0", "ip route del default", "ip -6 route del default")
+    run_script(
+        gateway, "sysctl net.ipv4.nexthop_compat_mode=0", "ip route del default", "ip -6 route del default"
+    )
     wait_for_state("no_route")
     for version, index, address in (("-4", 4, "203.0.113.1"), ("-6", 6, "fe80::1")):
         run_script(

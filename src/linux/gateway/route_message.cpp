@@ -38,10 +38,11 @@ void put_ip_address(nlmsghdr& message, std::uint16_t type, const Ipv6Address& ad
 
 NextHopObject parse_next_hop_object(const nlmsghdr& message) {
   const NetlinkAttributes attributes(message, sizeof(nhmsg));
-  NextHopObject object{.id = attributes.get_value<std::uint32_t>(NHA_ID).value_or(0),
-                       .interface_index = attributes.get_value<InterfaceIndex>(NHA_OIF).value_or(0),
-                       .next_hop = parse_ip_address(attributes.get_bytes(NHA_GATEWAY)),
-                       .flags = static_cast<std::uint8_t>(get_header<nhmsg>(message).nh_flags & kNextHopFlags)};
+  NextHopObject object{
+      .id = attributes.get_value<std::uint32_t>(NHA_ID).value_or(0),
+      .interface_index = attributes.get_value<InterfaceIndex>(NHA_OIF).value_or(0),
+      .next_hop = parse_ip_address(attributes.get_bytes(NHA_GATEWAY)),
+      .flags = static_cast<std::uint8_t>(get_header<nhmsg>(message).nh_flags & kNextHopFlags)};
   for (ByteSpan rest = attributes.get_bytes(NHA_GROUP); rest.size() >= sizeof(nexthop_grp);
        rest = rest.subspan(sizeof(nexthop_grp))) {
     nexthop_grp member{};

@@ -70,8 +70,8 @@ void queue_route_request(NetlinkClient& client, std::uint16_t type, const IpRout
 /// `type` is RTM_NEWADDR or RTM_DELADDR.
 void queue_ipv4_address_request(NetlinkClient& client, std::uint16_t type, const IpAddress& entry);
 
-/// Dumps the routes, addresses or next-hop objects of both IP versions. A `protocol` or `table` of 0 selects all of them.
-/// `restart` precedes every attempt. Throws std::system_error.
+/// Dumps the routes, addresses or next-hop objects of both IP versions. A `protocol` or `table` of 0 selects
+/// all of them. `restart` precedes every attempt. Throws std::system_error.
 void dump_both_families(NetlinkClient& client, std::uint16_t type, std::uint8_t protocol,
                         const NetlinkHandler& handler, const std::function<void()>& restart,
                         std::uint8_t table = 0);

@@ -121,7 +121,8 @@ std::vector<IpRoute> UplinkTable::resolve_next_hops(const IpRoute& route, std::u
   if (found == next_hops_.end()) return {route};
   std::vector<IpRoute> routes;
   // The kernel does not nest groups.
-  for (const std::uint32_t member_id : found->second.member_ids.empty() ? std::vector{id} : found->second.member_ids) {
+  for (const std::uint32_t member_id :
+       found->second.member_ids.empty() ? std::vector{id} : found->second.member_ids) {
     used_next_hop_ids_.insert(member_id);
     IpRoute& resolved = routes.emplace_back(route);
     const auto member = next_hops_.find(member_id);

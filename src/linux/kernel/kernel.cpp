@@ -23,9 +23,10 @@ constexpr Duration kRouteVerificationDelay = 200ms;
 constexpr Duration kInheritedNeighborLifetime = 60s;
 /// The checks of the nftables tables also rely on this wakeup, to repair a table within 2 s.
 constexpr Duration kSettingsPollInterval = 1s;
-constexpr std::uint32_t kNotificationGroups =
-    RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR | RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE |
-    RTMGRP_IPV6_IFADDR | RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) | 1U << (RTNLGRP_IPV6_NETCONF - 1) | 1U << (RTNLGRP_NEXTHOP - 1);
+constexpr std::uint32_t kNotificationGroups = RTMGRP_LINK | RTMGRP_NEIGH | RTMGRP_IPV4_IFADDR |
+                                              RTMGRP_IPV4_ROUTE | RTMGRP_IPV4_RULE | RTMGRP_IPV6_IFADDR |
+                                              RTMGRP_IPV6_ROUTE | 1U << (RTNLGRP_IPV6_RULE - 1) |
+                                              1U << (RTNLGRP_IPV6_NETCONF - 1) | 1U << (RTNLGRP_NEXTHOP - 1);
 
 }  // namespace
 

@@ -60,7 +60,8 @@ RuleWriter& RuleWriter::load_route_interface(AddressField field, std::uint32_t l
   return start_expression(
       "fib", {{NFTA_FIB_DREG, NFT_REG_1},
               {NFTA_FIB_RESULT, NFT_FIB_RESULT_OIFNAME},
-              {NFTA_FIB_FLAGS, lookup_flags | (field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR)}});
+              {NFTA_FIB_FLAGS,
+               lookup_flags | (field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR)}});
 }
 
 RuleWriter& RuleWriter::compare_set(std::uint32_t operation, const char* set) {

@@ -32,7 +32,8 @@ void queue_marking_chains(NftablesTable& table, const Ipv6Prefix& stable_prefix)
       .load_route_interface(AddressField::kDestination)
       .compare_value(NFT_CMP_EQ, pad_name(kLookupDeviceName))
       .set_packet_mark(kSmallPacketMark, 0);
-  // With that bit, a session's route in kSmallPacketTable would also win over longer routes of the main table.
+  // With that bit, a session's route in kSmallPacketTable would also win over longer routes of the main
+  // table.
   table.queue_rule("prerouting")
       .load_metadata(NFT_META_MARK)
       .match_any_bit(kSmallPacketMark)
