@@ -511,7 +511,15 @@ def test_uplink_cannot_forge_a_site_that_an_input_interface_rule_routes(
 
 @pytest.mark.parametrize(
     "has_lookup_rule",
-    [True, pytest.param(False, marks=mark_known_issue("the check of first packets uses vento-lookup's rules", is_intermittent=True))],
+    [
+        True,
+        pytest.param(
+            False,
+            marks=mark_known_issue(
+                "the check of first packets uses vento-lookup's rules", is_intermittent=True
+            ),
+        ),
+    ],
 )
 def test_uplink_cannot_forge_first_packets_of_a_site_that_an_input_interface_rule_routes(
     network, pair, has_lookup_rule
