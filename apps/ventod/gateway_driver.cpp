@@ -134,6 +134,7 @@ void GatewayDriver::update_firewall() {
       std::exchange(has_edge_, has_mesh_edge(config_, links, kernel_.get_interface_table()));
   if (has_edge_ && (needs_tables_ || !had_edge))
     uplink_table_.load_tables(client_, config_.announced_prefixes);
+  if (has_edge_) uplink_table_.refresh_addresses(client_);
   if (!has_edge_) uplink_table_.clear_tables();
   uplink_version_ = uplink_table_.get_version();
   needs_tables_ = false;

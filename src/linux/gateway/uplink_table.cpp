@@ -52,7 +52,7 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
   announced_prefixes_ = std::move(announced_prefixes);
   is_stale_ = true;
   const auto apply_message = [this](const nlmsghdr& message) { apply_notification(message); };
-  dump_both_families(client, RTM_GETADDR, 0, apply_message, [this] { addresses_.clear(); });
+  load_addresses(client);
   const auto load_routes = [&] {
     dump_both_families(client, RTM_GETROUTE, 0, apply_message, [this] { clear_routes(); });
   };
@@ -63,6 +63,17 @@ void UplinkTable::load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> ann
   }
   is_stale_ = false;
   ++version_;
+}
+
+void UplinkTable::load_addresses(NetlinkClient& client) {
+  const auto apply_message = [this](const nlmsghdr& message) { apply_address_message(message); };
+  dump_both_families(client, RTM_GETADDR, 0, apply_message, [this] { addresses_.clear(); });
+}
+
+void UplinkTable::refresh_addresses(NetlinkClient& client) {
+  if (has_new_default_route_ && std::ranges::count(announced_prefixes_, kDefaultPrefix) != 0)
+    load_addresses(client);
+  has_new_default_route_ = false;
 }
 
 void UplinkTable::set_learned_prefixes(std::set<Ipv6Prefix> prefixes) {
@@ -199,6 +210,8 @@ void UplinkTable::add_route(const IpRoute& route) {
   if (is_reject_route(route) && !is_too_short_to_announce(route.prefix) && !leads_to_internet(route.prefix))
     insert_route(reject_routes_);
   if (route.type != RTN_UNICAST) return;
+  has_new_default_route_ |=
+      leads_to_internet(route.prefix) && !is_ipv4_prefix(route.prefix) && !uplink_routes_.contains(route);
   const auto covers_announcement = [&](const Ipv6Prefix& prefix) {
     return covers_prefix(route.prefix, prefix);
   };

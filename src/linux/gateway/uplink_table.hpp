@@ -24,6 +24,9 @@ class UplinkTable {
 
   /// Replaces the content with dumps. Throws std::system_error.
   void load_tables(NetlinkClient& client, std::vector<Ipv6Prefix> announced_prefixes);
+  /// Dumps the addresses if a default gateway has got a new IPv6 default route. The kernel can report that
+  /// route before an address that was added earlier, and is already in use. Throws std::system_error.
+  void refresh_addresses(NetlinkClient& client);
   void clear_tables();
   void apply_notification(const nlmsghdr& message);
   /// Sets the site prefixes that only router advertisements name.
@@ -76,6 +79,7 @@ class UplinkTable {
     bool is_partial = false;
   };
 
+  void load_addresses(NetlinkClient& client);
   void apply_route_message(const nlmsghdr& message);
   void apply_next_hop_message(const nlmsghdr& message);
   /// Returns `route` once for each next hop of the object `id`, or unchanged if that is unknown.
@@ -119,6 +123,7 @@ class UplinkTable {
   std::set<std::uint32_t> used_next_hop_ids_;
   std::uint64_t version_ = 0;
   bool is_stale_ = false;
+  bool has_new_default_route_ = false;
 };
 
 /// Returns whether packets from mesh addresses match `route`.
