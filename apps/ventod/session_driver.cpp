@@ -10,6 +10,7 @@
 
 #include "gateway/carrier_address.hpp"
 #include "gateway/internet_checksum.hpp"
+#include "gateway/ipv4_settings.hpp"
 #include "os/clock.hpp"
 #include "os/link_socket.hpp"
 
@@ -94,6 +95,19 @@ void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes
     adopt_route(now, clients_[1], route);
   }
   inherited_expiry_ = now + kInheritedLeaseLifetime;
+  if (clients_[1].selector.is_confirmed()) adopt_leases(routes);
+}
+
+void SessionDriver::adopt_leases(const std::vector<IpRoute>& routes) {
+  const std::set<IpAddress> addresses =
+      list_ipv4_addresses(netlink_client_, find_device(netlink_client_, kTunnelDeviceName));
+  std::uint32_t former_address = 0;
+  for (const IpRoute& route : routes) {
+    if (route.type == RTN_LOCAL && kIpv4LeaseSpace.contains(route.prefix))
+      former_address = parse_lease_address(route.prefix.address);
+  }
+  clients_[1].selector.adopt_leases(
+      addresses.size() == 1 ? parse_lease_address(addresses.begin()->address) : 0, former_address);
 }
 
 void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& route) {

@@ -642,23 +642,15 @@ def add_mark_rule(router, hook, rule):
         router.run_command(["nft", f"table inet own {{ {chain}; }}"])
 
 
-def fail_gateway_of_connections(network, hook, rule):
-    """Returns a home router, its client, and for each of SERVERS both ends of a connection through the former
-    gateway. That gateway's tunnel has failed, and works again."""
-    near, router, _, far = network.start_chain(4)
-    upstream = add_gateway(network, near)
-    add_gateway(network, far, 1)
-    host = add_home(network, router)
-    client = router if hook == "output" else host
+def wait_for_session(router, host, gateway):
+    wait_until(
+        lambda: all([send_datagram(host, server) for server in SERVERS])
+        and get_gateways(router) == {get_stable_address(gateway)}
+    )
 
-    def wait_for_gateway(gateway):
-        wait_until(
-            lambda: all([send_datagram(host, server) for server in SERVERS])
-            and get_gateways(router) == {get_stable_address(gateway)}
-        )
 
-    wait_for_gateway(near)
-    add_mark_rule(router, hook, rule)
+def open_connections(network, client, upstream):
+    """Returns both ends of a connection for each of SERVERS."""
     connections = []
     for address in SERVERS:
         listener, connection = (open_socket(end, address, socket.SOCK_STREAM) for end in (upstream, client))
@@ -667,8 +659,22 @@ def fail_gateway_of_connections(network, hook, rule):
         connection.settimeout(10)
         connection.connect(listener.getsockname())
         connections.append((connection, network.resources.enter_context(listener.accept()[0])))
+    return connections
+
+
+def fail_gateway_of_connections(network, hook, rule):
+    """Returns a home router, its client, and for each of SERVERS both ends of a connection through the former
+    gateway. That gateway's tunnel has failed, and works again."""
+    near, router, _, far = network.start_chain(4)
+    upstream = add_gateway(network, near)
+    add_gateway(network, far, 1)
+    host = add_home(network, router)
+    client = router if hook == "output" else host
+    wait_for_session(router, host, near)
+    add_mark_rule(router, hook, rule)
+    connections = open_connections(network, client, upstream)
     near.add_firewall_rule("prerouting", "udp dport 26903 drop")
-    wait_for_gateway(far)
+    wait_for_session(router, host, far)
     near.run_command("nft delete table inet test")
     return router, client, connections
 
@@ -678,6 +684,32 @@ def exchange_bytes(connection, server):
         sender.send(b"x")
         assert receiver in select.select([receiver, sender], [], [], 10)[0]
         assert receiver.recv(1) == b"x"
+
+
+def test_connections_survive_restarts_of_the_home_during_an_outage(network):
+    near, router, _, far = network.start_chain(4)
+    upstream = add_gateway(network, near)
+    host = add_home(network, router)
+    wait_for_session(router, host, near)
+    add_gateway(network, far, 1)
+    connections = open_connections(network, host, upstream) + open_connections(network, router, upstream)
+    lease = router.get_report("status")["ipv4_address"]
+
+    router.stop_daemon()
+    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    router.start_daemon()
+    # Without IPv4 packets, only the IPv6 session changes its gateway.
+    wait_until(lambda: send_datagram(host, SERVER) == "2001:db8:2::3")
+    assert "lookup 121" in router.run_command("ip -6 rule").stdout
+
+    wait_for_session(router, host, far)
+    router.stop_daemon()
+    router.start_daemon()
+    wait_for_session(router, host, far)
+    assert router.run_command(f"ip -4 route show table local {lease}").stdout
+    near.run_command("nft delete table inet test")
+    for ends in connections:
+        exchange_bytes(*ends)
 
 
 @mark_known_issue("a restored connection mark replaces the packet mark of a slot")

@@ -47,6 +47,11 @@ void GatewaySelector::adopt_gateway(Instant now, GatewayId id, std::uint32_t slo
   last_traffic_time_ = now;
 }
 
+void GatewaySelector::adopt_leases(std::uint32_t address, std::uint32_t former_address) {
+  ipv4_address_ = address;
+  if (former_gateway_.id != 0) former_gateway_.ipv4_address = former_address;
+}
+
 void GatewaySelector::forget_gateway() {
   // The connections are still marked with the slot if the same gateway returns.
   slot_ = std::exchange(*this, GatewaySelector(is_ipv4_, nonce_)).slot_;

@@ -60,6 +60,8 @@ class GatewaySelector {
   /// Continues the session of a previous daemon.
   void adopt_gateway(Instant now, GatewayId id, std::uint32_t slot);
   void adopt_former_gateway(GatewayId id) { former_gateway_ = {id}; }
+  /// Sets the leases of the adopted gateways, which may be silent. An unknown one is 0.
+  void adopt_leases(std::uint32_t address, std::uint32_t former_address);
   /// Continues without a session, with the slot that marks the connections of a previous daemon.
   void adopt_slot(std::uint32_t slot) { slot_ = slot; }
   void forget_gateway();
@@ -80,7 +82,7 @@ class GatewaySelector {
   [[nodiscard]] GatewayId get_gateway() const { return gateway_; }
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
   [[nodiscard]] bool is_bypassed() const { return is_bypassed_; }
-  /// Returns 0 until the confirmed gateway has sent the address.
+  /// Returns 0 until the confirmed gateway has sent the address, unless it was adopted.
   [[nodiscard]] std::uint32_t get_ipv4_address() const { return is_confirmed() ? ipv4_address_ : 0; }
   /// See SessionMessage::echo_address.
   [[nodiscard]] const std::optional<Ipv6Address>& get_echo_address() const { return echo_address_; }

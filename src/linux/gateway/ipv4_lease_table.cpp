@@ -18,6 +18,11 @@ Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address) {
   return make_ipv4_prefix(bytes, 32);
 }
 
+std::uint32_t parse_lease_address(const Ipv6Address& address) {
+  if (!kIpv4LeaseSpace.contains(Ipv6Prefix{address, 128})) return 0;
+  return boost::endian::load_big_u32(&address.at(address.size() - sizeof(std::uint32_t)));
+}
+
 Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
   Ipv4Lease* lease = find_lease(client_id);
   if (lease == nullptr) {

@@ -19,6 +19,8 @@ inline constexpr std::size_t kMaxIpv4LeaseCount = 4096;
 
 /// Returns the host prefix of `address`, which is in host byte order.
 Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address);
+/// Returns `address` in host byte order, or 0 if it is outside kIpv4LeaseSpace.
+std::uint32_t parse_lease_address(const Ipv6Address& address);
 
 struct Ipv4Lease {
   std::uint32_t address = 0;

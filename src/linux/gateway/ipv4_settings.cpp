@@ -70,8 +70,7 @@ void Ipv4Forwarding::enable_forwarding() const {
 
 bool is_ipv4_router() { return read_ipv4_setting("all", "forwarding") != 0; }
 
-bool set_ipv4_address(NetlinkClient& client, InterfaceIndex index,
-                      const std::optional<Ipv6Address>& address) {
+std::set<IpAddress> list_ipv4_addresses(NetlinkClient& client, InterfaceIndex index) {
   std::set<IpAddress> installed;
   const auto add_address = [&](const nlmsghdr& message) {
     const auto entry = parse_interface_address(message);
@@ -79,6 +78,12 @@ bool set_ipv4_address(NetlinkClient& client, InterfaceIndex index,
       installed.insert(*entry);
   };
   dump_both_families(client, RTM_GETADDR, 0, add_address, [&] { installed.clear(); });
+  return installed;
+}
+
+bool set_ipv4_address(NetlinkClient& client, InterfaceIndex index,
+                      const std::optional<Ipv6Address>& address) {
+  std::set<IpAddress> installed = list_ipv4_addresses(client, index);
   const bool is_missing = address && installed.erase({index, *address}) == 0;
   if (is_missing) queue_ipv4_address_request(client, RTM_NEWADDR, {index, *address});
   for (const IpAddress& entry : installed) queue_ipv4_address_request(client, RTM_DELADDR, entry);

@@ -40,6 +40,8 @@ class Ipv4Forwarding {
 /// Returns whether another program has enabled IPv4 forwarding for the whole host.
 bool is_ipv4_router();
 
+std::set<IpAddress> list_ipv4_addresses(NetlinkClient& client, InterfaceIndex index);
+
 /// Makes `address` the only IPv4 address of the interface. With the previous address, the kernel removes its
 /// masqueraded connections, and with the last one the IPv4 routes through the interface. Returns true if it
 /// changed anything.
