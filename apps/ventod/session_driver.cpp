@@ -112,8 +112,9 @@ void SessionDriver::adopt_leases(const std::vector<IpRoute>& routes) {
 
 void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& route) {
   const bool is_default = route.table == RT_TABLE_MAIN && route.metric == kTunnelDefaultMetric;
-  if (is_ipv4_prefix(route.prefix) == client.is_ipv4 &&
-      (is_default || route.metric == get_slot_metric(true))) {
+  const bool is_former = (route.table == get_slot_table(0) || route.table == get_slot_table(1)) &&
+                         route.metric == get_slot_metric(true);
+  if (is_ipv4_prefix(route.prefix) == client.is_ipv4 && (is_default || is_former)) {
     Session& session = is_default ? client.session : client.former_session;
     session.locator = route.locator;
     session.mtu = route.mtu;

@@ -66,6 +66,11 @@ def get_gateways(router):
     return {status["ipv6_gateway"], status["ipv4_gateway"]}
 
 
+def drop_tunnel_packets(gateway):
+    """Spares the forwarding probes on `lo`, without which `gateway` would refuse its clients after 4.5 s."""
+    gateway.add_firewall_rule("prerouting", 'iifname "mesh*" udp dport 26903 drop')
+
+
 def wait_for_default_route(router, neighbor):
     """Waits until the IPv6 default route of `router` leads to `neighbor`. Sends nothing to a gateway."""
     device = f"mesh-{neighbor.name}"
@@ -254,8 +259,8 @@ def test_download_stays_with_a_gateway_that_has_withdrawn_once(network, start):
         wait_until(has_gateway)
 
     def change_gateway(gateway, next_gateway):
-        gateway.add_firewall_rule("prerouting", "udp dport 26903 drop")
-        gateway.add_firewall_rule("postrouting", "udp dport 26903 drop")
+        drop_tunnel_packets(gateway)
+        gateway.add_firewall_rule("postrouting", 'oifname "mesh*" udp dport 26903 drop')
         wait_for_gateway(next_gateway)
         time.sleep(1)
         gateway.run_command("nft delete table inet test")
@@ -673,7 +678,7 @@ def fail_gateway_of_connections(network, hook, rule):
     wait_for_session(router, host, near)
     add_mark_rule(router, hook, rule)
     connections = open_connections(network, client, upstream)
-    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    drop_tunnel_packets(near)
     wait_for_session(router, host, far)
     near.run_command("nft delete table inet test")
     return router, client, connections
@@ -696,7 +701,7 @@ def test_connections_survive_restarts_of_the_home_during_an_outage(network):
     lease = router.get_report("status")["ipv4_address"]
 
     router.stop_daemon()
-    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    drop_tunnel_packets(near)
     router.start_daemon()
     # Without IPv4 packets, only the IPv6 session changes its gateway.
     wait_until(lambda: send_datagram(host, SERVER) == "2001:db8:2::3")
@@ -708,6 +713,24 @@ def test_connections_survive_restarts_of_the_home_during_an_outage(network):
     wait_for_session(router, host, far)
     assert router.run_command(f"ip -4 route show table local {lease}").stdout
     near.run_command("nft delete table inet test")
+    for ends in connections:
+        exchange_bytes(*ends)
+
+
+def test_restart_of_a_withdrawn_gateway_keeps_the_route_to_its_former_gateway(network):
+    router, host, connections = fail_gateway_of_connections(network, "prerouting", "counter")
+    assert router.reload_daemon(router.config_path.read_text() + '\nannounce = "::/0"') is None
+    wait_until(
+        lambda: "throw default dev lo table 123" in router.run_command("ip -6 route show table all").stdout
+    )
+    monitor = router.start_process(["ip", "-6", "monitor", "route"], stdout=subprocess.PIPE)
+    router.stop_daemon()
+    # An idle session has no route to the stable address of a gateway, which would supply its locator.
+    router.run_command("ip -6 route flush table main root fc00::/8 proto 119 dev vento-stable")
+    router.start_daemon()
+    wait_until(lambda: send_datagram(host, SERVER))
+    monitor.terminate()
+    assert "Deleted 2000::/3" not in monitor.communicate()[0]
     for ends in connections:
         exchange_bytes(*ends)
 
@@ -754,7 +777,7 @@ def test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks(network):
     wait_until_settled([near, router, far])
     add_mark_rule(router, "forward", "meta mark set ct mark")
     assert transfer_bytes(host, IPV4_SERVER, 1, 10)
-    near.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    drop_tunnel_packets(near)
     with expect_known_issue():
         wait_until(lambda: transfer_bytes(host, IPV4_SERVER), 6)
 
