@@ -95,7 +95,7 @@ void Bootstrap::poll() {
   if (!mover_.is_idle() || groups_.find_group(founded_group_) != nullptr || try_reclaim()) return;
 
   const auto target =
-      select_join_target(groups_, links_, 0, hint_ ? hint_->group : 0, mover_.get_destination());
+      select_join_target(groups_, links_, 0, hint_ ? hint_->get_group() : 0, mover_.get_destination());
   if (!target) {
     if (!election_.poll_election()) return;
     found_network();

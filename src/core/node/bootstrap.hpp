@@ -18,9 +18,13 @@ struct RestartHint {
   std::string host_name;
   /// See list_stored_identities.
   std::vector<GroupId> identity_groups;
+  /// Replaces `group`, which is then 0, during a name conflict. Version 0.2.0 thus sees an outdated hint and
+  /// writes one without `host_name`, which tells a later daemon that the stored conflict may have ended.
+  GroupId group_in_conflict = 0;
 
+  [[nodiscard]] GroupId get_group() const { return group != 0 ? group : group_in_conflict; }
   bool operator==(const RestartHint&) const = default;
-  VENTO_FIELDS(locator, group, host_name, identity_groups)
+  VENTO_FIELDS(locator, group, host_name, identity_groups, group_in_conflict)
 };
 
 /// Returns the groups of the connectivity identities that have lost a neighbor, since the kernel may have no

@@ -152,6 +152,13 @@ class Node::Components final : public LinkListener {
     if (context.get_next_pass() > context.now) retirement.poll();
   }
 
+  [[nodiscard]] RestartHint make_restart_hint(const Locator& locator) const {
+    RestartHint hint{locator.address, locator.group_ids.front(), names ? names->get_host_name() : "",
+                     list_stored_identities(groups, context.now, stored_hint)};
+    if (names && names->get_conflicting_owner() != 0) std::swap(hint.group, hint.group_in_conflict);
+    return hint;
+  }
+
   void collect_state(Output& output) {
     gossip.update_summary(bootstrap.get_boot_state());
     kernel_table.collect_changes(output.replaced_routes, output.removed_routes);
@@ -168,10 +175,7 @@ class Node::Components final : public LinkListener {
     }
     if (current.empty()) {
       current = bootstrap.get_inherited_locators();
-    } else if (const RestartHint hint{current.front().address, current.front().group_ids.front(),
-                                      names ? names->get_host_name() : "",
-                                      list_stored_identities(groups, context.now, stored_hint)};
-               hint != stored_hint) {
+    } else if (const RestartHint hint = make_restart_hint(current.front()); hint != stored_hint) {
       stored_hint = hint;
       output.restart_hint = encode_message(hint);
     }
