@@ -119,10 +119,12 @@ def run_replica_failure(seed: int, kills_group: bool, node_count: int = 100) -> 
         mesh.wait_until(lambda: mesh.get_progress().t > failure_s and mesh.get_progress().settled, 60)
         pairs = _draw_new_pairs(survivors, 1000, seed)
         with closing(StableProber(mesh, set(survivors))) as prober:
+            previous_wait_s = mesh.get_total_rtnl_wait_s()
             delays = _measure_delays(mesh, prober, [pair[::-1] for pair in pairs])
     return {
         "destroyed_record_count": sum(statuses[node]["stored_record_count"] for node in failed_nodes),
         "lookup_count": len(pairs),
         "failed_count": len(pairs) - len(delays),
-        "max_delay_s": round(max(delays.values()), 3),
+        "max_delay_s": round(max(delays.values(), default=0), 3),
+        "rtnl_wait_s": round(mesh.get_total_rtnl_wait_s() - previous_wait_s, 3),
     }

@@ -142,6 +142,10 @@ class Mesh:
     def get_progress(self) -> Progress:
         return self._follower.progress
 
+    def get_total_rtnl_wait_s(self) -> float:
+        """Returns the sum of the lab's completed waits for the RTNL lock."""
+        return self._monitor.total_rtnl_wait_s
+
     def wait_until(self, condition: Callable[[], object], timeout_s: float) -> bool:
         """Returns whether `condition` became true. Raises LabError if a daemon or a worker fails."""
         deadline_s = self.record.get_time() + timeout_s

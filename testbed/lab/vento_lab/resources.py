@@ -35,6 +35,7 @@ class ResourceMonitor:
         self._cpu_percent = 0.0
         self._sample_count = 0
         self._max_rtnl_wait_s = 0.0
+        self.total_rtnl_wait_s = 0.0
         # By process ID.
         self._peak_rss_kib: dict[int, int] = {}
         self._initial_cpu_times_s: dict[int, float] = {}
@@ -63,7 +64,9 @@ class ResourceMonitor:
         start_s = self._record.get_time()
         if interfaces := _libc.if_nameindex():
             _libc.if_freenameindex(ctypes.c_void_p(interfaces))
-        self._max_rtnl_wait_s = max(self._max_rtnl_wait_s, self._record.get_time() - start_s)
+        wait_s = self._record.get_time() - start_s
+        self._max_rtnl_wait_s = max(self._max_rtnl_wait_s, wait_s)
+        self.total_rtnl_wait_s += wait_s
 
     def record_summary(self) -> None:
         self._record.write_line("metric", name="rtnl_wait_max_s", value=round(self._max_rtnl_wait_s, 3))
