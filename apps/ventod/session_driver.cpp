@@ -352,10 +352,12 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
     GatewayView view = node_.find_gateways(client.is_ipv4);
     std::erase_if(view.candidates, [&](GatewayId id) { return !policy.accepts_gateway(id); });
     // The routes to other gateways may hide a listed one.
+    std::vector<GatewayId> hidden_gateways;
     for (const GatewayId id : policy.gateway_ids) {
       if (std::ranges::count(view.candidates, id) == 0 && id != tunnel_driver_.get_directory().get_id())
-        view.candidates.push_back(id);
+        hidden_gateways.push_back(id);
     }
+    std::ranges::copy(hidden_gateways, std::back_inserter(view.candidates));
     has_seen_gateway_ |= !view.candidates.empty();
     const TrafficCounts counts = has_seen_gateway_ && firewall != nullptr
                                      ? firewall->read_traffic_counts(client.is_ipv4)
@@ -372,6 +374,7 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
                                 : std::min(client.route_deadline, now + kDefaultRouteTimeout);
     const GatewaySelector::Input input{
         .candidates = std::move(view.candidates),
+        .hidden_gateways = std::move(hidden_gateways),
         .routed_gateway = view.routed_gateway,
         .needs_locator = std::ranges::count(view.prefixes, kDefaultPrefix, &GatewayPrefix::prefix) != 0,
         .has_sent = has_increased(&TrafficCounts::sent),
@@ -465,7 +468,9 @@ void SessionDriver::append_client_routes(const Client& client, const Ipv6Prefix&
     const std::uint32_t slot = client.selector.get_slot() ^ (is_former ? 1 : 0);
     const InterfaceIndex index = is_fragmented ? table.get_lookup_index() : table.get_tunnel_index();
     // An outer packet has the mark of the inner one, and must not match the route of a slot.
-    if (client.former_session.gateway_id != 0) {
+    // Without the route of its slot, a fragmented session's small packets reach the rule that keeps them in
+    // the kernel, and the others follow the default route.
+    if (client.former_session.gateway_id != 0 && !is_fragmented) {
       routes.push_back({.prefix = client.is_ipv4 ? kIpv4Space : kGlobalSpace,
                         .table = get_slot_table(slot),
                         .metric = get_slot_metric(is_former),

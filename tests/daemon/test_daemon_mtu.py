@@ -1,5 +1,7 @@
 """Transfers over links with a small MTU, and over links that pass less than their MTU."""
 
+import select
+import signal
 import subprocess
 import sys
 import time
@@ -7,9 +9,10 @@ import time
 import pytest
 from daemon_network import start_mesh, wait_until
 from edge_network import SERVER as INTERNET_SERVER
-from edge_network import add_lan, run_script, send_datagram, start_server
+from edge_network import add_lan, run_script, send_datagram, start_server, transfer_bytes
+from edge_traffic import open_socket
 from known_issues import expect_known_issue, mark_known_issue
-from test_daemon_sessions import add_gateway, get_gateways
+from test_daemon_sessions import add_gateway, drop_tunnel_packets, get_gateways
 
 TRANSFER_SIZE = 2_000_000
 SERVER = f"""
@@ -59,6 +62,20 @@ def test_stable_addresses_work_over_a_link_with_a_small_mtu(network, link_index,
     assert count_downloaded_bytes(first, last, get_stable_address(last)) == TRANSFER_SIZE
 
 
+@mark_known_issue("packets of 1,225 to 1,280 bytes are lost until the path MTU to a locator is known")
+def test_first_packet_of_the_minimum_mtu_crosses_a_distant_link_with_that_mtu(network):
+    first, relay, last = hosts = network.add_chain(3)
+    set_link_mtu(relay, last, 1280)
+    start_mesh(hosts)
+    address = get_stable_address(last)
+    sender, receiver = open_socket(first, address), open_socket(last, address)
+    receiver.bind(("::", 0))
+    wait_until(lambda: first.send_ping(address))
+    sender.sendto(bytes(1232), (address, receiver.getsockname()[1]))
+    with expect_known_issue():
+        assert select.select([receiver], [], [], 3)[0]
+
+
 def test_packets_of_the_minimum_mtu_pass_after_an_own_link_has_shrunk(pair):
     address = get_stable_address(pair[1])
     wait_until(lambda: pair[0].send_ping(address))
@@ -104,7 +121,7 @@ def pin_connections(network, router, near_gateway, far_gateway):
         lambda: send_datagram(router, INTERNET_SERVER)
         and get_stable_address(near_gateway) in get_gateways(router)
     )
-    near_gateway.add_firewall_rule("prerouting", "udp dport 26903 drop")
+    drop_tunnel_packets(near_gateway)
     wait_until(
         lambda: send_datagram(router, INTERNET_SERVER)
         and get_stable_address(far_gateway) in get_gateways(router)
@@ -124,6 +141,21 @@ def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit)
     router.add_firewall_rule("input", "icmpv6 type packet-too-big ct state != related drop")
     server = near_gateway if is_transit else router
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
+
+
+def test_small_segments_need_no_daemon_after_a_failover_to_a_path_with_the_minimum_mtu(network):
+    near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
+    set_link_mtu(relay, far_gateway, 1280)
+    start_mesh(hosts)
+    pin_connections(network, router, near_gateway, far_gateway)
+    wait_until(lambda: router.send_ping(f"-M do -s 1232 {INTERNET_SERVER}"))
+    wait_until(lambda: "2000::/3" in router.run_command("ip -6 route show table 128", check=False).stdout)
+    wait_until(lambda: "vento_small" in router.run_command("nft list tables").stdout)
+    assert transfer_bytes(router, INTERNET_SERVER, 100_000, 10)
+    router.daemon.send_signal(signal.SIGSTOP)
+    has_transferred = transfer_bytes(router, INTERNET_SERVER, 1, 5)
+    router.daemon.send_signal(signal.SIGCONT)
+    assert has_transferred
 
 
 def bridge_mesh_interface(host, peer):

@@ -4,6 +4,7 @@ import re
 import select
 import signal
 import socket
+import struct
 import subprocess
 import time
 from contextlib import contextmanager, suppress
@@ -303,6 +304,20 @@ def test_idle_home_contacts_its_gateway_only_after_a_restart(network, pair):
     router.add_firewall_rule("output", "udp dport 26904 counter")
     time.sleep(41)
     assert "packets 0 " in router.run_command("nft list table inet test").stdout
+
+
+def test_idle_home_renews_its_lease_with_a_listed_gateway_that_a_relay_refuses(network):
+    gateway, relay, router = network.start_chain(3)
+    assert relay.reload_daemon('accept-gateways = "fc00:1:2:3::1"') is None
+    add_gateway(network, gateway)
+    setting = add_lan(network, router)[1]
+    assert router.reload_daemon(f'{setting}accept-gateways = "{get_stable_address(gateway)}"') is None
+    wait_until(lambda: get_gateways(router) == {get_stable_address(gateway)})
+    # The renewals that follow the start of a session must be over.
+    time.sleep(2)
+    gateway.stop_daemon()
+    gateway.start_daemon()
+    wait_until(lambda: gateway.get_report("status")["ipv4_lease_count"] == 1, 70)
 
 
 def test_verification_of_the_health_check_host_is_no_traffic(network, pair):
@@ -756,6 +771,29 @@ def test_connection_on_the_former_gateway_survives_a_flush_of_the_routing_rules(
     router.daemon.send_signal(signal.SIGCONT)
     with expect_known_issue():
         assert server in select.select([server, connection], [], [], 10)[0]
+
+
+def flush_tracked_connections(router):
+    """Does what `conntrack -F` does."""
+    netlink_netfilter, delete_connections, request_with_acknowledgment = 12, 0x102, 5
+    with router.namespace.enter(), socket.socket(
+        socket.AF_NETLINK, socket.SOCK_RAW, netlink_netfilter
+    ) as client:
+        client.send(struct.pack("=IHH12x", 20, delete_connections, request_with_acknowledgment))
+        assert struct.unpack_from("=16xi", client.recv(100)) == (0,)
+
+
+@mark_known_issue("a flush of the tracked connections erases their slots")
+def test_connection_on_the_present_gateway_survives_a_flush_of_the_tracked_connections(network):
+    router, host, _ = fail_gateway_of_connections(network, "prerouting", "counter")
+    connection = open_socket(host, SERVER, socket.SOCK_STREAM)
+    connection.settimeout(10)
+    connection.connect((SERVER, PORT))
+    flush_tracked_connections(router)
+    connection.sendall(b"1".zfill(12) + b"x")
+    with expect_known_issue():
+        assert select.select([connection], [], [], 10)[0]
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == 0
 
 
 @mark_known_issue("the rule of a slot precedes the owner's rules of the default priority")

@@ -117,6 +117,7 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   }
   if (!std::ranges::is_permutation(candidates_, input.candidates)) next_probe_ = {};
   candidates_ = input.candidates;
+  hidden_gateways_ = input.hidden_gateways;
   if (!is_confirmed()) update_provisional_gateway(now, input);
   if (is_idle()) return {};
   observe_traffic(now, input);
@@ -283,8 +284,8 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   ipv4_address_ = reply.ipv4_address;
   echo_address_ = reply.echo_address;
   last_reply_time_ = now;
-  const Duration interval =
-      has_gateway(candidates_, gateway_) ? kSessionRenewalInterval : kUnlistedRenewalInterval;
+  const bool has_offer = has_gateway(candidates_, gateway_) && !has_gateway(hidden_gateways_, gateway_);
+  const Duration interval = has_offer ? kSessionRenewalInterval : kUnlistedRenewalInterval;
   next_renewal_ = previous_sample ? now + interval : now;
   clear_suspicion();
   return false;

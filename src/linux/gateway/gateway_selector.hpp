@@ -29,6 +29,8 @@ class GatewaySelector {
   struct Input {
     /// The gateways that accept sessions, nearest first.
     std::vector<GatewayId> candidates;
+    /// The candidates whose offer does not arrive, so that `epoch` does not show their restart.
+    std::vector<GatewayId> hidden_gateways;
     /// The origin of the hop-by-hop default route, which carries the packets until a gateway is confirmed.
     std::optional<GatewayId> routed_gateway;
     /// That route states that its origin has no tunnel.
@@ -131,6 +133,7 @@ class GatewaySelector {
   Duration round_trip_{};
   std::optional<Duration> last_sample_;
   std::vector<GatewayId> candidates_;
+  std::vector<GatewayId> hidden_gateways_;
   Instant last_traffic_time_{};
   Instant last_reply_time_{};
   Instant next_renewal_{};
