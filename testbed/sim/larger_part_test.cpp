@@ -55,6 +55,33 @@ TEST(LargerPart, KeepsItsLocatorsIfABridgeFailsAgainAfterTheSmallerPartHasReturn
   }
 }
 
+TEST(LargerPart, KeepsItsLocatorsIfTheSmallerPartReturnsWhileItCountsAsLost) {
+  constexpr NodeIndex kTownSize = 7;
+  for (std::uint64_t seed = 1; seed <= 12; ++seed) {
+    RunInput input{{}, {.seed = seed}};
+    add_star(input.scenario, kTownSize);
+    const NodeIndex village = add_star(input.scenario, kTownSize - 1);
+    const auto bridge = static_cast<LinkIndex>(input.scenario.links.size());
+    input.scenario.links.push_back({0, village, false});
+    // The route of a returning node must arrive later than its grant.
+    for (ScenarioLink& link : input.scenario.links) {
+      link.delay_ms = 3;
+      link.rate_kbit = 12'000;
+    }
+    Mesh mesh(input);
+    mesh.start_hosts();
+    mesh.get_scheduler().run_until(10s);
+    mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{bridge, 0}}});
+    mesh.get_scheduler().run_until(20s);
+    const auto locators = list_locators(mesh, kTownSize);
+    mesh.apply_operation({.kind = OperationKind::kLinkDown, .links = {{bridge, 0}}});
+    mesh.get_scheduler().run_until(36s);
+    mesh.apply_operation({.kind = OperationKind::kLinkUp, .links = {{bridge, 0}}});
+    mesh.get_scheduler().run_until(70s);
+    EXPECT_TRUE(list_locators(mesh, kTownSize) == locators) << "seed " << seed;
+  }
+}
+
 TEST(LargerPart, KeepsItsLocatorsWhileLeavesRebootRepeatedly) {
   constexpr NodeIndex kNodeCount = 16;
   RunInput input;

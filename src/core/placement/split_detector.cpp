@@ -43,12 +43,23 @@ void SplitDetector::update_counts() {
 }
 
 // A node uses its first locator at once, so a split may come between that and the arrival of its route.
-std::uint32_t SplitDetector::count_arriving_nodes(const SlotTable& committed_table) const {
-  if (counts_.lost == 0 || group_.level > 1) return 0;
-  return static_cast<std::uint32_t>(std::ranges::count_if(table_.slots, [&](const Slot& slot) {
-    return allocator_.is_arriving(slot, kLostNodeLifetime) &&
-           std::ranges::count(committed_table.slots, slot.grant, &Slot::grant) > 0;
-  }));
+// A grant that is committed after a loss is no part of that loss.
+void SplitDetector::update_arriving_grants(const SlotTable& committed_table) {
+  if (group_.level > 1) return;
+  const std::uint32_t previous_lost_count = previous_counts_.value_or(NodeCounts{}).lost;
+  const bool has_new_loss = counts_.lost > previous_lost_count;
+  if (has_new_loss) {
+    arriving_grants_.clear();
+    for (const Slot& slot : committed_table.slots) arriving_grants_.push_back(slot.grant);
+  }
+  std::erase_if(arriving_grants_, [&](GrantId grant) {
+    const Slot* slot = table_.find_slot(&Slot::grant, grant);
+    return counts_.lost == 0 || slot == nullptr || !allocator_.is_arriving(*slot, kLostNodeLifetime);
+  });
+  if (!has_new_loss || state_ != State::kMajority) return;
+  // Each replaces a node of the decided loss, as it would if its route had arrived.
+  const std::size_t missing_count = previous_lost_count - returned_count_;
+  arriving_grants_.resize(arriving_grants_.size() - std::min(arriving_grants_.size(), missing_count));
 }
 
 NodeCounts SplitDetector::get_awaited_counts() const {
@@ -77,8 +88,9 @@ void SplitDetector::poll(const SlotTable& committed_table) {
   // The children forget their losses after kLostNodeLifetime, which a delayed decision outlasts.
   if (std::chrono::seconds(table_.hold_seconds) >= kMinRepairHoldTime)
     counts_.lost = std::max(counts_.lost, table_.baseline - std::min(table_.baseline, counts_.reachable));
+  update_arriving_grants(committed_table);
   update_returned_count();
-  counts_.lost += count_arriving_nodes(committed_table);
+  counts_.lost += static_cast<std::uint32_t>(arriving_grants_.size());
   const std::uint32_t peak_count = counts_.reachable + counts_.lost - returned_count_;
   const bool has_large_loss = kLargeLossRatio * std::uint64_t{counts_.lost} > counts_.reachable;
   loss_timer_.update(context_, has_large_loss);

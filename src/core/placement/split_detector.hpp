@@ -56,7 +56,7 @@ class SplitDetector {
   void update_counts();
   void update_slot(Slot& slot);
   void update_returned_count();
-  [[nodiscard]] std::uint32_t count_arriving_nodes(const SlotTable& committed_table) const;
+  void update_arriving_grants(const SlotTable& committed_table);
   void begin_hold(std::uint32_t baseline);
   void update_hold_seconds();
   void start_count(State state);
@@ -71,6 +71,8 @@ class SplitDetector {
   /// Both outlast the slot, since the lost nodes may still have locators in this group.
   std::map<Position, Loss> lost_children_;
   std::map<GrantId, Loss> child_losses_;
+  /// The grants of the nodes that count as lost although they have never had a route.
+  std::vector<GrantId> arriving_grants_;
   NodeCounts counts_;
   /// `counts_` at the latest update_returned_count, without the arriving nodes.
   std::optional<NodeCounts> previous_counts_;

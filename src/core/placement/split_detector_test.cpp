@@ -53,6 +53,14 @@ class SplitDetectorTest : public testing::Test, public TestLayers {
     answer_count(holder_count, former_count);
   }
 
+  /// Grants slots to `node_count` nodes whose routes do not arrive.
+  void add_arriving_nodes(std::uint32_t node_count) {
+    for (HolderId holder = 100; holder < 100 + node_count; ++holder)
+      allocator.handle_request({.group = group.id, .holder = holder, .grant = holder, .lease_duration = 300s},
+                               {neighbor});
+    ASSERT_EQ(table.slots.back().holder, 100 + node_count - 1);
+  }
+
   void replace_coordinator() {
     std::destroy_at(&detector);
     std::construct_at(&detector, services, group, table, allocator);
@@ -214,6 +222,39 @@ TEST_F(SplitDetectorTest, JoinersThatAreFirstReportedAsLostRaiseTheBaseline) {
   table.slots.front().counts = {20, 18};
   advance_time(kCountDelay);
   EXPECT_EQ(table.baseline, 43U);
+}
+
+TEST_F(SplitDetectorTest, NodesThatAreGrantedASlotBeforeALossArePartOfIt) {
+  add_arriving_nodes(3);
+  const std::vector<Slot> arriving_slots = table.slots;
+  add_children(7, 6);
+  table.slots.insert(table.slots.end(), arriving_slots.begin(), arriving_slots.end());
+  advance_time(kCountDelay);
+  EXPECT_EQ(table.baseline, 16U);
+}
+
+TEST_F(SplitDetectorTest, NodesThatAreGrantedASlotAfterALossAreNoFurtherLoss) {
+  add_children(7, 6);
+  advance_time(kCountDelay);
+  answer_count(7, 7);
+  add_arriving_nodes(2);
+  advance_time(kCountDelay);
+  EXPECT_FALSE(has_count_request());
+  EXPECT_EQ(detector.get_reported_counts(), (NodeCounts{7, 6}));
+}
+
+TEST_F(SplitDetectorTest, NodesThatAreLostAgainBeforeTheirRoutesArriveCountOnce) {
+  add_children(7, 6);
+  advance_time(kCountDelay);
+  answer_count(7, 7);
+  table.slots.front().counts = {9};
+  add_arriving_nodes(2);
+  advance_time(kCountDelay);
+  table.slots.front().counts = {7, 2};
+  advance_time({});
+  answer_count(7, 7);
+  EXPECT_FALSE(detector.is_undecided());
+  EXPECT_EQ(table.baseline, 13U);
 }
 
 TEST_F(SplitDetectorTest, ASuccessorContinuesTheHold) {
