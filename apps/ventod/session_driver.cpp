@@ -53,6 +53,16 @@ IpRoute make_slot_record(bool is_ipv4) {
 /// Returns the metric of a route in the table of a slot.
 std::uint32_t get_slot_metric(bool is_former) { return is_former ? 2 : 1; }
 
+/// Returns the IPv6 route that remains for a former gateway's packets if the tunnel device goes down. The
+/// default route of a fragmented session remains too, and leads to another gateway.
+IpRoute make_slot_blackhole(std::uint32_t slot) {
+  return {.prefix = kGlobalSpace,
+          .table = get_slot_table(slot),
+          .metric = get_slot_metric(true) + 1,
+          .interface_index = kLoopbackIndex,
+          .type = RTN_BLACKHOLE};
+}
+
 /// The kernel ignores a discovered path MTU when it forwards IPv4, so each message of a session puts the
 /// present one into the route.
 std::uint32_t query_ipv4_mtu(const Ipv6Address& locator) {
@@ -485,6 +495,8 @@ void SessionDriver::append_client_routes(const Client& client, const Ipv6Prefix&
                         .interface_index = index,
                         .locator = locator,
                         .mtu = mtu});
+    } else if (!client.is_ipv4) {
+      routes.push_back(make_slot_blackhole(slot));
     } else if (ipv4_address != 0) {
       // The node's own connections are bound to the former lease.
       routes.push_back({.prefix = make_ipv4_host_prefix(ipv4_address),

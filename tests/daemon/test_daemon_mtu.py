@@ -143,7 +143,8 @@ def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit)
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
 
-def test_small_segments_need_no_daemon_after_a_failover_to_a_path_with_the_minimum_mtu(network):
+def fail_over_to_fragmented_session(network):
+    """Returns a router whose former gateway has slot 0."""
     near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
     set_link_mtu(relay, far_gateway, 1280)
     start_mesh(hosts)
@@ -151,6 +152,23 @@ def test_small_segments_need_no_daemon_after_a_failover_to_a_path_with_the_minim
     wait_until(lambda: router.send_ping(f"-M do -s 1232 {INTERNET_SERVER}"))
     wait_until(lambda: "2000::/3" in router.run_command("ip -6 route show table 128", check=False).stdout)
     wait_until(lambda: "vento_small" in router.run_command("nft list tables").stdout)
+    return router
+
+
+def test_former_gateway_packets_take_no_fragmented_session_while_the_tunnel_is_down(network):
+    router = fail_over_to_fragmented_session(network)
+    query = f"ip route get {INTERNET_SERVER} mark 0x5000000"
+    assert "dev vento-stable" in router.run_command(query).stdout
+    router.daemon.send_signal(signal.SIGSTOP)
+    router.run_command("ip link set vento-stable down")
+    route = router.run_command(query, check=False).stdout
+    router.daemon.send_signal(signal.SIGCONT)
+    assert route == ""
+    wait_until(lambda: "dev vento-stable" in router.run_command(query, check=False).stdout)
+
+
+def test_small_segments_need_no_daemon_after_a_failover_to_a_path_with_the_minimum_mtu(network):
+    router = fail_over_to_fragmented_session(network)
     assert transfer_bytes(router, INTERNET_SERVER, 100_000, 10)
     router.daemon.send_signal(signal.SIGSTOP)
     has_transferred = transfer_bytes(router, INTERNET_SERVER, 1, 5)

@@ -732,6 +732,29 @@ def test_connections_survive_restarts_of_the_home_during_an_outage(network):
         exchange_bytes(*ends)
 
 
+def test_handshakes_during_failovers_complete(network):
+    near, router, _, far = network.start_chain(4)
+    add_gateway(network, near)
+    host = add_home(network, router)
+    wait_for_session(router, host, near)
+    add_gateway(network, far, 1)
+    for gateway, next_gateway in [(near, far), (far, near)]:
+        connections = [open_socket(host, server, socket.SOCK_STREAM) for server in SERVERS * 100]
+        drop_tunnel_packets(gateway)
+        # The SYNs and their retransmissions are spread, so that some coincide with the change of the gateway.
+        for connection, server in zip(connections, SERVERS * 100, strict=True):
+            connection.setblocking(False)
+            connection.connect_ex((server, PORT))
+            time.sleep(0.005)
+        for connection in connections:
+            connection.settimeout(30)
+            connection.sendall(b"1".zfill(12) + b"x")
+            assert connection.recv(1)
+            connection.close()
+        wait_for_session(router, host, next_gateway)
+        gateway.run_command("nft delete table inet test")
+
+
 def test_restart_of_a_withdrawn_gateway_keeps_the_route_to_its_former_gateway(network):
     router, host, connections = fail_gateway_of_connections(network, "prerouting", "counter")
     assert router.reload_daemon(router.config_path.read_text() + '\nannounce = "::/0"') is None

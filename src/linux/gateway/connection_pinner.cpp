@@ -25,6 +25,10 @@ constexpr int kPinnedTranslationPriority = 109;
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
 
+bool needs_guard(const ConnectionPinner::State& state) {
+  return state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway;
+}
+
 /// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
 void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
   for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
@@ -65,8 +69,11 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
       (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
     stable_prefix_.reset();
     mesh_bridges_ = mesh_bridges;
+    // Two tables that differ would route a SYN by one slot, and store the other in its connection.
+    if (state != state_ && needs_guard(state_) && table_.is_present())
+      guard_table_.replace_content([](NftablesTable&) {});
     replace_table(state, stable_prefix);
-    if (state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway) {
+    if (needs_guard(state)) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
     } else {
       guard_table_.remove_table();
@@ -164,8 +171,16 @@ void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain,
                                         const GatewaySlots& slots) {
   table.queue_chain(chain);
   table.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
-  table.queue_rule(chain).match_tcp_syn().set_connection_mark(
-      kSlotBit | kHandshakeBit | kIpv4Bit, slots.slot * kSlotBit | (is_ipv4 ? kHandshakeBit | kIpv4Bit : 0));
+  if (is_ipv4) {
+    // A repeated SYN keeps its translation, and so the slot by which remove_stale_connections finds it.
+    table.queue_rule(chain)
+        .match_tcp_syn()
+        .match_connection_mark(kIpv4Bit, 0)
+        .set_connection_mark(kSlotBit | kIpv4Bit, slots.slot * kSlotBit | kIpv4Bit);
+    table.queue_rule(chain).match_tcp_syn().set_connection_mark(kHandshakeBit, kHandshakeBit);
+  } else {
+    table.queue_rule(chain).match_tcp_syn().set_connection_mark(kSlotBit | kIpv4Bit, slots.slot * kSlotBit);
+  }
   for (const std::uint32_t slot : {0, 1}) {
     if (slots.has_former_gateway)
       table.queue_rule(chain)
