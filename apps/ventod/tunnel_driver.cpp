@@ -243,8 +243,10 @@ void TunnelDriver::apply_output(const DirectoryOutput& output) {
   // A failed send is a lost packet, which the directory or the transport protocol repeats.
   for (const DirectDatagram& datagram : output.datagrams)
     socket_.send_datagram({.destination = datagram.locator, .payload = datagram.payload}, kDirectoryPort);
-  for (const Bytes& packet : output.packets)
-    std::ignore = write(lookup_device_.get(), packet.data(), packet.size());
+  for (const Bytes& packet : output.packets) {
+    if (!fragmenter_.send_buffered_packet(packet))
+      std::ignore = write(lookup_device_.get(), packet.data(), packet.size());
+  }
 }
 
 }  // namespace vento

@@ -7,6 +7,7 @@
 #include <bit>
 #include <cstring>
 
+#include "directory/limits.hpp"
 #include "os/clock.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
@@ -19,6 +20,13 @@ constexpr std::size_t kMaxQuoteSize = 256;
 constexpr std::uint8_t kStablePrefixLength = 64;
 constexpr int kMaxErrorsPerDispatch = 64;
 constexpr std::size_t kMaxUnreachableLocatorCount = 1024;
+/// A packet of up to this size fits every path after encapsulation.
+constexpr std::size_t kMaxUnfragmentedSize = kMinInnerMtu - kTunnelOverhead;
+/// Exceeds the number of larger packets that the lookup buffer holds.
+constexpr std::size_t kMaxSentPacketCount = 256;
+/// Holds an error for each of those packets.
+constexpr int kErrorBufferSize = 512 << 10;
+constexpr Duration kInheritanceDuration = 30s;
 /// VXLAN-GPE: the flags I and P, the next protocol IPv6, and the network identifier.
 constexpr std::array<std::uint8_t, 8> kVxlanHeader{0x0c, 0, 0, 2, 0, 0, kVxlanNetworkId, 0};
 
@@ -60,6 +68,7 @@ Fragmenter::Fragmenter()
   ICMP6_FILTER_SETPASS(ICMP6_PACKET_TOO_BIG, &filter);
   ICMP6_FILTER_SETPASS(ICMP6_DST_UNREACH, &filter);
   set_socket_option(error_socket_, IPPROTO_ICMPV6, ICMP6_FILTER, filter);
+  set_buffer_sizes(error_socket_, kErrorBufferSize);
 }
 
 bool Fragmenter::update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6Address>& locator) {
@@ -69,30 +78,60 @@ bool Fragmenter::update_route(const Ipv6Prefix& prefix, const std::optional<Ipv6
     routes_.erase(prefix);
     return false;
   }
-  const bool is_fragmented = query_inner_mtu(*locator) < kMinInnerMtu;
-  routes_[prefix] = {*locator, is_fragmented};
-  if (is_fragmented) fragmented_routes_[destination] = *locator;
-  return is_fragmented;
+  const Instant now = read_clock();
+  Route& route = routes_[prefix];
+  // The kernel has no path MTU for a new locator, and only this class can repeat the packets that discover
+  // it.
+  if (std::exchange(route.locator, *locator) != *locator && route.is_fragmented)
+    route.inheritance_deadline = now + kInheritanceDuration;
+  route.is_fragmented = now < route.inheritance_deadline || query_inner_mtu(*locator) < kMinInnerMtu;
+  if (route.is_fragmented) fragmented_routes_[destination] = *locator;
+  return route.is_fragmented;
 }
 
 bool Fragmenter::send_packet(ByteSpan packet) {
   const auto route = routes_.find(parse_destination_prefix(packet));
   if (route == routes_.end() || !route->second.is_fragmented) return false;
-  if (packet_observer_) packet_observer_(packet);
-  last_payload_.resize(kVxlanHeader.size() + packet.size());
-  std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, last_payload_.begin()).out);
-  // A failed send is a lost packet.
-  data_socket_.send_datagram({.destination = route->second.locator, .payload = last_payload_}, kTunnelPort);
+  encapsulate_packet(packet, route->second.locator);
   return true;
 }
 
-// The kernel forgets a path MTU after 10 min, so a sender with longer intervals would lose every packet.
+bool Fragmenter::send_buffered_packet(ByteSpan packet) {
+  if (packet.size() <= kMaxUnfragmentedSize || packet.size() > kMinInnerMtu) return false;
+  const auto route = routes_.find(parse_destination_prefix(packet));
+  if (route == routes_.end() || route->first.length != kStablePrefixLength) return false;
+  encapsulate_packet(packet, route->second.locator);
+  return true;
+}
+
+void Fragmenter::encapsulate_packet(ByteSpan packet, const Ipv6Address& locator) {
+  if (packet_observer_) packet_observer_(packet);
+  Bytes payload(kVxlanHeader.size() + packet.size());
+  std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, payload.begin()).out);
+  // A failed send is a lost packet.
+  data_socket_.send_datagram({.destination = locator, .payload = payload}, kTunnelPort);
+  if (packet.size() <= kMaxUnfragmentedSize) return;
+  const Instant now = read_clock();
+  remove_expired_packets(now);
+  if (sent_packets_.size() == kMaxSentPacketCount) sent_packets_.pop_front();
+  sent_packets_.push_back({now, std::move(payload)});
+}
+
+void Fragmenter::remove_expired_packets(Instant now) {
+  while (!sent_packets_.empty() && now - sent_packets_.front().send_time > kMaxPacketAge)
+    sent_packets_.pop_front();
+}
+
+// The kernel has no path MTU at first, and forgets it after 10 min. A sender cannot go below kMinInnerMtu.
 void Fragmenter::repeat_packet(ByteSpan quote, const Ipv6Address& locator) {
-  if (last_payload_.size() < kVxlanHeader.size() + quote.size() ||
-      !std::ranges::equal(quote, ByteSpan(last_payload_).subspan(kVxlanHeader.size(), quote.size())))
-    return;
-  data_socket_.send_datagram({.destination = locator, .payload = last_payload_}, kTunnelPort);
-  last_payload_.clear();
+  remove_expired_packets(read_clock());
+  static_assert(kMaxQuoteSize <= kMaxUnfragmentedSize);
+  const auto packet = std::ranges::find_if(sent_packets_, [&](const SentPacket& candidate) {
+    return std::ranges::equal(quote, ByteSpan(candidate.payload).subspan(kVxlanHeader.size(), quote.size()));
+  });
+  if (packet == sent_packets_.end()) return;
+  data_socket_.send_datagram({.destination = locator, .payload = packet->payload}, kTunnelPort);
+  sent_packets_.erase(packet);
 }
 
 void Fragmenter::receive_errors(const RouteHandler& reinstall_route, const RouteHandler& report_unreachable) {

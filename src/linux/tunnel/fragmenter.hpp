@@ -5,6 +5,7 @@
 // VXLAN device drops it instead, whereas a UDP socket fragments it.
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <map>
 
@@ -29,6 +30,8 @@ class Fragmenter {
   struct Route {
     Ipv6Address locator{};
     bool is_fragmented = false;
+    /// Until this time, the route is fragmented because the path to its previous locator required it.
+    Instant inheritance_deadline{};
   };
 
   using RouteHandler = std::function<void(const Ipv6Prefix& prefix, const Ipv6Address& locator)>;
@@ -50,10 +53,13 @@ class Fragmenter {
   [[nodiscard]] const std::map<Ipv6Prefix, Ipv6Address>& get_fragmented_routes() const {
     return fragmented_routes_;
   }
-  /// `observer` gets each packet that send_packet accepts.
+  /// `observer` gets each packet that send_packet or send_buffered_packet accepts.
   void set_packet_observer(std::function<void(ByteSpan)> observer) { packet_observer_ = std::move(observer); }
   /// Returns false, and sends nothing, unless the route of the IPv6 `packet` requires fragmentation.
   bool send_packet(ByteSpan packet);
+  /// Sends a packet that has waited for a lookup. Returns false, and sends nothing, unless it has a route to
+  /// a stable prefix and a size that only fragmentation takes over a path with the minimum MTU.
+  bool send_buffered_packet(ByteSpan packet);
 
   /// Readable after an ICMPv6 Packet Too Big or Destination Unreachable error. -1 without CAP_NET_RAW.
   [[nodiscard]] int get_descriptor() const { return error_socket_.get(); }
@@ -67,14 +73,23 @@ class Fragmenter {
   void send_error(std::uint8_t type, std::uint32_t parameter, ByteSpan packet);
 
  private:
+  struct SentPacket {
+    Instant send_time;
+    /// With the VXLAN header.
+    Bytes payload;
+  };
+
+  void encapsulate_packet(ByteSpan packet, const Ipv6Address& locator);
+  void remove_expired_packets(Instant now);
   void record_unreachable_error(ByteSpan outer_packet);
-  /// Sends the latest packet once more if it begins with `quote`.
+  /// Sends the oldest of `sent_packets_` that begins with `quote` once more.
   void repeat_packet(ByteSpan quote, const Ipv6Address& locator);
   void relay_error(ByteSpan packet, std::uint32_t inner_mtu);
 
   DatagramSocket data_socket_;
   FileDescriptor error_socket_;
-  Bytes last_payload_;
+  /// The recent packets that can cause a Packet Too Big error, oldest first.
+  std::deque<SentPacket> sent_packets_;
   std::map<Ipv6Prefix, Route> routes_;
   std::map<Ipv6Prefix, Ipv6Address> fragmented_routes_;
   std::function<void(ByteSpan)> packet_observer_;

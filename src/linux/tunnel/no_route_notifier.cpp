@@ -87,7 +87,7 @@ void NoRouteNotifier::find_unrouted_prefixes(Instant now) {
   for (std::size_t count = std::min(routes.size(), kMaxRoutesPerCheck); count > 0; --count, ++route) {
     if (route == routes.end()) route = routes.begin();
     checked_prefix_ = route->first;
-    const auto [locator, is_fragmented] = route->second;
+    const auto [locator, is_fragmented, inheritance_deadline] = route->second;
     const std::optional<std::uint32_t> path_mtu = query_path_mtu(locator);
     if (fragmenter_.has_unreachable_error(locator, now - kFailureLifetime) || !path_mtu)
       record_failure(now, checked_prefix_);
