@@ -83,6 +83,20 @@ def test_forged_source_gets_no_reply_from_the_internet_to_the_lan(network, pair)
     assert list_sources(host) == []
 
 
+def test_lan_that_matches_interfaces_is_open_only_to_replies(network, pair):
+    router, peer = pair
+    host, _ = add_lan_server(network, router, 'interfaces = ["mesh*", "lan*"]')
+    router.stop_daemon()
+    router.start_daemon()  # Without the flag that replaces `interfaces`.
+    start_server(peer)
+    wait_until(lambda: "lan-2" in [interface["name"] for interface in router.get_report("interfaces")])
+    address, peer_address = get_lan_address(router), get_stable_address(peer)
+    wait_until(lambda: send_datagram(host, peer_address) == address)
+    wait_until(lambda: peer.send_ping(address))
+    assert UdpFlow(peer, address).query_source(1) is None
+    assert list_sources(host) == []
+
+
 def test_flow_ends_with_the_exposure_of_its_host(network, pair):
     router, peer = pair
     _, setting = add_lan_server(network, router, 'expose = "::5"')

@@ -78,11 +78,18 @@ void queue_internet_chain(NftablesTable& table, const EdgePolicy& policy) {
   add_rule().drop_packet();
 }
 
-void queue_connection_chains(NftablesTable& table) {
+/// Matches the first packet of a connection from a mesh interface. The LAN interface is trusted, even if
+/// `interfaces` matches it too.
+RuleWriter match_mesh_origin(RuleWriter rule, const EdgePolicy& policy) {
+  if (!policy.lan_interface.empty())
+    rule.match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ);
+  return match_mesh_interface(rule.match_connection_status(IPS_CONFIRMED, 0), NFT_META_IIFNAME);
+}
+
+void queue_connection_chains(NftablesTable& table, const EdgePolicy& policy) {
   // The packets of the lookup device have passed this chain before.
   table.queue_base_chain("mark_origin", NF_INET_PRE_ROUTING, kMarkingPriority);
-  match_mesh_interface(table.queue_rule("mark_origin").match_connection_status(IPS_CONFIRMED, 0),
-                       NFT_META_IIFNAME)
+  match_mesh_origin(table.queue_rule("mark_origin"), policy)
       .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName), NFT_CMP_NEQ)
       .set_connection_mark(kMeshOriginBit, kMeshOriginBit);
 
@@ -259,7 +266,7 @@ void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
       .match_prefix(AddressField::kDestination, kStableSpace)
       .accept_packet();
   // The replies to such a forged source would reach the LAN from an uplink.
-  match_mesh_interface(add_rule().match_connection_status(IPS_CONFIRMED, 0), NFT_META_IIFNAME)
+  match_mesh_origin(add_rule(), policy)
       .match_prefix(AddressField::kSource, policy.stable_prefix)
       .match_prefix(AddressField::kSource, get_probe_source(false, policy.stable_prefix), NFT_CMP_NEQ)
       .drop_packet();
@@ -294,7 +301,7 @@ void queue_lan_router_chain(NftablesTable& table, const EdgePolicy& policy) {
 void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope) {
   if (!policy.lan_router_prefixes.empty()) queue_lan_router_chain(table, policy);
   queue_firewall_mark_chains(table, policy);
-  queue_connection_chains(table);
+  queue_connection_chains(table, policy);
   queue_mesh_chain(table, policy);
   queue_outside_chain(table, policy);
   table.queue_base_chain(kForwardChain, NF_INET_FORWARD);
