@@ -1,6 +1,7 @@
 """Start-up errors, reload, key rotation and the service manager protocol."""
 
 import socket
+from pathlib import Path
 
 import pytest
 from daemon_network import VENTOD, generate_key, wait_until, wait_until_settled
@@ -94,3 +95,23 @@ def test_reload_check_ignores_a_setting_that_the_daemon_has_as_a_flag(network):
     command = [VENTOD, "--open", "--socket", host.socket_path, "--check-reload", "mesh0"]
     assert "open: a change needs a restart" in host.run_command(command, check=False).stderr
     host.run_command([VENTOD, "--key-file", host.key_path, *command[2:]])
+
+
+@pytest.mark.parametrize("setting", ["", "lease-seconds = 100", "lease-seconds = 'soon'"])
+def test_service_reload_and_doctor_report_the_same_result(network, setting):
+    host = network.add_host()
+    host.start_daemon()
+    host.config_path.write_text(setting)
+    unit = (Path(__file__).parents[2] / "packaging/systemd/ventod.service.in").read_text()
+    commands = [line.partition("=")[2] for line in unit.splitlines() if line.startswith("ExecReload=")]
+    arguments = " ".join(map(str, [host.config_path, *host.files.list_ventod_options(), "'mesh*'"]))
+    script = (
+        " && ".join(commands)
+        .replace("@CMAKE_INSTALL_PREFIX@/bin/ventod", str(VENTOD))
+        .replace("/etc/vento/ventod.toml", arguments)
+        .replace("${MAINPID}", str(host.daemon.pid))
+    )
+    assert host.run_command(["sh", "-c", script], check=False).returncode == (2 if setting else 0)
+    wait_until(lambda: host.get_events("reloaded", "reload_failed"))
+    results = [row["result"] for row in host.get_report("doctor") if row["check"] == "config"]
+    assert results == ["failed" if setting else "ok"]

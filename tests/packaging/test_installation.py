@@ -123,4 +123,6 @@ def test_replaced_package_leaves_no_name_conflict(tmp_path, package):
 def test_service_unit_shares_the_host_name_and_reports_a_refused_reload(package_root):
     lines = (package_root / "usr/lib/systemd/system/ventod.service").read_text().splitlines()
     assert not [line for line in lines if line.startswith("ProtectHostname")]
-    assert next(line for line in lines if line.startswith("ExecReload")).endswith("--check-reload")
+    signal_line, check_line = (line for line in lines if line.startswith("ExecReload"))
+    assert "kill -HUP" in signal_line
+    assert check_line.startswith('ExecReload="/') and check_line.endswith("--check-reload")

@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from daemon_network import VENTOD, Network, generate_key
+from known_issues import expect_known_issue, mark_known_issue
 
 FILES_DIRECTORY = Path(__file__).parents[2] / "packaging/openwrt/vento/files"
 VALID_OPTIONS = "list interfaces 'mesh*'\nlist interfaces 'a\"b\\c$(d)'\noption lease_seconds '60'\n"
@@ -98,3 +99,20 @@ def test_system_does_not_follow_a_change_that_needs_a_restart(call_service, tmp_
     assert "lease-seconds: a change needs a restart" in output
     assert (tmp_path / "system_actions").read_text().split() == ["apply", "apply"]
     assert tomllib.loads((tmp_path / "generated/ventod.toml").read_text())["lease_seconds"] == "60"
+
+
+@mark_known_issue("the daemon does not learn of a UCI change that the init script refuses")
+def test_status_reports_a_refused_uci_change(call_service, tmp_path):
+    generated_path = tmp_path / "generated/ventod.toml"
+    with closing(Network()) as network:
+        host = network.add_host()
+        options = VALID_OPTIONS + f"option socket '{host.socket_path}'\n"
+        directory = host.state_directory
+        call_service("start", options, state_directory=directory)
+        host.config_path.write_text(generated_path.read_text())
+        host.start_daemon()
+        output = call_service("reload_service", options.replace("'60'", "'90'"), state_directory=directory)
+        assert "lease-seconds: a change needs a restart" in output and "signal vento * HUP" in output
+        reload_error = host.reload_daemon(generated_path.read_text())
+    with expect_known_issue():
+        assert reload_error is not None
