@@ -171,6 +171,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .dns_error = dns_server_.get_error(),
                                 .link_driver = link_driver_,
                                 .tunnel_driver = tunnel_driver_,
+                                .links = kernel_.get_links(),
                                 .interface_table = kernel_.get_interface_table(),
                                 .route_table = kernel_.get_route_table(),
                                 .kernel_counters = kernel_.get_counters(),

@@ -190,6 +190,17 @@ Json list_unmatched_globs(const ReportSources& sources) {
   return globs;
 }
 
+/// Returns why the existing `lan-interface` serves no host, or an empty string.
+std::string get_lan_error(const ReportSources& sources) {
+  for (const auto& [index, link] : sources.links) {
+    if (link.name != sources.config.lan_interface) continue;
+    if (index == kLoopbackIndex || link.is_tunnel_device()) return link.name + " cannot have LAN hosts";
+    if (link.is_port) return link.name + " is a port of a bridge or bond; name its master instead";
+    if (!link.is_up) return link.name + " is administratively down";
+  }
+  return sources.tunnel_driver.get_lan_error();
+}
+
 void describe_gateways(Json& report, const ReportSources& sources) {
   std::vector<Announcement> announcements = sources.gateway_driver.get_announcements();
   const auto ipv4 = std::ranges::find(announcements, kIpv4Space, &Announcement::prefix);
@@ -247,7 +258,7 @@ Json describe_status(const ReportSources& sources) {
   const std::string& lan_name = sources.config.lan_interface;
   report["missing_lan_interface"] =
       lan_name.empty() || if_nametoindex(lan_name.c_str()) != 0 ? Json() : Json(lan_name);
-  report["lan_error"] = describe_optional_text(sources.tunnel_driver.get_lan_error());
+  report["lan_error"] = describe_optional_text(get_lan_error(sources));
   report["neighbor_count"] = sources.link_layer.get_neighbors().size();
   report["route_count"] = sources.node.get_routes().size();
   report["correspondent_count"] = directory.get_status().correspondent_count;

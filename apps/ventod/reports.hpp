@@ -19,6 +19,7 @@ struct ReportSources {
   const std::string& dns_error;
   const LinkDriver& link_driver;
   const TunnelDriver& tunnel_driver;
+  const std::map<InterfaceIndex, LinkEntry>& links;
   const KernelInterfaceTable& interface_table;
   const KernelRouteTable& route_table;
   const KernelCounters& kernel_counters;

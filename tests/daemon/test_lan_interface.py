@@ -216,3 +216,30 @@ def test_lan_interface_may_be_an_alternative_name(network, pair, is_added_later)
         step()
     wait_until(lambda: peer.send_ping(get_lan_address(router)), 15)
     wait_until(lambda: router.run_command("sysctl -n net.ipv4.conf.lan-2.forwarding").stdout == "1\n", 10)
+
+
+@pytest.mark.parametrize(
+    "name, command, message",
+    [
+        ("lan0", "ip link set lan0 down", "is administratively down"),
+        ("lan0", "ip link set lan0 master bridge0", "is a port of a bridge"),
+        ("lo", "true", "cannot have LAN hosts"),
+        ("vento-stable", "true", "cannot have LAN hosts"),
+    ],
+)
+def test_doctor_fails_for_an_unusable_lan_interface(network, name, command, message):
+    router = network.add_host()
+    run_script(
+        router, "ip link add bridge0 up type bridge", "ip link add lan0 up type veth peer lan1", command
+    )
+    router.start_daemon()
+
+    def list_lan_failures():
+        details = [row["detail"] for row in router.get_report("doctor") if row["result"] == "failed"]
+        return [detail for detail in details if detail.startswith("lan-interface")]
+
+    assert router.reload_daemon(f'lan-interface = "{name}"') is None
+    wait_until(lambda: any(f"{name} {message}" in detail for detail in list_lan_failures()))
+    router.run_command("ip link set lan0 nomaster up")
+    assert router.reload_daemon('lan-interface = "lan0"') is None
+    wait_until(lambda: not list_lan_failures())
