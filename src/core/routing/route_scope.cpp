@@ -558,7 +558,8 @@ Duration RouteScope::record_loss(const Entry& entry) {
   loss->expiry = context_.now + kRouteLossLifetime;
   // One failure often takes a route and then its first alternative.
   if (++loss->count > 2) loss->hold_time.increase();
-  return loss->hold_time.get_interval();
+  // A node with one peer advertises none of that peer's paths, so it cannot keep a stale one alive.
+  return peers_.size() == 1 ? kRouteHoldTime : loss->hold_time.get_interval();
 }
 
 const Route* RouteScope::find_candidate(std::uint32_t origination) const {

@@ -9,7 +9,8 @@
 // Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
 // has answered a query, and never to a path that a peer on that path contradicts.
 // If the failed link is known, a path that avoids it needs only that answer, and a path over it always waits.
-// Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time.
+// Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time,
+// except with a single peer.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
 // When a node stops originating a prefix, that fact follows its paths, and no node switches to one of them.
 #pragma once

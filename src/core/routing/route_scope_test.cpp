@@ -178,6 +178,19 @@ TEST_F(RouteScopeTest, RepeatedLossesLengthenTheHoldTimeOfLongerPaths) {
   EXPECT_TRUE(is_longer_path_accepted());
 }
 
+TEST_F(RouteScopeTest, RepeatedLossesDoNotLengthenTheHoldTimeWithOnePeer) {
+  scope.remove_peer(peers[1].id);
+  Path path{kOrigin};
+  advertise_path(0, path);
+  for (Incarnation relay = 41; relay < 47; ++relay) {
+    withdraw_path(0);
+    path.insert(path.begin(), relay);
+    advertise_path(0, path);
+    EXPECT_EQ(scope.find_route(kDestination), nullptr);
+    ASSERT_EQ(get_next_hop_after_hold_time(), peers[0].id) << relay;
+  }
+}
+
 TEST_F(RouteScopeTest, DoesNotSwitchToAPathThatLacksTheCostIncreaseOfAPeerOnIt) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {peers[0].info.incarnation, kOrigin});
