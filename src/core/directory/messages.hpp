@@ -45,10 +45,12 @@ struct Search {
   std::vector<NetworkId> networks;
   /// For `networks`: the further links that the search may cross, since those routes can loop.
   std::uint8_t hop_limit = 0;
+  /// With kOwner: the receiver originates an export, and also asks a replica in its own level 1 group.
+  bool is_for_exporter = false;
 
   [[nodiscard]] bool is_valid() const { return query.is_valid() && networks.size() <= kMaxRequiredNetworks; }
   [[nodiscard]] RequestAttempt get_attempt() const { return {query.nonce, query.attempt}; }
-  VENTO_FIELDS(query, group, level, networks, hop_limit)
+  VENTO_FIELDS(query, group, level, networks, hop_limit, is_for_exporter)
 };
 
 /// A node that the owner of a record has resolved. It is an unsigned hint of whom to query.

@@ -41,6 +41,8 @@ void SearchRouter::search_foreign_networks(const Query& query, const std::vector
 }
 
 void SearchRouter::forward_search(const Search& search) {
+  if (const Membership* group = search.is_for_exporter ? find_own_group(groups_, 1) : nullptr)
+    search_group(search.query, *group, true);
   // Two adjacent clones would otherwise pass it back and forth forever.
   if (search.level == Search::kOwner) return;
   send_to_adjacent_owner(search.query);
@@ -69,7 +71,7 @@ void SearchRouter::search_exporters(const Query& query) {
   if (routes.empty()) return;
   // One exporter for each attempt at most doubles the searches that this node sends.
   const Path& path = routes[query.attempt % routes.size()]->path;
-  if (!path.empty()) send_search(path, Search{query, 0, Search::kOwner});
+  if (!path.empty()) send_search(path, {.query = query, .level = Search::kOwner, .is_for_exporter = true});
 }
 
 // No user waits for a node's search for its own clones.

@@ -88,5 +88,30 @@ TEST_F(NetworkSearchTest, MemberWithoutALocatorInALevelOneRootSearchesIt) {
   EXPECT_EQ(take_searches().size(), 1U);
 }
 
+TEST_F(NetworkSearchTest, ExporterPassesASearchOnToAReplicaInItsGroupOnce) {
+  const Prefix locator{200, {}, 0};
+  node.groups.get_global_routes().apply_update(node.neighbor,
+                                               {.exports = {make_export_route(locator, kGlobalLevel)}});
+  Membership& root = node.add_working_group(9, 1, {.network_id = 200, .state = BindingState::kActive});
+  node.groups.set_summary(node.neighbor, {.memberships = {{9, 1, 1, true}}});
+  root.routes.apply_update(node.neighbor,
+                           {.routes = {{{DestinationKind::kChild, 1}, 0, 5}}, .is_complete = true});
+  node.groups.set_inherited_locators({locator});
+  node.groups.poll();
+  // The node plays each role in turn: the sender to the exporter, the exporter, and the replica.
+  Search search{query, 10, 1};
+  search.query.attempt = 2;
+  for (const std::uint8_t expected_level : {Search::kOwner, std::uint8_t{0}}) {
+    router.forward_search(search);
+    const std::vector<Search> searches = take_searches();
+    ASSERT_EQ(searches.size(), 1U);
+    search = searches.front();
+    EXPECT_EQ(search.level, expected_level);
+  }
+  router.forward_search(search);
+  router.forward_search({search.query, 0, Search::kOwner});
+  EXPECT_TRUE(take_searches().empty());
+}
+
 }  // namespace
 }  // namespace vento
