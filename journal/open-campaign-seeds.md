@@ -13,19 +13,24 @@
 | 50105755 | `mixed` | A flow has no route for 106 ms | After a joint boot, a node reached another new network only by exports of its locators. They ended after 1 s, just before that network asked all nodes to admit it. We did not trace why the exports began |
 | 50107127 | `mixed` | A flow to a stable address loses two packets | A link failed silently 1 ms after the target had switched. The sender's route to the old locator used that link for 268 ms, and it learned the new locator only afterwards. The route to the new locator was intact |
 | 50107644 | `mixed` | A flow to a stable address loses packets for 1.2 s | The sender had founded a network while seven daemons were paused. When they resumed, the target had no route to that network for 2 s. Its old locator was removed meanwhile, and no update could reach the sender |
+| 50200522 | `move-timeouts` | A flow to a stable address loses packets for 2.4 s | The target had one entry for a sender and its clone. It moved 12 ms before it proved the sender's incarnation, so its record went to the clone. An acknowledgment names only the key, so the clone's ended the repetitions. Another flow, to the clone, went to the original for 0.4 s until the clone yielded |
+| 50200969 | `mixed` | The checker reports that a detour still connects a group after 60 s | A false report. A hub was started 0.4 s after a `stop`, and the record has that time, although the old daemon ran for 1.6 s more. It entered a new group meanwhile, so the checker took its successor for a newcomer there. With the `start` at the time of the exit, the run passes |
 
 The seeds from 50100139 on belong to the README's known issue of random faults. Seed 50102290 also resembles that of a new group before a split.
 
-## Not traced
+## Further seeds of known causes
 
-The last run had 10,000 `mixed` seeds and 1,000 of each other kind, and no duplicate. These failed, 50200600 also as `move-timeouts`. All but 50200994 fail on `9e68dcf` too.
+These are from a run of 10,000 `mixed` seeds and 1,000 of each other kind, which had no duplicate.
 
-| Symptom | Seeds |
-|---|---|
-| A redundant identity stays | 50200048 (`radio`) |
-| A flow loses packets in a migration window | 50200140 (`move-timeouts`), 50200432 (`move-timeouts`), 50200522 (`move-timeouts`), 50200672 (`move-timeouts`) |
-| A flow is out for over 12 s | 50200283 (`move-timeouts`), 50200600 (`move-restarts`), 50200993 (`move-timeouts`), 50200994 (`radio`), 50203775 (`mixed`) |
-| Only a detour connects a group after 60 s | 50200332 (`move-restarts`), 50200969 (`mixed`) |
+| Seed | Kind | What happened | Same cause as |
+|---|---|---|---|
+| 50200048 | `radio` | An identity connects two parts of a group over a link with 77% loss. Their only other link loses 61% | [identities-behind-marginal-links.md](identities-behind-marginal-links.md) |
+| 50200140 | `move-timeouts` | The target was paused while its group moved. It then preferred the new locator and removed the old one at one instant, and its answer took 100 ms to the sender | Seed 50100495 |
+| 50200283 | `move-timeouts` | The sender used the original. The clone's network did not change in the merge, and daemons on the path paused in turn. It yielded after 27 s | [clones-in-a-slow-merge.md](clones-in-a-slow-merge.md) |
+| 50200332 | `move-restarts` | A restarted member dates its loss 0.7 s before its start, which was before the group existed. An identity that predates the first crash therefore took itself for a detour. The group healed with its former members | Seed 41700396 |
+| 50200600 | `move-restarts` | The clone changed its network after 10 s, and its search took 9 s on a path with a round trip of 2.2 s. It yielded after 37 s | [clones-in-a-slow-merge.md](clones-in-a-slow-merge.md) |
+| 50200993 | `move-timeouts` | All members of a group restarted. One founded a network, and preferred its unrouted inherited locator for 13.5 s while other daemons paused in turn | [unrouted-inherited-locator.md](unrouted-inherited-locator.md) |
+| 50200994 | `radio` | A hub lost its link to the coordinator, and its leaves stayed in networks of their own for 10 s. They admitted two networks per second, and the ends had not admitted each other's. After their moves, the spacing of searches cost 1.8 s more | The README's hub of many small networks |
 
 ## Without a replay
 
@@ -39,3 +44,5 @@ After 1 s, one of them returned to its previous next hop, which was the other. L
 | 30107919, which later changes redrew; an aimed test shows its bug | [smaller-part-keeps-prefix.md](smaller-part-keeps-prefix.md) |
 | 30108532 | [restarted-detour.md](restarted-detour.md) |
 | 40100317 | [loss-expires-before-the-next-split.md](loss-expires-before-the-next-split.md) |
+| 50200432 and 50200672, fixed | [route-hold-of-a-leaf.md](route-hold-of-a-leaf.md) |
+| 50203775, fixed | [lookup-in-a-cut-off-group.md](lookup-in-a-cut-off-group.md) |
