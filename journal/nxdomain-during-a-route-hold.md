@@ -9,7 +9,7 @@ and the member was then neither listed nor in the reply's unlisted prefixes.
 
 **Fix.** A step also reports each child, and the origin each network, that has no route while a neighbor's path to it waits for a hold.
 
-**Cost.** Such a lookup is repeated, and gives `SERVFAIL` if every attempt meets a hold. So does a lookup of an absent name at that time. The leaf's long hold itself remains.
+**Cost.** Such a lookup is repeated, and gives `SERVFAIL` if every attempt meets a hold. So does a lookup of an absent name at that time. A leaf no longer has [such a long hold](route-hold-of-a-leaf.md), but other nodes can.
 
 **Tests.** `RingWithLeaves.NameBehindAFlappingRedundantLinkIsNotUnknown` fails with four of eight seeds without the fix (simulated).
 Four runs of the finder's case had no `NXDOMAIN` in 13,097 queries, and 71 `SERVFAIL`, all in one run.

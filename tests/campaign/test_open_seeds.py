@@ -33,7 +33,11 @@ OPEN_SEEDS = [
     (50200140, "during migrations in one window", "a resumed node misses the drain of its group"),
     (50200283, "for over 12 s", "two networks merge in which nodes have the same key"),
     (50200332, "only a detour connects", "the checker believes a member that takes itself for a detour"),
-    (50200522, "during migrations in one window", "a clone acknowledges the move of its original's correspondent"),
+    (
+        50200522,
+        "during migrations in one window",
+        "a clone acknowledges the move of its original's correspondent",
+    ),
     (50200600, "for over 12 s", "two networks merge in which nodes have the same key"),
     (50200969, "only a detour connects", "the record has a start before the previous daemon's exit"),
     (50200993, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
