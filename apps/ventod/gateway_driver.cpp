@@ -283,11 +283,10 @@ void GatewayDriver::update_routes() {
   append_transit_routes(fixed_prefix_routes_, config_, routes);
   std::vector<RuleEntry> rules;
   if (!fixed_prefix_routes_.empty()) {
-    if (firewall_ && firewall_->get_policy() && !firewall_->get_policy()->admitted_prefixes.empty())
-      append_source_check_rules(rules);
-    std::ranges::copy(
-        list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_),
-        back_inserter(rules));
+    const bool has_source_check =
+        firewall_ && firewall_->get_policy() && !firewall_->get_policy()->admitted_prefixes.empty();
+    rules = list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_,
+                                    has_source_check);
   }
   if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));

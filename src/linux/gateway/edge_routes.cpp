@@ -133,7 +133,7 @@ RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_
 
 std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,
                                                const KernelInterfaceTable& interface_table,
-                                               const UplinkTable& uplink_table) {
+                                               const UplinkTable& uplink_table, bool has_source_check) {
   const auto& interfaces = interface_table.get_interfaces();
   // kDefaultPrefix stands for the routes of a routing daemon, which may lie in any fixed prefix.
   const auto is_overridden = [&](const Ipv6Prefix& prefix) {
@@ -148,24 +148,12 @@ std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed
                                           : std::span<const Ipv6Prefix>(&kUniqueLocalSpace, 1);
   std::vector<RuleEntry> rules;
   for (const auto& [index, interface] : interfaces) {
-    for (const Ipv6Prefix& source : sources)
+    for (const Ipv6Prefix& source : sources) {
       rules.push_back(make_edge_rule(source, interface.link.name, kFixedPrefixTable));
+      if (has_source_check) rules.back().mark_mask = kSourceCheckMark;
+    }
   }
   return rules;
-}
-
-void append_source_check_rules(std::vector<RuleEntry>& rules) {
-  // The kernel ignores a `goto` unless a rule has its target priority.
-  RuleEntry rule{.priority = kEdgeRulePriority + 1,
-                 .table = RT_TABLE_UNSPEC,
-                 .protocol = kGatewayRouteProtocol,
-                 .mark = kSourceCheckMark,
-                 .mark_mask = UINT32_MAX,
-                 .action = FR_ACT_NOP};
-  rules.push_back(rule);
-  rule.action = FR_ACT_GOTO;
-  rule.target_priority = std::exchange(rule.priority, kClosingRulePriority);
-  rules.push_back(rule);
 }
 
 }  // namespace vento

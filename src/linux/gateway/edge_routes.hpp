@@ -34,11 +34,10 @@ std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
 RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_name, std::uint8_t table);
 /// Returns the rules for kFixedPrefixTable. They match fc00::/7, or only the mesh spaces if another routing
 /// protocol has IPv6 routes through a mesh interface, since the table would override even its longer routes.
-/// A static route counts only if one of `fixed_prefix_routes` covers it.
+/// A static route counts only if one of `fixed_prefix_routes` covers it. With `has_source_check`, they do not
+/// match kSourceCheckMark.
 std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,
                                                const KernelInterfaceTable& interface_table,
-                                               const UplinkTable& uplink_table);
-/// Appends the rules for kSourceCheckMark.
-void append_source_check_rules(std::vector<RuleEntry>& rules);
+                                               const UplinkTable& uplink_table, bool has_source_check);
 
 }  // namespace vento

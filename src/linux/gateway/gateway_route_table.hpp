@@ -1,5 +1,5 @@
-// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of the two priorities and the mark below,
-// equal to the desired ones.
+// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of the two priorities below, equal to
+// the desired ones.
 #pragma once
 
 #include <map>
@@ -13,9 +13,9 @@ namespace vento {
 inline constexpr std::uint32_t kEdgeRulePriority = 32762;
 /// See closing_routes.hpp.
 inline constexpr std::uint32_t kClosingRulePriority = 32761;
-/// A route lookup with exactly this mark skips the rules of kEdgeRulePriority. A packet has it only while the
-/// edge firewall checks its source address.
-inline constexpr std::uint32_t kSourceCheckMark = 0x5000'0000;
+/// A route lookup with this mark skips the table of the fixed prefixes. A packet has it only while the edge
+/// firewall checks its source address.
+inline constexpr std::uint32_t kSourceCheckMark = 1U << 30;
 /// For the packets from the tunnel, and for those to the LAN.
 inline constexpr std::uint8_t kClosedTunnelTable = 129;
 inline constexpr std::uint8_t kClosedLanTable = 130;

@@ -1,6 +1,7 @@
 #include "kernel/rtnetlink.hpp"
 
 #include <fmt/format.h>
+#include <linux/fib_rules.h>
 #include <linux/if.h>
 #include <linux/if_addrlabel.h>
 #include <linux/ipv6.h>
@@ -113,9 +114,7 @@ std::optional<RuleEntry> RuleEntry::parse_message(const nlmsghdr& message) {
       .is_ipv4 = header.family == AF_INET,
       .mark = attributes.get_value<std::uint32_t>(FRA_FWMARK).value_or(0),
       .mark_mask = attributes.get_value<std::uint32_t>(FRA_FWMASK).value_or(0),
-      .tunnel_id = be64toh(attributes.get_value<std::uint64_t>(FRA_TUN_ID).value_or(0)),
-      .action = header.action,
-      .target_priority = attributes.get_value<std::uint32_t>(FRA_GOTO).value_or(0)};
+      .tunnel_id = be64toh(attributes.get_value<std::uint64_t>(FRA_TUN_ID).value_or(0))};
 }
 
 std::optional<NeighborEntry> NeighborEntry::parse_message(const nlmsghdr& message) {
@@ -193,8 +192,7 @@ void Rtnetlink::queue_change(Change change, const RuleEntry& entry) {
       fib_rule_hdr{.family = static_cast<std::uint8_t>(entry.is_ipv4 ? AF_INET : AF_INET6),
                    .src_len = entry.source.length,
                    .table = entry.table,
-                   .action = entry.action});
-  if (entry.action == FR_ACT_GOTO) put_attribute(message, FRA_GOTO, entry.target_priority);
+                   .action = FR_ACT_TO_TBL});
   put_attribute(message, FRA_PRIORITY, entry.priority);
   put_attribute(message, FRA_PROTOCOL, entry.protocol);
   if (entry.source.length != 0) put_attribute(message, FRA_SRC, entry.source.address);

@@ -1,7 +1,6 @@
 // Typed rtnetlink messages for links and for IPv6 addresses, routes, rules and neighbor entries.
 #pragma once
 
-#include <linux/fib_rules.h>
 #include <linux/rtnetlink.h>
 
 #include "link/link_types.hpp"
@@ -114,10 +113,6 @@ struct RuleEntry {
   std::uint32_t mark_mask = 0;
   /// 0 for any packet.
   std::uint64_t tunnel_id = 0;
-  /// With an action other than FR_ACT_TO_TBL, `table` is RT_TABLE_UNSPEC.
-  std::uint8_t action = FR_ACT_TO_TBL;
-  /// The priority at which FR_ACT_GOTO continues.
-  std::uint32_t target_priority = 0;
 
   bool operator==(const RuleEntry&) const = default;
 };
