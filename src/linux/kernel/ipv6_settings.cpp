@@ -44,8 +44,7 @@ bool KernelIpv6Settings::has_advertised_route(const LinkEntry& link,
                                               const std::vector<RouteEntry>& routes) const {
   return std::ranges::any_of(routes, [&](const RouteEntry& route) {
     // Two mesh routers on one LAN would be each other's uplink.
-    const bool is_mesh_router =
-        link.name == lan_interface_ && route.has_low_preference && route.hop_limit == UINT8_MAX;
+    const bool is_mesh_router = link.name == lan_interface_ && route.is_from_mesh_router();
     return is_advertised_default_route(link, route) && !is_mesh_router;
   });
 }

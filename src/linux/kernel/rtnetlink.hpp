@@ -92,6 +92,9 @@ struct RouteEntry {
   std::uint32_t mtu = 0;
   /// The source of the node's own packets. All zero lets the kernel choose.
   Ipv6Address preferred_source{};
+
+  /// Returns whether the route has the preference and the hop limit that a mesh router advertises on its LAN.
+  [[nodiscard]] bool is_from_mesh_router() const { return has_low_preference && hop_limit == UINT8_MAX; }
 };
 
 struct RuleEntry {

@@ -31,13 +31,15 @@ Ipv6Address make_link_local_address(const MacAddress& mac) {
   return address;
 }
 
-/// Returns whether an IPv6 default route of any table leaves through the interface `index`.
+/// Returns whether an IPv6 default route of any table leaves through the interface `index`. The routes
+/// through another mesh router on the LAN do not count.
 bool has_default_route(NetlinkClient& client, InterfaceIndex index) {
   bool is_found = false;
   client.queue_request(RTM_GETROUTE, NLM_F_DUMP, rtmsg{.rtm_family = AF_INET6});
   client.send_query([&](const nlmsghdr& reply) {
     const auto route = RouteEntry::parse_message(reply);
-    is_found |= route && route->interface_index == index && route->prefix.contains(kGlobalSpace);
+    if (!route || route->protocol == kGatewayRouteProtocol || route->is_from_mesh_router()) return;
+    is_found |= route->interface_index == index && route->prefix.contains(kGlobalSpace);
   });
   return is_found;
 }
