@@ -277,7 +277,7 @@ void GatewayDriver::update_routes() {
                         .interface_index = tunnel_driver_.get_table().get_tunnel_index()});
     }
     if (prefix == kDefaultPrefix) advertisement_listener_.append_site_routes(routes);
-    append_uplink_routes(prefix, monitor_.is_announced(prefix), uplink_table_, routes);
+    append_uplink_routes(prefix, monitor_.is_announced(prefix), uplink_table_, fixed_prefix_routes_, routes);
   }
   append_translation_records(gateway_prefixes_, locator_, routes);
   append_transit_routes(fixed_prefix_routes_, config_, routes);

@@ -124,6 +124,23 @@ def test_fixed_prefix_behind_a_default_route_is_delivered_beside_a_shorter_one(c
     uplink.wait_for_flows([UdpFlow(client, SERVER)], RECOVERY_TIMEOUT_S)
 
 
+@pytest.mark.parametrize("other_prefix", ["::/0", "2001:db8::/32"])
+def test_unique_local_site_reaches_a_fixed_prefix_behind_a_default_route(network, chain, other_prefix):
+    gateway, router, other_gateway = chain
+    Uplink(gateway, 1).upstream.run_command("ip route add fd82::/48 via fe80::2 dev wan1")
+    Uplink(other_gateway, 2, servers=())
+    start_announcing(other_gateway, f'announce = "{other_prefix}"')
+    wait_until(lambda: gateway.query_ip(f"route show {other_prefix} proto 118"))
+    start_announcing(gateway, FIXED_GATEWAY)
+    site = network.add_host()
+    network.add_link(router, site, "dmz")
+    router.run_command(f"ip address add fd82::1/48 dev dmz-{site.name} nodad")
+    run_script(site, f"ip address add fd82::2/48 dev dmz-{router.name} nodad", "ip route add default via fd82::1")
+    start_announcing(router, 'announce = "fd82::/48"\nno-masquerade = true')
+    wait_until(lambda: gateway.query_ip("route show fd82::/48 proto 118"))
+    wait_until(lambda: site.send_ping(SERVER))
+
+
 def test_learned_prefix_around_the_locators_does_not_capture_them(network):
     client, relay, peer = nodes = network.start_chain(3)
     Uplink(relay, 1)

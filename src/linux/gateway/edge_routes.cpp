@@ -46,7 +46,7 @@ std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_tabl
 }
 
 void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
-                          std::vector<IpRoute>& routes) {
+                          const std::vector<IpRoute>& fixed_prefix_routes, std::vector<IpRoute>& routes) {
   const IpRoute* uplink = uplink_table.find_route(prefix);
   if (prefix == kDefaultPrefix && (uplink == nullptr || !is_announced))
     routes.push_back(make_throw_route(prefix, kWithdrawalMetric));
@@ -56,9 +56,13 @@ void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const Upl
   const bool is_too_short =
       is_announced && uplink->prefix.length < prefix.length && !uplink_table.is_rejected(prefix, *uplink);
   if (applies_to_mesh(*uplink) && !is_too_short) return;
-  for (const Ipv6Prefix& space : kMeshSpaces) {
+  std::vector<Ipv6Prefix> sources(kMeshSpaces.begin(), kMeshSpaces.end());
+  for (const IpRoute& route : fixed_prefix_routes) {
+    if (applies_to_mesh(*uplink) && kUniqueLocalSpace.contains(route.prefix)) sources.push_back(route.prefix);
+  }
+  for (const Ipv6Prefix& source : sources) {
     routes.push_back({.prefix = prefix,
-                      .source = space,
+                      .source = source,
                       .metric = kEdgeRouteMetric,
                       .interface_index = uplink->interface_index,
                       .next_hop = uplink->next_hop,

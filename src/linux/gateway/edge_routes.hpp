@@ -13,9 +13,10 @@ inline constexpr std::uint8_t kFixedPrefixTable = 123;
 
 /// Returns the learned fixed prefixes as routes of kFixedPrefixTable.
 std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_table, const LinkMap& links);
-/// Appends the routes that lead packets from mesh addresses to the uplink of `prefix`.
+/// Appends the routes that lead packets from mesh addresses to the uplink of `prefix`. The unique local
+/// prefixes of `fixed_prefix_routes` count as such, if the uplink's route applies to them.
 void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
-                          std::vector<IpRoute>& routes);
+                          const std::vector<IpRoute>& fixed_prefix_routes, std::vector<IpRoute>& routes);
 /// Appends `fixed_prefix_routes`, without the mesh spaces and the exposed prefixes inside them.
 void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, const Config& config,
                            std::vector<IpRoute>& routes);
