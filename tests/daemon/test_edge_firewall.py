@@ -510,7 +510,9 @@ def collect_site_sources(site, upstream, peer, address):
     return set(list_sources(peer))
 
 
-@pytest.mark.parametrize(("rule_priority", "has_fixed_prefix"), [(100, False), (100, True), (32765, True)])
+@pytest.mark.parametrize(
+    ("rule_priority", "has_fixed_prefix"), [(100, False), (100, True), (32762, True), (32765, True)]
+)
 def test_uplink_cannot_forge_a_site_that_an_input_interface_rule_routes(
     network, pair, rule_priority, has_fixed_prefix
 ):

@@ -135,7 +135,9 @@ def test_unique_local_site_reaches_a_fixed_prefix_behind_a_default_route(network
     site = network.add_host()
     network.add_link(router, site, "dmz")
     router.run_command(f"ip address add fd82::1/48 dev dmz-{site.name} nodad")
-    run_script(site, f"ip address add fd82::2/48 dev dmz-{router.name} nodad", "ip route add default via fd82::1")
+    run_script(
+        site, f"ip address add fd82::2/48 dev dmz-{router.name} nodad", "ip route add default via fd82::1"
+    )
     start_announcing(router, 'announce = "fd82::/48"\nno-masquerade = true')
     wait_until(lambda: gateway.query_ip("route show fd82::/48 proto 118"))
     wait_until(lambda: site.send_ping(SERVER))

@@ -41,10 +41,18 @@ def restart_router(router, method, change_files):
     router.start_daemon()
 
 
-def receive_resolver_lifetimes(listener):
-    """Returns the lifetime of each resolver in the next router advertisement."""
+def receive_advertisement(listener):
     while (packet := listener.recv(1500))[0] != 134:
         pass
+    return packet
+
+
+def receive_resolver_lifetimes(listener):
+    """Returns the lifetime of each resolver in the next router advertisement."""
+    return parse_resolver_lifetimes(receive_advertisement(listener))
+
+
+def parse_resolver_lifetimes(packet):
     lifetimes, options = {}, packet[16:]
     while options:
         if options[0] == 25:
@@ -120,6 +128,22 @@ def test_restored_prefix_file_makes_no_default_route_on_a_site_link(network, pai
         assert routes == []
 
 
+@mark_known_issue("the search for a former LAN's default route does not resolve nexthop objects")
+def test_restored_prefix_file_makes_no_default_route_on_an_uplink_with_a_next_hop_object(network, pair):
+    router, _ = pair
+    upstream = add_home_uplink(network, router)
+    run_script(
+        router,
+        "sysctl net.ipv4.nexthop_compat_mode=0",
+        "ip -6 route delete default",
+        f"ip nexthop add id 6 via fe80::1 dev wan-{upstream.name}",
+        "ip -6 route add default nhid 6",
+    )
+    routes = list_advertised_default_routes(router, upstream)
+    with expect_known_issue():
+        assert routes == []
+
+
 def test_failed_write_of_the_prefix_file_is_repeated(network, pair):
     router, peer = pair
     host, setting = add_lan(network, router)
@@ -182,6 +206,42 @@ def test_former_lan_with_another_subnet_keeps_the_default_route(network, home, h
     router.reload_daemon()
     wait_until(lambda: not list_preferred_addresses(host), 10)
     assert host.query_ip("route show default")
+
+
+@pytest.mark.parametrize(("method", "accept_ra"), [("reload", 2), ("restart", 0)])
+def test_former_lan_with_another_subnet_and_router_keeps_the_default_route(network, pair, method, accept_ra):
+    router, host = pair[0], network.add_host()
+    host.run_command("ip link add lan up type bridge mcast_snooping 0")
+    interface_name = f"lan-{host.name}"
+    for node in pair:
+        network.add_link(node, host, "lan")
+        host.run_command(f"ip link set lan-{node.name} master lan")
+    router.run_command(f"ip address add 2001:db8::1/64 dev {interface_name} nodad")
+    setting = f'lan-interface = "{interface_name}"'
+    router.reload_daemon(setting)
+    # The daemon has raised the value while the interface was no LAN.
+    sysctl_name = f"net.ipv6.conf.{interface_name}.accept_ra"
+    wait_until(lambda: router.run_command(f"sysctl -n {sysctl_name}").stdout == "1\n")
+    router.run_command(f"sysctl {sysctl_name}={accept_ra}")
+    pair[1].reload_daemon(setting)
+    command = f"ip -6 route show default {'proto ra' if accept_ra else 'table 124'}"
+    wait_until(lambda: router.run_command(command, check=False).stdout)
+    final_lifetimes = {get_stable_address(router): 0}
+    with host.namespace.enter():
+        listener = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_ICMPV6)
+
+    def receive_final_advertisement():
+        packet = receive_advertisement(listener)
+        return parse_resolver_lifetimes(packet) == final_lifetimes and packet
+
+    with listener:
+        listener.settimeout(30)
+        if method == "reload":
+            router.reload_daemon()
+        else:
+            restart_router(router, method, lambda: router.config_path.write_text(""))
+        [router_lifetime] = struct.unpack_from("!H", wait_until(receive_final_advertisement), 6)
+    assert router_lifetime == 1800
 
 
 @pytest.mark.parametrize("selector", ["", "scope link"])
