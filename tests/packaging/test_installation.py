@@ -85,6 +85,7 @@ def test_default_configuration_is_that_of_the_release():
 def test_service_unit_is_valid_and_hardened(package_root):
     analyze = ["systemd-analyze", f"--root={package_root}"]
     (package_root / "usr/lib/systemd/system/sysinit.target").write_text("[Unit]\n")
+    run_command("install", "-D", "/bin/sh", package_root / "bin/sh")
     assert run_command(*analyze, "verify", "--man=no", "ventod.service") == ""
     # The exposure score ranges from 0 to 100.
     run_command(*analyze, "security", "--offline=yes", "--threshold=25", "ventod.service")
