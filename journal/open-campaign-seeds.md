@@ -17,7 +17,7 @@
 | 50200969 | `mixed` | The checker reports that a detour still connects a group after 60 s | A false report. A hub was started 0.4 s after a `stop`, and the record has that time, although the old daemon ran for 1.6 s more. It entered a new group meanwhile, so the checker took its successor for a newcomer there. With the `start` at the time of the exit, the run passes |
 
 The seeds from 50100139 on belong to the README's known issue of random faults. Seed 50102290 also resembles that of a new group before a split.
-The replays of 50101730, 50200048 and 77100026 pass at present, but only because other fixes changed their timing.
+The replays of 50101730 and 77100026 pass at present, but only because other fixes changed their timing.
 
 ## Further seeds of known causes
 
