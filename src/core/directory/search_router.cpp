@@ -11,7 +11,8 @@ constexpr int kMaxQueriedNeighbors = 4;
 }  // namespace
 
 void SearchRouter::start_search(const Query& query) {
-  if (send_to_adjacent_owner(query) && query.attempt == 0) return;
+  // A former clone keeps its node ID until it restarts, and a search for clones has no second attempt.
+  if (send_to_adjacent_owner(query) && query.attempt == 0 && query.target != query.requester) return;
   // A link with a backlog promotes only the first copies, so those that cover the most nodes lead.
   const auto routes = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
   std::size_t max_length = 0;

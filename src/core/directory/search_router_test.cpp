@@ -63,6 +63,22 @@ TEST_F(NetworkSearchTest, SearchOfOtherNetworksPrecedesThatOfANeighbor) {
   EXPECT_EQ(searches.front().networks, networks);
 }
 
+TEST_F(NetworkSearchTest, SearchForClonesContinuesBeyondANeighborWithTheSameNodeId) {
+  node.groups.set_summary(node.neighbor, {.is_leaf = true, .accepts_network_lists = true});
+  Query probe = query;
+  probe.target = probe.requester = to_stable_id(node.links.get_neighbor(node.neighbor).node_id);
+  router.start_search(probe);
+  const std::vector<Search> searches = take_searches();
+  ASSERT_EQ(searches.size(), 2U);
+  EXPECT_EQ(searches.front().level, Search::kOwner);
+  EXPECT_EQ(searches.back().networks, networks);
+
+  // The first attempt of another requester goes only to that neighbor.
+  ++probe.requester;
+  router.start_search(probe);
+  EXPECT_EQ(take_searches().size(), 1U);
+}
+
 TEST_F(NetworkSearchTest, EarlierVersionGetsOneMessagePerNetwork) {
   node.groups.set_summary(node.neighbor, {.is_leaf = true});
   router.forward_search({.query = query, .networks = networks, .hop_limit = 5});
