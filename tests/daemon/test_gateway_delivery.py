@@ -414,7 +414,7 @@ def test_small_packets_need_no_daemon_on_a_path_with_the_minimum_mtu(network):
     host = add_home(network, router)
     flows = [UdpFlow(sender, SERVER) for sender in (host, router)]
     uplink.wait_for_flows(flows)
-    wait_until(lambda: router.get_report("status")["ipv6_gateway"])
+    wait_until(lambda: flows[0].query_source() and router.get_report("status")["ipv6_gateway"])
     assert transfer_bytes(host, SERVER, 100_000, 10)
     address = get_stable_address(gateway)
     # A daemon installs the rules within 2.5 s of the route.

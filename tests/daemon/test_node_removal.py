@@ -34,8 +34,9 @@ def test_documented_removal_restores_routes_rules_and_tables(network):
     start_mesh(nodes)
     start_announcing(gateway)
     router.reload_daemon(setting)
-    uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
-    wait_until(lambda: router.get_report("status")["ipv6_gateway"])
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    uplink.wait_for_flows(flows)
+    wait_until(lambda: flows[0].query_source() and router.get_report("status")["ipv6_gateway"])
     for node in nodes:
         assert node.reload_daemon("") is None
         node.stop_daemon()
