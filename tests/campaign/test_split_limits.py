@@ -218,3 +218,29 @@ def test_restart_of_a_node_with_exports_hides_no_split(tmp_path):
         )
         with expect_known_issue():
             assert [line for line in lines if "only a detour connects" in line] == []
+
+
+def list_renumbered_nodes(tmp_path, downtime_s, uptime_s, duration_s):
+    """Flaps the only link between nodes 0 to 7 and nodes 8 to 11 for duration_s, where the run ends."""
+    period_s = downtime_s + uptime_s
+    events = [
+        {"at_s": 5 + index * period_s + offset_s, "op": operation, "links": [[0, 8]]}
+        for index in range(int(duration_s / period_s))
+        for offset_s, operation in ((0, "link_down"), (downtime_s, "link_up"))
+    ]
+    lines = run_stars(tmp_path, {0: range(1, 9), 8: range(9, 12)}, events, duration_s=5 + duration_s)
+    trace = [line.split() for line in lines[[line.endswith("time_zero") for line in lines].index(True) :]]
+    return {int(words[2]) for words in trace if words[3:4] == ["renumbered"]}
+
+
+@pytest.mark.parametrize(
+    "downtime_s", [8, pytest.param(3, marks=mark_known_issue("each return restarts the founding delay"))]
+)
+def test_flapping_link_does_not_postpone_a_repair(tmp_path, downtime_s):
+    renumbered_nodes = list_renumbered_nodes(tmp_path, downtime_s, uptime_s=0.3, duration_s=60)
+    with expect_known_issue():
+        assert renumbered_nodes >= {8, 9, 10, 11}
+
+
+def test_flapping_link_does_not_renumber_the_larger_part(tmp_path):
+    assert list_renumbered_nodes(tmp_path, downtime_s=4, uptime_s=2, duration_s=120) == {8, 9, 10, 11}

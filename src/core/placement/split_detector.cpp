@@ -4,21 +4,21 @@
 
 namespace vento {
 
-void SplitDetector::update_slot(Slot& slot) {
+void SplitDetector::update_slot(Slot& slot, bool is_superseded) {
   const Route* route = find_holder_route(group_, slot);
   if (route != nullptr) ++reachable_child_count_;
   if (route != nullptr && route->cost < kFailedGroupCost) {
     if (slot.counts == NodeCounts{} && !allocator_.has_left(slot.grant))
       slot.counts = allocator_.get_reported_counts(slot.grant);
-    counts_.reachable += slot.counts.reachable;
+    counts_.reachable += is_superseded ? 0 : slot.counts.reachable;
     lost_children_.erase(slot.position);
   } else if (slot.counts != NodeCounts{}) {
     Loss& loss = lost_children_.try_emplace(slot.position, Loss{0, context_.now}).first->second;
-    loss.node_count = slot.counts.reachable;
+    loss.node_count = is_superseded ? 0 : slot.counts.reachable;
     if (!is_undecided() && context_.has_reached(loss.time + kLostNodeLifetime)) slot.counts = {};
   }
   if (slot.counts.lost > 0) {
-    child_losses_[slot.grant] = {slot.counts.lost, context_.now};
+    child_losses_[slot.grant] = {is_superseded ? 0 : slot.counts.lost, context_.now};
   } else if (!child_losses_.empty() && !allocator_.has_left(slot.grant)) {
     child_losses_.erase(slot.grant);
   }
@@ -27,7 +27,12 @@ void SplitDetector::update_slot(Slot& slot) {
 void SplitDetector::update_counts() {
   counts_ = {};
   reachable_child_count_ = 0;
-  for (Slot& slot : table_.slots) update_slot(slot);
+  // A holder that returns while it drains its previous locators has several slots, the newest one last.
+  for (auto slot = table_.slots.rbegin(); slot != table_.slots.rend(); ++slot) {
+    update_slot(*slot, std::any_of(table_.slots.rbegin(), slot, [&](const Slot& newer) {
+      return newer.holder == slot->holder && newer.counts != NodeCounts{};
+    }));
+  }
   const auto has_expired = [&](const auto& entry) {
     return !is_undecided() && context_.has_reached(entry.second.time + kLostNodeLifetime);
   };

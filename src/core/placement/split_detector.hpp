@@ -54,7 +54,8 @@ class SplitDetector {
   };
 
   void update_counts();
-  void update_slot(Slot& slot);
+  /// `is_superseded` says that a newer slot counts the nodes of the same holder.
+  void update_slot(Slot& slot, bool is_superseded);
   void update_returned_count();
   void update_arriving_grants(const SlotTable& committed_table);
   void begin_hold(std::uint32_t baseline);

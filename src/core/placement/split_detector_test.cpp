@@ -257,6 +257,19 @@ TEST_F(SplitDetectorTest, NodesThatAreLostAgainBeforeTheirRoutesArriveCountOnce)
   EXPECT_EQ(table.baseline, 13U);
 }
 
+TEST_F(SplitDetectorTest, AHolderWithTwoSlotsCountsOnce) {
+  table.slots = {{0, 1, 1, 300, {8}}, {1, 2, 2, 300, {4, 1}}, {2, 2, 3, 300, {4, 1}}};
+  std::vector<Route> origins{{{DestinationKind::kChild, 0}, 0, 1},
+                             {{DestinationKind::kChild, 2}, 0, 2},
+                             {{DestinationKind::kChild, 1}, 0, 2}};
+  for (const NodeCounts expected_counts : {NodeCounts{12, 1}, NodeCounts{12, 1}, NodeCounts{8, 5}}) {
+    group.routes.set_origins(DestinationKind::kChild, origins);
+    advance_time({});
+    EXPECT_EQ(detector.get_counts(), expected_counts) << origins.size() << " routes";
+    origins.pop_back();
+  }
+}
+
 TEST_F(SplitDetectorTest, ASuccessorContinuesTheHold) {
   add_children(20, 40);
   advance_time(kCountDelay);
