@@ -351,7 +351,7 @@ def test_new_connections_work_after_a_gateway_fails(network, fault):
     near_upstream = add_gateway(network, near)
     far_upstream = add_gateway(network, far, 1)
     host = add_home(network, router)
-    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    wait_for_session(router, host, near)
     if fault == "carrier":
         near_upstream.run_command(f"ip link set wan-{near.name} down")
     else:
@@ -396,7 +396,7 @@ def test_traffic_crosses_a_link_with_the_minimum_mtu(network):
     start_mesh(hosts)
     add_gateway(network, gateway)
     host = add_home(network, router)
-    wait_until(lambda: get_gateways(router) == {get_stable_address(gateway)})
+    wait_for_session(router, host, gateway)
     for server in SERVERS:
         assert transfer_bytes(host, server, 1_000_000, 10)
         # QUIC needs 1,200 bytes.
@@ -449,7 +449,7 @@ def test_downloads_survive_a_failed_health_check(network, has_other_gateway):
     near, router, _, far = network.start_chain(4)
     upstream = add_gateway(network, near)
     host = add_home(network, router)
-    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    wait_for_session(router, host, near)
     if has_other_gateway:
         add_gateway(network, far, 1)
     downloads = start_downloads(host)

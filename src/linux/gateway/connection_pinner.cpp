@@ -25,10 +25,6 @@ constexpr int kPinnedTranslationPriority = 109;
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
 
-bool needs_guard(const ConnectionPinner::State& state) {
-  return state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway;
-}
-
 /// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
 void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
   for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
@@ -69,11 +65,8 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
       (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
     stable_prefix_.reset();
     mesh_bridges_ = mesh_bridges;
-    // Two tables that differ would route a SYN by one slot, and store the other in its connection.
-    if (state != state_ && needs_guard(state_) && table_.is_present())
-      guard_table_.replace_content([](NftablesTable&) {});
     replace_table(state, stable_prefix);
-    if (needs_guard(state)) {
+    if (state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
     } else {
       guard_table_.remove_table();
@@ -181,11 +174,13 @@ void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain,
   } else {
     table.queue_rule(chain).match_tcp_syn().set_connection_mark(kSlotBit | kIpv4Bit, slots.slot * kSlotBit);
   }
+  // During a change, a SYN passes chains of both states. The last one must decide both of its marks.
   for (const std::uint32_t slot : {0, 1}) {
     if (slots.has_former_gateway)
       table.queue_rule(chain)
           .match_connection_mark(kSlotBit, slot * kSlotBit)
-          .set_packet_mark_bits(get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
+          .set_packet_mark(get_packet_mark(0) | get_packet_mark(1) | kFormerGatewayMark,
+                           get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
   }
   const std::uint32_t address = slots.ipv4_addresses.at(slots.slot);
   if (address == 0) return;
