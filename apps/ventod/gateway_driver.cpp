@@ -159,6 +159,8 @@ void GatewayDriver::update_firewall() {
   policy.lan_router_prefixes = advertisement_listener_.list_lan_prefixes(policy.stable_prefix);
   tunnel_driver_.set_lan_router_prefixes(policy.lan_router_prefixes,
                                          advertisement_listener_.list_failed_prefixes(policy.stable_prefix));
+  is_lan_in_mesh_ = policy.mesh_interfaces.contains(policy.lan_interface);
+  if (is_lan_in_mesh_) policy.lan_router_prefixes.clear();
   policy.locator = locator_;
   has_locator_translations_ =
       config_.has_stable_address && (has_locator_translations_ || !gateway_prefixes_.empty());
@@ -288,7 +290,7 @@ void GatewayDriver::update_routes() {
     rules = list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_,
                                     has_source_check);
   }
-  if (advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
+  if (!is_lan_in_mesh_ && advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));
   if (session_driver_.get_selector(false).is_bypassed()) rules.push_back(make_bypass_rule());
   if (firewall_ && firewall_->get_policy())

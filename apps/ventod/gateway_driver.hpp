@@ -92,6 +92,9 @@ class GatewayDriver {
   bool has_locator_translations_ = false;
   bool has_counters_ = false;
   bool is_ipv4_router_ = false;
+  /// On a LAN that is a mesh interface, a packet from another router's prefix may be that router's transit
+  /// packet. Handing it to that router would make it loop.
+  bool is_lan_in_mesh_ = false;
   std::vector<Ipv6Prefix> learned_prefixes_;
   std::vector<GatewayPrefix> gateway_prefixes_;
   Ipv6Address locator_{};

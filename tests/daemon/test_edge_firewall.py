@@ -663,6 +663,31 @@ def test_host_uses_either_prefix_through_either_of_two_routers(network, role):
         wait_until(lambda: not is_deprecated())
 
 
+def test_two_routers_whose_lan_is_their_mesh_link_forward_its_packets(network):
+    first = network.add_host()
+    second, gateway = network.add_chain(2)
+    host = network.add_host()
+    host.run_command("ip link add lan up type bridge mcast_snooping 0")
+    run_script(host, "sysctl net.ipv6.conf.lan.accept_ra=0 net.ipv6.conf.lan.accept_redirects=0")
+    device = f"lan-{host.name}"
+    for suffix, router in enumerate((first, second), 1):
+        network.add_link(router, host, "lan")
+        host.run_command(f"ip link set lan-{router.name} master lan")
+        router.run_command(f"ip address add fe80::{suffix}/64 dev {device} nodad")
+        router.config_path.write_text(f'interfaces = ["mesh*"]\nlan-interface = "{device}"')
+    first.config_path.write_text(f'interfaces = ["lan*"]\nlan-interface = "{device}"')
+    for node in (first, second, gateway):
+        node.start_daemon()
+    # The route shows that `second` knows the prefix of `first` before the LAN becomes its mesh interface.
+    wait_until(lambda: "via" in second.run_command("ip -6 route show table 124", check=False).stdout)
+    assert second.reload_daemon(f'interfaces = ["mesh*", "lan*"]\nlan-interface = "{device}"') is None
+    Uplink(gateway, 1)
+    start_announcing(gateway)
+    source = get_lan_address(first)
+    run_script(host, f"ip address add {source}/64 dev lan nodad", "ip route add default via fe80::1 dev lan")
+    wait_until(lambda: send_datagram(host, SERVER, source=source))
+
+
 @mark_known_issue("the packets that a router hands to another on its LAN are in no connection state")
 def test_stateful_firewall_passes_packets_to_the_other_router(network):
     first, server, second = nodes = network.add_chain(3)
