@@ -13,7 +13,7 @@ found a free slot in a neighbor's group, so no node had to move. That is the bes
 
 - With real daemons, the crowd's target `migration_path_count >= 1` holds at full size, like its targets for conflicts and path lengths.
   The simulator repeats its layout, and keeps the target at every size. The workload and all other targets are unchanged.
-- `bypass` and `mutual-bypass` now have that target at every size, with both runners. Their joiners meet a full group in a space without room
+- `bypass` and `mutual-bypass` now demand one path for each joiner at every size, with both runners. Their joiners meet a full group in a space without room
   for a sibling, so only a path can serve them, and their flows may lose no packet. `mutual-bypass` had 2 paths in each of 16 runs of real daemons.
 
 We rejected repeating the crowd until it shows a path, and enlarging it: neither forces one.

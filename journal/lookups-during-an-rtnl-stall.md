@@ -14,5 +14,5 @@
   | The same for 3.2 s | 8 | 8, with 32 to 57 packets |
 
   Pauses of random subsets lost packets in 6 of 25 runs of 2.5 s, and in none of 75 of up to 2 s.
-- **Change:** the experiment reports the lab's total wait for that lock during the lookups. The test repeats a run in which it reached 2 s, whatever
-  its result, and judges the last run as before. The daemon is unchanged.
+- **Change:** the experiment reports the lab's total wait for that lock during the lookups, and a failure prints it. The daemon is unchanged.
+- **Withdrawn:** repeating a run whose total wait reached 2 s. A failing run lasts 5 s longer, so a review found that this repeated mainly failures.

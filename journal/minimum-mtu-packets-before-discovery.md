@@ -8,7 +8,7 @@ locator has none, and the error quotes too little of the packet to send it again
 
 **Fix.** The fragmenter keeps its last 256 large packets for 3 s, and repeats each one that an error quotes. Buffered packets of those
 sizes leave through it. A fragmented route stays so for 30 s after its locator changes; its next update then asks the kernel again.
-The tester's script lost no datagram afterwards. `IPV6_MTU` on the socket had [failed earlier](forgotten-path-mtu.md).
+`IPV6_MTU` on the socket had [failed earlier](forgotten-path-mtu.md).
 
 **Cost.** Up to 380 KB for the copies. A repeated packet arrives one error's round trip later, and others can overtake it. After a move or
 a change of the gateway from such a path to an ordinary one, packets of over 1,224 bytes need the daemon for 30 s or more, at most 120 s.

@@ -101,7 +101,7 @@ def run_bypass(trial: Trial, mover_count: int) -> None:
     run, copies = _start_copies(trial, mover_count, has_end_to_end_flow=True)
     _migrate_cut_vertices(trial, run, copies)
     path_count = len(run.view.list_events("migration_path"))
-    trial.add_measurement("migration_path_count", path_count, f">= {len(copies)}")
+    trial.add_measurement("migration_path_count", path_count, f">= {len(copies) * mover_count}")
 
     def count_correct_copies() -> int:
         return sum(len(run.view.list_supporters(copy.group)) == mover_count - 1 for copy in copies)

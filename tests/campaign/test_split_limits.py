@@ -244,3 +244,41 @@ def test_flapping_link_does_not_postpone_a_repair(tmp_path, downtime_s):
 
 def test_flapping_link_does_not_renumber_the_larger_part(tmp_path):
     assert list_renumbered_nodes(tmp_path, downtime_s=4, uptime_s=2, duration_s=120) == {8, 9, 10, 11}
+
+
+def test_returned_nodes_that_divide_their_group_count_once(tmp_path):
+    # The former slots of the 20 returning nodes are still leased, so 25 + 20 nodes fill the group.
+    events = [
+        {"at_s": at_s, "op": operation, "links": [[0, 25]]}
+        for at_s, operation in ((5, "link_down"), (20.5, "link_up"), (23, "link_down"))
+    ]
+    for seed in range(1, 7):
+        lines = run_stars(tmp_path, {0: range(1, 26), 25: range(26, 45)}, events, simulator={"seed": seed})
+        assert [line for line in lines if "may be the smaller part" in line] == [], f"seed is {seed}"
+
+
+SECOND_CUT_IN_THE_HOLD = pytest.param(
+    5, marks=mark_known_issue("a majority with the nodes of a failed child is not verified again")
+)
+
+
+@pytest.mark.parametrize("interval_s", [0, SECOND_CUT_IN_THE_HOLD])
+def test_smallest_part_renumbers_after_two_cuts(tmp_path, interval_s):
+    # A chain of stars of 9, 7 and 6 nodes. The first two fill one group.
+    stars = {0: range(1, 10), 9: range(10, 16), 16: range(17, 22)}
+    links = [{"source": hub, "target": leaf} for hub, leaves in stars.items() for leaf in leaves]
+    events = [
+        {"at_s": 5, "op": "link_up", "links": [[9, 16]]},
+        {"at_s": 25, "op": "link_down", "links": [[0, 9]]},
+        {"at_s": 25 + interval_s, "op": "link_down", "links": [[9, 16]]},
+    ]
+    for seed in range(1, 9):
+        fields = {
+            "nodes": [{"id": node} for node in range(22)],
+            "links": [*links, {"source": 9, "target": 16, "up": False}],
+            "simulator": {"seed": seed, "group_sizes": [16, 32, 32, 32, 32, 32]},
+        }
+        lines = run_stars(tmp_path, stars, events, **fields)
+        fault_index = next(index for index, line in enumerate(lines) if "link_down" in line)
+        with expect_known_issue():
+            assert any(" node 21 renumbered " in line for line in lines[fault_index:]), f"seed is {seed}"

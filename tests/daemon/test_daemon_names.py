@@ -197,6 +197,7 @@ def simulate_downgrade(host):
     content = path.read_bytes()
     # The header, the key and its checksum precede the hint.
     locator_end = 6 + 32 + 16 + 18
+    assert content[locator_end - 18] >> 3 == 1
     has_group_field = content[locator_end] >> 3 == 2
     if not has_group_field:
         content = content[:locator_end]

@@ -512,7 +512,7 @@ def test_gateway_announces_a_route_that_has_only_a_next_hop_object(network):
     gateway.run_command("sysctl net.ipv4.nexthop_compat_mode=0")
     gateway.start_daemon()
     wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] in ("announced", "no_route"))
-    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced")
+    wait_until(lambda: gateway.get_report("status")["ipv4_announcement"] == "announced", 5)
 
 
 @pytest.mark.parametrize("is_group", [False, True])

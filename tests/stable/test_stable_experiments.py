@@ -7,8 +7,6 @@ import stable_connection_cases
 import stable_lookup_cases
 
 MAX_RUN_COUNT = 10
-# A daemon drops first packets after 3 s, counted from its last wakeup before a stall.
-MAX_RTNL_WAIT_S = 2
 
 
 def run_until_moved(run_experiment, has_moved):
@@ -60,10 +58,6 @@ def test_server_moves_without_loss():
 
 @pytest.mark.parametrize("kills_group", [False, True])
 def test_lookups_survive_the_loss_of_replicas(kills_group):
-    # The host's RTNL lock blocks every daemon's route changes. Only that wait, not the result, repeats a run.
-    for _ in range(MAX_RUN_COUNT):
-        result = stable_lookup_cases.run_replica_failure(1, kills_group, node_count=16)
-        if result["rtnl_wait_s"] < MAX_RTNL_WAIT_S:
-            break
+    result = stable_lookup_cases.run_replica_failure(1, kills_group, node_count=16)
     assert result["destroyed_record_count"] > 0
     assert result["failed_count"] == 0, result

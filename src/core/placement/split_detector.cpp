@@ -14,7 +14,8 @@ void SplitDetector::update_slot(Slot& slot, bool is_superseded) {
     lost_children_.erase(slot.position);
   } else if (slot.counts != NodeCounts{}) {
     Loss& loss = lost_children_.try_emplace(slot.position, Loss{0, context_.now}).first->second;
-    loss.node_count = is_superseded ? 0 : slot.counts.reachable;
+    loss.has_returned |= is_superseded;
+    loss.node_count = loss.has_returned ? 0 : slot.counts.reachable;
     if (!is_undecided() && context_.has_reached(loss.time + kLostNodeLifetime)) slot.counts = {};
   }
   if (slot.counts.lost > 0) {

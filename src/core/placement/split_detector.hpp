@@ -51,6 +51,8 @@ class SplitDetector {
     /// For an unreachable child, when it was first missed. For the nodes that a child has lost, its last
     /// report.
     Instant time{};
+    /// The unreachable child has had a newer slot, which it may have left again in a division.
+    bool has_returned = false;
   };
 
   void update_counts();

@@ -270,6 +270,19 @@ TEST_F(SplitDetectorTest, AHolderWithTwoSlotsCountsOnce) {
   }
 }
 
+TEST_F(SplitDetectorTest, AHolderThatReturnsAndMovesAwayIsNotLostAgain) {
+  add_children(20, 4);
+  advance_time(kRepairHoldTime);
+  table.slots.push_back({2, 2, 3, 300, {4}});
+  const std::vector<Route> origins{{{DestinationKind::kChild, 0}, 0, 1},
+                                   {{DestinationKind::kChild, 2}, 0, 2}};
+  group.routes.set_origins(DestinationKind::kChild, origins);
+  advance_time(1s);
+  table.slots.pop_back();
+  advance_time({});
+  EXPECT_EQ(detector.get_counts(), NodeCounts{20});
+}
+
 TEST_F(SplitDetectorTest, ASuccessorContinuesTheHold) {
   add_children(20, 40);
   advance_time(kCountDelay);
