@@ -10,8 +10,8 @@ locator has none, and the error quotes too little of the packet to send it again
 sizes leave through it. A fragmented route stays so for 30 s after its locator changes; its next update then asks the kernel again.
 `IPV6_MTU` on the socket had [failed earlier](forgotten-path-mtu.md).
 
-**Cost.** Up to 380 KB for the copies. A repeated packet arrives one error's round trip later, and others can overtake it. After a move or
-a change of the gateway from such a path to an ordinary one, packets of over 1,224 bytes need the daemon for 30 s or more, at most 120 s.
+**Cost.** Up to 380 KB for the copies. A repeated packet arrives one error's round trip later, and others can overtake it. After a move
+from such a path to an ordinary one, packets of over 1,224 bytes need the daemon for 30 s or more, at most 120 s.
 
 **Still open.** The daemon has no copy of a packet that the kernel encapsulates. Such packets are lost for one round trip if a route exists
 before the first large packet, or if an ordinary path changes to a small one. Passing all large packets through the daemon until a probe

@@ -440,6 +440,7 @@ void SessionDriver::update_sessions(Instant now, Client& client, const std::vect
       make_session(selector.get_former_gateway().id, selector.get_former_gateway().ipv4_address);
   has_changed_ |= std::exchange(client.former_session, former_session) != former_session;
   if (session.gateway_id != client.session.gateway_id) {
+    if (!client.is_ipv4) tunnel_driver_.remove_session_route();
     logger_.log_event(
         {"gateway_selected",
          fmt::format(
@@ -467,6 +468,10 @@ void SessionDriver::append_client_routes(const Client& client, const Ipv6Prefix&
   const TunnelTable& table = tunnel_driver_.get_table();
   if (client.selector.get_slot() != 0 && client.session.locator == Ipv6Address{})
     routes.push_back(make_slot_record(client.is_ipv4));
+  // Until these routes are installed, the former gateway's segments can enter the lookup device.
+  if (!client.is_ipv4 && client.former_session.gateway_id != 0 && client.session.locator != Ipv6Address{} &&
+      !tunnel_driver_.get_fragmenter().has_route(kDefaultPrefix))
+    tunnel_driver_.discard_queued_segments();
   // The former gateway's connections need their route before the default route changes.
   for (const bool is_former : {true, false}) {
     const auto& [gateway_id, locator, ipv4_address, mtu] = is_former ? client.former_session : client.session;

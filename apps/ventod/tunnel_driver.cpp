@@ -1,5 +1,7 @@
 #include "tunnel_driver.hpp"
 
+#include <netinet/ip6.h>
+
 #include "os/clock.hpp"
 #include "os/link_socket.hpp"
 
@@ -15,6 +17,10 @@ constexpr Duration kFilterCheckInterval = 1s;
 bool is_temporary_error(int error) {
   return error == EADDRINUSE || error == EEXIST || error == EBUSY || error == ENOENT || error == ENODEV ||
          error == ENETDOWN || error == EACCES;
+}
+
+bool is_session_segment(ByteSpan packet) {
+  return parse_destination_prefix(packet).length == 0 && packet[offsetof(ip6_hdr, ip6_nxt)] == IPPROTO_TCP;
 }
 
 }  // namespace
@@ -43,6 +49,7 @@ TunnelDriver::~TunnelDriver() {
 
 void TunnelDriver::poll(Instant now) {
   discard_stale_packets(now);
+  if (stale_packet_count_ > 0) receive_user_packets();
   const KernelCounters previous = std::exchange(kernel_counters_, kernel_.get_counters());
   if (now >= next_filter_check_) {
     next_filter_check_ = now + kFilterCheckInterval;
@@ -81,7 +88,7 @@ void TunnelDriver::apply_notification(const nlmsghdr& message) {
 }
 
 Instant TunnelDriver::get_next_deadline() const {
-  if (needs_setup_ || stable_id_ != directory_.get_id() ||
+  if (needs_setup_ || stale_packet_count_ > 0 || stable_id_ != directory_.get_id() ||
       kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
   return lan_table_.get_next_deadline();
@@ -162,6 +169,7 @@ void TunnelDriver::update_lan(const std::vector<AddressEntry>& removed_entries,
 void TunnelDriver::close_lookup_device() {
   event_loop_.remove_watch(lookup_device_.get());
   lookup_device_ = FileDescriptor();
+  stale_packet_count_ = 0;
 }
 
 void TunnelDriver::disable_tunnel(const std::string& error) {
@@ -192,11 +200,15 @@ void TunnelDriver::receive_user_packets() {
     const ssize_t size = read(lookup_device_.get(), buffer.data(), buffer.size());
     if (size < 0) {
       needs_setup_ |= errno != EAGAIN;
-      backlog_count_ = 0;
+      backlog_count_ = stale_packet_count_ = 0;
       return;
     }
     if (backlog_count_ > 0) --backlog_count_;
     const ByteSpan packet = ByteSpan(buffer).first(size);
+    if (stale_packet_count_ > 0) {
+      --stale_packet_count_;
+      if (is_session_segment(packet)) continue;
+    }
     if (fragmenter_.send_packet(packet)) continue;
     const Instant now = read_clock();
     directory_.receive_user_packet(now, packet, now - backlog_time_);
@@ -218,6 +230,11 @@ void TunnelDriver::reinstall_route(const Ipv6Prefix& prefix, const Ipv6Address& 
   } else {
     apply_output({.routes = {{prefix, locator}}});
   }
+}
+
+void TunnelDriver::remove_session_route() {
+  fragmenter_.update_route(kDefaultPrefix, std::nullopt);
+  apply_output({});
 }
 
 void TunnelDriver::receive_tunnel_errors() {

@@ -42,6 +42,12 @@ class TunnelDriver {
   void apply_output(const DirectoryOutput& output);
   /// Call for a route that has begun to require fragmentation.
   void reinstall_route(const Ipv6Prefix& prefix, const Ipv6Address& locator);
+  /// Removes the default route from the Fragmenter and from kSmallPacketTable. Call it before the gateway
+  /// changes, so that neither sends packets of the next session to the previous gateway.
+  void remove_session_route();
+  /// Drops the TCP segments for the default route that are in the lookup device at the next poll. They have
+  /// lost the mark of their gateway, and another gateway would cause a reset.
+  void discard_queued_segments() { stale_packet_count_ = kLookupQueueLength; }
   [[nodiscard]] Instant get_next_deadline() const;
 
   [[nodiscard]] bool is_active() const { return lookup_device_.is_open(); }
@@ -96,6 +102,8 @@ class TunnelDriver {
   /// At most `backlog_count_` further packets of the lookup device may have waited since `backlog_time_`.
   std::uint32_t backlog_count_ = 0;
   Instant backlog_time_{};
+  /// At most this many further packets of the lookup device may predate the routes of the present session.
+  std::uint32_t stale_packet_count_ = 0;
   StableId stable_id_ = 0;
   bool needs_setup_ = true;
   bool has_lost_route_ = false;

@@ -25,6 +25,16 @@ CLIENT = """
 import socket, sys
 print(len(socket.create_connection(tuple(sys.argv[1:]), timeout=10).makefile("rb").read()))
 """
+SEGMENT_SENDER = """
+import contextlib, socket, struct, sys, time
+sender = socket.socket(socket.AF_INET6, socket.SOCK_RAW, socket.IPPROTO_TCP)
+sender.setsockopt(socket.IPPROTO_IPV6, socket.IPV6_CHECKSUM, 16)
+acknowledgment = struct.pack("!HHIIBBHHH", 40000, 7, 1, 1, 5 << 4, 0x10, 1000, 0, 0)
+while True:
+    with contextlib.suppress(OSError):
+        sender.sendto(acknowledgment, (sys.argv[1], 0))
+    time.sleep(0.0002)
+"""
 
 
 def get_stable_address(host):
@@ -174,6 +184,49 @@ def test_small_segments_need_no_daemon_after_a_failover_to_a_path_with_the_minim
     has_transferred = transfer_bytes(router, INTERNET_SERVER, 1, 5)
     router.daemon.send_signal(signal.SIGCONT)
     assert has_transferred
+
+
+def test_session_on_an_ordinary_path_inherits_no_fragmentation_from_the_former_gateway(network):
+    """The daemon would send the former gateway's queued segments to the present one."""
+    near_gateway, router, _, far_gateway = hosts = network.add_chain(4)
+    set_link_mtu(near_gateway, router, 1280)
+    start_mesh(hosts)
+    pin_connections(network, router, near_gateway, far_gateway)
+
+    def list_former_routes():
+        send_datagram(router, INTERNET_SERVER)
+        return router.run_command("ip -6 route show table all metric 2").stdout
+
+    wait_until(lambda: "2000::/3" in list_former_routes())
+    # The daemon answers between two updates of its routes.
+    assert router.get_report("status")["ipv6_gateway"] == get_stable_address(far_gateway)
+    assert "dev vento-stable" in router.run_command(f"ip route get {INTERNET_SERVER}").stdout
+
+
+def test_failover_between_fragmented_sessions_sends_no_segment_to_the_other_gateway(network):
+    near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
+    for neighbor in near_gateway, relay:
+        set_link_mtu(router, neighbor, 1280)
+    start_mesh(hosts)
+    for index, gateway in enumerate((near_gateway, far_gateway)):
+        add_gateway(network, gateway, index)
+        gateway.add_firewall_rule("prerouting", 'iifname "vento-stable" tcp dport 7 counter drop')
+
+    def is_session_in_use(gateway):
+        address = get_stable_address(gateway)
+        is_selected = router.get_report("status")["ipv6_gateway"] == address
+        return send_datagram(router, INTERNET_SERVER) and is_selected
+
+    def has_received_segments(gateway):
+        return "counter packets 0 " not in gateway.run_command("nft list table inet test").stdout
+
+    wait_until(lambda: is_session_in_use(near_gateway))
+    sender = router.start_process([sys.executable, "-c", SEGMENT_SENDER, INTERNET_SERVER])
+    wait_until(lambda: is_session_in_use(near_gateway) and has_received_segments(near_gateway))
+    drop_tunnel_packets(near_gateway)
+    wait_until(lambda: is_session_in_use(far_gateway))
+    sender.kill()
+    assert not has_received_segments(far_gateway)
 
 
 def bridge_mesh_interface(host, peer):
