@@ -134,9 +134,15 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   return targets;
 }
 
+bool GatewaySelector::has_offer(GatewayId id) const {
+  return has_gateway(candidates_, id) && !has_gateway(hidden_gateways_, id);
+}
+
 bool GatewaySelector::poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due) {
   if (now >= former_gateway_.failure_time) former_gateway_ = {};
-  const bool is_active = has_traffic || former_gateway_.failure_time != kNever;
+  // Without its offer, no epoch shows a restart of the former gateway.
+  const bool is_active =
+      has_traffic || former_gateway_.failure_time != kNever || !has_offer(former_gateway_.id);
   if (former_gateway_.id == 0 || (!is_renewal_due && (!is_active || now < former_gateway_.next_probe)))
     return false;
   former_gateway_.next_probe = now + kFormerGatewayRetryInterval;
@@ -284,8 +290,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   ipv4_address_ = reply.ipv4_address;
   echo_address_ = reply.echo_address;
   last_reply_time_ = now;
-  const bool has_offer = has_gateway(candidates_, gateway_) && !has_gateway(hidden_gateways_, gateway_);
-  const Duration interval = has_offer ? kSessionRenewalInterval : kUnlistedRenewalInterval;
+  const Duration interval = has_offer(gateway_) ? kSessionRenewalInterval : kUnlistedRenewalInterval;
   next_renewal_ = previous_sample ? now + interval : now;
   clear_suspicion();
   return false;

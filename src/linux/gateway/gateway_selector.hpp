@@ -110,6 +110,7 @@ class GatewaySelector {
   void update_provisional_gateway(Instant now, const Input& input);
   void observe_traffic(Instant now, const Input& input);
   void handle_failure(Instant now, const Input& input);
+  [[nodiscard]] bool has_offer(GatewayId id) const;
   /// Returns true if a probe is due.
   bool poll_former_gateway(Instant now, bool has_traffic, bool is_renewal_due);
   /// Returns true if a poll is due at once.

@@ -112,6 +112,25 @@ TEST_F(GatewaySelectorTest, KeepsAFormerGatewayWhileItAnswers) {
   EXPECT_EQ(selector.get_former_gateway().id, 0U);
 }
 
+TEST_F(GatewaySelectorTest, IdleClientRenewsWithAFormerGatewayOnlyWithoutItsOffer) {
+  accepting = {2};
+  run_for(2s);
+  accepting = {1, 2};
+  input.has_sent = false;
+  const auto count_requests = [this] {
+    run_for(1min);
+    request_count = 0;
+    run_for(2min);
+    return request_count;
+  };
+  EXPECT_EQ(count_requests(), 0);
+  input.hidden_gateways = {1};
+  EXPECT_EQ(count_requests(), 6);
+  input = {.candidates = {2}, .routed_gateway = 2};
+  EXPECT_EQ(count_requests(), 6);
+  EXPECT_EQ(selector.get_former_gateway().id, 1U);
+}
+
 TEST_F(GatewaySelectorTest, KeepsItsGatewayThroughAnOutageAndTheReconnection) {
   accepting = {};
   input = {.has_sent = true};
