@@ -10,3 +10,7 @@
 | Tests | `NetworkSearchTest.ExporterPassesASearchOnToAReplicaInItsGroupOnce`, and the replay in `test_replay_breaks_no_promise`. Both fail without the fix |
 
 Searches still use only the exports of the global scope, and the exporter of a higher group asks only its own level 1 group.
+
+**Open:** a lookup has three attempts that reach exporters, and every lookup takes the same three. A model tester of this fix cut off 14 level 1 groups
+among 126 real daemons. In 3 of 5 runs, first packets to up to 4 of their 42 stable addresses were lost, while their locators worked. With 6 groups, none was.
+No fix was tried: asking every exporter would multiply the searches during a split. No test shows it, because the simulator's flows resolve their targets at time 0.
