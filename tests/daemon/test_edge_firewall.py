@@ -450,7 +450,7 @@ def test_site_with_a_multipath_route_reaches_the_mesh_through_either_next_hop(ne
     wait_until(lambda: site.send_ping(f"-I fd81::2 {locator}"))
     site.run_command(f"ip -6 route replace default via fe80::1 dev alt-{gateway.name}")
     wait_until(lambda: "lookup 123" in gateway.run_command("ip -6 rule").stdout)
-    wait_until(lambda: all(site.send_ping(f"-I {source} {locator}") for source in sources))
+    wait_until(lambda: all(site.send_ping(f"-I {source} {locator}") for source in sources), 3)
 
 
 def test_site_beside_another_fixed_prefix_keeps_its_packet_marks(network, pair):
