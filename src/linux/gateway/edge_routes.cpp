@@ -60,6 +60,12 @@ void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const Upl
   for (const IpRoute& route : fixed_prefix_routes) {
     if (applies_to_mesh(*uplink) && kUniqueLocalSpace.contains(route.prefix)) sources.push_back(route.prefix);
   }
+  const auto overrides_uplink = [&](const IpRoute& route) {
+    return covers_prefix(route.prefix, prefix) && route.prefix.length > uplink->prefix.length;
+  };
+  // The learned default route takes only unique local sources, but a learned fixed prefix takes all.
+  if (applies_to_mesh(*uplink) && std::ranges::any_of(fixed_prefix_routes, overrides_uplink))
+    sources.insert(sources.end(), {kUniqueLocalSpace, kGlobalSpace});
   for (const Ipv6Prefix& source : sources) {
     routes.push_back({.prefix = prefix,
                       .source = source,

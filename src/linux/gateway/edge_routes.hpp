@@ -14,7 +14,8 @@ inline constexpr std::uint8_t kFixedPrefixTable = 123;
 /// Returns the learned fixed prefixes as routes of kFixedPrefixTable.
 std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_table, const LinkMap& links);
 /// Appends the routes that lead packets from mesh addresses to the uplink of `prefix`. The unique local
-/// prefixes of `fixed_prefix_routes` count as such, if the uplink's route applies to them.
+/// prefixes of `fixed_prefix_routes` count as such, if the uplink's route applies to them. So do all other
+/// sources, if one of `fixed_prefix_routes` would take their packets to `prefix`.
 void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
                           const std::vector<IpRoute>& fixed_prefix_routes, std::vector<IpRoute>& routes);
 /// Appends `fixed_prefix_routes`, without the mesh spaces and the exposed prefixes inside them.
