@@ -50,6 +50,15 @@ IpRoute make_slot_record(bool is_ipv4) {
           .type = RTN_UNREACHABLE};
 }
 
+/// Returns the route that records the present lease. Unlike the tunnel's address, it changes in the same
+/// system call as the record of its gateway.
+IpRoute make_lease_record(std::uint32_t address) {
+  return {.prefix = make_ipv4_host_prefix(address),
+          .table = kSessionTable,
+          .interface_index = kLoopbackIndex,
+          .type = RTN_LOCAL};
+}
+
 /// Returns the metric of a route in the table of a slot.
 std::uint32_t get_slot_metric(bool is_former) { return is_former ? 2 : 1; }
 
@@ -111,13 +120,14 @@ void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes
 void SessionDriver::adopt_leases(const std::vector<IpRoute>& routes) {
   const std::set<IpAddress> addresses =
       list_ipv4_addresses(netlink_client_, find_device(netlink_client_, kTunnelDeviceName));
+  // Version 0.2.0 writes no record of the lease.
+  std::uint32_t address = addresses.size() == 1 ? parse_lease_address(addresses.begin()->address) : 0;
   std::uint32_t former_address = 0;
   for (const IpRoute& route : routes) {
     if (route.type == RTN_LOCAL && kIpv4LeaseSpace.contains(route.prefix))
-      former_address = parse_lease_address(route.prefix.address);
+      (route.table == kSessionTable ? address : former_address) = parse_lease_address(route.prefix.address);
   }
-  clients_[1].selector.adopt_leases(
-      addresses.size() == 1 ? parse_lease_address(addresses.begin()->address) : 0, former_address);
+  clients_[1].selector.adopt_leases(address, former_address);
 }
 
 void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& route) {
@@ -522,6 +532,8 @@ std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source
   if (!tunnel_driver_.is_active()) return routes;
   const TunnelTable& table = tunnel_driver_.get_table();
   for (const Client& client : clients_) append_client_routes(client, default_source, routes);
+  if (const Session& session = clients_[1].session; session.ipv4_address != 0 && session.locator != Ipv6Address{})
+    routes.push_back(make_lease_record(session.ipv4_address));
   if (availability_[1] == Availability::kAvailable)
     routes.push_back({.prefix = kIpv4ErrorSource,
                       .table = RT_TABLE_LOCAL,

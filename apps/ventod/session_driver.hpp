@@ -112,7 +112,7 @@ class SessionDriver {
   /// lookup.
   void update_sessions(Instant now, Client& client, const std::vector<StableId>& contacted_ids = {});
   void adopt_route(Instant now, Client& client, const IpRoute& route);
-  /// Takes the lease from the tunnel's address, and the former one from its local route in `routes`.
+  /// Takes the lease from its record, and the former one from its local route in `routes`.
   void adopt_leases(const std::vector<IpRoute>& routes);
   void append_client_routes(const Client& client, const Ipv6Prefix& default_source,
                             std::vector<IpRoute>& routes);

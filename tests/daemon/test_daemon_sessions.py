@@ -1,5 +1,6 @@
 """IPv4 for LAN hosts, and clients that stay with their gateway. The settings are the operator's guide's."""
 
+import ipaddress
 import re
 import select
 import signal
@@ -318,6 +319,35 @@ def test_idle_home_renews_its_lease_with_a_listed_gateway_that_a_relay_refuses(n
     gateway.stop_daemon()
     gateway.start_daemon()
     wait_until(lambda: gateway.get_report("status")["ipv4_lease_count"] == 1, 70)
+
+
+def test_connection_survives_a_crash_between_the_changes_of_the_lease_and_the_routes(network, pair):
+    router, gateway = pair
+    add_gateway(network, gateway)
+    host = add_home(network, router)
+    wait_until(lambda: send_datagram(host, IPV4_SERVER))
+
+    def list_leases():
+        return re.findall(r"inet (\S+)", router.run_command("ip -4 address show dev vento-stable").stdout)
+
+    connection = open_socket(host, IPV4_SERVER, socket.SOCK_STREAM)
+    connection.settimeout(10)
+    connection.connect((IPV4_SERVER, PORT))
+    (lease,) = list_leases()
+    router.daemon.kill()
+    router.daemon.wait()
+    other_lease = f"{ipaddress.ip_address(int(ipaddress.ip_interface(lease).ip) ^ 1)}/32"
+    run_script(
+        router, f"ip address add {other_lease} dev vento-stable", f"ip address delete {lease} dev vento-stable"
+    )
+    gateway.daemon.send_signal(signal.SIGSTOP)
+    try:
+        router.start_daemon()
+        wait_until(lambda: list_leases() == [lease], 8)
+    finally:
+        gateway.daemon.send_signal(signal.SIGCONT)
+    connection.sendall(b"1".zfill(12) + b"x")
+    assert connection.recv(1)
 
 
 def test_verification_of_the_health_check_host_is_no_traffic(network, pair):
