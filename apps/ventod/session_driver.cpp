@@ -532,7 +532,8 @@ std::vector<IpRoute> SessionDriver::list_routes(const Ipv6Prefix& default_source
   if (!tunnel_driver_.is_active()) return routes;
   const TunnelTable& table = tunnel_driver_.get_table();
   for (const Client& client : clients_) append_client_routes(client, default_source, routes);
-  if (const Session& session = clients_[1].session; session.ipv4_address != 0 && session.locator != Ipv6Address{})
+  if (const Session& session = clients_[1].session;
+      session.ipv4_address != 0 && session.locator != Ipv6Address{})
     routes.push_back(make_lease_record(session.ipv4_address));
   if (availability_[1] == Availability::kAvailable)
     routes.push_back({.prefix = kIpv4ErrorSource,

@@ -4,6 +4,7 @@
 
 #include "os/clock.hpp"
 #include "os/link_socket.hpp"
+#include "os/special_prefixes.hpp"
 
 namespace vento {
 namespace {

@@ -338,7 +338,9 @@ def test_connection_survives_a_crash_between_the_changes_of_the_lease_and_the_ro
     router.daemon.wait()
     other_lease = f"{ipaddress.ip_address(int(ipaddress.ip_interface(lease).ip) ^ 1)}/32"
     run_script(
-        router, f"ip address add {other_lease} dev vento-stable", f"ip address delete {lease} dev vento-stable"
+        router,
+        f"ip address add {other_lease} dev vento-stable",
+        f"ip address delete {lease} dev vento-stable",
     )
     gateway.daemon.send_signal(signal.SIGSTOP)
     try:

@@ -7,6 +7,9 @@
 // route.
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "gateway/guard_table.hpp"
 #include "gateway/route_message.hpp"
 
