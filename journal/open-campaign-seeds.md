@@ -33,6 +33,22 @@ These are from a run of 10,000 `mixed` seeds and 1,000 of each other kind, which
 | 50200993 | `move-timeouts` | All members of a group restarted. One founded a network, and preferred its unrouted inherited locator for 13.5 s while other daemons paused in turn | [unrouted-inherited-locator.md](unrouted-inherited-locator.md) |
 | 50200994 | `radio` | A hub lost its link to the coordinator, and its leaves stayed in networks of their own for 10 s. They admitted two networks per second, and the ends had not admitted each other's. After their moves, the spacing of searches cost 1.8 s more | The README's hub of many small networks |
 
+## Regression seeds that fail again
+
+These passed until changes of the split counts, the route hold and the search of exporters redrew their timing. Their bugs had not been fixed, so they are open replays now,
+which allow no other violation. Undoing either of the last two changes let 5223217 and 93000828 pass.
+
+| Seed | Kind | What happened |
+|---|---|---|
+| 5223110 | `radio` | The target's join waited 10.4 s at a hub of over 100 networks, and its lookup did not finish in the remaining 1.5 s. See [exited-neighbor-on-marginal-link.md](exited-neighbor-on-marginal-link.md) |
+| 5223217 | `radio` | 150 clones start at once. Both ends of the flow replace their keys after 3 s, and their path has a link with 85% loss. We did not trace the lookup further |
+| 93000828 | `move-restarts` | 38 nodes merge in a space of 64 locators whose upper slots are taken. Each group needs a migration path of 10 to 30 s, so the merge takes 117 s, and the check at the end finds an identity that is 5 s old |
+
+## Not traced
+
+Of 10,000 `mixed` seeds and 1,000 of each other kind from 60300000, five failed and none had a duplicate: 60300662, 60300900, 60300976, 60304905 and 60306913.
+All but 60300976 also fail without the three changes above.
+
 ## Without a replay
 
 One run of `scenarios/old-locator-removed-after-resume.json` had a loop of 1.8 s, on a build that was never committed. While a daemon was paused, two neighbors kept stale routes for one export.

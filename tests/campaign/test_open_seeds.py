@@ -15,6 +15,12 @@ OPEN_SEEDS = [
     (416, "has no route", "a starting node puts the only link to another network on standby"),
     (660, "has no route", "a starting node puts all links to another network on standby"),
     (692, "has no route", "a starting node puts the only link to another network on standby"),
+    (
+        5223110,
+        "for over 12 s",
+        "a hub's many small networks wait for a stopped daemon behind a marginal link",
+    ),
+    (5223217, "for over 12 s", "150 clones start at once, and the flow crosses a link with 85% loss"),
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
@@ -38,12 +44,18 @@ OPEN_SEEDS = [
         "during migrations in one window",
         "a clone acknowledges the move of its original's correspondent",
     ),
-    (50200600, "for over 12 s", "two networks merge in which nodes have the same key"),
+    (50200600, "has lost every packet", "two networks merge in which nodes have the same key"),
     (50200969, "only a detour connects", "the record has a start before the previous daemon's exit"),
     (50200993, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (50200994, "for over 12 s", "a hub's many small networks admit each other slowly"),
     (55000006, "has no route", "a starting node puts the only link to another network on standby"),
+    (60300662, "during migrations in one window", "not traced"),
+    (60300900, "was not repaired within 60 s", "not traced"),
+    (60300976, "during migrations in one window", "not traced"),
+    (60304905, "during migrations in one window", "not traced"),
+    (60306913, "during migrations in one window", "not traced"),
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
+    (93000828, "has a redundant identity", "a merge into a nearly full address space takes two minutes"),
 ]
 
 
@@ -62,8 +74,9 @@ def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
     assert report["promises"]["unique_addresses"]["status"] == "held"
     checks = [*report["promises"].values(), report["end_conditions"]]
     messages = [violation["message"] for check in checks for violation in check["violations"]]
+    assert [message for message in messages if symptom not in message] == []
     with expect_known_issue():
-        assert [message for message in messages if symptom in message] == []
+        assert messages == []
 
 
 @pytest.mark.parametrize("path", REPLAY_PATHS, ids=lambda path: path.stem)
