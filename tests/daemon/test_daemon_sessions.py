@@ -905,3 +905,40 @@ def test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients(ne
     upstream.run_command("nft delete table inet test")
     assert transfer_bytes(host, IPV4_SERVER, 100_000, 10)
     assert router.get_report("status")["ipv4_gateway"] == get_stable_address(gateway)
+
+
+@pytest.mark.parametrize(
+    "second_port",
+    [21000, pytest.param(20000, marks=mark_known_issue("a gateway keeps unanswered handshakes", True))],
+)
+def test_port_of_an_unanswered_handshake_works_after_a_return_to_its_gateway(network, second_port):
+    near, router, _, far = network.start_chain(4)
+    upstream = add_gateway(network, near)
+    host = add_home(network, router)
+    wait_for_session(router, host, near)
+    add_gateway(network, far, 1)
+    host.run_command(f"ip address add 192.168.1.6/24 dev lan-{router.name}")
+
+    def open_connections(source, first_port):
+        connections = [open_socket(host, IPV4_SERVER, socket.SOCK_STREAM) for _ in range(20)]
+        for port, connection in enumerate(connections, first_port):
+            connection.bind((source, port))
+            connection.setblocking(False)
+            connection.connect_ex((IPV4_SERVER, PORT))
+        return connections
+
+    # The far gateway never sees these SYNs, because their sockets are closed before the failover.
+    upstream.add_firewall_rule("prerouting", "meta l4proto tcp drop")
+    for connection in open_connections("192.168.1.5", 20000):
+        connection.close()
+    upstream.run_command("nft delete table inet test")
+    for gateway, next_gateway in [(near, far), (far, near)]:
+        drop_tunnel_packets(gateway)
+        wait_for_session(router, host, next_gateway)
+        gateway.run_command("nft delete table inet test")
+    connections = open_connections("192.168.1.6", second_port)
+    for connection in connections:
+        connection.settimeout(30)
+        connection.sendall(b"1".zfill(12) + b"x")
+    with expect_known_issue():
+        wait_until(lambda: len(select.select(connections, [], [], 0)[0]) == len(connections), 10)
