@@ -12,3 +12,10 @@
 
 A node that reboots has another holder ID, and one that returns into another child has a slot in another table. A successor of the coordinator knows only the slots that exist.
 [The limit on baselines](returned-nodes-counted-twice.md) remains the only guard for those.
+
+## Open: a return into a sibling
+
+A model tester of the second fix failed a bridge between 8 and 4 nodes three times in 35 s, with real daemons and groups of 16. Two sets of former slots had filled the group,
+so the second return went straight into a new sibling, and superseded no slot. The new root logged "8 of 16 are missing" and closed. The cause is inferred from the log: a new root takes
+its reachable and lost nodes for the most that were ever present. Release 0.2.0 renumbers at the second outage already. No further fix was tried.
+`test_third_outage_of_a_bridge_keeps_the_larger_network` (simulated) is expected to fail.

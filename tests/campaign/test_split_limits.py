@@ -282,3 +282,16 @@ def test_smallest_part_renumbers_after_two_cuts(tmp_path, interval_s):
         fault_index = next(index for index, line in enumerate(lines) if "link_down" in line)
         with expect_known_issue():
             assert any(" node 21 renumbered " in line for line in lines[fault_index:]), f"seed is {seed}"
+
+
+@mark_known_issue("a new root counts nodes that return into a sibling both as lost and as present")
+def test_third_outage_of_a_bridge_keeps_the_larger_network(tmp_path):
+    events = [
+        {"at_s": at_s, "op": "link_up" if index % 2 else "link_down", "links": [[0, 8]]}
+        for index, at_s in enumerate((5, 21, 23, 37, 38))
+    ]
+    for seed in range(1, 7):
+        simulator = {"seed": seed, "group_sizes": [16, 32, 32, 32, 32, 32]}
+        lines = run_stars(tmp_path, {0: range(1, 9), 8: range(9, 12)}, events, simulator=simulator)
+        with expect_known_issue():
+            assert [line for line in lines if "may be the smaller part" in line] == [], f"seed is {seed}"
