@@ -44,7 +44,7 @@ OPEN_SEEDS = [
         "during migrations in one window",
         "a clone acknowledges the move of its original's correspondent",
     ),
-    (50200600, "has lost every packet", "two networks merge in which nodes have the same key"),
+    (50200600, "for over 12 s", "two networks merge in which nodes have the same key"),
     (50200969, "only a detour connects", "the record has a start before the previous daemon's exit"),
     (50200993, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
     (50200994, "for over 12 s", "a hub's many small networks admit each other slowly"),
@@ -57,12 +57,21 @@ OPEN_SEEDS = [
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
     (93000828, "has a redundant identity", "a merge into a nearly full address space takes two minutes"),
 ]
+# These were in regression-seeds.txt. Each has exactly one violation, and returns there once it passes.
+REGRESSION_SEEDS = {5223110, 5223217, 93000828}
+# An outage of over 30 s is also a violation of the convergence.
+SECOND_SYMPTOMS = {50200600: "stable seconds, the flow from node 28 to the stable address of node 4"}
 
 
 @pytest.mark.parametrize(
     ("seed", "symptom"),
     [
-        pytest.param(seed, symptom, marks=mark_known_issue(reason, is_intermittent=True), id=str(seed))
+        pytest.param(
+            seed,
+            symptom,
+            marks=mark_known_issue(reason, is_intermittent=seed not in REGRESSION_SEEDS),
+            id=str(seed),
+        )
         for seed, symptom, reason in OPEN_SEEDS
     ],
 )
@@ -74,7 +83,9 @@ def test_open_replay_lacks_its_symptom(seed, symptom, tmp_path):
     assert report["promises"]["unique_addresses"]["status"] == "held"
     checks = [*report["promises"].values(), report["end_conditions"]]
     messages = [violation["message"] for check in checks for violation in check["violations"]]
-    assert [message for message in messages if symptom not in message] == []
+    symptoms = (symptom, SECOND_SYMPTOMS.get(seed, symptom))
+    assert [message for message in messages if not any(part in message for part in symptoms)] == []
+    assert seed not in REGRESSION_SEEDS or sum(check["violation_count"] for check in checks) <= 1
     with expect_known_issue():
         assert messages == []
 
