@@ -15,6 +15,8 @@ from vento_lab.sandbox import Sandbox
 
 VENTOD = get_program_path("ventod")
 VENTOCTL = get_program_path("ventoctl")
+# For tests that need one hop to be nearer than two. A stalled host can stretch the measurement of a rate.
+EQUAL_COST_FLAGS = ("--interface-cost", "mesh*=16")
 LINK_PORT = 26901
 
 

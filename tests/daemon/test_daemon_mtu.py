@@ -7,12 +7,12 @@ import sys
 import time
 
 import pytest
-from daemon_network import start_mesh, wait_until
+from daemon_network import EQUAL_COST_FLAGS, start_mesh, wait_until
 from edge_network import SERVER as INTERNET_SERVER
 from edge_network import add_lan, run_script, send_datagram, start_server, transfer_bytes
 from edge_traffic import open_socket
 from known_issues import expect_known_issue, mark_known_issue
-from test_daemon_sessions import add_gateway, drop_tunnel_packets, get_gateways
+from test_daemon_sessions import add_gateway, drop_tunnel_packets, get_gateways, wait_for_default_route
 
 TRANSFER_SIZE = 2_000_000
 SERVER = f"""
@@ -207,10 +207,11 @@ def test_failover_between_fragmented_sessions_sends_no_segment_to_the_other_gate
     near_gateway, router, relay, far_gateway = hosts = network.add_chain(4)
     for neighbor in near_gateway, relay:
         set_link_mtu(router, neighbor, 1280)
-    start_mesh(hosts)
+    start_mesh(hosts, *EQUAL_COST_FLAGS)
     for index, gateway in enumerate((near_gateway, far_gateway)):
         add_gateway(network, gateway, index)
         gateway.add_firewall_rule("prerouting", 'iifname "vento-stable" tcp dport 7 counter drop')
+    wait_for_default_route(router, near_gateway)
 
     def is_session_in_use(gateway):
         address = get_stable_address(gateway)

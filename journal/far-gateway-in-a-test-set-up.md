@@ -1,0 +1,10 @@
+# A test's client chose the far gateway
+
+**Found by** two runs of the system tests, one at a load of over 100 and one while a hypervisor took 20% of the processors. In the set-up of a test in
+`test_daemon_sessions.py`, a router opened its first session with the gateway two hops away, although the adjacent one had announced earlier.
+
+**Probable cause, not reproduced.** The tests took one hop for nearer than two, but link costs are measured. A sender that is preempted during its
+packet train can make a fast link cost 64 instead of 16, until the next train. No cost differed in 120 set-ups beside busy loops, nor in 24 with pauses of the daemons.
+The adjacent gateway's route may also have been late.
+
+**Change.** These set-ups configure equal link costs, and wait for the default route to the adjacent gateway before their first packet. No assertion, fault or timeout changed.
