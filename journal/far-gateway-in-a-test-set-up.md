@@ -8,3 +8,5 @@ packet train can make a fast link cost 64 instead of 16, until the next train. N
 The adjacent gateway's route may also have been late.
 
 **Change.** These set-ups configure equal link costs, and wait for the default route to the adjacent gateway before their first packet. No assertion, fault or timeout changed.
+
+**Open in the daemon.** A session stays with its gateway, so a cost that is wrong for a moment can leave a home with a farther gateway than necessary. These tests no longer show that.

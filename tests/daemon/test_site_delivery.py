@@ -75,7 +75,7 @@ def test_lan_that_matches_interfaces_stays_with_its_gateway(network):
     host, setting = add_lan(network, router)
     router.stop_daemon()
     router.config_path.write_text(setting + 'interfaces = ["mesh*", "lan*"]')
-    router.start_daemon()
+    router.start_daemon(*EQUAL_COST_FLAGS)
     Uplink(near, 1)
     far_uplink = Uplink(far, 2)
     start_announcing(far)
