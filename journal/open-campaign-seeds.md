@@ -58,6 +58,9 @@ We kept the changes, because each scenario fails about as often without them, wh
 Of 10,000 `mixed` seeds and 1,000 of each other kind from 60300000, five failed and none had a duplicate: 60300662, 60300900, 60300976, 60304905 and 60306913.
 60300976 fails only with the three changes above, and the others also without them.
 
+Of 3,000 `mixed` seeds and 300 of each other kind from 60400000, four failed and none had a duplicate: `move-restarts` 60400089 and 60400123, and `move-timeouts` 60400009 and 60400038.
+In 60400038 a smaller part kept the prefix; the others are outages of over 12 s. The replays of all but 60400009 also fail at `4b1d282`. They are not among the tests.
+
 ## Without a replay
 
 One run of `scenarios/old-locator-removed-after-resume.json` had a loop of 1.8 s, on a build that was never committed. While a daemon was paused, two neighbors kept stale routes for one export.
