@@ -1,4 +1,4 @@
-"""Marks the tests of the README's known issues. Only the issue itself counts as the expected failure."""
+"""Marks the tests of docs/known-issues.md. Only the issue itself counts as the expected failure."""
 
 from contextlib import contextmanager
 
