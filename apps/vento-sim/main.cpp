@@ -177,6 +177,13 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
   add_choice_option(command, "--link-profile", options.link_profile,
                     {{"radio", LinkProfile::kRadio}, {"ideal", LinkProfile::kIdeal}},
                     "Attributes of the links that have no rate and no delay (default radio)");
+  add_choice_option(command, "--load-profile", options.load_profile,
+                    {{"light", LoadProfile::kLight}, {"peak", LoadProfile::kPeak}},
+                    "peak adds routers' CPUs, sectors, gateways and the evening's flows (default light)");
+  command
+      .add_option("--background-percent", options.background_percent,
+                  "Load on the busiest tenth of the links and sectors, bridges excepted (default 0)")
+      ->check(create_range_validator(0.0, 100.0));
   add_integer_option(command, "--marginal-links", options.marginal_link_count, 0, kMaxNodeCount,
                      "Redundant links with 60 to 85% loss to add (default 0)");
   add_integer_option(command, "--segments", options.segment_count, 0, kMaxNodeCount,

@@ -331,6 +331,8 @@ class Checker::Components {
     const auto locator = mesh_.get_kernel(ends.target).get_preferred_locator();
     if (entry.lost_count > 0 && locator) loops_.add_sample(ends.source, *locator);
   }
+  void apply_entry(const InternetFlowEntry& /*entry*/) {}
+  void apply_entry(const CpuEntry& /*entry*/) {}
   void apply_entry(const MoverProbeEntry& entry) { traffic_.add_mover_probe(entry); }
   void apply_entry(const ControlEntry& entry) { overhead_.add_control(entry); }
   void apply_entry(const IdleControlEntry& entry) { overhead_.add_idle_control(entry); }

@@ -83,6 +83,27 @@ struct FlowEntry {
   bool is_stable = false;
 };
 
+/// Round trips of the internet flow Scenario::flows[flow], started at the entry's time or up to 100 ms later.
+struct InternetFlowEntry {
+  std::uint32_t flow = 0;
+  std::uint32_t sent_count = 1;
+  /// Excludes packets dropped by a link's configured loss.
+  std::uint32_t lost_count = 0;
+};
+
+/// How the daemon of `node` spent the `duration` before the entry's time, on a CPU of its `cpu_mips`.
+struct CpuEntry {
+  NodeIndex node = 0;
+  Duration duration{};
+  /// In user space, and in the system calls that have no member of their own.
+  Duration compute_time{};
+  Duration send_time{};
+  Duration netlink_time{};
+  Duration disk_time{};
+  /// The daemon had work, but its host ran something else. This is not load.
+  Duration stolen_time{};
+};
+
 /// One probe round from `source` to all locators of the migrating node `target`.
 struct MoverProbeEntry {
   NodeIndex source = 0;
@@ -154,10 +175,11 @@ struct QueryEntry {};
 
 struct EndEntry {};
 
-using EntryBody = std::variant<RunEntry, InterfaceEntry, TimeZeroEntry, Operation, AddressEntry, GroupsEntry,
-                               RouteEntry, IdentitiesEntry, EventEntry, FlowEntry, MoverProbeEntry,
-                               ProbeEntry, ControlEntry, IdleControlEntry, ResourcesEntry, MetricEntry,
-                               CounterEntry, StableProbeEntry, HostEntry, TunnelEntry, QueryEntry, EndEntry>;
+using EntryBody =
+    std::variant<RunEntry, InterfaceEntry, TimeZeroEntry, Operation, AddressEntry, GroupsEntry, RouteEntry,
+                 IdentitiesEntry, EventEntry, FlowEntry, InternetFlowEntry, CpuEntry, MoverProbeEntry,
+                 ProbeEntry, ControlEntry, IdleControlEntry, ResourcesEntry, MetricEntry, CounterEntry,
+                 StableProbeEntry, HostEntry, TunnelEntry, QueryEntry, EndEntry>;
 
 struct RecordEntry {
   /// Since the daemons were started.

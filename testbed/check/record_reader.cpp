@@ -86,12 +86,27 @@ IdentitiesEntry read_identities(NodeIndex node, const JsonField& line) {
   return entry;
 }
 
-FlowEntry read_flow(const Scenario& scenario, const JsonField& line, bool is_stable) {
+EntryBody read_flow(const Scenario& scenario, std::string_view type, const JsonField& line) {
+  const std::uint32_t flow = line["flow"].get_index(scenario.flows.size());
+  const bool is_internet = scenario.flows[flow].is_internet;
+  if (is_internet != (type == "internet_flow"))
+    line["flow"].throw_error(is_internet ? "is an internet flow" : "is not an internet flow");
   const std::uint32_t sent_count = line["sent_count"].get_index(UINT32_MAX);
   const std::uint32_t lost_count = line["lost_count"].get_index(sent_count + 1);
-  return {line["flow"].get_index(scenario.flows.size()), sent_count, lost_count,
-          static_cast<std::uint32_t>(line["late_count"].get_integer(0, sent_count - lost_count, 0)),
-          is_stable};
+  if (is_internet) return InternetFlowEntry{flow, sent_count, lost_count};
+  return FlowEntry{flow, sent_count, lost_count,
+                   static_cast<std::uint32_t>(line["late_count"].get_integer(0, sent_count - lost_count, 0)),
+                   type == "stable_flow"};
+}
+
+CpuEntry read_cpu(NodeIndex node, const JsonField& line) {
+  return {node,
+          line["duration_s"].get_duration(),
+          line["compute_s"].get_duration(0s),
+          line["send_s"].get_duration(0s),
+          line["netlink_s"].get_duration(0s),
+          line["disk_s"].get_duration(0s),
+          line["stolen_s"].get_duration(0s)};
 }
 
 /// Reads the entry types that have a `node` field.
@@ -106,6 +121,7 @@ std::optional<EntryBody> read_node_body(const ScenarioIndex& index, std::string_
     return link;
   };
   if (type == "route") return read_route(read_node(), line);
+  if (type == "cpu") return read_cpu(read_node(), line);
   if (type == "groups") return read_groups(read_node(), line);
   if (type == "identities") return read_identities(read_node(), line);
   if (type == "control")
@@ -149,7 +165,8 @@ std::optional<EntryBody> read_host_body(std::string_view type, const JsonField& 
 }
 
 std::optional<EntryBody> read_body(const ScenarioIndex& index, std::string_view type, const JsonField& line) {
-  if (type == "flow" || type == "stable_flow") return read_flow(index.get_scenario(), line, type != "flow");
+  if (type == "flow" || type == "stable_flow" || type == "internet_flow")
+    return read_flow(index.get_scenario(), type, line);
   if (type == "probe") return read_probe<ProbeEntry>(index, line);
   if (type == "mover_probe") return read_probe<MoverProbeEntry>(index, line);
   if (type == "operation") return index.parse_operation(line);

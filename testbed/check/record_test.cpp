@@ -23,7 +23,7 @@ class RecordTest : public testing::Test {
     std::ofstream(paths.back()) << text;
   }
 
-  Scenario scenario{.nodes = {{10}, {11}}, .links = {{0, 1}}, .flows = {{0, 1}}};
+  Scenario scenario{.nodes = {{10}, {11}}, .links = {{0, 1}}, .flows = {{0, 1}, {.is_internet = true}}};
   ScenarioIndex index{scenario};
   std::vector<std::filesystem::path> paths;
 };
@@ -40,6 +40,8 @@ TEST_F(RecordTest, EveryEntryTypeRoundTrips) {
                                       IdentitiesEntry{1, {{1, 2}, {3, 4}}},
                                       EventEntry{1, "move_step", "\"switch\"\n", -3},
                                       FlowEntry{0, 5, 2},
+                                      InternetFlowEntry{1, 5, 2},
+                                      CpuEntry{1, 9ms, 1ms, 2ms, 3ms, 4ms, 5ms},
                                       MoverProbeEntry{1, 0, false},
                                       ProbeEntry{0, 1, false},
                                       ControlEntry{1, 0, 99},

@@ -79,6 +79,22 @@ class BodyFormatter {
     if (entry.late_count > 0) object["late_count"] = entry.late_count;
     return object;
   }
+  Json operator()(const InternetFlowEntry& entry) const {
+    return {{"type", "internet_flow"},
+            {"flow", entry.flow},
+            {"sent_count", entry.sent_count},
+            {"lost_count", entry.lost_count}};
+  }
+  Json operator()(const CpuEntry& entry) const {
+    return {{"type", "cpu"},
+            {"node", get_id(entry.node)},
+            {"duration_s", to_seconds(entry.duration)},
+            {"compute_s", to_seconds(entry.compute_time)},
+            {"send_s", to_seconds(entry.send_time)},
+            {"netlink_s", to_seconds(entry.netlink_time)},
+            {"disk_s", to_seconds(entry.disk_time)},
+            {"stolen_s", to_seconds(entry.stolen_time)}};
+  }
   Json operator()(const MoverProbeEntry& entry) const { return format_probe("mover_probe", entry); }
   Json operator()(const ProbeEntry& entry) const { return format_probe("probe", entry); }
   Json operator()(const ControlEntry& entry) const {

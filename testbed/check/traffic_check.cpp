@@ -41,6 +41,7 @@ TrafficCheck::TrafficCheck(const CheckContext& context, const ConvergenceCheck& 
 void TrafficCheck::inspect_path(std::size_t flow) {
   const MeshState& mesh = context_.mesh;
   const ScenarioFlow& ends = mesh.get_scenario().flows[flow];
+  if (ends.is_internet) return;
   if (!mesh.are_connected(ends.source, ends.target)) flows_[flow].last_disconnected_time = context_.clock.now;
   // The walk to a stopped end has no failed hop once its route is withdrawn.
   for (const NodeIndex node : {ends.source, ends.target}) {
@@ -232,8 +233,10 @@ void TrafficCheck::finish_run(Report& report) {
   std::uint64_t total_lost_count = 0;
   std::vector<Duration> outages;
   Report rows = Report::array();
-  for (FlowState& flow : flows_) {
-    const ScenarioFlow& ends = context_.mesh.get_scenario().flows[rows.size()];
+  for (std::size_t index = 0; index < flows_.size(); ++index) {
+    FlowState& flow = flows_[index];
+    const ScenarioFlow& ends = context_.mesh.get_scenario().flows[index];
+    if (ends.is_internet) continue;
     flow.close_window();
     if (!is_stable_)
       context_.verdicts.traffic_continuity.add_checks(flow.during_migration.sent_count +

@@ -208,5 +208,30 @@ TEST(Churn, SplitLeavesTwoConnectedParts) {
   }
 }
 
+TEST(GenerateTest, PeakProfileHasItsStatedValues) {
+  const Scenario light = generate_scenario("merge", {});
+  const Scenario peak = parse_scenario(format_scenario(
+      generate_scenario("merge", {.load_profile = LoadProfile::kPeak, .background_percent = 70})));
+  ASSERT_EQ(peak.links.size(), light.links.size());
+  EXPECT_EQ(peak.events.front().at, 20s);
+  EXPECT_EQ(peak.stable_pair_count, 100);
+  EXPECT_EQ(std::ranges::count(peak.nodes, true, &ScenarioNode::is_gateway), 6 + 3);
+  EXPECT_EQ(std::ranges::count(peak.flows, true, &ScenarioFlow::is_internet), 2220 + 37);
+  EXPECT_LE(std::ranges::max(peak.flows, {}, &ScenarioFlow::start).start, 10s);
+  EXPECT_EQ(std::ranges::min(peak.nodes, {}, &ScenarioNode::cpu_mips).cpu_mips, 250);
+  ASSERT_FALSE(peak.segments.empty());
+  for (const ScenarioSegment& segment : peak.segments) {
+    EXPECT_LE(std::abs(std::ranges::count(peak.links, segment.id, &ScenarioLink::segment) - 16), 4);
+    EXPECT_GE(segment.rate_kbit, 15'000);
+    EXPECT_LE(segment.rate_kbit, 150'000);
+  }
+  const auto medium_count =
+      std::ranges::count(peak.links, 0, &ScenarioLink::segment) + std::ssize(peak.segments);
+  EXPECT_NEAR(std::ranges::count(peak.links, 70, &ScenarioLink::background_percent) +
+                  std::ranges::count(peak.segments, 70, &ScenarioSegment::background_percent),
+              medium_count / 10.0, 1);
+  EXPECT_EQ(peak.links.back().background_percent, 0);
+}
+
 }  // namespace
 }  // namespace vento::sim

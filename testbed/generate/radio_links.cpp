@@ -22,10 +22,7 @@ void draw_radio_attributes(ScenarioLink& link, Random& random) {
 
 /// Returns the graph of the links that work throughout the scenario.
 Graph extract_constant_graph(const Scenario& scenario) {
-  std::set<LinkIndex> changed_links;
-  for (const ScenarioEvent& event : scenario.events) {
-    for (const DirectedLink link : event.operation.links) changed_links.insert(link.link);
-  }
+  const std::set<LinkIndex> changed_links = list_changed_links(scenario);
   Graph graph{static_cast<Vertex>(scenario.nodes.size()), {}};
   for (LinkIndex index = 0; index < scenario.links.size(); ++index) {
     const ScenarioLink& link = scenario.links[index];

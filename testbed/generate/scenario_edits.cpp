@@ -27,6 +27,14 @@ NodeList find_peripheral_region(const Scenario& scenario, NodeIndex start, std::
   return region;
 }
 
+std::set<LinkIndex> list_changed_links(const Scenario& scenario) {
+  std::set<LinkIndex> changed_links;
+  for (const ScenarioEvent& event : scenario.events) {
+    for (const DirectedLink link : event.operation.links) changed_links.insert(link.link);
+  }
+  return changed_links;
+}
+
 LinkList find_boundary_links(const Scenario& scenario, const NodeList& region) {
   std::vector<bool> is_inside(scenario.nodes.size());
   for (const NodeIndex node : region) is_inside[node] = true;

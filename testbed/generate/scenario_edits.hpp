@@ -1,6 +1,8 @@
 // The steps from which generated scenarios are assembled.
 #pragma once
 
+#include <set>
+
 #include "generate/graph.hpp"
 #include "scenario/scenario.hpp"
 
@@ -15,6 +17,8 @@ Graph extract_graph(const Scenario& scenario);
 /// Returns `node_count` connected nodes at the periphery of the component of `start`, or all of the
 /// component.
 NodeList find_peripheral_region(const Scenario& scenario, NodeIndex start, std::size_t node_count);
+/// Returns the links that are the operand of an event.
+std::set<LinkIndex> list_changed_links(const Scenario& scenario);
 /// Returns the links with exactly one end in `region`, directed outwards.
 LinkList find_boundary_links(const Scenario& scenario, const NodeList& region);
 

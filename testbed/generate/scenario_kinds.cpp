@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "generate/failover_kinds.hpp"
+#include "generate/peak_profile.hpp"
 #include "generate/radio_links.hpp"
 #include "generate/sampling.hpp"
 #include "generate/scenario_edits.hpp"
@@ -240,6 +241,8 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   add_segments(scenario, options.segment_count, options.max_segment_size, random);
   if (options.link_profile == LinkProfile::kRadio) apply_radio_profile(scenario, random);
   add_marginal_links(scenario, options.marginal_link_count, random);
+  if (options.load_profile == LoadProfile::kPeak) apply_peak_profile(scenario, random);
+  add_background_load(scenario, options.background_percent);
   scenario.duration = options.duration.value_or(get_default_duration(scenario));
   std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at > scenario.duration; });
   return scenario;

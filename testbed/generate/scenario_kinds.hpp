@@ -23,12 +23,22 @@ enum class LinkProfile : std::uint8_t {
   kIdeal,
 };
 
+enum class LoadProfile : std::uint8_t {
+  /// Unlimited CPUs, and only the flows of the kind.
+  kLight,
+  /// See apply_peak_profile.
+  kPeak,
+};
+
 enum class LinkFault : std::uint8_t { kSilentCut, kOneWayCut, kCarrierLoss };
 
 struct GeneratorOptions {
   std::uint64_t seed = 1;
   GraphOptions graph;
   LinkProfile link_profile = LinkProfile::kRadio;
+  LoadProfile load_profile = LoadProfile::kLight;
+  /// See add_background_load.
+  double background_percent = 0;
   std::uint32_t marginal_link_count = 0;
   std::uint32_t segment_count = 0;
   std::uint32_t max_segment_size = 8;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <fstream>
 #include <set>
@@ -20,8 +21,23 @@ constexpr std::size_t kMaxFlowCount = 100'000;
 constexpr double kMaxRateKbit = 1e9;
 constexpr double kMaxDelayMs = 60'000;
 constexpr double kMaxRatePps = 100'000;
+constexpr double kMinCpuMips = 0.1;
+constexpr double kMaxCpuMips = 1e6;
 /// Long enough for the 30 s of `route_convergence` to elapse after the last event.
 constexpr Duration kDefaultTimeAfterLastEvent = 35s;
+
+double parse_positive_number(const JsonField& field, double maximum, std::optional<double> fallback = {}) {
+  const double number = field.get_number(maximum, fallback);
+  if (field.is_present() && number == 0) field.throw_error("must be greater than 0");
+  return number;
+}
+
+double parse_cpu_mips(const JsonField& field) {
+  const double cpu_mips = field.get_number(kMaxCpuMips, 0);
+  if (field.is_present() && cpu_mips < kMinCpuMips)
+    field.throw_error(fmt::format("must be at least {}", kMinCpuMips));
+  return cpu_mips;
+}
 
 std::vector<ScenarioNode> parse_nodes(const JsonField& array) {
   array.require_presence();
@@ -30,7 +46,8 @@ std::vector<ScenarioNode> parse_nodes(const JsonField& array) {
   for (const JsonField& node : array.get_elements(kMaxNodeCount)) {
     const std::int64_t id = node["id"].get_integer();
     if (!ids.insert(id).second) node["id"].throw_error(fmt::format("the ID {} is used twice", id));
-    nodes.push_back({id, node["up"].get_bool(true)});
+    nodes.push_back(
+        {id, node["up"].get_bool(true), parse_cpu_mips(node["cpu_mips"]), node["gateway"].get_bool(false)});
   }
   if (nodes.empty()) array.throw_error("expected at least one node");
   return nodes;
@@ -54,14 +71,56 @@ ScenarioLink parse_link(const ScenarioIndex& index, const JsonField& link) {
           .multicast_loss_percent = link["multicast_loss_percent"].get_number(100, 0),
           .reorder_percent = link["reorder_percent"].get_number(100, 0),
           .duplicate_percent = link["duplicate_percent"].get_number(100, 0),
-          .segment = static_cast<std::uint32_t>(link["segment"].get_integer(0, kMaxLinkCount, 0))};
+          .segment = static_cast<std::uint32_t>(link["segment"].get_integer(0, kMaxLinkCount, 0)),
+          .background_percent = link["background_percent"].get_number(100, 0)};
 }
 
-ScenarioFlow parse_flow(const ScenarioIndex& index, const JsonField& flow) {
-  const auto [source, target] = parse_ends(index, flow);
-  const double rate_pps = flow["rate_pps"].get_number(kMaxRatePps, ScenarioFlow{}.rate_pps);
-  if (rate_pps == 0) flow["rate_pps"].throw_error("must be greater than 0");
-  return {source, target, rate_pps};
+std::vector<ScenarioSegment> parse_segments(const JsonField& array) {
+  std::vector<ScenarioSegment> segments;
+  std::unordered_set<std::uint32_t> ids;
+  for (const JsonField& segment : array.get_elements(kMaxLinkCount)) {
+    const auto id = static_cast<std::uint32_t>(segment["id"].get_integer(1, kMaxLinkCount));
+    if (!ids.insert(id).second) segment["id"].throw_error(fmt::format("the ID {} is used twice", id));
+    segments.push_back({id, parse_positive_number(segment["rate_kbit"], kMaxRateKbit),
+                        segment["background_percent"].get_number(100, 0)});
+  }
+  return segments;
+}
+
+ScenarioFlow parse_flow(const ScenarioIndex& index, const JsonField& object, bool has_gateway) {
+  ScenarioFlow flow{
+      .rate_pps = parse_positive_number(object["rate_pps"], kMaxRatePps, ScenarioFlow{}.rate_pps),
+      .start = object["start_s"].get_duration(0s),
+      .is_internet = object["internet"].get_bool(false)};
+  if (!flow.is_internet) {
+    std::tie(flow.source, flow.target) = parse_ends(index, object);
+    return flow;
+  }
+  if (object["target"].is_present()) object["target"].throw_error("must be absent if internet is true");
+  if (!has_gateway) object["internet"].throw_error("needs a node with \"gateway\": true");
+  flow.source = flow.target = index.parse_node(object["source"]);
+  return flow;
+}
+
+using Json = nlohmann::ordered_json;
+
+Json format_node(const ScenarioNode& node) {
+  Json object{{"id", node.id}, {"up", node.up}};
+  if (node.cpu_mips > 0) object["cpu_mips"] = node.cpu_mips;
+  if (node.is_gateway) object["gateway"] = true;
+  return object;
+}
+
+Json format_flow(const Scenario& scenario, const ScenarioFlow& flow) {
+  Json object{{"source", scenario.nodes[flow.source].id}};
+  if (flow.is_internet) {
+    object["internet"] = true;
+  } else {
+    object["target"] = scenario.nodes[flow.target].id;
+  }
+  object["rate_pps"] = flow.rate_pps;
+  if (flow.start > 0s) object["start_s"] = to_seconds(flow.start);
+  return object;
 }
 
 std::string read_file(const std::filesystem::path& path) {
@@ -93,8 +152,10 @@ Scenario parse_scenario(std::string_view text) {
         !segment_pairs.emplace(link.segment, std::minmax(link.source, link.target)).second)
       field["segment"].throw_error("has another link between the same nodes");
   }
+  scenario.segments = parse_segments(root["segments"]);
+  const bool has_gateway = std::ranges::any_of(scenario.nodes, &ScenarioNode::is_gateway);
   for (const JsonField& flow : root["flows"].get_elements(kMaxFlowCount)) {
-    scenario.flows.push_back(parse_flow(node_index, flow));
+    scenario.flows.push_back(parse_flow(node_index, flow, has_gateway));
   }
 
   const ScenarioIndex full_index(scenario);
@@ -129,7 +190,6 @@ Scenario load_scenario(const std::filesystem::path& path) {
 }
 
 std::string format_scenario(const Scenario& scenario) {
-  using Json = nlohmann::ordered_json;
   const auto get_id = [&](NodeIndex node) { return scenario.nodes[node].id; };
   Json root{{"nodes", Json::array()},
             {"links", Json::array()},
@@ -138,7 +198,7 @@ std::string format_scenario(const Scenario& scenario) {
             {"duration_s", to_seconds(scenario.duration)},
             {"may_exhaust", scenario.may_exhaust},
             {"stable_pair_count", scenario.stable_pair_count}};
-  for (const auto& node : scenario.nodes) root["nodes"].push_back({{"id", node.id}, {"up", node.up}});
+  for (const auto& node : scenario.nodes) root["nodes"].push_back(format_node(node));
   for (const auto& link : scenario.links) {
     root["links"].push_back({{"source", get_id(link.source)},
                              {"target", get_id(link.target)},
@@ -150,16 +210,18 @@ std::string format_scenario(const Scenario& scenario) {
                              {"reorder_percent", link.reorder_percent},
                              {"duplicate_percent", link.duplicate_percent}});
     if (link.segment != 0) root["links"].back()["segment"] = link.segment;
+    if (link.background_percent > 0) root["links"].back()["background_percent"] = link.background_percent;
+  }
+  for (const auto& [id, rate_kbit, background_percent] : scenario.segments) {
+    root["segments"].push_back(
+        {{"id", id}, {"rate_kbit", rate_kbit}, {"background_percent", background_percent}});
   }
   for (const auto& event : scenario.events) {
     Json object{{"at_s", to_seconds(event.at)}};
     object.update(format_operation(scenario, event.operation));
     root["events"].push_back(std::move(object));
   }
-  for (const auto& flow : scenario.flows) {
-    root["flows"].push_back(
-        {{"source", get_id(flow.source)}, {"target", get_id(flow.target)}, {"rate_pps", flow.rate_pps}});
-  }
+  for (const auto& flow : scenario.flows) root["flows"].push_back(format_flow(scenario, flow));
   return root.dump();
 }
 

@@ -43,6 +43,19 @@ enum class OperationKind : std::uint8_t {
 struct ScenarioNode {
   std::int64_t id = 0;
   bool up = true;
+  /// Millions of instructions per second for the daemon and its system calls. 0 for an unlimited CPU.
+  double cpu_mips = 0;
+  bool is_gateway = false;
+};
+
+/// The half-duplex medium that all links of the segment `id` share.
+struct ScenarioSegment {
+  /// The airtime of each frame besides that of its bytes.
+  static constexpr Duration kFrameOverhead = 150us;
+
+  std::uint32_t id = 0;
+  double rate_kbit = 0;
+  double background_percent = 0;
 };
 
 struct ScenarioLink {
@@ -58,6 +71,8 @@ struct ScenarioLink {
   double duplicate_percent = 0;
   /// A node has one interface for all its links of a segment. 0 for a point-to-point link.
   std::uint32_t segment = 0;
+  /// The share of each direction's rate that traffic outside the scenario's flows takes.
+  double background_percent = 0;
 
   [[nodiscard]] NodeIndex get_peer(NodeIndex node) const { return node == source ? target : source; }
 };
@@ -89,8 +104,13 @@ inline constexpr Duration kMaxStableDelay = 250ms;
 
 struct ScenarioFlow {
   NodeIndex source = 0;
+  /// Equals `source` if `is_internet` is set.
   NodeIndex target = 0;
   double rate_pps = 20;
+  /// Offset from time 0.
+  Duration start{};
+  /// The packets are round trips to the upstream of a gateway.
+  bool is_internet = false;
 };
 
 struct Scenario {
@@ -104,6 +124,8 @@ struct Scenario {
   bool may_exhaust = false;
   /// The pairs whose stable addresses are probed if the last event joins two islands.
   std::size_t stable_pair_count = 4;
+  /// The links of a segment that is not listed share no airtime.
+  std::vector<ScenarioSegment> segments;
 };
 
 /// Returns the name used in files, such as "link_up".

@@ -41,6 +41,23 @@ TEST(ScenarioTest, FormattedScenarioRoundTrips) {
   EXPECT_EQ(format_scenario(parse_scenario(text)), text);
 }
 
+TEST(ScenarioTest, LoadKeysSurviveFormatting) {
+  const Scenario scenario = parse_scenario(format_scenario(parse_scenario(R"({
+    "nodes": [{"id": 10, "cpu_mips": 400, "gateway": true}, {"id": 11}],
+    "links": [{"source": 10, "target": 11, "segment": 3, "background_percent": 20}],
+    "segments": [{"id": 3, "rate_kbit": 40000, "background_percent": 50}],
+    "flows": [{"source": 11, "internet": true, "start_s": 2.5}]})")));
+  EXPECT_EQ(scenario.nodes[0].cpu_mips, 400);
+  EXPECT_TRUE(scenario.nodes[0].is_gateway);
+  EXPECT_EQ(scenario.nodes[1].cpu_mips, 0);
+  EXPECT_EQ(scenario.links[0].background_percent, 20);
+  EXPECT_EQ(scenario.segments.at(0).rate_kbit, 40000);
+  EXPECT_EQ(scenario.segments.at(0).background_percent, 50);
+  EXPECT_TRUE(scenario.flows[0].is_internet);
+  EXPECT_EQ(scenario.flows[0].source, 1);
+  EXPECT_EQ(scenario.flows[0].start, 2500ms);
+}
+
 TEST(ScenarioTest, AcceptsByteOrderMarkAndCrlf) {
   EXPECT_EQ(parse_scenario("\xEF\xBB\xBF{\"nodes\": \r\n[{\"id\": 1}]} \r\n\r\n").nodes.size(), 1);
 }
@@ -60,6 +77,18 @@ TEST(ScenarioTest, ErrorsNameTheField) {
       {nodes + R"("links": [{"source": 0, "target": 1, "loss_percent": 101}]})",
        "links[0].loss_percent: expected"},
       {nodes + R"("flows": [{"source": 0, "target": 1, "rate_pps": 0}]})", "flows[0].rate_pps: must be"},
+      {R"({"nodes": [{"id": 1, "cpu_mips": 0}]})", "nodes[0].cpu_mips: must be at least"},
+      {R"({"nodes": [{"id": 1, "cpu_mips": -5}]})", "nodes[0].cpu_mips: expected"},
+      {R"({"nodes": [{"id": 1, "gateway": 1}]})", "nodes[0].gateway: expected true or false"},
+      {nodes + R"("segments": [{"id": 0, "rate_kbit": 1}]})", "segments[0].id: expected"},
+      {nodes + R"("segments": [{"id": 1}]})", "segments[0].rate_kbit: is missing"},
+      {nodes + R"("segments": [{"id": 1, "rate_kbit": 0}]})", "segments[0].rate_kbit: must be"},
+      {nodes + R"("segments": [{"id": 1, "rate_kbit": 1}, {"id": 1, "rate_kbit": 1}]})",
+       "segments[1].id: the ID"},
+      {nodes + R"("flows": [{"source": 0, "target": 1, "start_s": -1}]})", "flows[0].start_s: expected"},
+      {nodes + R"("flows": [{"source": 0, "target": 1, "internet": true}]})",
+       "flows[0].target: must be absent"},
+      {nodes + R"("flows": [{"source": 0, "internet": true}]})", "flows[0].internet: needs a node"},
       {nodes + R"("events": [{"at_s": -1, "op": "kill", "nodes": [0]}]})", "events[0].at_s: expected"},
       {nodes + R"("events": [{"at_s": 1, "op": "reboot", "nodes": [0]}]})", "events[0].op: expected one of"},
       {nodes + R"("events": [{"at_s": 1, "op": "kill"}]})", "events[0].nodes: is missing"},

@@ -31,9 +31,10 @@ void Traffic::start_sending() {
   Scheduler& scheduler = mesh_.get_scheduler();
   const std::vector<ScenarioFlow>& flows = mesh_.get_scenario().flows;
   for (std::uint32_t index = 0; index < flows.size(); ++index) {
-    if (flows[index].rate_pps <= 0) continue;
+    if (flows[index].rate_pps <= 0 || flows[index].is_internet) continue;
     const Duration interval = get_packet_interval(flows[index].rate_pps);
-    const Duration start = mesh_.get_time() + Duration(random_.draw_below(interval.count()));
+    const Duration start =
+        mesh_.get_time() + flows[index].start + Duration(random_.draw_below(interval.count()));
     scheduler.schedule_periodic_action(start, interval, [this, index] { send_flow_packet(index); });
     scheduler.schedule_periodic_action(start, std::max(interval, get_packet_interval(kMaxStableRatePps)),
                                        [this, index] { send_stable_packet(index); });

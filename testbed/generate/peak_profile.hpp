@@ -1,0 +1,17 @@
+// The peak profile: routers' CPUs, shared sectors, gateways and the evening's traffic, applied to a finished
+// scenario. docs/simulator.md lists its values.
+#pragma once
+
+#include "base/random.hpp"
+#include "scenario/scenario.hpp"
+
+namespace vento::sim {
+
+/// Keeps the topology and the flows of `scenario`, and delays its events until the new flows have started.
+void apply_peak_profile(Scenario& scenario, Random& random);
+
+/// Sets `background_percent` on the tenth of the rate-limited links and shared segments that carry the most
+/// flow packets on shortest paths. Links that start down, such as bridges, carry none.
+void add_background_load(Scenario& scenario, double percent);
+
+}  // namespace vento::sim
