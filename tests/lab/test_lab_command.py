@@ -78,6 +78,20 @@ def test_stagger_delays_only_the_first_start_of_babeld(tmp_path, monkeypatch):
     assert first[3:] == ["6.000", *second]
 
 
+def test_half_upgraded_mesh_with_delayed_control_packets(tmp_path):
+    old_program = tmp_path / "old-ventod"
+    old_program.write_text(f'#!/bin/sh\necho old build\nexec {LAB.with_name("ventod")} "$@"\n')
+    old_program.chmod(0o755)
+    options = [f"--upgrade-from={old_program}", "--upgraded-percent=75", "--control-delay-ms=100"]
+    document = {**MERGE, "flows": [], "duration_s": 60}
+    report = run_scenario(
+        tmp_path, document, *options, "--record-dir=record", "--idle-seconds=0", "--end-when-settled=1"
+    )
+    assert (tmp_path / "record" / "daemons.log").read_text().count("old build") == 1
+    # The handshake and the first route cross the bridge three times.
+    assert report["reachable_s"] > 0.3
+
+
 def test_end_when_settled_waits_for_the_last_event_and_the_hold_time(tmp_path):
     report = run_scenario(tmp_path, {**MERGE, "duration_s": 3600}, "--idle-seconds=0", "--end-when-settled=3")
     assert report["component_count"] == 1

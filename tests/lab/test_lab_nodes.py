@@ -1,10 +1,11 @@
 """Node operations."""
 
 import signal
+import socket
 from pathlib import Path
 
 import pytest
-from lab_fixtures import StaticChain, can_cross_middle_node, create_chain, wait_until_ready
+from lab_fixtures import StaticChain, can_cross_middle_node, create_chain, get_address, wait_until_ready
 from vento_lab import Mesh, Operation, parse_scenario
 
 
@@ -51,6 +52,24 @@ def test_power_off_clears_the_kernel_until_start(mesh):
     mesh.apply_operation(Operation("start", [1]))
     assert "extra0" not in mesh.run_process(1, ["ip", "link"]).stdout
     assert mesh.wait_until(lambda: can_cross_middle_node(mesh), 20)
+
+
+def test_power_off_does_not_close_the_tcp_connections_of_the_daemon():
+    class TcpClient(StaticChain):
+        def prepare_command(self, node, files, interfaces):
+            _, option, script = super().prepare_command(node, files, interfaces)
+            connect = f"until exec 3<>/dev/tcp/{get_address(0)}/9000; do sleep 0.1; done; exec sleep"
+            return ["bash", option, script.replace("exec sleep", connect) if node == 1 else script]
+
+    with Mesh(parse_scenario(create_chain(2)), TcpClient(2)) as mesh:
+        with mesh.network.namespaces[0].enter():
+            server = socket.create_server(("::", 9000), family=socket.AF_INET6)
+        server.settimeout(60)
+        with server, server.accept()[0] as connection:
+            mesh.apply_operation(Operation("power_off", [1]))
+            connection.settimeout(0.5)
+            with pytest.raises(TimeoutError):
+                connection.recv(1)
 
 
 def test_state_operations(mesh):

@@ -19,6 +19,10 @@ Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std
   }
   if (is_blocked_) return {};
   if (frame.kind == FrameKind::kFlow || frame.kind == FrameKind::kProbe) return delivery;
+  if (frame.kind == FrameKind::kControl) {
+    delivery.delay_s += attributes_.control_delay_ms / 1000;
+    delivery.delay_s += get_remaining_stall_s(now_s + delivery.delay_s);
+  }
 
   const auto draw_outcome = [&](double percent) {
     return std::bernoulli_distribution(percent / 100)(generator);
@@ -28,6 +32,14 @@ Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std
   if (draw_outcome(attributes_.reorder_percent)) delivery.delay_s += kReorderDelayS;
   if (draw_outcome(attributes_.duplicate_percent)) delivery.copy_count = 2;
   return delivery;
+}
+
+double LinkDirection::get_remaining_stall_s(double time_s) const {
+  const int interval_index = static_cast<int>(time_s / kStallIntervalS);
+  const double remaining_s = interval_index * kStallIntervalS + attributes_.control_stall_s - time_s;
+  if (interval_index <= 0 || remaining_s <= 0) return 0;
+  std::seed_seq seed{link_index_, interval_index};
+  return std::minstd_rand(seed)() % 3 == 0 ? remaining_s : 0;
 }
 
 std::size_t LinkDirection::take_control_byte_count(double now_s) {

@@ -11,6 +11,8 @@ namespace vento::lab {
 inline constexpr double kQueueByteCount = 16384;
 /// The additional delay of a reordered frame.
 inline constexpr double kReorderDelayS = 0.01;
+/// The interval of LinkAttributes::control_stall_s, as in the simulator.
+inline constexpr double kStallIntervalS = 10;
 
 struct LinkAttributes {
   /// 0 for an unlimited rate.
@@ -22,6 +24,10 @@ struct LinkAttributes {
   double duplicate_percent = 0;
   /// Control frames enter the queue until it holds this many bytes.
   double control_queue_byte_count = kQueueByteCount;
+  /// Added to `delay_ms` for control frames.
+  double control_delay_ms = 0;
+  /// In one of three stall intervals, control frames are held for this long from the start of the interval.
+  double control_stall_s = 0;
 };
 
 struct Delivery {
@@ -32,7 +38,9 @@ struct Delivery {
 
 class LinkDirection {
  public:
-  explicit LinkDirection(const LinkAttributes& attributes) : attributes_(attributes) {}
+  /// Directions with the same `link_index` stall in the same intervals.
+  explicit LinkDirection(const LinkAttributes& attributes, int link_index = 0)
+      : attributes_(attributes), link_index_(link_index) {}
 
   void set_attributes(const LinkAttributes& attributes) { attributes_ = attributes; }
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
@@ -42,7 +50,10 @@ class LinkDirection {
   std::size_t take_control_byte_count(double now_s);
 
  private:
+  [[nodiscard]] double get_remaining_stall_s(double time_s) const;
+
   LinkAttributes attributes_;
+  int link_index_;
   bool is_blocked_ = false;
   double busy_until_s_ = std::numeric_limits<double>::lowest();
   std::size_t control_byte_count_ = 0;

@@ -32,6 +32,25 @@ TEST_F(LinkDirectionTest, FramesQueueBehindEachOtherAtTheRate) {
   EXPECT_NEAR(transmit_frame(direction, frame, 1).delay_s, 0.125, 1e-9);
 }
 
+TEST_F(LinkDirectionTest, ControlDelaySparesOtherFrames) {
+  LinkDirection direction({.delay_ms = 5, .control_delay_ms = 1500});
+  EXPECT_NEAR(transmit_frame(direction, {FrameKind::kControl}, 0).delay_s, 1.505, 1e-9);
+  for (const auto kind : {FrameKind::kFlow, FrameKind::kProbe, FrameKind::kOther})
+    EXPECT_NEAR(transmit_frame(direction, {kind}, 0).delay_s, 0.005, 1e-9);
+}
+
+TEST_F(LinkDirectionTest, AThirdOfTheLinksHoldControlFramesUntilTheStallEnds) {
+  int stalled_count = 0;
+  for (int link_index = 0; link_index < 900; ++link_index) {
+    LinkDirection direction({.control_stall_s = 4}, link_index);
+    EXPECT_EQ(transmit_frame(direction, {FrameKind::kControl}, 1).delay_s, 0);
+    EXPECT_EQ(transmit_frame(direction, {FrameKind::kFlow}, 11).delay_s, 0);
+    stalled_count += transmit_frame(direction, {FrameKind::kControl}, 11).delay_s == 3 ? 1 : 0;
+    EXPECT_EQ(transmit_frame(direction, {FrameKind::kControl}, 14).delay_s, 0);
+  }
+  EXPECT_NEAR(stalled_count, 300, 50);
+}
+
 TEST_F(LinkDirectionTest, FullQueueDropsFlowsButNotProbes) {
   const LinkAttributes attributes{.rate_kbit = 800};
   EXPECT_NEAR(count_deliveries(attributes, {FrameKind::kFlow, false, 100}), kQueueByteCount / 100, 1);

@@ -19,7 +19,7 @@ namespace vento::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkAttributes, rate_kbit, delay_ms, loss_percent,
                                                 multicast_loss_percent, reorder_percent, duplicate_percent,
-                                                control_queue_byte_count)
+                                                control_queue_byte_count, control_delay_ms, control_stall_s)
 
 namespace {
 
@@ -44,7 +44,7 @@ class Relay {
       port.sender = item.at("node");
       port.is_shared = item.at("is_shared");
       port.links.push_back({item.at("peer_index"), item.at("link"),
-                            LinkDirection(item.at("attributes").get<LinkAttributes>())});
+                            LinkDirection(item.at("attributes").get<LinkAttributes>(), item.at("link"))});
       port.links.back().direction.set_blocked(item.at("is_blocked"));
       if (const Json& host = item.at("remote_host"); !host.is_null()) {
         port.remote_host = host.get<int>();

@@ -3,6 +3,7 @@
 import argparse
 import contextlib
 import os
+import random
 import shutil
 import signal
 import subprocess
@@ -151,6 +152,26 @@ def _create_parser() -> argparse.ArgumentParser:
         help="spread babeld's cold start over this long, so that it does not overload the host",
     )
     run_parser.add_argument(
+        "--upgraded-percent",
+        type=_create_range_parser(float, 0, 100),
+        metavar="P",
+        help="with --upgrade-from, this share of the nodes runs the new binary from the first start",
+    )
+    run_parser.add_argument(
+        "--control-delay-ms",
+        type=_create_range_parser(float, 0, 60000),
+        default=0,
+        metavar="MS",
+        help="every link delays control packets by this much more than other packets",
+    )
+    run_parser.add_argument(
+        "--link-stall-s",
+        type=_create_range_parser(float, 0, 10),
+        default=0,
+        metavar="SECONDS",
+        help="every 10 s, a third of the links hold their control packets for this long",
+    )
+    run_parser.add_argument(
         "--require-settled",
         action="store_true",
         default=None,
@@ -217,9 +238,17 @@ def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Sha
             "--upgrade-from",
             "--kill-coordinator",
         )
+    if arguments.upgrade_from is None:
+        _reject_options(arguments, "only with --upgrade-from", "--upgraded-percent")
     if arguments.daemon == "babeld":
         return Babeld(scenario, arguments.hello_seconds, arguments.stagger_seconds or 0)
-    return Yggdrasil(scenario) if arguments.daemon == "yggdrasil" else _create_ventod(arguments, shard)
+    if arguments.daemon == "yggdrasil":
+        return Yggdrasil(scenario)
+    daemon = _create_ventod(arguments, shard)
+    upgraded_count = round(len(scenario.nodes) * (arguments.upgraded_percent or 0) / 100)
+    # The scenario is the seed, so every shard draws the same nodes.
+    daemon.upgraded_nodes.update(random.Random(scenario.text).sample(scenario.nodes, upgraded_count))
+    return daemon
 
 
 def _create_ventod(arguments: argparse.Namespace, shard: Shard | None) -> Ventod:
@@ -281,6 +310,9 @@ def _run_command(arguments: argparse.Namespace) -> int:
     if arguments.command == "demo":
         return run_demo(_create_ventod(arguments, None), options)
     scenario = load_scenario(arguments.scenario)
+    scenario.add_link_attributes(
+        {"control_delay_ms": arguments.control_delay_ms, "control_stall_s": arguments.link_stall_s}
+    )
     daemon = _create_daemon(arguments, scenario, options.shard)
     daemon.mover_probe_rate = arguments.mover_probe_rate
     return run_scenario(scenario, daemon, options)

@@ -94,9 +94,9 @@ class Ventod(Daemon):
         self, arguments: Sequence[str] = (), program: Path | None = None, key: bytes | None = None
     ) -> None:
         self._command: Command = [program or get_program_path("ventod"), *arguments]
-        # If set, it replaces `program` for the first start of each node.
+        # If set, the nodes outside `upgraded_nodes` run it. Each start adds its node to that set.
         self.first_program: Path | None = None
-        self._started_nodes: set[int] = set()
+        self.upgraded_nodes: set[int] = set()
         self._key = base64.b64encode(key or secrets.token_bytes(32))
 
     def check_arguments(self) -> None:
@@ -110,9 +110,9 @@ class Ventod(Daemon):
         files.key_path.touch(0o600)
         files.key_path.write_bytes(self._key + b"\n")
         program, *arguments = self._command
-        if self.first_program and node not in self._started_nodes:
+        if self.first_program and node not in self.upgraded_nodes:
             program = self.first_program
-        self._started_nodes.add(node)
+        self.upgraded_nodes.add(node)
         return [program, *arguments, *files.list_ventod_options(), f"{INTERFACE_PREFIX}*"]
 
 

@@ -195,32 +195,15 @@ class Network:
         return [get_interface_name(link) for link in self._node_links[node]]
 
     def apply_link_operation(self, operation: Operation) -> None:
-        carrier_commands: dict[Namespace, list[str]] = {}
-        filter_commands: dict[Namespace, list[str]] = {}
-        state = {"link_up": "up", "link_down": "down", "link_cut": None}[operation.name]
         for pair in operation.links:
-            link = self._scenario.get_link(pair)
-            if link.index not in self._link_relays:
+            if self._scenario.get_link(pair).index not in self._link_relays:
                 raise LabError(f"{operation.name}: link {pair} is in no event and not in relayed_links")
-            namespace, relay = self._link_relays[link.index]
-            for sender in pair[:1] if operation.one_way and state is None else pair:
-                if relay:
-                    index = self._get_port(link, sender)
-                    relay.send_command({"index": index, "link": link.index, "blocked": state != "up"})
-                else:
-                    filter_commands.setdefault(namespace, []).extend(
-                        self._update_redirect(link, sender, is_enabled=state == "up")
-                    )
-            if state is not None and not link.segment:
-                carrier_commands.setdefault(namespace, []).extend(
-                    f"link set port{_get_port_index(link, node)} {state}"
-                    for node in self.get_local_ends(pair)
-                )
-        for namespace, commands in filter_commands.items():
-            self._run_tc(namespace, commands)
-        for namespace, commands in carrier_commands.items():
-            with namespace.enter():
-                self._run_ip(commands)
+        # A link drops no frames while it has a carrier, although `ip` may have to wait for the RTNL lock.
+        if operation.name == "link_down":
+            self._set_carriers(operation.links, "down")
+        self._update_blocking(operation)
+        if operation.name == "link_up":
+            self._set_carriers(operation.links, "up")
 
     def set_link_attributes(self, pair: NodePair, attributes: Mapping[str, float]) -> None:
         """Replaces the attributes of a link that has some. The record does not show the change."""
@@ -233,12 +216,14 @@ class Network:
                 {"index": self._get_port(link, sender), "link": link.index, "attributes": attributes}
             )
 
-    def power_off_nodes(self, nodes: set[int]) -> None:
+    def disable_nodes(self, nodes: Iterable[int]) -> None:
         """Neighbors keep their carrier, as they do behind a radio or a switch."""
         for node in nodes:
             # This removes all addresses, routes and neighbor entries, and discards every packet.
             self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 1})
-        # Deleting a device takes tens of milliseconds, which must not delay the next event.
+
+    def start_device_deletion(self, nodes: set[int]) -> None:
+        """Deleting a daemon's devices takes tens of milliseconds, which must not delay the next event."""
         deletion = self._deletion_executor.submit(run_concurrently, self._delete_daemon_devices, nodes)
         self._device_deletions.update(dict.fromkeys(nodes, deletion))
 
@@ -310,6 +295,35 @@ class Network:
             if self._get_interface_link(link, node) is link
         )
         return namespace
+
+    def _set_carriers(self, pairs: Iterable[NodePair], state: str) -> None:
+        commands_by_namespace: dict[Namespace, list[str]] = {}
+        for link in map(self._scenario.get_link, pairs):
+            if not link.segment:
+                commands_by_namespace.setdefault(self._link_relays[link.index][0], []).extend(
+                    f"link set port{_get_port_index(link, node)} {state}"
+                    for node in self.get_local_ends(link.ends)
+                )
+        for namespace, commands in commands_by_namespace.items():
+            with namespace.enter():
+                self._run_ip(commands)
+
+    def _update_blocking(self, operation: Operation) -> None:
+        is_blocked = operation.name != "link_up"
+        filter_commands: dict[Namespace, list[str]] = {}
+        for pair in operation.links:
+            link = self._scenario.get_link(pair)
+            namespace, relay = self._link_relays[link.index]
+            for sender in pair[:1] if operation.one_way and operation.name == "link_cut" else pair:
+                if relay:
+                    index = self._get_port(link, sender)
+                    relay.send_command({"index": index, "link": link.index, "blocked": is_blocked})
+                else:
+                    filter_commands.setdefault(namespace, []).extend(
+                        self._update_redirect(link, sender, is_enabled=not is_blocked)
+                    )
+        for namespace, commands in filter_commands.items():
+            self._run_tc(namespace, commands)
 
     def _update_redirect(self, link: Link, sender: int, is_enabled: bool) -> list[str]:
         """Returns the tc commands that pass or drop the frames of `sender`."""

@@ -114,10 +114,14 @@ class NodeSet:
                 node.signal_daemon(operation.name)
         elif operation.name == "power_off":
             for node in nodes:
+                node.signal_daemon("pause")
+            # Before the kill, since the kernel would tell the daemon's TCP peers that it has exited.
+            self._network.disable_nodes(operation.nodes)
+            for node in nodes:
                 node.signal_daemon("kill")
                 node.state = NodeState.POWERED_OFF
             self._wait_for_exits(nodes)
-            self._network.power_off_nodes(set(operation.nodes))
+            self._network.start_device_deletion(set(operation.nodes))
         else:
             self._wait_for_exits(nodes)
             apply_state_operation(operation.name, [node.files for node in nodes])

@@ -19,7 +19,7 @@ class Link:
     ends: NodePair
     is_up: bool
     # The attributes that are not zero, such as "rate_kbit".
-    attributes: Mapping[str, float]
+    attributes: dict[str, float]
     # 0 for a point-to-point link.
     segment: int = 0
 
@@ -70,6 +70,11 @@ class Scenario:
 
     def get_link(self, pair: NodePair) -> Link:
         return self._links_by_ends[frozenset(pair)]
+
+    def add_link_attributes(self, attributes: Mapping[str, float]) -> None:
+        """Gives every link attributes that only the relay knows. See relay/link_direction.hpp."""
+        for link in self.links:
+            link.attributes.update((key, value) for key, value in attributes.items() if value)
 
 
 class Topology:
