@@ -1,4 +1,4 @@
-"""The LAN resolver leaves a name server that does not answer."""
+"""The LAN resolver leaves a name server that does not answer, and shares its capacity among clients."""
 
 import select
 import signal
@@ -21,6 +21,16 @@ def open_udp_socket(host, family, address):
     return udp_socket
 
 
+def receive_datagrams(udp_socket):
+    """Yields each datagram and its source, until none has arrived for 0.5 s."""
+    while select.select([udp_socket], [], [], 0.5)[0]:
+        yield udp_socket.recvfrom(1500)
+
+
+def encode_query(query_id):
+    return struct.pack("!6H", query_id, 0x100, 1, 0, 0, 0) + b"\7example\4test\0\0\x1c\0\1"
+
+
 class Lan:
     """A LAN host, and a router whose /etc/resolv.conf lists `server_count` mock servers."""
 
@@ -39,14 +49,14 @@ class Lan:
         self.resolver = (router.get_report("status")["stable_address"], 53)
         wait_until(lambda: lan_host.send_ping(self.resolver[0]))
         self.servers = [open_udp_socket(router, socket.AF_INET, (address, 53)) for address in addresses]
+        self.lan_host = lan_host
         self.client = open_udp_socket(lan_host, socket.AF_INET6, ("::", 0))
 
     def run_queries(self, server_codes, query_count=1, interval_s=0):
         """Returns the response code for each query that has one 3 s after the last. No query is repeated."""
         codes = {}
         for query_id in range(query_count):
-            header = struct.pack("!6H", query_id, 0x100, 1, 0, 0, 0)
-            self.client.sendto(header + b"\7example\4test\0\0\x1c\0\1", self.resolver)
+            self.client.sendto(encode_query(query_id), self.resolver)
             deadline = time.monotonic() + (interval_s if query_id + 1 < query_count else 3)
             while len(codes) < query_count and (timeout_s := deadline - time.monotonic()) > 0:
                 for ready in select.select([*self.servers, self.client], [], [], timeout_s)[0]:
@@ -73,9 +83,34 @@ def test_query_goes_to_the_next_server_only_after_a_failure(network, server_code
     assert Lan(network).run_queries(server_codes) == {0: expected_code}
 
 
-def test_silent_server_is_left_although_its_queries_are_displaced(network):
+def test_silent_server_is_left_although_its_queries_fill_the_table(network):
     codes = Lan(network).run_queries([SILENT, NOERROR], 600, 0.002)
     assert sum(codes.get(query_id) == NOERROR for query_id in range(300, 600)) >= 270
+
+
+def test_flooding_client_displaces_neither_its_own_queries_nor_another_client(network):
+    lan = Lan(network, server_count=1)
+    [server] = lan.servers
+    server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+    lan.client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 1 << 20)
+    lan.lan_host.run_command(f"ip address add fe80::2/64 dev lan-{lan.router.name} nodad")
+    with lan.lan_host.namespace.enter():
+        scope_id = socket.if_nametoindex(f"lan-{lan.router.name}")
+    other_client = open_udp_socket(lan.lan_host, socket.AF_INET6, ("fe80::2", 0, 0, scope_id))
+
+    for query_id in range(400):
+        lan.client.sendto(encode_query(query_id), lan.resolver)
+        time.sleep(0.002)
+    other_client.sendto(encode_query(400), lan.resolver)
+    for message, source in receive_datagrams(server):
+        server.sendto(message[:2] + b"\x81\x80" + message[4:], source)
+
+    def get_answered_ids(client):
+        return {int.from_bytes(message[:2], "big") for message, _ in receive_datagrams(client)}
+
+    assert get_answered_ids(lan.client) >= set(range(128))
+    assert get_answered_ids(other_client) == {400}
+    wait_until(lambda: "too many pending queries" in (lan.router.get_report("status")["dns_error"] or ""))
 
 
 def test_queued_queries_survive_the_check_for_another_server(network):

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cstring>
 
+#include "base/fair_share.hpp"
 #include "os/clock.hpp"
 #include "os/files.hpp"
 
@@ -18,7 +19,8 @@ constexpr Duration kForwardingTimeout = 4s;
 /// More than the queries for one slow name. A later server may not know the names of an earlier one.
 constexpr std::uint64_t kSilentServerQueryCount = 8;
 constexpr Duration kSilentServerProbeInterval = 5s;
-constexpr std::size_t kMaxExchangeCount = 128;
+/// With kMaxOpenAttemptCount sockets each, these stay below the usual limit of 1,024 descriptors.
+constexpr std::size_t kMaxExchangeCount = 256;
 constexpr std::size_t kMaxOpenAttemptCount = 3;
 constexpr std::size_t kMaxResolverFileSize = 1 << 16;
 
@@ -65,31 +67,37 @@ DnsForwarder::~DnsForwarder() {
   while (!exchanges_.empty()) end_exchange(exchanges_.begin(), {});
 }
 
-bool DnsForwarder::forward_query(Instant now, ByteSpan query, DnsResponseHandler handler) {
-  // Under load, the queries of a silent server are displaced before they reach the next one.
-  if (exchanges_.size() == kMaxExchangeCount) {
-    record_silence(exchanges_.front());
-    end_exchange(exchanges_.begin(), exchanges_.front().failure_response);
+DnsForwarder::Result DnsForwarder::forward_query(Instant now, const Ipv6Address& client, ByteSpan query,
+                                                 DnsResponseHandler handler) {
+  if (!is_within_fair_share(std::ranges::count(exchanges_, client, &Exchange::client), exchanges_.size(),
+                            kMaxExchangeCount)) {
+    // A silent server may be what fills the table, so one query goes on to the next server early.
+    const auto oldest = std::ranges::find_if(exchanges_, [&](const Exchange& exchange) {
+      return exchange.client == client && exchange.has_untried_server();
+    });
+    if (oldest != exchanges_.end()) time_out_attempt(now, oldest);
+    return Result::kOverloaded;
   }
   std::vector<sockaddr_in6> servers = read_name_servers();
   std::vector<std::size_t> order = order_servers(now, servers.size());
   const auto exchange = exchanges_.insert(
       exchanges_.end(),
-      Exchange{{query.begin(), query.end()}, std::move(handler), std::move(servers), std::move(order)});
-  if (start_attempt(now, exchange)) return true;
+      Exchange{
+          client, {query.begin(), query.end()}, std::move(handler), std::move(servers), std::move(order)});
+  if (start_attempt(now, exchange)) return Result::kForwarded;
   end_exchange(exchange, {});
-  return false;
+  return Result::kNoServer;
 }
 
 bool DnsForwarder::start_attempt(Instant now, ExchangeList::iterator exchange) {
-  while (exchange->tried_server_count < exchange->server_order.size()) {
+  while (exchange->has_untried_server()) {
     const std::size_t index = exchange->server_order[exchange->tried_server_count++];
     FileDescriptor client(socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
     set_socket_option(client, IPPROTO_IPV6, IPV6_V6ONLY, 0);
     if (connect_socket(client, exchange->servers[index]) < 0 ||
         send(client.get(), exchange->query.data(), exchange->query.size(), 0) < 0)
       continue;
-    const bool is_last = exchange->tried_server_count == exchange->server_order.size();
+    const bool is_last = !exchange->has_untried_server();
     std::list<Attempt>& attempts = exchange->attempts;
     if (attempts.size() == kMaxOpenAttemptCount) end_attempt(*exchange, attempts.begin());
     const auto attempt = attempts.insert(attempts.end(), Attempt{std::move(client), index});
@@ -166,20 +174,18 @@ std::vector<std::size_t> DnsForwarder::order_servers(Instant now, std::size_t se
   return order;
 }
 
-void DnsForwarder::record_silence(const Exchange& exchange) {
-  ++silences_[exchange.attempts.back().server_index].query_count;
+void DnsForwarder::time_out_attempt(Instant now, ExchangeList::iterator exchange) {
+  ++silences_[exchange->attempts.back().server_index].query_count;
+  if (!exchange->has_untried_server()) {
+    end_exchange(exchange, exchange->failure_response);
+  } else if (!start_attempt(now, exchange)) {
+    exchange->deadline += kForwardingTimeout - kNextServerDelay;
+  }
 }
 
 void DnsForwarder::poll(Instant now) {
   for (auto next = exchanges_.begin(); next != exchanges_.end();) {
-    const auto exchange = next++;
-    if (now < exchange->deadline) continue;
-    record_silence(*exchange);
-    if (exchange->tried_server_count == exchange->server_order.size()) {
-      end_exchange(exchange, exchange->failure_response);
-    } else if (!start_attempt(now, exchange)) {
-      exchange->deadline += kForwardingTimeout - kNextServerDelay;
-    }
+    if (const auto exchange = next++; now >= exchange->deadline) time_out_attempt(now, exchange);
   }
 }
 

@@ -20,8 +20,14 @@ class DnsForwarder {
   DnsForwarder& operator=(const DnsForwarder&) = delete;
   ~DnsForwarder();
 
-  /// Returns false if no name server is configured and routed. `handler` is called at most once.
-  bool forward_query(Instant now, ByteSpan query, DnsResponseHandler handler);
+  enum class Result : std::uint8_t {
+    kForwarded,
+    kNoServer,    ///< No name server is configured and routed.
+    kOverloaded,  ///< The pending queries of the client have reached its share.
+  };
+
+  /// `handler` is called at most once.
+  Result forward_query(Instant now, const Ipv6Address& client, ByteSpan query, DnsResponseHandler handler);
   /// Passes the queries of silent servers on, and ends those that have timed out. Their clients repeat them.
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const;
@@ -33,6 +39,7 @@ class DnsForwarder {
     std::size_t server_index = 0;
   };
   struct Exchange {
+    Ipv6Address client{};
     Bytes query;
     DnsResponseHandler handler;
     std::vector<sockaddr_in6> servers;
@@ -45,6 +52,8 @@ class DnsForwarder {
     Bytes failure_response;
     /// Of the next attempt or, after the last, of the exchange.
     Instant deadline;
+
+    [[nodiscard]] bool has_untried_server() const { return tried_server_count < server_order.size(); }
   };
   struct Silence {
     std::uint64_t query_count = 0;
@@ -62,8 +71,8 @@ class DnsForwarder {
   void end_exchange(ExchangeList::iterator exchange, ByteSpan response);
   /// Returns the configured order, with the silent servers last, except for one query every few seconds.
   std::vector<std::size_t> order_servers(Instant now, std::size_t server_count);
-  /// Counts the newest attempt of `exchange` as unanswered.
-  void record_silence(const Exchange& exchange);
+  /// Counts the newest attempt as unanswered, and starts the next one or, after the last, ends the exchange.
+  void time_out_attempt(Instant now, ExchangeList::iterator exchange);
 
   EventLoop& event_loop_;
   /// Oldest first.

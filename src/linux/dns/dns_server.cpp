@@ -4,6 +4,7 @@
 
 #include <bit>
 
+#include "base/fair_share.hpp"
 #include "os/clock.hpp"
 #include "os/procfs.hpp"
 
@@ -11,7 +12,8 @@ namespace vento {
 namespace {
 
 constexpr Duration kSocketCheckInterval = 2s;
-constexpr std::size_t kMaxPendingQueries = 128;
+constexpr Duration kOverloadReportDuration = 1min;
+constexpr std::size_t kMaxPendingQueries = 256;
 constexpr int kMaxQueriesPerDispatch = 32;
 constexpr std::size_t kMaxQuerySize = 1500;
 
@@ -30,7 +32,7 @@ DnsServer::DnsServer(EventLoop& event_loop, NameService& names)
     : event_loop_(event_loop),
       names_(names),
       tcp_server_(event_loop, [this](ByteSpan query, const DnsResponseHandler& send_response) {
-        handle_query(query, send_response, false);
+        handle_query(std::bit_cast<Ipv6Address>(in6addr_loopback), query, send_response, false);
       }) {}
 
 void DnsServer::set_lan_address(InterfaceIndex index, const Ipv6Address& address) {
@@ -43,6 +45,11 @@ void DnsServer::poll(Instant now) {
   if (now >= next_socket_check_) {
     next_socket_check_ = now + kSocketCheckInterval;
     error_.clear();
+    if (now < overload_report_end_) {
+      error_ =
+          fmt::format("{} had too many pending queries in the last minute, and further ones were rejected",
+                      format_address(overloaded_client_));
+    }
     open_local_sockets();
     try {
       reopen_lan_socket();
@@ -50,7 +57,8 @@ void DnsServer::poll(Instant now) {
       error_ = error.what();
     }
   }
-  pending_queries_.remove_if([&](const auto& entry) { return answer_query(now, entry.first, entry.second); });
+  pending_queries_.remove_if(
+      [&](const auto& entry) { return answer_query(now, entry.query, entry.send_response); });
   forwarder_.poll(now);
 }
 
@@ -97,24 +105,38 @@ void DnsServer::receive_queries(const FileDescriptor& socket) {
       sendto(socket.get(), response.data(), response.size(), 0, reinterpret_cast<const sockaddr*>(&client),
              sizeof(client));
     };
-    handle_query(ByteSpan(buffer).first(size), send_response, &socket == &lan_socket_);
+    handle_query(std::bit_cast<Ipv6Address>(client.sin6_addr), ByteSpan(buffer).first(size), send_response,
+                 &socket == &lan_socket_);
   }
 }
 
-void DnsServer::handle_query(ByteSpan message, const DnsResponseHandler& send_response, bool is_from_lan) {
+void DnsServer::handle_query(const Ipv6Address& client, ByteSpan message,
+                             const DnsResponseHandler& send_response, bool is_from_lan) {
   const std::optional<DnsQuery> query = parse_dns_query(message);
   if (!query) return;
+  const Instant now = read_clock();
   const auto send_error = [&](ns_rcode code) { send_response(encode_dns_response(*query, {code})); };
   if (query->error != ns_r_noerror) {
     send_error(query->error);
   } else if (!is_mesh_dns_name(query->name)) {
-    if (!is_from_lan || !forwarder_.forward_query(read_clock(), message, send_response))
-      send_error(ns_r_refused);
-  } else if (pending_queries_.size() == kMaxPendingQueries) {
-    if (!answer_query(read_clock(), *query, send_response)) send_error(ns_r_servfail);
-  } else {
-    pending_queries_.emplace_back(*query, send_response);
+    using enum DnsForwarder::Result;
+    const auto result =
+        is_from_lan ? forwarder_.forward_query(now, client, message, send_response) : kNoServer;
+    if (result == kNoServer) send_error(ns_r_refused);
+    // Without a response the client repeats the query, whereas an error would fail its application.
+    if (result == kOverloaded) record_overload(now, client);
+  } else if (is_within_fair_share(std::ranges::count(pending_queries_, client, &PendingQuery::client),
+                                  pending_queries_.size(), kMaxPendingQueries)) {
+    pending_queries_.push_back({client, *query, send_response});
+  } else if (!answer_query(now, *query, send_response)) {
+    send_error(ns_r_servfail);
+    record_overload(now, client);
   }
+}
+
+void DnsServer::record_overload(Instant now, const Ipv6Address& client) {
+  overloaded_client_ = client;
+  overload_report_end_ = now + kOverloadReportDuration;
 }
 
 bool DnsServer::answer_query(Instant now, const DnsQuery& query, const DnsResponseHandler& send_response) {

@@ -24,15 +24,23 @@ class DnsServer {
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return forwarder_.get_next_deadline(); }
 
-  /// Returns why a socket is not open, or an empty string.
+  /// Returns why a socket is not open or queries were recently rejected, or an empty string.
   [[nodiscard]] const std::string& get_error() const { return error_; }
 
  private:
+  struct PendingQuery {
+    Ipv6Address client{};
+    DnsQuery query;
+    DnsResponseHandler send_response;
+  };
+
   void open_local_sockets();
   void reopen_lan_socket();
   void watch_socket(const FileDescriptor& socket);
   void receive_queries(const FileDescriptor& socket);
-  void handle_query(ByteSpan message, const DnsResponseHandler& send_response, bool is_from_lan);
+  void handle_query(const Ipv6Address& client, ByteSpan message, const DnsResponseHandler& send_response,
+                    bool is_from_lan);
+  void record_overload(Instant now, const Ipv6Address& client);
   /// Returns false while the lookup is pending.
   bool answer_query(Instant now, const DnsQuery& query, const DnsResponseHandler& send_response);
 
@@ -43,7 +51,10 @@ class DnsServer {
   DnsTcpServer tcp_server_;
   DnsForwarder forwarder_{event_loop_};
   std::pair<InterfaceIndex, Ipv6Address> lan_address_;
-  std::list<std::pair<DnsQuery, DnsResponseHandler>> pending_queries_;
+  std::list<PendingQuery> pending_queries_;
+  /// The client whose query was last rejected for lack of space, and until when get_error names it.
+  Ipv6Address overloaded_client_{};
+  Instant overload_report_end_{};
   Instant next_socket_check_;
   /// The sockets on port 53 when `lan_socket_` was bound, including that one.
   std::multiset<std::string> server_addresses_;
