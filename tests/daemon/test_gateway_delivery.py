@@ -8,7 +8,7 @@ from functools import partial
 from ipaddress import ip_address
 
 import pytest
-from daemon_network import start_mesh, wait_until, wait_until_settled
+from daemon_network import EQUAL_COST_FLAGS, start_mesh, wait_until, wait_until_settled
 from edge_network import (
     IPV4_SERVER,
     SERVER,
@@ -627,14 +627,20 @@ def test_ipv4_routes_follow_the_path_mtu_without_session_messages(network):
     wait_until(lambda: host.send_ping(f"-s 1350 {IPV4_SERVER}"), RECOVERY_TIMEOUT_S)
 
 
-def test_home_behind_a_relay_with_an_accept_list_uses_the_listed_gateway(network):
-    router, relay, near, far = network.start_chain(4)
-    relay.reload_daemon(f'accept-gateways = "{get_stable_address(far)}"')
-    _, uplink = Uplink(near, 1), Uplink(far, 2)
-    for gateway in (near, far):
-        start_announcing(gateway)
+@pytest.mark.parametrize("setting", ["accept-gateways", "accept-prefixes"])
+def test_accept_list_of_a_relay_does_not_restrict_the_home_behind_it(network, setting):
+    router, relay, near, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    value = get_stable_address(near) if setting == "accept-gateways" else "2001:db8:8::/48"
+    assert relay.reload_daemon(f'{setting} = "{value}"') is None
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near)
     host = add_home(network, router)
-    uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    near_uplink.wait_for_flows(flows)
+    start_announcing(far)
+    near_uplink.upstream.run_command("ip link set wan1 down")
+    far_uplink.wait_for_flows(flows)
+    assert UdpFlow(relay, SERVER).query_source(1) is None
 
 
 def test_gateway_that_replaced_a_cloned_key_keeps_its_leases_in_a_restart(network):

@@ -110,7 +110,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
 }
 
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
-  if (is_offer(route)) return policy.accepts_prefix({}) && policy.accepts_gateway(route.value);
+  if (is_offer(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
   return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value & ~kNeedsLocatorBit);
 }
