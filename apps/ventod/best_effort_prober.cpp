@@ -13,7 +13,7 @@ namespace {
 /// Between the requests on one interface. A stopped queue makes the interface look idle.
 constexpr Duration kBusyEchoInterval = 2s;
 constexpr Duration kIdleEchoInterval = 5s;
-/// On an idle link, a request of the neighbor postpones this end's by this time. Polls are 1 s apart.
+/// On an idle link, a request of the neighbor postpones this end's by this time.
 constexpr Duration kRemoteEchoTimeout = kIdleEchoInterval + 1500ms;
 /// Between the requests to one neighbor of a busy shared interface, if its pacing rate allows that.
 constexpr Duration kMaxBusyNeighborEchoInterval = 6s;
@@ -94,22 +94,21 @@ bool is_link_layer_affected(const NeighborStatus& neighbor) {
 
 }  // namespace
 
-BestEffortProber::BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver)
+BestEffortProber::BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver)
     : link_layer_(link_layer),
       link_driver_(link_driver),
       socket_(open_best_effort_socket),
       priority_socket_(open_priority_echo_socket),
-      request_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})),
-      identifier_(static_cast<std::uint16_t>(1 + randombytes_uniform(UINT16_MAX - 1))) {
-  set_socket_option(request_socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
-}
+      identifier_(static_cast<std::uint16_t>(1 + randombytes_uniform(UINT16_MAX - 1))) {}
 
 void BestEffortProber::poll(Instant now) {
   if (now < poll_at_) return;
-  const std::vector<NeighborStatus> neighbors = link_layer_.get_neighbors();
-  update_links(neighbors);
+  std::vector<NeighborStatus> neighbors;
+  neighbors.reserve(links_.size());
+  for (const auto& [peer, link] : links_) {
+    if (auto neighbor = link_layer_.find_neighbor_status(peer)) neighbors.push_back(std::move(*neighbor));
+  }
   receive_replies(now);
-  receive_requests();
   update_traffic(now, neighbors);
   const SegmentMap segments = summarize_segments();
   is_awaiting_reply_ = false;
@@ -120,18 +119,16 @@ void BestEffortProber::poll(Instant now) {
   poll_at_ = now + (is_awaiting_reply_ ? kEchoRetryInterval : kEchoPollInterval);
 }
 
-void BestEffortProber::update_links(const std::vector<NeighborStatus>& neighbors) {
-  std::map<PeerAddress, Link> previous = std::exchange(links_, {});
-  for (const NeighborStatus& neighbor : neighbors) {
-    auto entry = previous.extract(neighbor.get_peer_address());
-    if (entry && entry.mapped().established_at == neighbor.established_at) {
-      links_.insert(std::move(entry));
-    } else {
-      links_[neighbor.get_peer_address()] = {
-          .established_at = neighbor.established_at,
-          .answered_at = neighbor.established_at,
-          .is_defective = neighbor.has_defect(LinkDefect::kBestEffortLoss)};
-    }
+void BestEffortProber::update_neighbor(const PeerAddress& peer,
+                                       const std::optional<NeighborStatus>& neighbor) {
+  const bool is_defective = neighbor && neighbor->has_defect(LinkDefect::kBestEffortLoss);
+  // Only a reply ends a defect that this end has found.
+  if (!neighbor || (neighbor->stub_role == StubRole::kHub && !is_defective)) {
+    links_.erase(peer);
+  } else if (Link& link = links_[peer]; link.established_at != neighbor->established_at) {
+    link = {.established_at = neighbor->established_at,
+            .answered_at = neighbor->established_at,
+            .is_defective = is_defective};
   }
 }
 
@@ -176,20 +173,6 @@ void BestEffortProber::receive_replies(Instant now) {
         kEchoTimeUnit * static_cast<std::int16_t>(encode_send_time(reply->arrival_time) - header.icmp6_seq);
     link.request_count = link.priority_reply_count = 0;
     link.is_defective = false;
-  }
-}
-
-void BestEffortProber::receive_requests() {
-  for (int count = 0; count < kMaxEchoRepliesPerPoll; ++count) {
-    std::array<std::uint8_t, sizeof(icmp6_hdr) + 1> buffer{};
-    const std::optional<Datagram> request = receive_datagram(request_socket_, buffer);
-    if (!request) return;
-    icmp6_hdr header{};
-    std::memcpy(&header, buffer.data(), sizeof(header));
-    const auto entry = links_.find({request->interface_index, request->source});
-    // The requests of StallProber have no identifier, and those of ping have a payload.
-    if (entry != links_.end() && header.icmp6_id != 0 && request->payload.size() == sizeof(header))
-      entry->second.requested_at = request->arrival_time;
   }
 }
 
@@ -266,23 +249,24 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
     if (link.is_defective || neighbor.info.is_marginal || is_link_layer_affected(neighbor) ||
         now < std::max(link.established_at, link.probed_at) + kBusyEchoInterval)
       continue;
+    const bool is_busy = neighbor.is_busy && neighbor.stub_role == StubRole::kNone;
     const Duration min_interval = kEchoSpacingFactor * compute_exchange_time(neighbor);
     const Segment& segment = segments.at(index);
     const bool is_overdue =
-        neighbor.is_busy && now >= link.probed_at + std::max(kMaxBusyNeighborEchoInterval, min_interval);
+        is_busy && now >= link.probed_at + std::max(kMaxBusyNeighborEchoInterval, min_interval);
     // The first sign of a defect on an interface has all its neighbors probed, since they may share the
     // queue.
     if (is_overdue || segment.is_suspect) {
       send_requests(now, neighbor, link);
       continue;
     }
-    const bool is_tested_remotely = !neighbor.is_busy && segment.neighbor_count == 1 &&
+    const bool is_tested_remotely = !is_busy && segment.neighbor_count == 1 &&
                                     link.answered_at != link.established_at &&
-                                    now < link.requested_at + kRemoteEchoTimeout;
+                                    link_driver_.has_echo_request(index, now - kRemoteEchoTimeout);
     if (is_tested_remotely) continue;
     const auto probe_time = interface_probe_times_.find(index);
-    const Duration interval = std::max(neighbor.is_busy ? kBusyEchoInterval : kIdleEchoInterval,
-                                       min_interval / segment.neighbor_count);
+    const Duration interval =
+        std::max(is_busy ? kBusyEchoInterval : kIdleEchoInterval, min_interval / segment.neighbor_count);
     if (probe_time != interface_probe_times_.end() && now < probe_time->second + interval) continue;
     const NeighborStatus*& next = next_neighbors[index];
     if (next == nullptr || link.probed_at < links_.at(next->get_peer_address()).probed_at) next = &neighbor;

@@ -6,7 +6,7 @@
 // others. A cut, random loss or a firewall that drops echo requests affects both alike.
 //
 // An exchange tests both directions, and the link layer reports a defect to the neighbor, so one end of an
-// idle link sends the requests.
+// idle link sends the requests. On a stub link, that is the leaf.
 #pragma once
 
 #include <map>
@@ -19,8 +19,10 @@ namespace vento {
 
 class BestEffortProber {
  public:
-  BestEffortProber(LinkLayer& link_layer, const LinkDriver& link_driver);
+  BestEffortProber(LinkLayer& link_layer, LinkDriver& link_driver);
 
+  /// Call for each result of LinkLayer::take_changed_neighbors. `neighbor` has no value if it is down.
+  void update_neighbor(const PeerAddress& peer, const std::optional<NeighborStatus>& neighbor);
   void poll(Instant now);
   [[nodiscard]] Instant get_next_deadline() const { return is_awaiting_reply_ ? poll_at_ : kNever; }
 
@@ -31,8 +33,6 @@ class BestEffortProber {
     /// The time of the latest reply to a request without priority, and its round trip.
     Instant answered_at{};
     Duration round_trip_time{};
-    /// When the latest request of the neighbor's prober arrived.
-    Instant requested_at{};
     /// When the first request after `answered_at` was sent.
     Instant unanswered_since{};
     /// Both count from `answered_at`.
@@ -72,10 +72,8 @@ class BestEffortProber {
                                                    const Link& link);
   [[nodiscard]] static bool has_defect(Instant now, const NeighborStatus& neighbor, const Link& link,
                                        const Segment& segment);
-  void update_links(const std::vector<NeighborStatus>& neighbors);
   void update_traffic(Instant now, const std::vector<NeighborStatus>& neighbors);
   void receive_replies(Instant now);
-  void receive_requests();
   /// Updates the defect of the link, and repeats an unanswered request if that is due.
   void poll_link(Instant now, const NeighborStatus& neighbor, Link& link, const Segment& segment);
   /// Probes the least recently probed neighbor of each interface that is due.
@@ -83,14 +81,13 @@ class BestEffortProber {
   void send_requests(Instant now, const NeighborStatus& neighbor, Link& link);
 
   LinkLayer& link_layer_;
-  const LinkDriver& link_driver_;
+  LinkDriver& link_driver_;
   /// It receives the replies to the requests of both sockets.
   DatagramSocket socket_;
   DatagramSocket priority_socket_;
-  /// Gets a copy of each echo request. If other requests fill its buffer, both ends of an idle link probe.
-  FileDescriptor request_socket_;
   /// The ICMPv6 identifier of the requests without priority. The others have the next one.
   std::uint16_t identifier_;
+  /// Without the leaves of this hub.
   std::map<PeerAddress, Link> links_;
   std::map<InterfaceIndex, Instant> interface_probe_times_;
   Instant polled_at_{};

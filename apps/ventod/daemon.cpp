@@ -231,8 +231,7 @@ void Daemon::poll_components() {
   poll_lan_name(read_clock());
   tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock());
-  mtu_prober_.poll(read_clock());
-  best_effort_prober_.poll(read_clock());
+  poll_probers();
   gateway_driver_.poll_firewall(read_clock());
   stall_prober_.receive_answers(read_clock());
   tunnel_driver_.poll(read_clock());
@@ -247,6 +246,17 @@ void Daemon::poll_components() {
   service_notifier_.poll(now);
   logger_.poll();
   poll_state_store(now);
+}
+
+void Daemon::poll_probers() {
+  LinkLayer& link_layer = node_.get_link_layer();
+  for (const PeerAddress& peer : link_layer.take_changed_neighbors()) {
+    const std::optional<NeighborStatus> neighbor = link_layer.find_neighbor_status(peer);
+    mtu_prober_.update_neighbor(read_clock(), peer, neighbor);
+    best_effort_prober_.update_neighbor(peer, neighbor);
+  }
+  mtu_prober_.poll(read_clock());
+  best_effort_prober_.poll(read_clock());
 }
 
 void Daemon::poll_state_store(Instant now) {

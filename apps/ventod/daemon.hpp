@@ -35,6 +35,7 @@ class Daemon {
   /// Returns false after a failed kernel change.
   bool poll_kernel();
   void poll_components();
+  void poll_probers();
   void apply_output(Output output);
   /// Logs the identities of the core, and the groups of each locator that the kernel is about to expire.
   void log_identities(Instant now, bool keeps_previous);

@@ -35,6 +35,7 @@ LinkDriver::LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfac
       logger_(logger),
       echo_socket_(open_icmp_socket({ICMP6_ECHO_REQUEST})) {
   set_buffer_sizes(echo_socket_, kEchoBufferSize);
+  set_socket_option(echo_socket_, SOL_SOCKET, SO_TIMESTAMP, 1);
 }
 
 const LinkDriver::ActiveInterface* LinkDriver::find_interface(InterfaceIndex index) const {
@@ -131,12 +132,26 @@ void LinkDriver::probe_firewall() {
 
 void LinkDriver::report_echo_replies() {
   for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
-    std::array<std::uint8_t, sizeof(icmp6_hdr)> header{};
-    const std::optional<Datagram> request = receive_datagram(echo_socket_, header);
+    std::array<std::uint8_t, sizeof(icmp6_hdr) + 1> buffer{};
+    const std::optional<Datagram> request = receive_datagram(echo_socket_, buffer);
     if (!request) return;
     // The index is 0 unless the source is link-local.
-    link_layer_.report_control_packet(request->interface_index);
+    const auto interface = active_interfaces_.find(request->interface_index);
+    if (interface == active_interfaces_.end()) continue;
+    link_layer_.report_control_packet(interface->first);
+    icmp6_hdr header{};
+    std::memcpy(&header, buffer.data(), sizeof(header));
+    // The requests of StallProber have no identifier, and those of ping have a payload.
+    if (header.icmp6_id != 0 && request->payload.size() == sizeof(header))
+      interface->second.echo_request_time = request->arrival_time;
   }
+}
+
+bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
+  const ActiveInterface* interface = find_interface(index);
+  if (interface == nullptr) return false;
+  if (interface->echo_request_time <= time) report_echo_replies();
+  return interface->echo_request_time > time;
 }
 
 void LinkDriver::poll(Instant now) {

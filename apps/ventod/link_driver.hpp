@@ -23,6 +23,8 @@ class LinkDriver {
     int send_error = 0;
     /// The values at `sampled_at_`.
     std::optional<InterfaceCounters> counters;
+    /// When the latest request of a neighbor's BestEffortProber arrived.
+    Instant echo_request_time = Instant::min();
   };
 
   LinkDriver(LinkLayer& link_layer, LinkSocket& socket, KernelInterfaceTable& interface_table,
@@ -41,6 +43,8 @@ class LinkDriver {
 
   /// Returns null unless the link layer uses the interface.
   [[nodiscard]] const ActiveInterface* find_interface(InterfaceIndex index) const;
+  /// Returns whether a request of a neighbor's BestEffortProber has arrived on the interface after `time`.
+  [[nodiscard]] bool has_echo_request(InterfaceIndex index, Instant time);
   [[nodiscard]] std::uint64_t get_send_failure_count() const { return send_failure_count_; }
 
  private:

@@ -13,7 +13,9 @@
 namespace vento {
 namespace {
 
-constexpr Duration kUpdateInterval = 1s;
+/// How often the status of a link is read while no probe is due.
+constexpr Duration kCheckInterval = 1s;
+constexpr Duration kStubCheckInterval = 5s;
 /// A merge or join across a new link has the capacity first.
 constexpr Duration kFirstProbeDelay = 1500ms;
 /// For a link that may be slow. LinkDriver needs two samples, 3 s, to detect user traffic on a new interface.
@@ -21,6 +23,8 @@ constexpr Duration kSlowFirstProbeDelay = 5s;
 /// A link with user traffic is probed again after this multiple of the probe's delay, within the limits.
 constexpr int kRoundTripsPerProbe = 1000;
 constexpr Duration kMinProbeInterval = 5s;
+/// A hub answers the probes of all its leaves, and sends as many.
+constexpr Duration kMinStubProbeInterval = 30s;
 constexpr Duration kMaxProbeInterval = 10min;
 /// Repeated searches take at most this fraction of the pacing rate.
 constexpr int kSearchBudgetDivisor = 10;
@@ -65,49 +69,55 @@ MtuProber::MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loo
       logger_(logger),
       spacing_percent_(50 + static_cast<int>(randombytes_uniform(100))) {}
 
+void MtuProber::update_neighbor(Instant now, const PeerAddress& peer,
+                                const std::optional<NeighborStatus>& neighbor) {
+  if (neighbor) {
+    Segment& segment = segments_.try_emplace(peer.first, timers_).first->second;
+    refresh_link(now, *neighbor, segment.links[peer], segment);
+    schedule_check(peer, now);
+    expiry_times_.erase(peer);
+    return;
+  }
+  const auto segment = segments_.find(peer.first);
+  if (segment == segments_.end() || segment->second.links.erase(peer) == 0) return;
+  if (segment->second.links.empty()) segments_.erase(segment);
+  if (kernel_.get_route_table().get_next_hop_mtu(peer) != 0)
+    expiry_times_[peer] = now + kLostNeighborMtuLifetime;
+  if (attempt_ && attempt_->peer == peer) stop_attempt();
+}
+
 void MtuProber::poll(Instant now) {
   if (attempt_ && now >= attempt_->deadline) {
     receive_replies();
     finish_attempt(now, *attempt_);
+    schedule_check(attempt_->peer, now);
     stop_attempt();
-    update_at_ = now;
   }
-  if (now < std::min(update_at_, resume_at_)) return;
-  update_at_ = now + kUpdateInterval;
-  resume_at_ = kNever;
-  const std::vector<NeighborStatus> neighbors = link_layer_.get_neighbors();
-  update_links(now, neighbors);
-  if (!attempt_) start_next_attempt(now, neighbors);
-}
-
-void MtuProber::update_links(Instant now, const std::vector<NeighborStatus>& neighbors) {
-  KernelRouteTable& route_table = kernel_.get_route_table();
-  std::map<PeerAddress, Link> previous = std::exchange(links_, {});
-  for (const NeighborStatus& neighbor : neighbors) {
-    const PeerAddress peer = neighbor.get_peer_address();
-    const MeshInterface* interface = kernel_.get_interface_table().find_interface(peer.first);
-    if (interface == nullptr) continue;
-    Link link{neighbor.id, std::clamp(interface->link.mtu, kMinIpv6Mtu, kMaxProbeSize),
-              neighbor.established_at};
-    link.is_below_minimum = neighbor.has_defect(LinkDefect::kSmallMtu);
-    const auto entry = previous.find(peer);
-    if (entry != previous.end() && entry->second.neighbor == link.neighbor &&
-        entry->second.interface_mtu == link.interface_mtu)
-      link = previous.extract(entry).mapped();
-    links_.emplace(peer, link);
-    // A limit from an earlier adjacency or daemon would override a smaller MTU of the interface.
-    if (route_table.get_next_hop_mtu(peer) >= link.interface_mtu) route_table.set_next_hop_mtu(peer, 0);
-    link_layer_.set_defect(now, neighbor.id, LinkDefect::kSmallMtu, link.is_below_minimum);
-  }
-  for (const auto& [peer, link] : previous) {
-    if (route_table.get_next_hop_mtu(peer) != 0) expiry_times_[peer] = now + kLostNeighborMtuLifetime;
-    if (attempt_ && attempt_->peer == peer) stop_attempt();
-  }
+  while (Segment* segment = attempt_ ? nullptr : timers_.find_expired(now)) poll_segment(now, *segment);
   std::erase_if(expiry_times_, [&](const auto& entry) {
-    if (links_.contains(entry.first)) return true;
-    if (now >= entry.second) route_table.set_next_hop_mtu(entry.first, 0);
+    if (now >= entry.second) kernel_.get_route_table().set_next_hop_mtu(entry.first, 0);
     return now >= entry.second;
   });
+}
+
+void MtuProber::schedule_check(const PeerAddress& peer, Instant time) {
+  get_link(peer).check_at = time;
+  auto& timer = segments_.at(peer.first).timer;
+  timer.set_deadline(std::min(timer.get_deadline(), time));
+}
+
+void MtuProber::refresh_link(Instant now, const NeighborStatus& neighbor, Link& link, Segment& segment) {
+  const PeerAddress peer = neighbor.get_peer_address();
+  const MeshInterface* interface = kernel_.get_interface_table().find_interface(peer.first);
+  const std::uint32_t interface_mtu =
+      std::clamp(interface != nullptr ? interface->link.mtu : 0, kMinIpv6Mtu, kMaxProbeSize);
+  if (link.neighbor == neighbor.id && link.interface_mtu == interface_mtu) return;
+  link = {neighbor.id, interface_mtu, neighbor.established_at, now};
+  link.is_below_minimum = neighbor.has_defect(LinkDefect::kSmallMtu);
+  segment.probed_at = std::max(segment.probed_at, link.probed_at);
+  // A limit from an earlier adjacency or daemon would override a smaller MTU of the interface.
+  KernelRouteTable& route_table = kernel_.get_route_table();
+  if (route_table.get_next_hop_mtu(peer) >= interface_mtu) route_table.set_next_hop_mtu(peer, 0);
 }
 
 Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& link,
@@ -115,53 +125,61 @@ Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& 
   // Probes have no priority.
   if (neighbor.has_defect(LinkDefect::kBestEffortLoss)) return kNever;
   if (link.is_searching()) return link.probed_at + link.attempt_pacing_time;
+  const auto neighbor_count = static_cast<int>(segment.links.size());
   // The idle traffic of a shared segment must not grow with the number of pairs.
-  if (!neighbor.is_busy && !neighbor.info.is_suspect && (link.search || segment.neighbor_count > 1))
-    return kNever;
+  if (!neighbor.is_busy && !neighbor.info.is_suspect && (link.search || neighbor_count > 1)) return kNever;
   const bool has_long_round_trip = neighbor.info.round_trip_time > kSlowRoundTripTime;
   const bool is_slow = has_long_round_trip && neighbor.pacing_rate_kbit <= kSlowPacingRateKbit;
   if (neighbor.is_saturated && is_slow)
     return link.probed_at + (link.search ? kMaxProbeInterval : kSaturatedFirstProbeDelay);
   // The propagation delay of a fast link says nothing about the airtime of a probe.
   const Duration probe_delay = link.probe_round_trip_time - (is_slow ? 0s : neighbor.info.round_trip_time);
-  const Duration repetition_interval =
-      std::clamp(std::max(kRoundTripsPerProbe * probe_delay, kSearchBudgetDivisor * link.search_pacing_time),
-                 kMinProbeInterval, kMaxProbeInterval);
+  const Duration repetition_interval = std::clamp(
+      std::max(kRoundTripsPerProbe * probe_delay, kSearchBudgetDivisor * link.search_pacing_time),
+      neighbor.stub_role == StubRole::kNone ? kMinProbeInterval : kMinStubProbeInterval, kMaxProbeInterval);
   const Duration first_delay = has_long_round_trip ? kSlowFirstProbeDelay : kFirstProbeDelay;
   const Duration spacing =
-      (segment.neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
+      (neighbor_count - 1) * compute_transmission_time(link.interface_mtu, neighbor.pacing_rate_kbit);
   return std::max(link.probed_at + (link.search ? repetition_interval : first_delay),
                   segment.probed_at + spacing * spacing_percent_ / 100);
 }
 
-void MtuProber::start_next_attempt(Instant now, const std::vector<NeighborStatus>& neighbors) {
-  std::map<InterfaceIndex, Segment> segments;
-  for (const auto& [peer, link] : links_) {
-    Segment& segment = segments[peer.first];
-    ++segment.neighbor_count;
-    segment.probed_at = std::max(segment.probed_at, link.probed_at);
-  }
-  const NeighborStatus* next_neighbor = nullptr;
+void MtuProber::poll_segment(Instant now, Segment& segment) {
+  std::optional<NeighborStatus> next_neighbor;
   Instant oldest_probe_time = kNever;
-  for (const NeighborStatus& neighbor : neighbors) {
-    const auto entry = links_.find(neighbor.get_peer_address());
-    if (entry == links_.end()) continue;
-    const Link& link = entry->second;
-    const Instant due_time = compute_due_time(neighbor, link, segments.at(entry->first.first));
-    if (now < due_time || (!neighbor.has_spare_budget && now < due_time + kMaxBudgetWait)) {
-      if (link.is_searching())
-        resume_at_ = std::min(resume_at_, now < due_time ? due_time : now + kMinReplyTimeout);
-    } else if (link.probed_at < oldest_probe_time) {
-      next_neighbor = &neighbor;
-      oldest_probe_time = link.probed_at;
+  Instant deadline = kNever;
+  for (auto& [peer, link] : segment.links) {
+    // A link that was probed later than a due one stays due for the next poll.
+    const bool is_candidate = now >= link.check_at && link.probed_at < oldest_probe_time;
+    if (auto neighbor = is_candidate ? link_layer_.find_neighbor_status(peer) : std::nullopt) {
+      refresh_link(now, *neighbor, link, segment);
+      const Instant due_time = compute_due_time(*neighbor, link, segment);
+      if (now >= due_time && (neighbor->has_spare_budget || now >= due_time + kMaxBudgetWait)) {
+        next_neighbor = std::move(neighbor);
+        oldest_probe_time = link.probed_at;
+      } else if (link.is_searching()) {
+        link.check_at = now < due_time ? std::min(due_time, now + kCheckInterval) : now + kMinReplyTimeout;
+      } else {
+        // Whole seconds let all links share a wakeup.
+        const bool is_stub = neighbor->stub_role != StubRole::kNone;
+        const Instant time = std::clamp(due_time, now, is_stub ? now + kStubCheckInterval : now);
+        link.check_at = std::chrono::floor<std::chrono::seconds>(time) + kCheckInterval;
+      }
+    } else if (is_candidate) {
+      link.check_at = now + kCheckInterval;
     }
+    deadline = std::min(deadline, link.check_at);
   }
-  if (next_neighbor != nullptr) start_attempt(now, *next_neighbor);
+  // Other segments that are due go first.
+  segment.timer.set_deadline(std::max(deadline, now));
+  if (!next_neighbor) return;
+  segment.probed_at = now;
+  start_attempt(now, *next_neighbor);
 }
 
 void MtuProber::start_attempt(Instant now, const NeighborStatus& neighbor) {
   const PeerAddress peer = neighbor.get_peer_address();
-  Link& link = links_.at(peer);
+  Link& link = get_link(peer);
   link.probed_at = now;
   if (!link.search || !link.search->is_running()) {
     // A search without a large reply keeps the previous value, or a brief fault would delay the next one.
@@ -205,7 +223,7 @@ void MtuProber::receive_replies() {
     std::memcpy(&header, buffer.data(), sizeof(header));
     const bool is_probe_reply = header.icmp6_data32[0] == attempt_->token;
     if (!is_probe_reply && header.icmp6_data32[0] != ~attempt_->token) continue;
-    Link& link = links_.at(attempt_->peer);
+    Link& link = get_link(attempt_->peer);
     const Duration probe_lag =
         link.is_order_reversed && !is_probe_reply
             ? compute_transmission_time(attempt_->size, attempt_->neighbor.pacing_rate_kbit)
@@ -221,8 +239,9 @@ void MtuProber::receive_replies() {
 }
 
 void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
-  Link& link = links_.at(attempt.peer);
+  Link& link = get_link(attempt.peer);
   if (!link.search) return;
+  if (attempt.outcome != MtuSearch::Outcome::kBothLost) link_layer_.report_echo_support(link.neighbor);
   // The reply is charged too. It stands for this kernel's reply to the same probe of the neighbor.
   const bool is_delivered = attempt.outcome == MtuSearch::Outcome::kDelivered;
   const std::uint32_t byte_count = (is_delivered ? 2 : 1) * attempt.size + kAttemptOverhead;
@@ -248,6 +267,7 @@ void MtuProber::finish_attempt(Instant now, const Attempt& attempt) {
   }
   link.search->record_attempt(outcome);
   apply_result(attempt.peer, link, *link.search);
+  link_layer_.set_defect(now, link.neighbor, LinkDefect::kSmallMtu, link.is_below_minimum);
 }
 
 void MtuProber::apply_result(const PeerAddress& peer, Link& link, const MtuSearch& search) {

@@ -9,6 +9,7 @@
 #include <map>
 
 #include "kernel/kernel.hpp"
+#include "link/deadline_queue.hpp"
 #include "link/link_layer.hpp"
 #include "logger.hpp"
 #include "mtu_search.hpp"
@@ -20,8 +21,12 @@ class MtuProber {
  public:
   MtuProber(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger);
 
+  /// Call for each result of LinkLayer::take_changed_neighbors. `neighbor` has no value if it is down.
+  void update_neighbor(Instant now, const PeerAddress& peer, const std::optional<NeighborStatus>& neighbor);
   void poll(Instant now);
-  [[nodiscard]] Instant get_next_deadline() const { return attempt_ ? attempt_->deadline : resume_at_; }
+  [[nodiscard]] Instant get_next_deadline() const {
+    return attempt_ ? attempt_->deadline : timers_.get_next_deadline();
+  }
 
  private:
   struct Link {
@@ -29,6 +34,8 @@ class MtuProber {
     std::uint32_t interface_mtu = 0;
     /// The start of the latest attempt; at first, that of the adjacency.
     Instant probed_at;
+    /// The neighbor's status is not read before this time.
+    Instant check_at{};
     /// The time that the bytes of the latest attempt, and of its whole search, take at the pacing rate.
     Duration attempt_pacing_time{};
     Duration search_pacing_time{};
@@ -49,8 +56,13 @@ class MtuProber {
 
   /// The links of one interface.
   struct Segment {
-    int neighbor_count = 0;
-    Instant probed_at;
+    explicit Segment(link_detail::DeadlineQueue<Segment>& timers) : timer(timers, *this) {}
+
+    /// Expires no later than the earliest Link::check_at.
+    link_detail::DeadlineQueue<Segment>::Timer timer;
+    std::map<PeerAddress, Link> links;
+    /// The latest Link::probed_at.
+    Instant probed_at{};
   };
 
   struct Attempt {
@@ -63,10 +75,14 @@ class MtuProber {
     MtuSearch::Outcome outcome = MtuSearch::Outcome::kBothLost;
   };
 
-  void update_links(Instant now, const std::vector<NeighborStatus>& neighbors);
+  Link& get_link(const PeerAddress& peer) { return segments_.at(peer.first).links.at(peer); }
+  /// Restarts `link` if its adjacency or the MTU of its interface has changed.
+  void refresh_link(Instant now, const NeighborStatus& neighbor, Link& link, Segment& segment);
+  void schedule_check(const PeerAddress& peer, Instant time);
   [[nodiscard]] Instant compute_due_time(const NeighborStatus& neighbor, const Link& link,
                                          const Segment& segment) const;
-  void start_next_attempt(Instant now, const std::vector<NeighborStatus>& neighbors);
+  /// Starts an attempt on the least recently probed link that is due, if any.
+  void poll_segment(Instant now, Segment& segment);
   void start_attempt(Instant now, const NeighborStatus& neighbor);
   void receive_replies();
   void finish_attempt(Instant now, const Attempt& attempt);
@@ -79,15 +95,13 @@ class MtuProber {
   Logger& logger_;
   /// Random, so that the nodes of a shared segment do not probe together.
   int spacing_percent_;
-  std::map<PeerAddress, Link> links_;
+  link_detail::DeadlineQueue<Segment> timers_;
+  std::map<InterfaceIndex, Segment> segments_;
   /// When the reduced MTU of each former neighbor is forgotten.
   std::map<PeerAddress, Instant> expiry_times_;
   std::optional<Attempt> attempt_;
   /// Open only during an attempt, since it gets a copy of every echo reply to this host.
   FileDescriptor socket_;
-  Instant update_at_;
-  /// When the next attempt of a running search is due.
-  Instant resume_at_ = kNever;
 };
 
 }  // namespace vento

@@ -71,11 +71,11 @@ void StallProber::sample_traffic(Instant now) {
   std::erase_if(traffic_times_,
                 [now](const auto& entry) { return now >= entry.second + kTrafficReportInterval; });
   FrameSampler::SenderMap senders;
-  for (const NeighborInfo& neighbor : link_layer_.list_unresponsive_neighbors(now)) {
+  for (const NeighborInfo& neighbor :
+       link_layer_.list_unresponsive_neighbors(now, FrameSampler::kMaxSenderCount)) {
     active_at_ = now;
     const PeerAddress peer{neighbor.interface_index, neighbor.address};
-    if (senders.size() < FrameSampler::kMaxSenderCount)
-      senders[peer] = {neighbor.mac_address, traffic_times_.contains(peer)};
+    senders[peer] = {neighbor.mac_address, traffic_times_.contains(peer)};
   }
   frame_sampler_.set_senders(std::move(senders));
 }

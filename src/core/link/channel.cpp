@@ -510,7 +510,8 @@ Instant Channel::get_measurement_time() const {
       is_shared() && std::max(round_trip, quality_.get_latest_round_trip()) < kMaxSegmentTrialRoundTrip;
   const bool is_first = policy_.trials.capacity == 0 && (round_trip < kMaxRadioRoundTrip || is_clear_segment);
   const Instant time =
-      rate_meter_.get_deadline(is_first ? 0s : round_trip, policy_.probing, policy_.share_count);
+      rate_meter_.get_deadline(is_first ? 0s : round_trip, policy_.probing, policy_.share_count,
+                               liveness_.get_stub_role() != StubRole::kNone);
   // On an idle segment, a trial for each pair of nodes would cost more than it gains.
   return policy_.share_count == 1 || is_first || time < policy_.probing.busy_until ? time : kNever;
 }
@@ -526,7 +527,7 @@ bool Channel::try_start_measurement(Instant now) {
 }
 
 bool Channel::needs_hellos(Instant now) const {
-  return now < policy_.probing.busy_until && !has_been_slow_ && is_fast() && !cost_.is_marginal();
+  return now < liveness_.get_busy_end() && !has_been_slow_ && is_fast() && !cost_.is_marginal();
 }
 
 // A loss shows only after a round trip of seconds, so spare packets repeat the segments in flight.
@@ -597,6 +598,7 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);
   status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;
+  status.stub_role = liveness_.get_stub_role();
   status.is_busy = now < policy_.probing.busy_until;
   for (const StreamSender& sender : senders_) {
     status.queued_byte_count += sender.get_queued_byte_count();

@@ -22,6 +22,7 @@ class DeadlineQueue {
     Timer& operator=(const Timer&) = delete;
     ~Timer() { entries_.erase(entry_); }
 
+    [[nodiscard]] Instant get_deadline() const { return entry_->first; }
     void set_deadline(Instant deadline) {
       if (deadline != entry_->first) {
         auto node = entries_.extract(entry_);

@@ -265,18 +265,15 @@ void LinkLayer::end_damping(Instant now, const PeerAddress& address) {
   peer->second.update_deadline(now);
 }
 
-std::vector<NeighborInfo> LinkLayer::list_unresponsive_neighbors(Instant now) const {
+std::vector<NeighborInfo> LinkLayer::list_unresponsive_neighbors(Instant now, std::size_t max_count) const {
   std::vector<NeighborInfo> neighbors;
-  for (const auto& [id, peer] : state_->context.neighbors) {
-    if (!peer->get_channel().get_liveness().is_unresponsive(now)) continue;
-    const NeighborInfo& info = peer->get_info();
+  for (const auto& [key, peer] : state_->context.retrying_peers) {
+    if (neighbors.size() == max_count) break;
     // After a reboot, the frames with this MAC address belong to an adjacency with another address.
-    bool is_superseded = false;
-    state_->visit_peers(info.interface_index, [&](Peer& other) {
-      is_superseded |= other.has_session() && other.get_info().mac_address == info.mac_address &&
-                       !other.get_channel().get_liveness().is_unresponsive(now);
-    });
-    if (!is_superseded) neighbors.push_back(info);
+    if (std::ranges::all_of(peer->list_peers_with_same_mac_address(), [now](const auto& entry) {
+          return entry.second->get_channel().get_liveness().is_unresponsive(now);
+        }))
+      neighbors.push_back(peer->get_info());
   }
   return neighbors;
 }
@@ -293,6 +290,11 @@ void LinkLayer::set_leaf_link(NeighborId neighbor, bool is_leaf_link) {
     peer->get_channel().get_liveness().set_leaf_link(is_leaf_link);
     peer->update_deadline(state_->now);
   }
+}
+
+void LinkLayer::set_gateway(bool is_gateway) {
+  if (std::exchange(state_->context.is_gateway, is_gateway) == is_gateway) return;
+  for (auto& [key, peer] : state_->peers) peer.update_deadline(state_->now);
 }
 
 void LinkLayer::verify_neighbor(NeighborId neighbor) {
@@ -404,6 +406,15 @@ void LinkLayer::request_batched_transmission(NeighborId neighbor) {
   }
 }
 
+void LinkLayer::request_deferred_transmission(NeighborId neighbor) {
+  constexpr Duration kMinDelay = 1s;
+  constexpr Duration kDelayPerNeighbor = 5ms;
+  const auto neighbor_count = static_cast<int>(state_->context.neighbors.size());
+  const Instant time = state_->now + std::max(kMinDelay, kDelayPerNeighbor * neighbor_count);
+  Peer* peer = state_->find_neighbor(neighbor);
+  if (peer != nullptr && peer->get_channel().request_transmission(time)) peer->update_deadline(state_->now);
+}
+
 const NeighborInfo& LinkLayer::get_neighbor(NeighborId neighbor) const {
   return state_->context.neighbors.at(neighbor)->get_info();
 }
@@ -417,6 +428,23 @@ std::vector<NeighborStatus> LinkLayer::get_neighbors() const {
   std::sort(neighbors.begin(), neighbors.end(),
             [](const auto& left, const auto& right) { return left.id < right.id; });
   return neighbors;
+}
+
+std::optional<NeighborStatus> LinkLayer::find_neighbor_status(const PeerAddress& address) const {
+  const auto peer = state_->peers.find(address);
+  if (peer == state_->peers.end() || !peer->second.has_session()) return std::nullopt;
+  return peer->second.get_status(state_->now);
+}
+
+std::vector<PeerAddress> LinkLayer::take_changed_neighbors() {
+  auto& changed_neighbors = state_->context.changed_neighbors;
+  if (!changed_neighbors) {
+    changed_neighbors.emplace();
+    for (const auto& [id, peer] : state_->context.neighbors) changed_neighbors->insert(peer->get_key());
+  }
+  std::vector<PeerAddress> addresses(changed_neighbors->begin(), changed_neighbors->end());
+  changed_neighbors->clear();
+  return addresses;
 }
 
 std::vector<RejectedPeer> LinkLayer::get_rejected_peers() const {

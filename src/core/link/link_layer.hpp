@@ -78,13 +78,16 @@ class LinkLayer {
   /// Ends the current flap damping of the peer at `address`, if any.
   void end_damping(Instant now, const PeerAddress& address);
   /// Returns the neighbors whose acknowledgment is overdue, so that the host reports their traffic.
-  [[nodiscard]] std::vector<NeighborInfo> list_unresponsive_neighbors(Instant now) const;
+  [[nodiscard]] std::vector<NeighborInfo> list_unresponsive_neighbors(Instant now,
+                                                                      std::size_t max_count = SIZE_MAX) const;
   /// Reports that a frame of an unresponsive neighbor has arrived. Its acknowledgment may be queued behind
   /// such frames, so the adjacency stays up at both ends.
   void report_inbound_traffic(Instant now, const PeerAddress& address, TrafficKind kind);
-  /// Sets whether an end of the link has no other. Rapid probes would then find no other path, and only load
-  /// the hub.
+  /// Sets whether an end of the link has no other. Rapid probes would then find no other path. If the other
+  /// end is a hub, both agree on a StubRole.
   void set_leaf_link(NeighborId neighbor, bool is_leaf_link);
+  /// The clients of a gateway may have another one, so it declines StubRole::kLeaf.
+  void set_gateway(bool is_gateway);
   /// Probes `neighbor` at once, and suspects it as quickly as on a busy link.
   void verify_neighbor(NeighborId neighbor);
   /// Until `end_time`, no neighbor becomes suspect sooner than on an idle link.
@@ -128,6 +131,9 @@ class LinkLayer {
   /// Like request_transmission, for state that changes in bursts. On a quiet channel it acts at once. On a
   /// busy one it waits for the end of a batch interval, so that many changes share one packet.
   void request_batched_transmission(NeighborId neighbor);
+  /// Like request_transmission, for state that the neighbor can use late. It leaves with the next routing
+  /// message, or after a delay that grows with the number of neighbors.
+  void request_deferred_transmission(NeighborId neighbor);
   /// `neighbor` must be up.
   [[nodiscard]] const NeighborInfo& get_neighbor(NeighborId neighbor) const;
 
@@ -138,6 +144,11 @@ class LinkLayer {
   [[nodiscard]] bool has_silent_interface() const;
   /// Ordered by ID.
   [[nodiscard]] std::vector<NeighborStatus> get_neighbors() const;
+  /// Returns no value unless `address` has an adjacency.
+  [[nodiscard]] std::optional<NeighborStatus> find_neighbor_status(const PeerAddress& address) const;
+  /// Returns the addresses whose adjacency has begun, ended or changed its StubRole since the last call. The
+  /// first call returns all neighbors.
+  std::vector<PeerAddress> take_changed_neighbors();
   [[nodiscard]] std::vector<RejectedPeer> get_rejected_peers() const;
   [[nodiscard]] const LinkCounters& get_counters() const;
 

@@ -127,6 +127,10 @@ enum class LinkDefect : std::uint8_t {
   kBestEffortLoss,  ///< It drops all packets without control priority.
 };
 
+/// A stub link connects a leaf to a hub. No route can avoid it, so user traffic does not make its probes more
+/// frequent, and the leaf sends them.
+enum class StubRole : std::uint8_t { kNone, kHub, kLeaf };
+
 struct NeighborStatus {
   NeighborId id = 0;
   NeighborInfo info;
@@ -137,8 +141,10 @@ struct NeighborStatus {
   std::uint32_t pacing_rate_kbit = 0;
   /// Message bytes that are not yet acknowledged.
   std::size_t queued_byte_count = 0;
-  /// The interface carries user traffic, so liveness is probed at the short interval.
+  /// The interface carries user traffic.
   bool is_busy = false;
+  /// The role of this end.
+  StubRole stub_role = StubRole::kNone;
   /// The latest round trip included a queue, and the load of the interface explains that.
   bool has_queue = false;
   /// See LinkLayer::is_saturated.

@@ -21,6 +21,7 @@ constexpr std::uint32_t kMaxDoublingCount = 4;
 constexpr Duration kMaxFirstRetryDelay = 800ms;
 constexpr Duration kMaxRetryInterval = 200ms;
 constexpr int kAdvanceDivisor = 32;
+constexpr int kLeafAdvanceCount = 3;
 /// An exchange on a marginal link takes 10 packets or more, so it is as rare as kMinFinalRetryTime allows.
 constexpr int kStandbyIntervalPercent = 260;
 constexpr std::uint32_t kSpacedRetryCount = 3;
@@ -238,8 +239,12 @@ Instant Liveness::get_deadline() const {
     // A slow link has no time for enough final retries.
     if (quality_.get_queue_margin() == 0s) interval = interval * kStandbyIntervalPercent / 100;
     start = std::max(start, heard_at_);
-  } else if (progress_at_ + policy_.busy_interval < policy_.busy_until || is_suspect()) {
+  } else if (progress_at_ + policy_.busy_interval < get_busy_end() || is_suspect()) {
     interval = get_busy_interval();
+  } else if (stub_role_ != StubRole::kNone && quality_.get_queue_margin() == 0s) {
+    // Only the sender of a probe measures the round trip, so the ends take turns while that is long.
+    return start + interval -
+           (stub_role_ == StubRole::kLeaf ? kLeafAdvanceCount : 0) * interval / kAdvanceDivisor;
   } else if (progress_at_ + remote_interval_ < remote_busy_until_) {
     interval = std::max(get_busy_interval(), remote_interval_);
   } else if (has_beacons(progress_at_)) {
@@ -282,7 +287,7 @@ Duration Liveness::get_failure_timeout() const {
   // While the neighbor is still heard, the link is either one-way or its outbound queue has just filled.
   const bool is_silent = reception_count_ < kMinHeardPacketCount;
   Duration timeout = kIdleFailureTimeout;
-  const bool is_busy = waiting_since_ < policy_.busy_until;
+  const bool is_busy = waiting_since_ < get_busy_end();
   // A neighbor that probes at the idle interval reports a queue only that late.
   const bool awaits_traffic_report =
       max_stall_time_ > 0s && waiting_since_ > previous_probe_arrival_ + kBusyProbeWindow;

@@ -3,7 +3,8 @@
 // Only a new acknowledgment counts as progress, because it proves both directions. The state is *quiet* while
 // no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
 // probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
-// answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send.
+// answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send,
+// except on a stub link.
 //
 // A burst of user traffic can put seconds of queue in front of the next link packet. The receiving end then
 // gets that traffic but no acknowledgment, and says so in its probes. Both ends wait while that lasts.
@@ -61,6 +62,7 @@ class Liveness {
   void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
+  void set_stub_role(StubRole role) { stub_role_ = role; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
   bool start_verification(Instant now);
@@ -88,6 +90,12 @@ class Liveness {
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
+  [[nodiscard]] bool is_leaf_link() const { return is_leaf_link_; }
+  [[nodiscard]] StubRole get_stub_role() const { return stub_role_; }
+  /// Returns until when user traffic calls for frequent probes and measurements.
+  [[nodiscard]] Instant get_busy_end() const {
+    return stub_role_ == StubRole::kNone ? policy_.busy_until : Instant::min();
+  }
   [[nodiscard]] bool is_closed_remotely() const { return is_closed_remotely_; }
   /// Returns the value of ChannelFields::shared_queue_delay.
   [[nodiscard]] Duration get_shared_queue_delay() const {
@@ -184,6 +192,7 @@ class Liveness {
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
   bool is_leaf_link_ = false;
+  StubRole stub_role_ = StubRole::kNone;
   bool is_primary_;
 };
 

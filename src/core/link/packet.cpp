@@ -52,6 +52,8 @@ constexpr std::uint64_t kTrainFlag = 8;
 constexpr std::uint64_t kStandbySupportFlag = 64;
 constexpr std::uint64_t kTrafficReportFlag = 128;
 constexpr std::uint64_t kDefectReportFlag = 256;
+constexpr std::uint64_t kStubHubFlag = 512;
+constexpr std::uint64_t kStubLeafFlag = 1024;
 /// Makes kMaxEncodedAckDelay a varint of two bytes.
 constexpr Duration kCompactAckDelayUnit = 64us;
 /// Arithmetic on a decoded clock must not overflow.
@@ -296,6 +298,8 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
   channel.has_hello_report = (flags & kHelloReportFlag) != 0;
   channel.has_traffic_report = (flags & kTrafficReportFlag) != 0;
   channel.has_defect_report = (flags & kDefectReportFlag) != 0;
+  if ((flags & kStubHubFlag) != 0) channel.stub_role = StubRole::kHub;
+  if ((flags & kStubLeafFlag) != 0) channel.stub_role = StubRole::kLeaf;
   handshake.requests_hello_report = (flags & kHelloReportRequestFlag) != 0;
   handshake.accepts_standby = (flags & kStandbySupportFlag) != 0;
   return is_valid;
@@ -336,6 +340,8 @@ Bytes encode_packet(const PacketFields& fields) {
                    (fields.channel.has_hello_report ? kHelloReportFlag : 0) |
                    (fields.channel.has_traffic_report ? kTrafficReportFlag : 0) |
                    (fields.channel.has_defect_report ? kDefectReportFlag : 0) |
+                   (fields.channel.stub_role == StubRole::kHub ? kStubHubFlag : 0) |
+                   (fields.channel.stub_role == StubRole::kLeaf ? kStubLeafFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
   if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);

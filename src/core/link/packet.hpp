@@ -113,6 +113,8 @@ struct ChannelFields {
   bool has_traffic_report = false;
   /// The sender has found a LinkDefect.
   bool has_defect_report = false;
+  /// The sender is a hub and the receiver its leaf, or the reverse. A leaf only answers a hub's value.
+  StubRole stub_role = StubRole::kNone;
   /// The encoder fills the packet to about kMaxPacketSize.
   bool is_padded = false;
   /// Only without segments: the index of the sender's latest hello, and how many of the receiver's it misses.

@@ -15,6 +15,8 @@ constexpr Duration kMaxHandshakeRoundTrip = 5s;
 /// Long enough for a restarted neighbor to find a defect again.
 constexpr Duration kDefectReportLifetime = 30s;
 constexpr std::uint32_t kReportedHelloCount = 3;
+/// With fewer neighbors, frequent probes of the leaves take under 1% of a router's CPU.
+constexpr std::size_t kMinHubNeighborCount = 8;
 
 Duration get_challenge_interval(Duration elapsed) {
   return std::min<Duration>({40ms + elapsed / 4, 400ms + elapsed / 128, 5s});
@@ -141,6 +143,7 @@ void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
   } else if (session_->channel.receive_packet(now, arrived_at, fields.channel)) {
     session_->has_defect_report = fields.channel.has_defect_report;
+    session_->remote_stub_role = fields.channel.stub_role;
     if (fields.channel.has_hello_report) interface_->record_hello_report(now, context_.random);
     if (session_->channel.needs_hellos(now)) interface_->request_hello(now);
   }
@@ -240,6 +243,8 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
   context_.neighbors.emplace(session_->id, this);
+  context_.neighbors_by_mac_address.emplace(std::pair(key_.first, info.mac_address), this);
+  record_neighbor_change();
   ++context_.local.counters.neighbor_up_count;
   context_.listener.handle_neighbor_up(session_->id);
   probe_former_sessions(now);
@@ -248,11 +253,9 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
 // Clones that share a MAC address look the same, so the former session ends only if it does not answer.
 void Peer::probe_former_sessions(Instant now) {
   const NeighborInfo& info = session_->info;
-  for (const auto& [id, peer] : context_.neighbors) {
+  for (const auto& [address, peer] : list_peers_with_same_mac_address()) {
     const NeighborInfo& other = peer->get_info();
-    if (other.interface_index != info.interface_index || other.node_id != info.node_id ||
-        other.mac_address != info.mac_address || other.incarnation == info.incarnation)
-      continue;
+    if (other.node_id != info.node_id || other.incarnation == info.incarnation) continue;
     peer->get_channel().get_liveness().record_reboot();
     peer->get_channel().request_probe(now);
     peer->update_deadline(now);
@@ -267,6 +270,10 @@ void Peer::close_session(Instant now, bool is_failure) {
   ++context_.local.counters.neighbor_down_count;
   context_.listener.handle_neighbor_down(session_->id);
   context_.neighbors.erase(session_->id);
+  context_.neighbors_by_mac_address.erase(std::ranges::find_if(
+      list_peers_with_same_mac_address(), [this](const auto& entry) { return entry.second == this; }));
+  context_.retrying_peers.erase(key_);
+  record_neighbor_change();
   had_defect_report_ = session_->has_defect_report;
   pacer_full_time_ = session_->channel.get_pacer_full_time();
   closed_node_id_ = session_->info.node_id;
@@ -360,6 +367,7 @@ void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
       fields.handshake = make_handshake(now, session_->tokens);
     }
     fields.channel.has_defect_report = reports_defect(now);
+    fields.channel.stub_role = get_advertised_stub_role();
     if (channel.build_packet(now, get_segment_capacity(fields.type), fields.channel)) {
       // A restarted peer cannot authenticate a compact packet, and so would not challenge this end.
       if (fields.type == PacketType::kCompact && fields.channel.segments.empty() &&
@@ -385,6 +393,27 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
 std::uint32_t Peer::get_cost() const {
   const std::uint32_t configured_cost = interface_->get_config().cost;
   return configured_cost != 0 ? configured_cost : session_->channel.get_link_cost().get_cost();
+}
+
+StubRole Peer::get_advertised_stub_role() const {
+  if (!session_->channel.get_liveness().is_leaf_link()) return StubRole::kNone;
+  if (context_.neighbors.size() >= kMinHubNeighborCount) return StubRole::kHub;
+  return session_->remote_stub_role == StubRole::kHub && !context_.is_gateway ? StubRole::kLeaf
+                                                                              : StubRole::kNone;
+}
+
+void Peer::update_stub_role() {
+  const StubRole advertised_role = get_advertised_stub_role();
+  const bool is_declined = advertised_role == StubRole::kHub && session_->remote_stub_role != StubRole::kLeaf;
+  const StubRole role = is_declined ? StubRole::kNone : advertised_role;
+  Liveness& liveness = session_->channel.get_liveness();
+  if (role == liveness.get_stub_role()) return;
+  liveness.set_stub_role(role);
+  record_neighbor_change();
+}
+
+void Peer::record_neighbor_change() {
+  if (context_.changed_neighbors) context_.changed_neighbors->insert(key_);
 }
 
 void Peer::refresh_state(Instant now) {
@@ -417,6 +446,12 @@ void Peer::set_defect(Instant now, LinkDefect defect, bool is_present) {
 
 void Peer::update_deadline(Instant now) {
   if (session_) {
+    update_stub_role();
+    const bool is_retrying = session_->channel.get_liveness().get_retry_count() > 0;
+    if (std::exchange(session_->is_retrying, is_retrying) != is_retrying) {
+      context_.retrying_peers.erase(key_);
+      if (is_retrying) context_.retrying_peers.emplace(key_, this);
+    }
     context_.total_queue_size -= std::exchange(session_->queue_size, session_->channel.get_queue_size());
     context_.total_queue_size += session_->queue_size;
   }

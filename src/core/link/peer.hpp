@@ -5,6 +5,8 @@
 // echo of a fresh token creates or replaces a session, and each token names at most one session.
 #pragma once
 
+#include <ranges>
+#include <set>
 #include <unordered_map>
 
 #include "link/flap_damper.hpp"
@@ -29,8 +31,16 @@ struct PeerContext {
   NeighborId last_neighbor_id = 0;
   /// Unset until the host first asks for neighbor entries.
   std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
+  /// See LinkLayer::take_changed_neighbors. Unset until its first call.
+  std::optional<std::set<PeerKey>> changed_neighbors;
+  /// See LinkLayer::set_gateway.
+  bool is_gateway = false;
   Duration max_stall_time{};
   std::vector<PeerAddress> silent_neighbors;
+  /// The sessions with an unanswered retry.
+  std::map<PeerKey, Peer*> retrying_peers;
+  /// The sessions by interface and MAC address. A rebooted neighbor has two for a moment.
+  std::multimap<std::pair<InterfaceIndex, MacAddress>, Peer*> neighbors_by_mac_address;
   /// The sum of Session::queue_size.
   std::size_t total_queue_size = 0;
 };
@@ -65,6 +75,12 @@ class Peer {
   Channel& get_channel() { return session_->channel; }
   [[nodiscard]] const NeighborInfo& get_info() const { return session_->info; }
   [[nodiscard]] NeighborStatus get_status(Instant now) const;
+  /// Returns the peers whose session has the interface and MAC address of this session, including this one.
+  [[nodiscard]] auto list_peers_with_same_mac_address() const {
+    const auto [first, last] =
+        context_.neighbors_by_mac_address.equal_range({key_.first, session_->info.mac_address});
+    return std::ranges::subrange(first, last);
+  }
   /// False while the listener is told that the session ends.
   [[nodiscard]] bool is_up() const { return session_ && !session_->is_closing; }
 
@@ -109,6 +125,9 @@ class Peer {
     std::size_t queue_size = 0;
     /// That of the latest packet from the neighbor.
     bool has_defect_report = false;
+    StubRole remote_stub_role = StubRole::kNone;
+    /// It is in PeerContext::retrying_peers.
+    bool is_retrying = false;
     bool is_closing = false;
   };
 
@@ -134,6 +153,10 @@ class Peer {
   void send_channel_packets(Instant now, std::vector<Packet>& packets);
   [[nodiscard]] HandshakeFields make_handshake(Instant now, const Tokens& tokens) const;
   [[nodiscard]] std::uint32_t get_cost() const;
+  /// Returns the value of ChannelFields::stub_role.
+  [[nodiscard]] StubRole get_advertised_stub_role() const;
+  void update_stub_role();
+  void record_neighbor_change();
   [[nodiscard]] bool reports_defect(Instant now) const {
     return !defects_.empty() || now < defect_report_end_;
   }

@@ -45,8 +45,8 @@ void RateMeter::record_rate(Instant now, std::int64_t rate) {
   if (is_confirmed_) retry_backoff_.reset();
 }
 
-Instant RateMeter::get_deadline(Duration min_round_trip, const ProbePolicy& policy,
-                                std::int64_t share_count) const {
+Instant RateMeter::get_deadline(Duration min_round_trip, const ProbePolicy& policy, std::int64_t share_count,
+                                bool is_stub_link) const {
   const Instant busy_until = policy.busy_until;
   const bool is_short = min_round_trip < kMaxRadioRoundTrip;
   const Instant busy_deadline = result_time_ + kBusyTrialInterval * share_count;
@@ -54,7 +54,7 @@ Instant RateMeter::get_deadline(Duration min_round_trip, const ProbePolicy& poli
   if (get_rate() == 0) {
     deadline = start_time_ + (is_short ? 0s : kLongLinkDelay);
   } else if (is_confirmed_) {
-    const bool is_busy = busy_deadline < busy_until && get_rate() >= kMinBusyRate;
+    const bool is_busy = !is_stub_link && busy_deadline < busy_until && get_rate() >= kMinBusyRate;
     deadline = is_busy ? busy_deadline : result_time_ + kIdleProbeCount * policy.idle_interval;
   }
   // Padding would displace the user traffic of a slow bridge.

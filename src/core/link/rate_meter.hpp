@@ -28,7 +28,7 @@ class RateMeter {
 
   /// Returns when the next trial is due.
   [[nodiscard]] Instant get_deadline(Duration min_round_trip, const ProbePolicy& policy,
-                                     std::int64_t share_count) const;
+                                     std::int64_t share_count, bool is_stub_link) const;
   /// Returns whether one padded packet has not been enough.
   [[nodiscard]] bool needs_full_trial() const { return needs_full_trial_; }
   /// In bytes per second, at most kReferenceRate. 0 before the first result.

@@ -207,6 +207,8 @@ class Network {
   Host& right;
   /// If set, packets for which it returns true are dropped.
   std::function<bool(const Packet&)> should_drop;
+  /// If set, packets pass only between the hosts for which it returns true.
+  std::function<bool(const Host& sender, const Host& receiver)> can_hear;
 
  private:
   struct Delivery {
@@ -253,7 +255,7 @@ class Network {
       const bool is_addressed = packet.destination == kLinkMulticastGroup
                                     ? &receiver != &sender && !draw_event(conditions.multicast_loss_percent)
                                     : packet.destination == receiver.interface.link_local_address;
-      if (!is_addressed || draw_event(conditions.loss_percent)) {
+      if (!is_addressed || (can_hear && !can_hear(sender, receiver)) || draw_event(conditions.loss_percent)) {
         continue;
       }
       for (int copy_count = draw_event(conditions.duplicate_percent) ? 2 : 1; copy_count > 0; --copy_count) {

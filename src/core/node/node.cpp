@@ -282,6 +282,8 @@ void Node::set_pending_removals(const std::set<Ipv6Address>& addresses) {
 
 void Node::set_announcements(const GatewayAnnouncements& announcements) {
   originate_gateway_routes(components_->groups.get_global_routes(), announcements);
+  components_->links.set_gateway(announcements.offers_ipv6 || announcements.offers_ipv4 ||
+                                 !announcements.prefixes.empty());
 }
 
 GatewayView Node::find_gateways(bool is_ipv4) const {

@@ -1,0 +1,103 @@
+// The links between a hub and its leaves. All times are simulated.
+#include <gtest/gtest.h>
+
+#include "link/packet.hpp"
+#include "link/test_network.hpp"
+
+namespace vento::link_test {
+namespace {
+
+/// A sector: the left host is the hub, and the others hear only it.
+class StubLinkTest : public testing::TestWithParam<int> {
+ protected:
+  StubLinkTest() {
+    network.can_hear = [this](const Host& sender, const Host& receiver) {
+      return &sender == &hub || &receiver == &hub;
+    };
+    for (Host& host : network.hosts) {
+      host.config.max_stall_time = 9500ms;
+      network.restart_host(host);
+    }
+    network.run_for(1s);
+    for (Host& host : network.hosts) {
+      for (const NeighborStatus& neighbor : host.link->get_neighbors())
+        host.link->set_leaf_link(neighbor.id, true);
+    }
+    network.run_busy_for(30s + network.draw_duration(5s));
+  }
+
+  [[nodiscard]] NeighborStatus get_hub_status() const {
+    return hub.link->find_neighbor_status({kInterface, leaf.interface.link_local_address}).value();
+  }
+
+  /// Returns the probes that `host` sends in the next 30 s.
+  int count_probes(Host& host) {
+    host.sent_packets.clear();
+    network.run_busy_for(30s);
+    return static_cast<int>(std::ranges::count_if(host.sent_packets, [](const auto& sent) {
+      return link_detail::decode_packet(sent.second.payload)->channel.is_probe;
+    }));
+  }
+
+  static constexpr int kLeafCount = 10;
+  Network network{
+      static_cast<std::uint64_t>(GetParam()), {.delay = 3ms, .rate_kbit = 20'000}, kLeafCount + 1};
+  Host& hub = network.left;
+  Host& leaf = network.right;
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, StubLinkTest, testing::Range(0, 6));
+
+TEST_P(StubLinkTest, OnlyTheLeafProbesAndUserTrafficAddsNothing) {
+  EXPECT_EQ(get_hub_status().stub_role, StubRole::kHub);
+  EXPECT_EQ(count_probes(hub), 0);
+  EXPECT_NEAR(count_probes(leaf), 10, 1);
+  EXPECT_LT(leaf.sent_packets.size(), 16U);
+}
+
+TEST_P(StubLinkTest, BothEndsDetectACutOfEitherDirection) {
+  network.can_hear = [this](const Host& sender, const Host& receiver) {
+    if (&sender == &leaf) return &receiver == &hub && GetParam() % 3 == 0;
+    if (&receiver == &leaf) return &sender == &hub && GetParam() % 3 == 1;
+    return &sender == &hub || &receiver == &hub;
+  };
+  network.run_busy_for(12s);
+  EXPECT_EQ(hub.down_count, 1);
+  EXPECT_EQ(leaf.down_count, 1);
+}
+
+TEST_P(StubLinkTest, SurvivesRandomLoss) {
+  network.set_loss(20);
+  network.run_busy_for(10min);
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(StubLinkTest, LeafWithASecondNeighborProbesFrequentlyInTheSameAdjacency) {
+  leaf.link->set_leaf_link(leaf.neighbor, false);
+  network.run_busy_for(300ms);
+  EXPECT_EQ(get_hub_status().stub_role, StubRole::kNone);
+  EXPECT_GT(count_probes(leaf), 100);
+  leaf.link->set_leaf_link(leaf.neighbor, true);
+  network.run_busy_for(4s);
+  EXPECT_EQ(get_hub_status().stub_role, StubRole::kHub);
+  EXPECT_EQ(network.get_down_count(), 0);
+}
+
+TEST_P(StubLinkTest, GatewayDeclines) {
+  leaf.link->set_gateway(true);
+  EXPECT_GT(count_probes(leaf), 50);
+  EXPECT_EQ(get_hub_status().stub_role, StubRole::kNone);
+}
+
+TEST_P(StubLinkTest, HostLearnsOnlyOfChangedNeighbors) {
+  EXPECT_EQ(hub.link->take_changed_neighbors().size(), kLeafCount);
+  network.run_busy_for(10s);
+  EXPECT_TRUE(hub.link->take_changed_neighbors().empty());
+  leaf.stalled_until = kNever;
+  network.run_busy_for(12s);
+  const PeerAddress address{kInterface, leaf.interface.link_local_address};
+  EXPECT_EQ(hub.link->take_changed_neighbors(), std::vector{address});
+  EXPECT_FALSE(hub.link->find_neighbor_status(address));
+}
+
+}  // namespace
+}  // namespace vento::link_test
