@@ -1,3 +1,30 @@
+# The counter rewrites GCC's x86-64 code. A sanitizer's checks would distort the counts.
+if(CMAKE_CXX_COMPILER_ID STREQUAL GNU AND CMAKE_SYSTEM_PROCESSOR STREQUAL x86_64 AND NOT VENTO_SANITIZE)
+  set(VENTO_COUNTS_INSTRUCTIONS true)
+else()
+  set(VENTO_COUNTS_INSTRUCTIONS false)
+endif()
+
+# Adds the library vento_NAME_counted: the same module for the simulator, in which each basic block counts its
+# instructions. Without link-time optimization, the counts do not depend on the program around it.
+function(vento_add_counted_module name sources libraries)
+  set(target vento_${name}_counted)
+  if(NOT VENTO_COUNTS_INSTRUCTIONS)
+    add_library(${target} ALIAS vento_${name})
+    return()
+  endif()
+  # The hash makes a change of the script recompile the module.
+  set(counter_directory ${PROJECT_SOURCE_DIR}/cmake/instruction-counter)
+  file(MD5 ${counter_directory}/as counter_hash)
+  add_library(${target} STATIC EXCLUDE_FROM_ALL ${sources})
+  set_target_properties(${target} PROPERTIES INTERPROCEDURAL_OPTIMIZATION_RELEASE OFF EXPORT_COMPILE_COMMANDS OFF)
+  target_compile_options(${target} PRIVATE -pipe -B${counter_directory} -Wa,--defsym,counter_${counter_hash}=0)
+  target_compile_definitions(${target} PRIVATE $<TARGET_PROPERTY:vento_${name},COMPILE_DEFINITIONS>)
+  target_include_directories(${target} PUBLIC $<TARGET_PROPERTY:vento_${name},INCLUDE_DIRECTORIES>)
+  list(TRANSFORM libraries REPLACE "^vento_.*" "\\0_counted")
+  target_link_libraries(${target} PUBLIC ${libraries})
+endfunction()
+
 # Builds the current directory as the library vento_NAME, linked to the remaining arguments, its
 # *_test.cpp files as the test program tests/NAME_test, and each *_fuzz.cpp file as a program in fuzzers/.
 function(vento_add_module name)
@@ -9,6 +36,9 @@ function(vento_add_module name)
   target_include_directories(vento_${name} PUBLIC ${layer_directory})
   vento_register_layer(vento_${name})
   target_link_libraries(vento_${name} PUBLIC ${ARGN})
+  if(layer_directory MATCHES "/src/(lib|core)$")
+    vento_add_counted_module(${name} "${sources}" "${ARGN}")
+  endif()
 
   file(GLOB tests CONFIGURE_DEPENDS *_test.cpp)
   if(BUILD_TESTING AND tests)

@@ -77,6 +77,11 @@ struct ScenarioLink {
   [[nodiscard]] NodeIndex get_peer(NodeIndex node) const { return node == source ? target : source; }
 };
 
+/// Returns the rate of the frames of `link`, whose segment is a shared medium of `segment_rate_kbit`.
+inline double get_shared_rate_kbit(const ScenarioLink& link, double segment_rate_kbit) {
+  return link.rate_kbit > 0 ? std::min(link.rate_kbit, segment_rate_kbit) : segment_rate_kbit;
+}
+
 /// One direction of a link.
 struct DirectedLink {
   LinkIndex link = 0;

@@ -5,7 +5,17 @@ if(VENTO_SANITIZE)
 else()
   set(allocator :libjemalloc_pic.a)
 endif()
-vento_add_module(sim vento_node vento_link vento_check vento_generate Threads::Threads ${allocator})
+vento_add_module(sim vento_node_counted vento_check vento_generate Threads::Threads ${allocator})
+
+target_compile_definitions(vento_sim PUBLIC VENTO_COUNTS_INSTRUCTIONS=${VENTO_COUNTS_INSTRUCTIONS})
+
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS library_calls.cpp)
+file(READ library_calls.cpp library_calls)
+string(REGEX MATCHALL "__wrap_[A-Za-z0-9_]+" wrappers "${library_calls}")
+foreach(wrapper ${wrappers})
+  string(REPLACE __wrap_ "" function ${wrapper})
+  target_link_options(vento_sim INTERFACE LINKER:--wrap=${function},--undefined=${wrapper})
+endforeach()
 
 add_executable(topology_bench EXCLUDE_FROM_ALL bench/topology.cpp)
 target_link_libraries(topology_bench PRIVATE vento_sim)

@@ -6,8 +6,9 @@
 
 namespace vento::sim {
 
-Executor::Executor(std::size_t thread_count, Duration lookahead)
+Executor::Executor(std::size_t thread_count, Duration lookahead, std::vector<NodeIndex> shard_keys)
     : lookahead_(lookahead),
+      shard_keys_(std::move(shard_keys)),
       shards_(thread_count > 1 ? kShardCount : 0),
       next_times_(shards_.size()),
       workers_(thread_count, shards_.size() + 1) {
@@ -25,7 +26,7 @@ Executor::Executor(std::size_t thread_count, Duration lookahead)
 void Executor::schedule_arrival(NodeIndex sender, NodeIndex receiver, Duration time,
                                 Scheduler::Action action) {
   if (window_end_) {
-    shards_[sender % kShardCount].outbox.push_back({receiver % kShardCount, time, std::move(action)});
+    shards_[get_shard_index(sender)].outbox.push_back({get_shard_index(receiver), time, std::move(action)});
   } else {
     get_scheduler(receiver).schedule_action(time, std::move(action));
   }

@@ -15,7 +15,8 @@ namespace vento::sim {
 
 class Executor {
  public:
-  Executor(std::size_t thread_count, Duration lookahead);
+  /// Nodes with equal `shard_keys` share a shard. Without keys, each node's is its index.
+  Executor(std::size_t thread_count, Duration lookahead, std::vector<NodeIndex> shard_keys = {});
 
   [[nodiscard]] Duration get_time() const { return scheduler_.get_time(); }
   [[nodiscard]] Scheduler& get_main_scheduler() { return scheduler_; }
@@ -23,10 +24,10 @@ class Executor {
   /// next window, and must then access no host.
   [[nodiscard]] Recorder& get_main_recorder() { return recorder_; }
   [[nodiscard]] Scheduler& get_scheduler(NodeIndex node) {
-    return shards_.empty() ? scheduler_ : shards_[node % kShardCount].scheduler;
+    return shards_.empty() ? scheduler_ : shards_[get_shard_index(node)].scheduler;
   }
   [[nodiscard]] const Recorder& get_recorder(NodeIndex node) const {
-    return shards_.empty() ? recorder_ : shards_[node % kShardCount].recorder;
+    return shards_.empty() ? recorder_ : shards_[get_shard_index(node)].recorder;
   }
 
   /// Schedules `action` on the queue of `receiver`. `time` must be at least the lookahead after the time of
@@ -60,6 +61,9 @@ class Executor {
     void schedule_inbox();
   };
 
+  [[nodiscard]] std::size_t get_shard_index(NodeIndex node) const {
+    return (shard_keys_.empty() ? node : shard_keys_[node]) % kShardCount;
+  }
   /// Runs the actions of all shards up to and including `time`.
   void run_shards_until(Duration time);
   void run_window();
@@ -70,6 +74,7 @@ class Executor {
   Scheduler scheduler_;
   Recorder recorder_{scheduler_};
   Duration lookahead_;
+  std::vector<NodeIndex> shard_keys_;
   /// Empty with one thread.
   std::vector<Shard> shards_;
   /// For each shard, the time of its next action, the inbox included.

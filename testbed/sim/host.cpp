@@ -8,6 +8,7 @@
 
 #include "generate/sampling.hpp"
 #include "scenario/json_field.hpp"
+#include "sim/host_costs.hpp"
 
 namespace vento::sim {
 namespace {
@@ -24,14 +25,17 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
            ModelNetwork& network)
     : index_(index),
       scenario_id_(input.scenario.nodes[index].id),
+      is_gateway_(input.scenario.nodes[index].is_gateway),
       settings_(input.settings),
       scheduler_(scheduler),
       recorder_(recorder),
       network_(network),
       random_(derive_random(settings_.seed, RandomStream::kHost, scenario_id_)),
       clock_(random_),
+      cpu_(index, input.scenario.nodes[index].cpu_mips, scheduler, recorder, [this] { poll_node(); }),
       kernel_(index, recorder),
-      expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)) {
+      expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)),
+      daemon_interface_count_(network.count_daemon_interfaces(index)) {
   network.set_listener(index, *this);
   if (settings_.false_suspicion_interval > Duration{}) schedule_false_suspicion();
 }
@@ -39,23 +43,46 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
 template <typename Call>
 void Host::call_core(const Call& call) {
   const CoreCallScope scope(scenario_id_, scheduler_.get_time());
+  const Instructions start_count = read_work_counter();
   try {
     call();
   } catch (const std::exception& error) {
     throw_failure("core_exception", fmt::format("the protocol core threw an exception: {}", error.what()));
   }
+  cpu_.add_work(Activity::kCompute, read_work_counter() - start_count);
 }
 
 template <typename Call>
-void Host::deliver_input(const Call& call) {
-  call_core(call);
+void Host::deliver_input(Call call) {
+  if (cpu_.is_limited()) {
+    cpu_.queue_input([this, call = std::move(call)] { call_core(call); });
+  } else {
+    call_core(call);
+    schedule_poll();
+  }
+}
+
+template <typename Call>
+void Host::deliver_packet(std::size_t byte_count, Call call) {
+  if (cpu_.is_input_queue_full()) {
+    recorder_.record_entry(CounterEntry{"socket_drop_count", 1});
+    return;
+  }
+  deliver_input([this, byte_count, call = std::move(call)] {
+    cpu_.add_work(Activity::kCompute, kReceiveCost + kCostPerByte * byte_count);
+    call();
+  });
+}
+
+void Host::schedule_poll() {
   if (input_timer_.get_deadline() == Duration::max()) {
     input_timer_.set_deadline(scheduler_.get_time() + random_.add_jitter(kPollLatency));
   }
 }
 
 void Host::run_command(const std::function<void(Node&)>& command) {
-  deliver_input([&] { command(*node_); });
+  call_core([&] { command(*node_); });
+  schedule_poll();
 }
 
 void Host::throw_failure(std::string_view failure_class, std::string_view problem) const {
@@ -89,6 +116,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
       break;
     case OperationKind::kPause:
       if (is_running()) state_ = ProcessState::kPaused;
+      cpu_.set_paused(state_ == ProcessState::kPaused);
       break;
     case OperationKind::kResume:
       resume_daemon();
@@ -140,8 +168,17 @@ void Host::start_daemon() {
   }
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
-  deliver_input([&] { node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed); });
-  call_core([&] { tunnel_.attach_directory(node_->get_directory()); });
+  cpu_.add_work(Activity::kCompute, kStartCost);
+  call_core([&] {
+    node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed);
+    tunnel_.attach_directory(node_->get_directory());
+    if (!is_gateway_) return;
+    node_->set_announcements({.gateway_id = node_->get_directory().get_id(),
+                              .prefixes = {Ipv6Prefix{}},
+                              .offers_ipv6 = true,
+                              .offers_ipv4 = true});
+  });
+  schedule_poll();
   state_ = ProcessState::kRunning;
   for (InterfaceIndex index = 1; index <= network_.get_interface_count(index_); ++index) {
     const Port& port = network_.get_port(index_, index);
@@ -154,14 +191,15 @@ void Host::stop_daemon() {
   if (!is_running()) return;
   state_ = ProcessState::kStopping;
   shutdown_timer_.set_deadline(scheduler_.get_time() + kShutdownTimeout);
-  deliver_input([&] { node_->begin_shutdown(); });
+  deliver_input([this] { node_->begin_shutdown(); });
 }
 
 void Host::resume_daemon() {
   if (state_ != ProcessState::kPaused) return;
   state_ = ProcessState::kRunning;
+  cpu_.set_paused(false);
   // A resumed process may see its expired timers either before or after its old packets.
-  if (draw_chance(random_, 50)) poll_node();
+  if (draw_chance(random_, 50)) cpu_.request_poll();
   for (ReceivedPacket& packet : std::exchange(unread_packets_, {})) handle_packet(std::move(packet));
   for (const InterfaceIndex index : std::exchange(unread_carrier_changes_, {})) update_interface(index);
   input_timer_.set_deadline(scheduler_.get_time() + kMinPollInterval);
@@ -170,6 +208,7 @@ void Host::resume_daemon() {
 void Host::exit_daemon() {
   state_ = ProcessState::kExited;
   call_core([&] { node_.reset(); });
+  cpu_.clear_work();
   shutdown_timer_.set_deadline(Duration::max());
   // A deferred start is already in the record, so the next daemon would appear to have these identities.
   if (!std::exchange(recorded_identities_, {}).empty() && !operations_after_exit_.empty())
@@ -184,7 +223,8 @@ void Host::exit_daemon() {
 void Host::handle_packet(ReceivedPacket packet) {
   if (is_input_dropped(packet.interface_index)) return;
   if (is_executing()) {
-    deliver_input([&] {
+    const std::size_t byte_count = packet.payload.size();
+    deliver_packet(byte_count, [this, packet = std::move(packet)] {
       node_->get_link_layer().receive_packet(get_local_time(), packet.interface_index, packet.source,
                                              packet.payload,
                                              get_local_time() - clock_.to_local(packet.arrival_time));
@@ -201,8 +241,9 @@ EchoAnswer Host::get_echo_answer() const {
 
 void Host::handle_echo_answer(const PeerAddress& peer, EchoAnswer answer) {
   if (!is_executing() || is_input_dropped(peer.first)) return;
-  deliver_input(
-      [&] { node_->get_link_layer().report_stall(get_local_time(), peer, answer == EchoAnswer::kReply); });
+  deliver_packet(0, [this, peer, answer] {
+    node_->get_link_layer().report_stall(get_local_time(), peer, answer == EchoAnswer::kReply);
+  });
 }
 
 void Host::schedule_false_suspicion() {
@@ -219,7 +260,7 @@ void Host::inject_false_suspicion() {
   if (port.peer < index_ || port.daemon_index != index || !port.segment_ports.empty()) return;
   blocked_interface_ = index;
   blocked_until_ = scheduler_.get_time() + kBlockedInputTime;
-  deliver_input([&] { node_->get_link_layer().report_user_traffic(get_local_time(), index); });
+  deliver_input([this, index] { node_->get_link_layer().report_user_traffic(get_local_time(), index); });
 }
 
 void Host::handle_carrier_change(InterfaceIndex index) {
@@ -231,8 +272,8 @@ void Host::update_interface(InterfaceIndex index) {
   const ModelInterface& interface = network_.get_port(index_, index).interface;
   InterfaceConfig config = get_interface_config(index_, index);
   if (settings_.configures_rates) config.rate_kbit = std::lround(std::ceil(interface.get_rate_kbit()));
-  deliver_input([&] {
-    if (interface.has_carrier()) {
+  deliver_input([this, index, config, has_carrier = interface.has_carrier()] {
+    if (has_carrier) {
       node_->get_link_layer().set_interface(get_local_time(), config);
     } else {
       node_->get_link_layer().remove_interface(get_local_time(), index);
@@ -250,7 +291,9 @@ void Host::handle_datagram(const RoutedDatagram& datagram) {
   if (!kernel_.has_address(datagram.destination)) {
     tunnel_.forward_datagram(datagram);
   } else if (is_executing()) {
-    deliver_input([&] { node_->get_directory().receive_datagram(get_local_time(), datagram.payload); });
+    deliver_packet(datagram.payload.size(), [this, payload = datagram.payload] {
+      node_->get_directory().receive_datagram(get_local_time(), payload);
+    });
   }
 }
 
@@ -260,18 +303,23 @@ void Host::capture_user_packet(const Ipv6Address& destination) {
   Bytes packet{0x60, 0, 0, 0, 0, 0, 59, 255};
   for (const Ipv6Address& address : {tunnel_.get_address().value_or(Ipv6Address{}), destination})
     packet.insert(packet.end(), address.begin(), address.end());
-  deliver_input([&] { node_->get_directory().receive_user_packet(get_local_time(), packet); });
+  deliver_packet(packet.size(), [this, packet, arrival_time = get_local_time()] {
+    node_->get_directory().receive_user_packet(get_local_time(), packet, get_local_time() - arrival_time);
+  });
 }
 
 void Host::handle_unreachable_error(const Ipv6Address& destination) {
   if (is_executing())
-    deliver_input([&] { node_->get_directory().receive_unreachable_error({destination, 128}); });
+    deliver_packet(0, [this, destination] {
+      node_->get_directory().receive_unreachable_error({destination, 128});
+    });
 }
 
 void Host::report_user_traffic() {
   if (is_executing()) {
-    deliver_input([&] {
-      for (const InterfaceIndex index : busy_interfaces_)
+    deliver_input([this, indexes = busy_interfaces_] {
+      reported_busy_count_ = indexes.size();
+      for (const InterfaceIndex index : indexes)
         node_->get_link_layer().report_user_traffic(get_local_time(), index);
     });
   }
@@ -283,25 +331,65 @@ void Host::poll_node() {
   const Duration now = scheduler_.get_time();
   input_timer_.set_deadline(Duration::max());
   if (failed_removals_.get_next_retry() <= now) activate_locators();
-  Output output;
+  cpu_.add_work(Activity::kCompute, kIterationCost);
+  if (cpu_.is_limited() && now >= next_prober_time_) add_prober_work();
   Duration deadline{};
   call_core([&] {
     if (settings_.max_activation_delay > Duration{})
       node_->set_pending_activations(activation_queue_.list_pending_addresses());
     node_->set_pending_removals(failed_removals_.list_addresses());
-    output = node_->poll(get_local_time());
+    output_ = node_->poll(get_local_time());
     deadline = clock_.to_simulated(node_->get_next_deadline());
   });
-  apply_output(std::move(output));
+  queue_output();
   const std::string spin =
       spin_detector_.count_poll(now, deadline <= now, network_.get_interface_count(index_));
   if (!spin.empty()) throw_failure("spin", spin);
   deadline = std::min(deadline, failed_removals_.get_next_retry());
+  if (cpu_.is_limited()) deadline = std::min(deadline, next_prober_time_);
   deadline_timer_.set_deadline(std::max(deadline, now + kMinPollInterval));
-  if (state_ == ProcessState::kStopping && node_->is_shutdown_complete()) exit_daemon();
+  if (state_ == ProcessState::kStopping && node_->is_shutdown_complete())
+    cpu_.queue_output([this] { exit_daemon(); });
 }
 
-void Host::apply_output(Output output) {
+void Host::add_prober_work() {
+  next_prober_time_ = scheduler_.get_time() + kProberInterval;
+  const std::size_t neighbor_count = network_.get_interface_count(index_);
+  const Instructions busy_cost =
+      kProberCostPerBusyInterface + kProberCostPerBusyInterfaceAndNeighbor * neighbor_count;
+  cpu_.add_work(Activity::kCompute, kProberBaseCost + kProberCostPerNeighbor * neighbor_count +
+                                        busy_cost * std::exchange(reported_busy_count_, 0));
+}
+
+void Host::add_send_work(std::size_t byte_count) {
+  cpu_.add_work(Activity::kSend,
+                kSendCost + kCostPerByte * byte_count + kSendCostPerInterface * daemon_interface_count_);
+}
+
+void Host::queue_output() {
+  const std::size_t change_count =
+      output_.replaced_routes.size() + output_.removed_routes.size() + (output_.locators ? 1 : 0);
+  cpu_.add_work(Activity::kNetlink, kNetlinkCost * change_count);
+  cpu_.queue_output([this] { apply_kernel_changes(output_); });
+  for (Packet& packet : output_.packets) {
+    add_send_work(packet.payload.size());
+    cpu_.queue_output([this, &packet] { network_.send_packet(index_, std::move(packet)); });
+  }
+  for (const PeerAddress& peer : node_->get_link_layer().take_silent_neighbors()) {
+    add_send_work(0);
+    cpu_.queue_output([this, peer] { network_.send_echo_request(index_, peer); });
+  }
+  const DirectoryOutput& directory = output_.directory;
+  cpu_.add_work(Activity::kNetlink,
+                kNetlinkCost * (directory.routes.size() + directory.correspondents.size()));
+  cpu_.queue_output([this] { finish_output(output_); });
+  for (DirectDatagram& datagram : output_.directory.datagrams) {
+    add_send_work(datagram.payload.size());
+    cpu_.queue_output([this, &datagram] { tunnel_.send_datagram(std::move(datagram)); });
+  }
+}
+
+void Host::apply_kernel_changes(Output& output) {
   for (Event& event : output.events) {
     recorder_.record_entry(EventEntry{index_, std::string(event.kind), std::move(event.detail), event.value});
   }
@@ -316,13 +404,13 @@ void Host::apply_output(Output output) {
     activate_locators();
   }
   for (const Ipv6Prefix& prefix : output.removed_routes) kernel_.remove_route(prefix);
-  for (Packet& packet : output.packets) network_.send_packet(index_, std::move(packet));
-  for (const PeerAddress& peer : node_->get_link_layer().take_silent_neighbors())
-    network_.send_echo_request(index_, peer);
+  if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
+}
+
+void Host::finish_output(Output& output) {
   if (output.restart_hint)
     disk_ = {node_->get_status().node_id, std::move(*output.restart_hint), disk_.cloned_node_id};
-  tunnel_.apply_output(node_->get_directory(), std::move(output.directory));
-  if (output.identities_changed || (output.locators && !recorded_identities_.empty())) record_identities();
+  tunnel_.apply_output(node_->get_directory(), output.directory);
 }
 
 InterfaceIndex Host::find_route_port(const KernelRoute& route) const {

@@ -10,6 +10,7 @@
 #include "sim/core_guard.hpp"
 #include "sim/failed_removals.hpp"
 #include "sim/model_clock.hpp"
+#include "sim/model_cpu.hpp"
 #include "sim/model_disk.hpp"
 #include "sim/model_kernel.hpp"
 #include "sim/model_network.hpp"
@@ -22,7 +23,7 @@ enum class ProcessState : std::uint8_t { kExited, kRunning, kPaused, kStopping }
 
 class Host final : public NetworkListener {
  public:
-  /// Mean time from an input to the poll. Inputs that arrive in between share the poll.
+  /// Mean time from an input to the poll, on an unlimited CPU. Inputs that arrive in between share the poll.
   static constexpr Duration kPollLatency = 100us;
   static constexpr Duration kShutdownTimeout = 2s;
   /// Capacity of the socket of a paused daemon.
@@ -66,7 +67,12 @@ class Host final : public NetworkListener {
   void resume_daemon();
   void exit_daemon();
   void poll_node();
-  void apply_output(Output output);
+  void add_prober_work();
+  /// Queues the parts of `output_` in the order in which a host must apply them.
+  void queue_output();
+  void apply_kernel_changes(Output& output);
+  void finish_output(Output& output);
+  void add_send_work(std::size_t byte_count);
   /// Throws RunFailure unless the gateway is on the interface of `route`.
   [[nodiscard]] InterfaceIndex find_route_port(const KernelRoute& route) const;
   void record_identities();
@@ -82,16 +88,21 @@ class Host final : public NetworkListener {
   void update_interface(InterfaceIndex index);
 
   [[nodiscard]] bool is_executing() const { return is_running() || state_ == ProcessState::kStopping; }
-  /// Runs `call` and converts any exception to a RunFailure that names this node.
+  /// Runs `call`, which takes CPU time, and converts any exception to a RunFailure that names this node.
   template <typename Call>
   void call_core(const Call& call);
-  /// Like call_core, and schedules a poll.
+  /// Like call_core, and schedules a poll. With a limited CPU, `call` waits for the daemon's earlier work.
   template <typename Call>
-  void deliver_input(const Call& call);
+  void deliver_input(Call call);
+  /// The same for an input that is read from a socket, and dropped if that is full.
+  template <typename Call>
+  void deliver_packet(std::size_t byte_count, Call call);
+  void schedule_poll();
   [[noreturn]] void throw_failure(std::string_view failure_class, std::string_view problem) const;
 
   NodeIndex index_;
   std::int64_t scenario_id_;
+  bool is_gateway_;
   const Settings& settings_;
   Scheduler& scheduler_;
   const Recorder& recorder_;
@@ -99,6 +110,7 @@ class Host final : public NetworkListener {
   Random random_;
 
   ModelClock clock_;
+  ModelCpu cpu_;
   ModelKernel kernel_;
   ModelTunnel tunnel_{index_, kernel_, network_};
   ActivationQueue activation_queue_;
@@ -113,15 +125,20 @@ class Host final : public NetworkListener {
   InterfaceIndex blocked_interface_ = 0;
   Duration blocked_until_{};
   std::unique_ptr<Node> node_;
+  /// Of the last poll. It is applied completely before the next.
+  Output output_;
   SpinDetector spin_detector_;
   std::vector<std::vector<GroupId>> recorded_identities_;
   std::vector<ReceivedPacket> unread_packets_;
   std::vector<InterfaceIndex> unread_carrier_changes_;
   std::vector<InterfaceIndex> busy_interfaces_;
+  std::size_t reported_busy_count_ = 0;
+  std::size_t daemon_interface_count_;
+  Duration next_prober_time_{};
   std::vector<std::pair<OperationKind, ModelDisk>> operations_after_exit_;
 
-  Timer input_timer_{scheduler_, [this] { poll_node(); }};
-  Timer deadline_timer_{scheduler_, [this] { poll_node(); }};
+  Timer input_timer_{scheduler_, [this] { cpu_.request_poll(); }};
+  Timer deadline_timer_{scheduler_, [this] { cpu_.request_poll(); }};
   Timer shutdown_timer_{scheduler_, [this] { exit_daemon(); }};
   Timer traffic_timer_{scheduler_, [this] { report_user_traffic(); }};
   Timer suspicion_timer_{scheduler_, [this] { inject_false_suspicion(); }};

@@ -1,5 +1,7 @@
 #include "sim/mesh.hpp"
 
+#include <boost/pending/disjoint_sets.hpp>
+
 namespace vento::sim {
 namespace {
 
@@ -10,11 +12,29 @@ Duration get_min_link_latency(const Scenario& scenario) {
   return latency;
 }
 
+/// The nodes of a shared segment use its medium without a delay, so they get one key.
+std::vector<NodeIndex> assign_shard_keys(const Scenario& scenario) {
+  std::map<std::uint32_t, std::optional<NodeIndex>> first_members;
+  for (const ScenarioSegment& segment : scenario.segments) first_members.try_emplace(segment.id);
+  boost::disjoint_sets_with_storage<> sets(scenario.nodes.size());
+  for (const ScenarioLink& link : scenario.links) {
+    const auto entry = first_members.find(link.segment);
+    if (entry == first_members.end()) continue;
+    const NodeIndex first_member = entry->second.emplace(entry->second.value_or(link.source));
+    sets.union_set(first_member, link.source);
+    sets.union_set(first_member, link.target);
+  }
+  std::vector<NodeIndex> keys(scenario.nodes.size());
+  for (NodeIndex node = 0; node < keys.size(); ++node) keys[node] = sets.find_set(node);
+  return keys;
+}
+
 }  // namespace
 
 Mesh::Mesh(const RunInput& input)
     : input_(input),
-      executor_(input.settings.thread_count, get_min_link_latency(input.scenario)),
+      executor_(input.settings.thread_count, get_min_link_latency(input.scenario),
+                assign_shard_keys(input.scenario)),
       network_(input.scenario, input.settings.seed, executor_) {
   network_.set_stall_time(input.settings.link_stall_time);
   for (NodeIndex node = 0; node < input.scenario.nodes.size(); ++node) {

@@ -16,27 +16,27 @@ void ModelInterface::apply_operation(OperationKind kind) {
   if (kind != OperationKind::kLinkDown) is_cut_ = kind == OperationKind::kLinkCut;
 }
 
-Duration ModelInterface::get_serialization_time(std::size_t byte_count) const {
-  return Duration(std::llround(static_cast<double>(byte_count) * 8000 / link_.rate_kbit));
+double ModelInterface::get_rate_kbit() const {
+  return is_shared() ? get_shared_rate_kbit(link_, segment_->get_rate_kbit()) : link_.rate_kbit;
 }
 
 std::optional<Duration> ModelInterface::enqueue_frame(Duration now, std::size_t byte_count) {
-  if (link_.rate_kbit == 0) return now;
-  const Duration sent_at = std::max(now, busy_until_) + get_serialization_time(byte_count);
-  if (sent_at - now > get_serialization_time(kQueueByteCount)) return std::nullopt;
-  busy_until_ = sent_at;
-  return sent_at;
+  return (is_shared() ? *segment_ : medium_).enqueue_frame(now, byte_count, get_rate_kbit());
 }
 
 ModelInterface::ArrivalTimes ModelInterface::transmit_frame(Duration now, std::size_t byte_count,
                                                             bool is_multicast) {
   const std::optional<Duration> sent_at = enqueue_frame(now, byte_count);
-  if (!sent_at || !is_delivering() || draw_chance(random_, link_.loss_percent) ||
+  return sent_at ? draw_arrivals(*sent_at, is_multicast) : ArrivalTimes{};
+}
+
+ModelInterface::ArrivalTimes ModelInterface::draw_arrivals(Duration sent_at, bool is_multicast) {
+  if (!is_delivering() || draw_chance(random_, link_.loss_percent) ||
       (is_multicast && draw_chance(random_, link_.multicast_loss_percent))) {
     return {};
   }
   const Duration delay = get_latency(link_);
-  const Duration arrival = *sent_at + delay;
+  const Duration arrival = sent_at + delay;
   const auto draw_late_arrival = [&] {
     return arrival + Duration(random_.draw_below((kMaxReorderDelay + delay).count()));
   };

@@ -28,7 +28,9 @@ InterfaceIndex ModelKernel::find_output_interface(const Ipv6Address& destination
   auto position = std::ranges::upper_bound(routes_, host_prefix, {}, &KernelRoute::prefix);
   while (position != routes_.begin()) {
     --position;
-    if (position->prefix.contains(host_prefix)) return position->interface_index;
+    // A default route does not apply to locators.
+    if (position->prefix.length > 0 && position->prefix.contains(host_prefix))
+      return position->interface_index;
   }
   return 0;
 }

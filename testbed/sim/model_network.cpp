@@ -17,9 +17,14 @@ Ipv6Address get_link_local_address(NodeIndex node) {
 
 ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executor& executor)
     : scenario_(scenario), seed_(seed), executor_(executor), endpoints_(scenario.nodes.size()) {
+  for (const ScenarioSegment& segment : scenario.segments)
+    shared_segments_.try_emplace(segment.id, segment,
+                                 derive_random(seed, RandomStream::kSegment, segment.id));
   std::map<std::pair<std::uint32_t, NodeIndex>, InterfaceIndex> first_segment_ports;
   for (LinkIndex link_index = 0; link_index < scenario.links.size(); ++link_index) {
     const ScenarioLink& link = scenario.links[link_index];
+    const auto segment = shared_segments_.find(link.segment);
+    ModelMedium* const medium = segment == shared_segments_.end() ? nullptr : &segment->second;
     const auto add_port = [&](NodeIndex node, NodeIndex peer, InterfaceIndex peer_interface_index) {
       const Random random =
           derive_random(seed, RandomStream::kLink, scenario.nodes[node].id, scenario.nodes[peer].id);
@@ -28,7 +33,7 @@ ModelNetwork::ModelNetwork(const Scenario& scenario, std::uint64_t seed, Executo
           link.segment == 0 ? index
                             : first_segment_ports.try_emplace({link.segment, node}, index).first->second;
       endpoints_[node].ports.push_back(
-          {link_index, peer, peer_interface_index, ModelInterface(link, random), daemon_index});
+          {link_index, peer, peer_interface_index, ModelInterface(link, random, medium), daemon_index});
       if (link.segment != 0) get_port(node, daemon_index).segment_ports.push_back(index);
     };
     add_port(link.source, link.target, get_interface_count(link.target) + 1);
@@ -43,15 +48,25 @@ InterfaceConfig get_interface_config(NodeIndex node, InterfaceIndex index) {
   return config;
 }
 
-ModelInterface::ArrivalTimes ModelNetwork::transmit_frame(NodeIndex sender, Port& port,
-                                                          std::size_t byte_count, bool is_multicast) {
+std::size_t ModelNetwork::count_daemon_interfaces(NodeIndex node) const {
+  return std::ranges::count_if(endpoints_[node].ports, [this](const Port& port) {
+    return scenario_.links[port.link].segment == 0 || !port.segment_ports.empty();
+  });
+}
+
+std::optional<Duration> ModelNetwork::enqueue_frame(NodeIndex sender, Port& port, std::size_t byte_count) {
   if (!port.interface.has_carrier()) return {};
   ++endpoints_[sender].totals.packet_count;
   endpoints_[sender].totals.byte_count += byte_count;
   if (scenario_.links[port.link].rate_kbit > 0)
     executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
-  auto arrivals =
-      port.interface.transmit_frame(executor_.get_scheduler(sender).get_time(), byte_count, is_multicast);
+  return port.interface.enqueue_frame(executor_.get_scheduler(sender).get_time(), byte_count);
+}
+
+ModelInterface::ArrivalTimes ModelNetwork::draw_arrivals(Port& port, std::optional<Duration> sent_at,
+                                                         bool is_multicast) const {
+  if (!sent_at) return {};
+  auto arrivals = port.interface.draw_arrivals(*sent_at, is_multicast);
   for (Duration& arrival : arrivals) arrival = get_stall_end(port.link, arrival);
   return arrivals;
 }
@@ -68,7 +83,7 @@ template <typename Action>
 void ModelNetwork::send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival) {
   Port& port = get_port(sender, index);
   // An ICMPv6 echo header is as long as a UDP header.
-  const auto arrivals = transmit_frame(sender, port, kPacketOverhead, false);
+  const auto arrivals = draw_arrivals(port, enqueue_frame(sender, port, kPacketOverhead), false);
   if (arrivals.empty()) return;
   executor_.schedule_arrival(sender, port.peer, arrivals.front(), [&port, handle_arrival] {
     if (port.interface.is_delivering()) handle_arrival(port);
@@ -106,20 +121,35 @@ void ModelNetwork::send_packet(NodeIndex sender, Packet packet) {
   if (port.segment_ports.empty()) {
     send_on_port(sender, port, std::move(packet));
   } else if (packet.destination == kLinkMulticastGroup) {
-    const ControlTotals totals = endpoints_[sender].totals;
-    for (const InterfaceIndex index : port.segment_ports)
-      send_on_port(sender, get_port(sender, index), packet);
-    // The copies are one frame.
-    endpoints_[sender].totals = {totals.packet_count + 1,
-                                 totals.byte_count + packet.payload.size() + kPacketOverhead};
+    send_segment_multicast(sender, port, packet);
   } else if (const InterfaceIndex index = find_port(sender, {packet.interface_index, packet.destination})) {
     send_on_port(sender, get_port(sender, index), std::move(packet));
   }
 }
 
+void ModelNetwork::send_segment_multicast(NodeIndex sender, Port& first_port, const Packet& packet) {
+  const std::size_t byte_count = packet.payload.size() + kPacketOverhead;
+  const ControlTotals totals = endpoints_[sender].totals;
+  std::optional<Duration> sent_at;
+  for (const InterfaceIndex index : first_port.segment_ports) {
+    Port& port = get_port(sender, index);
+    if (&port == &first_port || !port.interface.is_shared())
+      sent_at = enqueue_frame(sender, port, byte_count);
+    deliver_packet(sender, port, sent_at, packet);
+  }
+  // The copies are one frame.
+  endpoints_[sender].totals = {totals.packet_count + 1, totals.byte_count + byte_count};
+}
+
 void ModelNetwork::send_on_port(NodeIndex sender, Port& port, Packet packet) {
+  const auto sent_at = enqueue_frame(sender, port, packet.payload.size() + kPacketOverhead);
+  deliver_packet(sender, port, sent_at, std::move(packet));
+}
+
+void ModelNetwork::deliver_packet(NodeIndex sender, Port& port, std::optional<Duration> sent_at,
+                                  Packet packet) {
   const bool is_multicast = packet.destination == kLinkMulticastGroup;
-  const auto arrivals = transmit_frame(sender, port, packet.payload.size() + kPacketOverhead, is_multicast);
+  const auto arrivals = draw_arrivals(port, sent_at, is_multicast);
   if (arrivals.empty() || (!is_multicast && packet.destination != get_link_local_address(port.peer))) return;
   if (arrivals.size() > 1) schedule_delivery(arrivals.back(), sender, port, packet.payload);
   schedule_delivery(arrivals.front(), sender, port, std::move(packet.payload));

@@ -4,6 +4,8 @@
 // them. The model's routes name ports.
 #pragma once
 
+#include <map>
+
 #include "link/link_types.hpp"
 #include "sim/executor.hpp"
 #include "sim/model_interface.hpp"
@@ -77,6 +79,8 @@ class ModelNetwork {
   }
   /// Returns the port that leads to `peer`, or 0 if there is none.
   [[nodiscard]] InterfaceIndex find_port(NodeIndex node, const PeerAddress& peer) const;
+  /// Returns the interfaces that the daemon of `node` sees.
+  [[nodiscard]] std::size_t count_daemon_interfaces(NodeIndex node) const;
   [[nodiscard]] ControlTotals get_totals() const;
 
  private:
@@ -86,14 +90,17 @@ class ModelNetwork {
     ControlTotals totals;
   };
 
-  /// Counts a control frame and returns when it arrives.
-  ModelInterface::ArrivalTimes transmit_frame(NodeIndex sender, Port& port, std::size_t byte_count,
-                                              bool is_multicast);
+  /// Counts a control frame, and returns when it has been sent, unless it is dropped first.
+  std::optional<Duration> enqueue_frame(NodeIndex sender, Port& port, std::size_t byte_count);
+  ModelInterface::ArrivalTimes draw_arrivals(Port& port, std::optional<Duration> sent_at,
+                                             bool is_multicast) const;
   /// Returns the end of the stall of `link` that includes `time`, or else `time`.
   [[nodiscard]] Duration get_stall_end(LinkIndex link, Duration time) const;
   template <typename Action>
   void send_echo_frame(NodeIndex sender, InterfaceIndex index, Action handle_arrival);
+  void send_segment_multicast(NodeIndex sender, Port& first_port, const Packet& packet);
   void send_on_port(NodeIndex sender, Port& port, Packet packet);
+  void deliver_packet(NodeIndex sender, Port& port, std::optional<Duration> sent_at, Packet packet);
   [[nodiscard]] InterfaceIndex get_receiving_index(const Port& port) const {
     return endpoints_[port.peer].ports[port.peer_interface_index - 1].daemon_index;
   }
@@ -104,6 +111,8 @@ class ModelNetwork {
   std::uint64_t seed_;
   Executor& executor_;
   Duration stall_time_{};
+  /// By ID.
+  std::map<std::uint32_t, ModelMedium> shared_segments_;
   std::vector<Endpoint> endpoints_;
 };
 

@@ -23,14 +23,15 @@ void ModelTunnel::attach_directory(Directory& directory) {
   directory.adopt_correspondents(correspondents_);
 }
 
-void ModelTunnel::apply_output(const Directory& directory, DirectoryOutput output) {
+void ModelTunnel::apply_output(const Directory& directory, const DirectoryOutput& output) {
   if (output.new_node_key) address_ = get_stable_address(directory.get_id());
   apply_changes(output.routes, routes_);
   apply_changes(output.correspondents, correspondents_);
+}
+
+void ModelTunnel::send_datagram(DirectDatagram datagram) {
   // A datagram needs a locator as its source.
-  if (kernel_.get_locators().empty()) return;
-  for (DirectDatagram& datagram : output.datagrams)
-    forward_datagram({datagram.locator, std::move(datagram.payload)});
+  if (!kernel_.get_locators().empty()) forward_datagram({datagram.locator, std::move(datagram.payload)});
 }
 
 void ModelTunnel::forward_datagram(RoutedDatagram datagram) {

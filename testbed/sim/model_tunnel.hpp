@@ -15,7 +15,9 @@ class ModelTunnel {
 
   /// Installs the address of a new daemon, which adopts the existing routes.
   void attach_directory(Directory& directory);
-  void apply_output(const Directory& directory, DirectoryOutput output);
+  /// Applies all of `output` but its datagrams.
+  void apply_output(const Directory& directory, const DirectoryOutput& output);
+  void send_datagram(DirectDatagram datagram);
   /// Sends `datagram` to the next hop, or drops it.
   void forward_datagram(RoutedDatagram datagram);
   /// Models a power loss.

@@ -50,7 +50,7 @@ RunInput parse_run_input(std::string_view text);
 RunInput load_run_input(const std::filesystem::path& path);
 std::string format_run_input(const RunInput& input);
 
-enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults, kLinkStall };
+enum class RandomStream : std::uint8_t { kHost, kStartTime, kLink, kTraffic, kFaults, kLinkStall, kSegment };
 
 /// Returns an independent generator. Hosts and links pass scenario node IDs, so that removing one node from
 /// a scenario leaves the random choices of all others unchanged.

@@ -25,6 +25,18 @@ void record_unfinished_work(Mesh& mesh) {
   mesh.get_recorder().record_entry(MetricEntry{"unfinished_move_count", static_cast<double>(move_count)});
 }
 
+/// States where the model replaces code of the daemon that the run would have used.
+void describe_model(const Scenario& scenario, Report& report) {
+  if (std::ranges::any_of(scenario.flows, &ScenarioFlow::is_internet))
+    report["internet_model"] =
+        "round trips to the stable address of the nearest announced gateway, without sessions";
+  if (std::ranges::none_of(scenario.nodes, [](const ScenarioNode& node) { return node.cpu_mips > 0; }))
+    return;
+  report["cpu_model"] =
+      fmt::format("the protocol core {}; signatures, system calls and probers have constant costs",
+                  kCountsInstructions ? "is counted" : "takes NO time in this build");
+}
+
 }  // namespace
 
 Simulation::Simulation(RunInput input) : input_(std::move(input)) {
@@ -54,6 +66,7 @@ Report Simulation::run_scenario() {
     failure = {{"class", kSlotFailureClass}, {"message", slot_monitor_.get_violation()}};
   Report report = checker_.finish_run();
   report["seed"] = input_.settings.seed;
+  describe_model(input_.scenario, report);
   if (!failure.is_null()) {
     report["passed"] = false;
     report["failure"] = failure;

@@ -20,7 +20,10 @@ Duration get_packet_interval(double rate_pps) {
 }  // namespace
 
 Traffic::Traffic(Mesh& mesh, std::uint64_t seed)
-    : mesh_(mesh), random_(derive_random(seed, RandomStream::kTraffic)) {
+    : mesh_(mesh),
+      random_(derive_random(seed, RandomStream::kTraffic)),
+      is_under_load_(!mesh.get_scenario().segments.empty() ||
+                     std::ranges::any_of(mesh.get_scenario().flows, &ScenarioFlow::is_internet)) {
   mesh.get_recorder().add_observer([this](const RecordEntry& entry) {
     if (const auto* address = std::get_if<AddressEntry>(&entry.body))
       probe_sources_by_mover_.try_emplace(address->node);
@@ -31,10 +34,14 @@ void Traffic::start_sending() {
   Scheduler& scheduler = mesh_.get_scheduler();
   const std::vector<ScenarioFlow>& flows = mesh_.get_scenario().flows;
   for (std::uint32_t index = 0; index < flows.size(); ++index) {
-    if (flows[index].rate_pps <= 0 || flows[index].is_internet) continue;
+    if (flows[index].rate_pps <= 0) continue;
     const Duration interval = get_packet_interval(flows[index].rate_pps);
-    const Duration start =
-        mesh_.get_time() + flows[index].start + Duration(random_.draw_below(interval.count()));
+    Duration start = mesh_.get_time() + flows[index].start + Duration(random_.draw_below(interval.count()));
+    if (is_under_load_) start += kSendTimeUnit - start % kSendTimeUnit;
+    if (flows[index].is_internet) {
+      scheduler.schedule_periodic_action(start, interval, [this, index] { send_internet_packet(index); });
+      continue;
+    }
     scheduler.schedule_periodic_action(start, interval, [this, index] { send_flow_packet(index); });
     scheduler.schedule_periodic_action(start, std::max(interval, get_packet_interval(kMaxStableRatePps)),
                                        [this, index] { send_stable_packet(index); });
@@ -47,6 +54,9 @@ void Traffic::start_sending() {
 
 bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination,
                              PacketKind kind) {
+  const bool is_tunneled = kind == PacketKind::kTunnel;
+  const bool takes_airtime = kind == PacketKind::kFlow || (is_tunneled && is_under_load_);
+  const std::size_t byte_count = kFlowPayloadSize + kPacketOverhead + (is_tunneled ? kTunnelHeaderSize : 0);
   NodeIndex node = source;
   // A looping packet is lost at once. It would otherwise occupy one queue a hundred times in the same
   // instant.
@@ -57,13 +67,13 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
     if (host.get_kernel().has_address(destination)) return node == target;
     const InterfaceIndex index = host.get_kernel().find_output_interface(destination);
     if (index == 0) {
-      if (kind == PacketKind::kTunnel && node != source) return_unreachable_error(node, source, target);
+      if (is_tunneled && node != source) return_unreachable_error(node, source, target);
       return false;
     }
     Port& port = mesh_.get_network().get_port(node, index);
-    if (kind == PacketKind::kFlow && port.interface.has_carrier()) {
+    if (takes_airtime && port.interface.has_carrier()) {
       host.count_user_packet(index);
-      if (!port.interface.enqueue_frame(mesh_.get_time(), kFlowPayloadSize + kPacketOverhead)) {
+      if (!port.interface.enqueue_frame(mesh_.get_time(), byte_count)) {
         mesh_.get_recorder().record_entry(
             EventEntry{node, "queue_overflow",
                        fmt::format("towards node {}", mesh_.get_scenario().nodes[port.peer].id)});
@@ -126,6 +136,18 @@ bool Traffic::is_sent_to_original(NodeIndex source, NodeIndex node) const {
   return false;
 }
 
+template <typename Handler>
+void Traffic::send_with_lookup(NodeIndex source, NodeIndex target, Handler handle_outcome) {
+  if (const auto is_delivered = send_to_stable_address(source, target); is_delivered.has_value()) {
+    handle_outcome(is_delivered);
+    return;
+  }
+  // The daemon releases its buffered packets when it installs the route.
+  mesh_.get_scheduler().schedule_action(
+      mesh_.get_time() + kMaxStableDelay,
+      [this, source, target, handle_outcome] { handle_outcome(forward_through_tunnel(source, target)); });
+}
+
 void Traffic::send_stable_packet(std::uint32_t flow_index) {
   const ScenarioFlow& flow = mesh_.get_scenario().flows[flow_index];
   const auto record_outcome = [this, flow_index, flow](std::optional<bool> is_delivered) {
@@ -136,14 +158,33 @@ void Traffic::send_stable_packet(std::uint32_t flow_index) {
                                                 .late_count = is_delivered.has_value() ? 0U : 1U,
                                                 .is_stable = true});
   };
-  if (const auto is_delivered = send_to_stable_address(flow.source, flow.target); is_delivered.has_value()) {
-    record_outcome(is_delivered);
-    return;
+  send_with_lookup(flow.source, flow.target, record_outcome);
+}
+
+void Traffic::send_internet_packet(std::uint32_t flow_index) {
+  const NodeIndex source = mesh_.get_scenario().flows[flow_index].source;
+  if (mesh_.get_scenario().nodes[source].is_gateway) {
+    mesh_.get_recorder().record_entry(InternetFlowEntry{flow_index});
+  } else if (const auto gateway = gateways_.select_gateway(source)) {
+    continue_round_trip(flow_index, *gateway, false);
+  } else {
+    mesh_.get_recorder().record_entry(InternetFlowEntry{.flow = flow_index, .lost_count = 1});
   }
-  // The daemon releases its buffered packets when it installs the route.
-  mesh_.get_scheduler().schedule_action(mesh_.get_time() + kMaxStableDelay, [this, flow, record_outcome] {
-    record_outcome(forward_through_tunnel(flow.source, flow.target));
-  });
+}
+
+void Traffic::continue_round_trip(std::uint32_t flow_index, NodeIndex gateway, bool is_reply) {
+  const NodeIndex client = mesh_.get_scenario().flows[flow_index].source;
+  send_with_lookup(is_reply ? gateway : client, is_reply ? client : gateway,
+                   [=, this](std::optional<bool> outcome) {
+                     const bool is_delivered = outcome.value_or(false);
+                     if (is_delivered && !is_reply) {
+                       continue_round_trip(flow_index, gateway, true);
+                       return;
+                     }
+                     if (is_delivered) gateways_.record_round_trip(client);
+                     mesh_.get_recorder().record_entry(
+                         InternetFlowEntry{.flow = flow_index, .lost_count = is_delivered ? 0U : 1U});
+                   });
 }
 
 std::vector<NodeIndex> Traffic::list_island(NodeIndex start) const {

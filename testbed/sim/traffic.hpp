@@ -3,13 +3,17 @@
 
 #include <map>
 
-#include "sim/mesh.hpp"
+#include "sim/gateway_choice.hpp"
 
 namespace vento::sim {
 
 class Traffic {
  public:
   static constexpr std::size_t kFlowPayloadSize = 100;
+  /// The outer IPv6 header of a packet to a stable address.
+  static constexpr std::size_t kTunnelHeaderSize = 40;
+  /// Under load, flows send at multiples of this time, since each instant interrupts all threads.
+  static constexpr Duration kSendTimeUnit = 4ms;
   static constexpr Duration kProbeInterval = 50ms;
   static constexpr Duration kMergeProbeInterval = 10ms;
 
@@ -38,6 +42,12 @@ class Traffic {
   /// Returns no value if `source` has no tunnel route to `target`.
   std::optional<bool> forward_through_tunnel(NodeIndex source, NodeIndex target);
   void send_stable_packet(std::uint32_t flow_index);
+  void send_internet_packet(std::uint32_t flow_index);
+  /// Records whether the request, or else the reply, between the flow's source and `gateway` arrives.
+  void continue_round_trip(std::uint32_t flow_index, NodeIndex gateway, bool is_reply);
+  /// Calls `handle_outcome` with the result of send_to_stable_address, or with that after kMaxStableDelay.
+  template <typename Handler>
+  void send_with_lookup(NodeIndex source, NodeIndex target, Handler handle_outcome);
   void send_merge_probe(NodeIndex source, NodeIndex target);
   [[nodiscard]] std::vector<NodeIndex> list_island(NodeIndex start) const;
   void probe_movers();
@@ -46,6 +56,10 @@ class Traffic {
 
   Mesh& mesh_;
   Random random_;
+  /// The scenario has an internet flow or a shared segment. Packets to stable addresses then count like flow
+  /// packets.
+  bool is_under_load_;
+  GatewayChoice gateways_{mesh_};
   /// By router and source.
   std::map<std::pair<NodeIndex, NodeIndex>, Duration> next_error_times_;
   /// Each node with several or just changed locators, and a node that has reached it and must continue to.

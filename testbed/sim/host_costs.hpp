@@ -1,0 +1,32 @@
+// The instructions of ventod on a MIPS router outside the protocol core: system calls and drivers.
+// journal/cpu-model.md says which are measured.
+#pragma once
+
+#include "base/types.hpp"
+#include "sim/work_counter.hpp"
+
+namespace vento::sim {
+
+/// Process start, firewall and tunnel devices.
+inline constexpr Instructions kStartCost = 30'000'000;
+/// One iteration of the event loop: ppoll, the clock, and the drivers that have nothing to do.
+inline constexpr Instructions kIterationCost = 30'000;
+/// Each includes the packet's way through the kernel and the firewall.
+inline constexpr Instructions kReceiveCost = 24'000;
+inline constexpr Instructions kSendCost = 32'000;
+/// Copying and authenticating a packet.
+inline constexpr Instructions kCostPerByte = 16;
+/// The kernel's route lookup for a link-local address visits every interface.
+inline constexpr Instructions kSendCostPerInterface = 50;
+/// One route, or the set of addresses.
+inline constexpr Instructions kNetlinkCost = 50'000;
+
+/// The probers and the interface counters, once in each interval.
+inline constexpr Duration kProberInterval = 1s;
+inline constexpr Instructions kProberBaseCost = 100'000;
+inline constexpr Instructions kProberCostPerNeighbor = 45'000;
+inline constexpr Instructions kProberCostPerBusyInterface = 60'000;
+/// Each attempt on a busy interface copies the list of all neighbors.
+inline constexpr Instructions kProberCostPerBusyInterfaceAndNeighbor = 800;
+
+}  // namespace vento::sim

@@ -1,0 +1,87 @@
+// The processor of one machine, and the event loop of its daemon.
+//
+// An iteration reads the waiting inputs one by one, polls the core, and applies the outputs one by one. Each
+// step takes as long as its instructions, and inputs wait in a bounded queue meanwhile. With an unlimited
+// CPU, every step runs at once and takes no time.
+#pragma once
+
+#include <boost/container/deque.hpp>
+
+#include "sim/recorder.hpp"
+#include "sim/work_counter.hpp"
+
+namespace vento::sim {
+
+enum class Activity : std::uint8_t { kCompute, kSend, kNetlink };
+
+class ModelCpu {
+ public:
+  /// The sockets' buffers, at about 1 KiB per packet.
+  static constexpr std::size_t kMaxInputCount = 4096;
+  /// The most inputs that ventod reads between two polls.
+  static constexpr std::size_t kMaxIterationInputCount = 2048;
+  /// The interval of a CpuEntry.
+  static constexpr Duration kRecordInterval = 100ms;
+
+  /// `cpu_mips` is 0 for an unlimited CPU. `poll_core` is the middle step of each iteration.
+  ModelCpu(NodeIndex node, double cpu_mips, Scheduler& scheduler, const Recorder& recorder,
+           Scheduler::Action poll_core)
+      : node_(node),
+        cpu_mips_(cpu_mips),
+        scheduler_(scheduler),
+        recorder_(recorder),
+        poll_core_(std::move(poll_core)) {}
+
+  [[nodiscard]] bool is_limited() const { return cpu_mips_ > 0; }
+  [[nodiscard]] bool is_input_queue_full() const { return inputs_.size() >= kMaxInputCount; }
+
+  /// Delays all later steps.
+  void add_work(Activity activity, Instructions instructions);
+  /// Requires is_limited().
+  void queue_input(Scheduler::Action input);
+  /// Runs `output` when all work so far is done.
+  template <typename Action>
+  void queue_output(Action output) {
+    if (is_limited()) {
+      outputs_.emplace_back(busy_until_, std::move(output));
+    } else {
+      output();
+    }
+  }
+  void request_poll();
+  void set_paused(bool is_paused);
+  /// Discards the inputs, outputs and work of a daemon that has exited.
+  void clear_work();
+
+ private:
+  struct WorkInterval {
+    Activity activity;
+    Duration start;
+    Duration end;
+  };
+
+  /// Runs the steps that are due.
+  void run_steps();
+  void schedule_steps();
+  void record_work();
+
+  NodeIndex node_;
+  double cpu_mips_;
+  Scheduler& scheduler_;
+  const Recorder& recorder_;
+  Scheduler::Action poll_core_;
+
+  Duration busy_until_{};
+  /// Unlike std::deque, these allocate nothing while they are unused.
+  boost::container::deque<Scheduler::Action> inputs_;
+  boost::container::deque<std::pair<Duration, Scheduler::Action>> outputs_;
+  std::size_t iteration_input_count_ = 0;
+  bool needs_poll_ = false;
+  bool is_paused_ = false;
+  std::vector<WorkInterval> unrecorded_work_;
+
+  Timer step_timer_{scheduler_, [this] { run_steps(); }};
+  Timer record_timer_{scheduler_, [this] { record_work(); }};
+};
+
+}  // namespace vento::sim
