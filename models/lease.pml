@@ -178,8 +178,16 @@ inline renew_lease(slot, id) {
 #define MATCHES_RELEASE(slot, id) (slots[slot].grant == id)
 #endif
 
+/* A root passes a request on to its parent (Coordinator::redirect_requests), and may have another parent when
+ * the next copy arrives. The slots then belong to two groups, and one grant can get both. */
+#ifdef SEPARATE_GROUPS
+#define HAS_OTHER_SLOT(id) false
+#else
+#define HAS_OTHER_SLOT(id) IS_HELD(id)
+#endif
+
 #define RECEIVE_REQUEST(slot, id) \
-  :: d_step { id <= last_grant && (slots[slot].grant == id || !IS_HELD(id) && \
+  :: d_step { id <= last_grant && (slots[slot].grant == id || !HAS_OTHER_SLOT(id) && \
               (slots[slot].grant == 0 || HAS(messages[id].replaced_grants, slots[slot].grant))) -> \
        renew_lease(slot, id) } \
   :: d_step { messages[id].is_released && MATCHES_RELEASE(slot, id) -> \

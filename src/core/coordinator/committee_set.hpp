@@ -23,8 +23,7 @@ class CommitteeSet final : public CoordinatorHost {
   GroupId found_network();
   void poll();
 
-  /// Returns null unless this node coordinates `group`.
-  Coordinator* find_coordinator(GroupId group);
+  Coordinator* find_coordinator(GroupId group) override;
   [[nodiscard]] bool is_committee_member(GroupId group) const;
   /// Returns whether every membership that another node could take has been handed over.
   [[nodiscard]] bool has_handed_over() const;

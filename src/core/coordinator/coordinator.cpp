@@ -198,8 +198,16 @@ void Coordinator::redirect_requests() {
   add_parent_level();
   const Ancestry ancestry = services_.groups.get_ancestry(group_.id);
   const bool has_parent = ancestry.is_complete() && !ancestry.groups.empty();
+  Coordinator* parent = has_parent ? host_.find_coordinator(ancestry.groups.front()->id) : nullptr;
   std::erase_if(redirected_requests_, [&](const Joiner& joiner) {
-    if (has_parent) {
+    // The founder of a new root is its first coordinator, so a merge needs no second request.
+    if (parent != nullptr && joiner.request.accepts_ancestor && parent->allocator_.is_idle() &&
+        parent->allocator_.count_free_slots() > 0) {
+      SlotRequest request = joiner.request;
+      request.group = parent->group_.id;
+      parent->handle_request(request, joiner.path);
+      context_.request_pass();
+    } else if (has_parent) {
       services_.relay.send_message(joiner.path, MoveOrder{MoveReason::kRedirect, joiner.request.holder,
                                                           group_.id, ancestry.groups.front()->id});
     }

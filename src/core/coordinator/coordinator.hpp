@@ -16,8 +16,12 @@
 
 namespace vento {
 
+class Coordinator;
+
 class CoordinatorHost : public SiblingHost {
  public:
+  /// Returns null unless this node coordinates `group`.
+  virtual Coordinator* find_coordinator(GroupId group) = 0;
   /// Founds a group with this node as its only voter.
   virtual void found_group(GroupId id, int level, const SlotTable& table) = 0;
   /// Returns no slots unless this node is a voter of `group`.

@@ -61,6 +61,28 @@ TEST_F(RootLeaseTest, SlotTwoLevelsAboveAFormerRootOutlastsItsLease) {
   EXPECT_GT((get_reuse_time(third_root) - context.now) / 1s, (locator_deadline - context.now) / 1s);
 }
 
+TEST_F(RootLeaseTest, ANewRootGrantsTheRequestThatCausedItUnlessTheSenderNeedsARedirect) {
+  std::vector<SlotReply> replies;
+  std::vector<MoveOrder> orders;
+  collect_messages(replies);
+  collect_messages(orders);
+  SlotRequest request{
+      .group = first_root, .holder = 7, .holder_level = 1, .grant = 8, .accepts_ancestor = true};
+  committees.find_coordinator(first_root)->handle_request(request, {});
+  request.holder = request.grant = 9;
+  request.accepts_ancestor = false;
+  committees.find_coordinator(first_root)->handle_request(request, {});
+  advance_time({});
+
+  const GroupId parent = groups.get_ancestry(first_root).groups.at(0)->id;
+  const auto grant = std::ranges::find(replies, HolderId{7}, &SlotReply::holder);
+  ASSERT_NE(grant, replies.end());
+  EXPECT_EQ(std::tuple(grant->result, grant->group, grant->position),
+            std::tuple(SlotReply::Result::kGranted, parent, 1));
+  ASSERT_EQ(orders.size(), 1U);
+  EXPECT_EQ(std::pair(orders[0].holder, orders[0].destination), std::pair(HolderId{9}, parent));
+}
+
 TEST_F(RootLeaseTest, SuccessorWithoutAViewLearnsTheLongestLeaseFromTheTable) {
   add_parent_level(first_root);
   TestLayers successor;

@@ -8,6 +8,17 @@ namespace vento {
 
 using Operation = SlotRequest::Operation;
 
+namespace {
+
+/// Returns whether `order` is a merge into the same group, or through the same node, as `previous`.
+bool is_repetition(const MoveOrder& order, const MoveOrder& previous) {
+  return order.reason == MoveReason::kMerge && previous.reason == MoveReason::kMerge &&
+         (order.destination == previous.destination ||
+          (!order.path.empty() && !previous.path.empty() && order.path.back() == previous.path.back()));
+}
+
+}  // namespace
+
 void Mover::handle_order(MoveOrder order, const Path& return_path) {
   // The group that a node has founded for itself closes unless the node joins it at once.
   if (order.reason == MoveReason::kSplit) {
@@ -59,6 +70,14 @@ void Mover::poll(NodeCounts counts) {
 }
 
 void Mover::poll_order() {
+  // The sender repeats its order along current routes, while a node on the path of the request may have
+  // failed.
+  if (state_ == State::kCommit && is_repetition(*pending_order_, order_)) {
+    if (std::exchange(order_.path, pending_order_->path) != pending_order_->path)
+      acquirer_.change_path(order_.path);
+    pending_order_.reset();
+    return;
+  }
   const bool redirects_request = state_ == State::kCommit && pending_order_->source == order_.destination;
   if (!redirects_request && !(can_start() && context_.has_reached(acquirer_.get_next_request_time()))) {
     if (!was_ordered_within(kRequestTimeout)) pending_order_.reset();
@@ -77,6 +96,7 @@ void Mover::poll_order() {
   SlotRequest request{must_move ? Operation::kJoin : Operation::kJoinIfFree, order_.destination, holder_.id,
                       static_cast<std::uint8_t>(holder_.level), context_.random.draw_id()};
   request.source = get_source();
+  request.accepts_ancestor = holder_.level > 0;
   if (holder_.level == 0 && order_.reason == MoveReason::kJoin) {
     if (const auto& former = groups_.get_former_memberships()) request.previous_holder = former->incarnation;
     request.is_remote = order_.network.id != 0;
@@ -158,6 +178,7 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   const bool is_late_join = had_refusal || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
                             (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
+  order_.destination = request.group;
   const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
   holder_.state.add_binding({.parent = request.group,
                              .position = reply.position,

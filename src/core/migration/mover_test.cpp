@@ -84,6 +84,39 @@ TEST_F(MoverTest, ARequestEndsWhenItsFirstHopIsLost) {
   EXPECT_TRUE(mover.is_idle());
 }
 
+TEST_F(MoverTest, ARepeatedMergeOrderReplacesTheFailedPathOfTheRequest) {
+  relay.add_neighbor(neighbor);
+  const Path failed_path{links.get_neighbor(neighbor).incarnation, 2};
+  mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, failed_path, {100, 6}}, {});
+  advance_time({});
+  ASSERT_TRUE(requests.empty());
+  mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, {}, {100, 6}}, {});
+  advance_time({});
+  ASSERT_EQ(requests.size(), 1U);
+  EXPECT_EQ(requests[0].operation, Operation::kJoin);
+}
+
+TEST_F(MoverTest, BindsToTheGroupThatGrantedTheSlot) {
+  mover.handle_order({MoveReason::kDivision, context.self, kSource, kRoot}, {});
+  advance_time({});
+  mover.handle_reply({.holder = context.self,
+                      .grant = requests.at(0).grant,
+                      .lease_duration = kLease,
+                      .group = kDestination},
+                     {});
+  EXPECT_EQ(get_parent(kAnnounced), kDestination);
+}
+
+TEST_F(MoverTest, ReleasesALateGrantInTheGroupThatGrantedIt) {
+  mover.handle_order({MoveReason::kDivision, context.self, kSource, kRoot}, {});
+  advance_time({});
+  mover.cancel_request();
+  mover.handle_reply({.holder = context.self, .grant = requests.at(0).grant, .group = kDestination}, {});
+  advance_time({});
+  EXPECT_EQ(requests.back().operation, Operation::kRelease);
+  EXPECT_EQ(requests.back().group, kDestination);
+}
+
 TEST_F(MoverTest, DiscardingAnOrderSchedulesAPass) {
   mover.handle_order({MoveReason::kDivision, context.self, kRoot, kDestination}, {});
   ASSERT_TRUE(context.begin_pass());

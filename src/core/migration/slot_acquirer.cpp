@@ -73,9 +73,12 @@ bool SlotAcquirer::is_position_acceptable(Position position) const {
 bool SlotAcquirer::handle_reply(const SlotReply& reply, const Path& return_path, HolderState& holder) {
   // The withdrawal may have been lost, and the slot would then stay unused until it expires.
   const auto withdrawal = std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant);
-  if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted)
+  if (withdrawal != withdrawals_.end() && reply.result == Result::kGranted) {
+    if (reply.group != 0) withdrawal->group = reply.group;
     sender_.send_request(return_path, *withdrawal);
+  }
   if (state_ != State::kPending || reply.grant != request_.grant) return false;
+  if (reply.group != 0) request_.group = reply.group;
   if (reply.result == Result::kGranted && is_position_acceptable(reply.position) &&
       holder.merge_revocations(reply.revoked_grants)) {
     assert_invariant(std::ranges::find(withdrawals_, reply.grant, &SlotRequest::grant) == withdrawals_.end(),

@@ -26,6 +26,11 @@ class SlotAcquirer {
   void set_previous_locator(const PreviousLocator& locator) { next_previous_locator_ = locator; }
   /// `path` leads to a member of `request.group`.
   void start_request(SlotRequest request, Path path);
+  /// Repeats the pending request at once along `path`.
+  void change_path(Path path) {
+    path_ = std::move(path);
+    retry_timer_ = {};
+  }
   /// Does nothing unless a request is pending.
   void withdraw_request();
   /// Returns whether `reply` grants the pending request, and if so adds its revoked grants to `holder`.

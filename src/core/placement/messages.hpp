@@ -59,6 +59,8 @@ struct SlotRequest {
   HolderId previous_holder = 0;
   /// The sender's join has stalled, and it has no neighbor in the network of `group`.
   bool is_remote = false;
+  /// The sender accepts a grant from a group above `group`. Version 0.3.0 has to be redirected instead.
+  bool accepts_ancestor = false;
 
   [[nodiscard]] bool is_join() const { return operation <= Operation::kReclaim; }
   /// Returns whether the request cancels a join that had no grant yet. Its sender expects no reply.
@@ -85,7 +87,7 @@ struct SlotRequest {
   }
   VENTO_FIELDS(operation, group, holder, holder_level, grant, send_time, lease_duration, counts,
                confirmed_revocations, network, previous_locator, replaced_grant, source, retry_delay, uptime,
-               previous_holder, is_remote)
+               previous_holder, is_remote, accepts_ancestor)
 };
 
 struct SlotReply {
@@ -110,11 +112,13 @@ struct SlotReply {
   GrantId current_grant = 0;
   /// The group has several prefixes, so even a first locator has to be routed before it is installed.
   bool is_group_moving = false;
+  /// For kGranted, the group that has the slot. Version 0.3.0 omits it, and grants only in the requested one.
+  GroupId group = 0;
 
   [[nodiscard]] bool is_valid() const { return revoked_grants.size() <= kMaxQueueLength; }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant,
-               is_group_moving)
+               is_group_moving, group)
 };
 
 /// Asks a holder to move to `destination`.

@@ -165,6 +165,7 @@ void SlotAllocator::renew_lease(Slot& slot, const SlotRequest& request, const Pa
   if (result == Result::kGranted) {
     reply.revoked_grants = table_.holder.revoked_grants;
     reply.is_group_moving = group_.addresses.size() > 1;
+    reply.group = group_.id;
   }
   defer_reply(path, std::move(reply),
               request.operation == Operation::kRenew ? lease / kRenewalBatchDivisor : Duration{});
