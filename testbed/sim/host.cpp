@@ -18,6 +18,8 @@ constexpr Duration kMinPollInterval = 10us;
 /// Long enough for a suspicion on a link with a short round trip, and too short for a failure.
 constexpr Duration kBlockedInputTime = 500ms;
 constexpr Duration kMinFalseSuspicionGap = 2s;
+/// Up to this size, the nodes without a CPU limit run with NodeConfig::verifies_skipped_polls.
+constexpr std::size_t kMaxVerifiedNodeCount = 100;
 
 }  // namespace
 
@@ -26,6 +28,8 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
     : index_(index),
       scenario_id_(input.scenario.nodes[index].id),
       is_gateway_(input.scenario.nodes[index].is_gateway),
+      verifies_skipped_polls_(input.scenario.nodes.size() <= kMaxVerifiedNodeCount &&
+                              input.scenario.nodes[index].cpu_mips == 0),
       settings_(input.settings),
       scheduler_(scheduler),
       recorder_(recorder),
@@ -157,6 +161,7 @@ void Host::start_daemon() {
   config.link.max_stall_time = get_max_stall_time(settings_.lease_duration);
   config.lease_duration = settings_.lease_duration;
   config.node_id = *disk_.node_id;
+  config.verifies_skipped_polls = verifies_skipped_polls_;
   config.node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
   config.restart_hint = disk_.restart_hint;
   config.inherited_locators = kernel_.get_locators();

@@ -103,6 +103,7 @@ class Host final : public NetworkListener {
   NodeIndex index_;
   std::int64_t scenario_id_;
   bool is_gateway_;
+  bool verifies_skipped_polls_;
   const Settings& settings_;
   Scheduler& scheduler_;
   const Recorder& recorder_;

@@ -60,8 +60,10 @@ bool CommitteeSet::handle_partner_reclaim(const SlotRequest& request, const Path
     return false;
   if (request.replaced_grant == slot->grant) {
     const Instant exit_time = context_.now - (request.uptime - request.uptime / kClockDriftDivisor);
-    for (auto& [id, entry] : entries_)
+    for (auto& [id, entry] : entries_) {
       entry.member.get_replica().remove_exited_partner(slot->holder, exit_time);
+      entry.gate.open();
+    }
     // Without a takeover, an answer would only make the sender repeat its request.
     if (contains(replica.get_voters(), slot->holder)) return true;
   }
@@ -92,27 +94,43 @@ bool CommitteeSet::has_capacity_for(const ConsensusMessage& message) const {
 }
 
 CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
-  return entries_.try_emplace(group, Entry{{context_, services_.groups, services_.relay, group}})
-      .first->second;
+  Entry& entry =
+      entries_.try_emplace(group, Entry{{context_, services_.groups, services_.relay, group}}).first->second;
+  entry.gate.open();
+  return entry;
 }
 
 void CommitteeSet::poll() {
   sibling_founder_.poll();
   for (auto& [id, entry] : entries_) {
-    poll_member(id, entry);
-    if (entry.coordinator && entry.member.is_coordinator())
-      entry.coordinator->poll(services_.daemon.is_shutting_down);
-    if (services_.daemon.is_shutting_down && entry.coordinator && entry.coordinator->is_irreplaceable() &&
-        services_.groups.find_group(id)->is_real())
-      services_.groups.select_deputy();
+    const Membership* group = services_.groups.find_group(id);
+    if (services_.daemon.is_shutting_down || (entry.coordinator && !entry.coordinator->is_steady()))
+      entry.gate.open();
+    const auto get_state = [&, &entry = entry] {
+      return std::tuple(entry.member.get_replica().get_term(), entry.member.is_coordinator(),
+                        entry.coordinator ? entry.coordinator->get_table() : SlotTable{});
+    };
+    const std::uint64_t input_version =
+        group != nullptr ? (std::uint64_t{group->handle} << 32) + group->version : 0;
+    entry.gate.poll(
+        context_, input_version, [&, id = id, &entry = entry] { poll_entry(id, entry); }, get_state);
   }
   std::erase_if(entries_, [](const auto& entry) { return entry.second.member.has_expired(); });
+}
+
+void CommitteeSet::poll_entry(GroupId id, Entry& entry) {
+  poll_member(id, entry);
+  if (entry.coordinator && entry.member.is_coordinator())
+    entry.coordinator->poll(services_.daemon.is_shutting_down);
+  if (services_.daemon.is_shutting_down && entry.coordinator && entry.coordinator->is_irreplaceable() &&
+      services_.groups.find_group(id)->is_real())
+    services_.groups.select_deputy();
 }
 
 void CommitteeSet::poll_member(GroupId id, Entry& entry) {
   Membership* group = services_.groups.find_group(id);
   Replica& replica = entry.member.get_replica();
-  if (entry.coordinator && find_coordinator(id) == nullptr) {
+  if (entry.coordinator && !is_coordinator_current(id, entry)) {
     if (entry.coordinator->get_term() == replica.get_term()) replica.step_down();
     // The successor does not know of a request in progress, so its slot would stay unused until it expires.
     entry.coordinator->get_mover().cancel_request();
@@ -136,13 +154,17 @@ void CommitteeSet::poll_member(GroupId id, Entry& entry) {
 
 Coordinator* CommitteeSet::find_coordinator(GroupId group) {
   const auto found = entries_.find(group);
-  if (found == entries_.end() || !found->second.coordinator) return nullptr;
-  const auto& [member, coordinator, handle] = found->second;
-  const Membership* membership = services_.groups.find_group(group);
-  const bool is_current = membership != nullptr && membership->handle == handle &&
-                          member.get_replica().get_role() == Replica::Role::kLeader &&
-                          member.get_replica().get_term() == coordinator->get_term();
-  return is_current ? coordinator.get() : nullptr;
+  if (found == entries_.end() || !found->second.coordinator || !is_coordinator_current(group, found->second))
+    return nullptr;
+  found->second.gate.open();
+  return found->second.coordinator.get();
+}
+
+bool CommitteeSet::is_coordinator_current(GroupId id, const Entry& entry) const {
+  const Membership* group = services_.groups.find_group(id);
+  const Replica& replica = entry.member.get_replica();
+  return group != nullptr && group->handle == entry.handle && replica.get_role() == Replica::Role::kLeader &&
+         replica.get_term() == entry.coordinator->get_term();
 }
 
 bool CommitteeSet::is_committee_member(GroupId group) const {

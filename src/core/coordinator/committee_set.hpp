@@ -15,6 +15,8 @@ class CommitteeSet final : public CoordinatorHost {
     std::unique_ptr<Coordinator> coordinator;
     /// The handle of the membership that `coordinator` refers to.
     std::uint32_t handle = 0;
+    /// Opens whenever a message or another state machine gets access to the entry.
+    PollGate gate;
   };
 
   explicit CommitteeSet(const Services& services);
@@ -41,6 +43,10 @@ class CommitteeSet final : public CoordinatorHost {
   Entry& add_entry(GroupId group);
   /// Returns whether `request` reclaims the slot of the other voter of a paired committee.
   bool handle_partner_reclaim(const SlotRequest& request, const Path& return_path);
+  /// Returns whether the coordinator of `entry`, which must have one, belongs to the current term and
+  /// membership.
+  [[nodiscard]] bool is_coordinator_current(GroupId id, const Entry& entry) const;
+  void poll_entry(GroupId id, Entry& entry);
   void poll_member(GroupId id, Entry& entry);
 
   Services services_;

@@ -49,6 +49,9 @@ class Coordinator {
   [[nodiscard]] const SlotTable& get_table() const { return table_; }
   [[nodiscard]] std::uint64_t get_term() const { return term_; }
   [[nodiscard]] bool is_irreplaceable() const { return voter_manager_.is_irreplaceable(); }
+  /// Returns whether the last poll has left nothing that depends on more than messages, timers and
+  /// Membership::version. Waves, the kernel and the routes between networks are such further inputs.
+  [[nodiscard]] bool is_steady() const { return is_steady_; }
 
  private:
   struct Round {
@@ -57,6 +60,8 @@ class Coordinator {
     Instant start_time;
   };
 
+  void poll_state_machines(bool is_shutting_down);
+  [[nodiscard]] bool has_external_inputs() const;
   void start_round();
   void finish_round(Round round);
   [[nodiscard]] bool needs_round();
@@ -79,6 +84,7 @@ class Coordinator {
   std::optional<Round> round_;
   /// Only the coordinator that sealed the root binding founds the parent, so that it is founded at most once.
   bool must_found_parent_ = false;
+  bool is_steady_ = false;
   /// Requests of holders that need a group above this one.
   std::vector<Joiner> redirected_requests_;
   ConditionTimer unused_timer_;

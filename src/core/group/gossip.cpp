@@ -109,7 +109,7 @@ void Gossip::update_link_cost(NeighborId neighbor) {
   standby_.update_neighbor(neighbor);
   waves_.set_suspect(neighbor, links_.is_suspect(neighbor));
   groups_.get_global_routes().update_link_cost(neighbor);
-  for (auto& [id, group] : groups_.get_memberships()) group.routes.update_link_cost(neighbor);
+  for (Membership* group : groups_.list_shared_groups(neighbor)) group->routes.update_link_cost(neighbor);
 }
 
 bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
@@ -142,10 +142,11 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   }
   for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
+  const SharedGroups shared_groups = groups_.list_shared_groups(neighbor);
   for (ScopeUpdate& update : message->updates) {
     RouteScope* scope = update.handle == kGlobalHandle ? &groups_.get_global_routes() : nullptr;
-    for (auto& [id, group] : groups_.get_memberships()) {
-      if (group.handle == update.handle) scope = &group.routes;
+    for (Membership* group : shared_groups) {
+      if (group->handle == update.handle) scope = &group->routes;
     }
     if (scope != nullptr) scope->apply_update(neighbor, std::move(update));
   }
@@ -165,9 +166,9 @@ void Gossip::update_leaf_link(NeighborId neighbor) {
 }
 
 bool Gossip::lacks_view(NeighborId neighbor) const {
-  return std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
-    const auto known = entry.second.peer_versions.find(neighbor);
-    return known != entry.second.peer_versions.end() && known->second < entry.second.view.version;
+  return std::ranges::any_of(groups_.list_shared_groups(neighbor), [&](const Membership* group) {
+    const auto known = group->peer_versions.find(neighbor);
+    return known != group->peer_versions.end() && known->second < group->view.version;
   });
 }
 
@@ -177,7 +178,7 @@ std::size_t Gossip::get_route_size(NeighborId neighbor) const {
     return peer != scope.get_peers().end() ? peer->second.route_size : 0;
   };
   std::size_t size = get_size(groups_.get_global_routes());
-  for (const auto& [id, group] : groups_.get_memberships()) size += get_size(group.routes);
+  for (const Membership* group : groups_.list_shared_groups(neighbor)) size += get_size(group->routes);
   return size;
 }
 
@@ -211,15 +212,16 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
   std::size_t size = 0;
   return !groups_.is_synchronizing() &&
          groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
-         std::ranges::all_of(groups_.get_memberships(), [&](auto& entry) {
-           return entry.second.routes.collect_updates(neighbor, updates, size);
+         std::ranges::all_of(groups_.list_shared_groups(neighbor), [&](Membership* group) {
+           return group->routes.collect_updates(neighbor, updates, size);
          });
 }
 
 // A view is followed by those of the ancestors that the neighbor is not in yet. It may be the first view
 // after a partition, which replaces every binding that the neighbor knows.
 void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<GroupView>& views) {
-  for (auto& [id, group] : groups_.get_memberships()) {
+  for (Membership* shared_group : groups_.list_shared_groups(neighbor)) {
+    Membership& group = *shared_group;
     if (views.size() >= kMaxViewsPerMessage || !group.routes.has_exchange(neighbor)) continue;
     ViewVersion& peer_version = group.peer_versions[neighbor];
     if (peer_version >= group.view.version) continue;

@@ -26,9 +26,11 @@ bool has_outside_route(const GroupSet& groups, const Membership& group) {
 }
 
 bool has_failed_peer(const GroupSet& groups, const Membership& group) {
-  return std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
-    const MembershipSummary* peer = neighbor.second.find_membership(group.id);
-    return peer != nullptr && peer->is_failed;
+  return std::ranges::any_of(group.routes.get_peers(), [&](const auto& peer) {
+    const auto summary = groups.get_summaries().find(peer.first);
+    const MembershipSummary* other =
+        summary != groups.get_summaries().end() ? summary->second.find_membership(group.id) : nullptr;
+    return other != nullptr && other->is_failed;
   });
 }
 

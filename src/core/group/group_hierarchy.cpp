@@ -127,12 +127,13 @@ void GroupHierarchy::derive_addresses(const HolderState& holder, HolderId id, in
   }
 }
 
-void GroupHierarchy::update_revoked_grants() {
-  revoked_grants_ = own_state_.revoked_grants;
+bool GroupHierarchy::update_revoked_grants() {
+  const std::vector<GrantId> previous = std::exchange(revoked_grants_, own_state_.revoked_grants);
   for (const auto& [id, group] : memberships_) {
     const auto& revoked = group.view.holder.revoked_grants;
     revoked_grants_.insert(revoked_grants_.end(), revoked.begin(), revoked.end());
   }
+  return revoked_grants_ != previous;
 }
 
 }  // namespace vento

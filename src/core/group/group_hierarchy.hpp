@@ -49,7 +49,8 @@ class GroupHierarchy {
                         std::vector<GroupAddress>& addresses) const;
 
  protected:
-  void update_revoked_grants();
+  /// Returns whether they have changed.
+  bool update_revoked_grants();
 
   Context& context_;
   std::map<GroupId, Membership> memberships_;

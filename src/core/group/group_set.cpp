@@ -24,6 +24,7 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
     group =
         &memberships_.emplace(id, Membership{id, level, ++last_handle_, {context_, links_}}).first->second;
     group->attach_time = context_.now;
+    ++shared_version_;
     if (context_.now < context_.start_time + kLostNodeLifetime) update_standing(*group, false);
     for (const auto& [neighbor, summary] : summaries_) {
       if (const auto* peer = summary.find_membership(id)) group->routes.set_peer(neighbor, peer->handle);
@@ -60,6 +61,7 @@ void GroupSet::update_standing(Membership& group, bool default_value) const {
 
 void GroupSet::detach_group(GroupId id) {
   memberships_.erase(id);
+  ++shared_version_;
   context_.request_pass();
 }
 
@@ -68,6 +70,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
   if (group == nullptr) return;
   if (source != 0) group->peer_versions[source] = std::max(group->peer_versions[source], view.version);
   if (view.version <= group->view.version) return;
+  group->gate.open();
   view.holder.merge_deadlines(group->view.holder);
   record_lease_duration(view.lease_duration);
   const GroupView previous = std::exchange(group->view, std::move(view));
@@ -121,8 +124,10 @@ void GroupSet::end_retention(NeighborId neighbor) {
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
   for (const MembershipSummary& other : summary.memberships) {
     if (summary.deputy != context_.self || !other.is_preferred) continue;
-    if (Membership* group = attach_group(other.id, other.level, kRepairHoldTime))
+    if (Membership* group = attach_group(other.id, other.level, kRepairHoldTime)) {
       group->deputy_until = context_.now + kRepairHoldTime;
+      group->gate.open();
+    }
   }
   const bool is_restarted = summary.is_restarted;
   if (is_restarted && retention_ends_.contains(neighbor) &&
@@ -148,10 +153,31 @@ void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
     group.routes.set_export_filter(neighbor, summary.export_filter);
   }
   global_routes_.set_export_filter(neighbor, summary.export_filter);
-  if (!summaries_.contains(neighbor)) new_neighbor_time_ = context_.now;
-
+  if (const auto previous = summaries_.find(neighbor); previous != summaries_.end()) {
+    summary_index_.remove_summary(previous->second);
+  } else {
+    new_neighbor_time_ = context_.now;
+    ++shared_version_;
+  }
+  summary_index_.add_summary(summary);
+  changed_summaries_.insert(neighbor);
   attach_new_roots(*this, summaries_[neighbor] = std::move(summary));
   ++summary_version_;
+}
+
+SharedGroups GroupSet::list_shared_groups(NeighborId neighbor) {
+  SharedGroups shared;
+  const auto summary = summaries_.find(neighbor);
+  if (summary != summaries_.end() && summary->second.memberships.size() < memberships_.size()) {
+    for (const MembershipSummary& other : summary->second.memberships) {
+      if (Membership* group = find_group(other.id)) shared.push_back(group);
+    }
+  } else {
+    for (auto& [id, group] : memberships_) {
+      if (group.routes.get_peers().contains(neighbor)) shared.push_back(&group);
+    }
+  }
+  return shared;
 }
 
 void GroupSet::remove_neighbor(NeighborId neighbor) {
@@ -168,9 +194,12 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
       retention_ends_.erase(neighbor);
     retention_ends_.try_emplace(neighbor, context_.now + kStaleRouteLifetime);
     for (MembershipSummary& group : memberships) group.handle = RouteScope::kRetainedHandle;
-  } else {
+  } else if (summaries_.contains(neighbor)) {
+    summary_index_.remove_summary(summaries_.at(neighbor));
     summaries_.erase(neighbor);
+    changed_summaries_.erase(neighbor);
     retention_ends_.erase(neighbor);
+    ++shared_version_;
   }
   end_exchange(global_routes_);
   for (auto& [id, group] : memberships_) {
@@ -207,7 +236,7 @@ void GroupSet::poll() {
     if (context_.has_reached(end)) end_retention(neighbor);
   }
   global_routes_.poll();
-  update_revoked_grants();
+  if (update_revoked_grants()) ++shared_version_;
   for (auto& [id, group] : memberships_) {
     group.routes.poll();
     group.role = MemberRole::kIdentity;
@@ -222,17 +251,38 @@ void GroupSet::poll() {
   }
   for (int level = kTopLevel; level >= 1; --level) {
     for (auto& [id, group] : memberships_) {
-      if (group.level != level) continue;
-      update_addresses(group);
-      update_readiness(context_, *this, group);
-      update_failure(context_, *this, group);
-      if (group.is_ready) group.ownership.update(context_, group.routes, group.is_failed());
-      update_holder_time(group);
+      if (group.level == level) derive_state(group);
     }
   }
   own_addresses_.poll();
   admit_exports(memberships_, global_routes_);
   originate_routes();
+}
+
+void GroupSet::derive_state(Membership& group) {
+  // In any other state, the group also depends on the summaries of its peers.
+  const bool is_steady = group.is_ready && !group.view.is_closed && group.health == GroupHealth::kWorking &&
+                         group.ownership.is_owner() && !has_inherited_locators();
+  if (std::exchange(group.derived_role, group.role) != group.role || !is_steady) group.gate.open();
+  // No term decreases unless the view changes, which opens the gate, or `shared_version_` does.
+  std::uint64_t input_version = (shared_version_ << 32) + group.routes.get_version();
+  for (const Binding& binding : group.view.holder.bindings) {
+    const Membership* parent = binding.is_sealed && group.level < kTopLevel
+                                   ? find_group(derive_group_id(binding.network_id, group.level + 1))
+                                   : find_group(binding.parent);
+    if (parent != nullptr) input_version += parent->version;
+  }
+  const auto step = [&] {
+    update_addresses(group);
+    update_readiness(context_, *this, group);
+    update_failure(context_, *this, group);
+    if (group.is_ready) group.ownership.update(context_, group.routes, group.is_failed());
+    update_holder_time(group);
+  };
+  const auto get_state = [&] {
+    return std::tuple(group.addresses, group.health, group.ownership.is_owner(), group.holder_time);
+  };
+  if (group.gate.poll(context_, input_version, step, get_state)) ++group.version;
 }
 
 void GroupSet::attach_parents(const HolderState& holder, int level, MemberRole role) {

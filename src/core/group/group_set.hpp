@@ -5,11 +5,13 @@
 // detach is called.
 #pragma once
 
+#include <boost/container/small_vector.hpp>
 #include <set>
 
 #include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 #include "group/own_addresses.hpp"
+#include "group/summary_index.hpp"
 
 namespace vento {
 
@@ -18,6 +20,9 @@ namespace vento {
 inline bool is_saturated_slow_link(const LinkLayer& links, NeighborId neighbor) {
   return links.is_saturated(neighbor) && links.get_neighbor(neighbor).round_trip_time >= kSlowRoundTrip;
 }
+
+using NeighborSet = boost::container::flat_set<NeighborId>;
+using SharedGroups = boost::container::small_vector<Membership*, 2 * kTopLevel>;
 
 class GroupSet : public GroupHierarchy {
  public:
@@ -48,7 +53,7 @@ class GroupSet : public GroupHierarchy {
   /// Sets the locators that a previous daemon left in the kernel, which stay routed until they are replaced.
   /// The last of them expires at `deadline`.
   void set_inherited_locators(std::vector<Prefix> locators, Instant deadline = kNever) {
-    inherited_locators_ = std::move(locators);
+    if (std::exchange(inherited_locators_, std::move(locators)) != inherited_locators_) ++shared_version_;
     inherited_deadline_ = deadline;
   }
   [[nodiscard]] bool are_inherited_locators_expiring(Duration interval) const {
@@ -92,6 +97,11 @@ class GroupSet : public GroupHierarchy {
     return own_addresses_.get_addresses();
   }
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
+  [[nodiscard]] const SummaryIndex& get_summary_index() const { return summary_index_; }
+  /// Returns the neighbors whose summary has arrived since the last call.
+  NeighborSet take_changed_summaries() { return std::exchange(changed_summaries_, {}); }
+  /// Returns the groups in which `neighbor` is a peer. The time is that of the side with fewer memberships.
+  SharedGroups list_shared_groups(NeighborId neighbor);
   /// Returns when the latest neighbor appeared, or else when the daemon started.
   [[nodiscard]] Instant get_new_neighbor_time() const { return new_neighbor_time_; }
   /// Changes whenever a summary arrives.
@@ -100,7 +110,9 @@ class GroupSet : public GroupHierarchy {
   /// Returns the longest lease that this node has seen, since other nodes may be configured differently.
   [[nodiscard]] Duration get_longest_lease() const { return longest_lease_; }
   void record_lease_duration(Duration lease) {
-    longest_lease_ = std::max(longest_lease_, std::min(lease, kMaxLeaseDuration));
+    if (std::min(lease, kMaxLeaseDuration) <= longest_lease_) return;
+    longest_lease_ = std::min(lease, kMaxLeaseDuration);
+    ++shared_version_;
   }
 
   /// Returns whether `holder` has no address, or loses its preferred one within `interval`.
@@ -120,6 +132,8 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
  private:
+  /// Updates what follows from the view and the routes of `group`. Its parents must be up to date.
+  void derive_state(Membership& group);
   void update_addresses(Membership& group);
   void update_holder_time(Membership& group);
   void leave_outdated_groups();
@@ -133,6 +147,10 @@ class GroupSet : public GroupHierarchy {
   RouteScope global_routes_;
   NetworkRoutes network_routes_{context_, global_routes_};
   NeighborMap<NodeSummary> summaries_;
+  SummaryIndex summary_index_;
+  NeighborSet changed_summaries_;
+  /// Grows with each change that concerns all memberships.
+  std::uint64_t shared_version_ = 0;
   /// The neighbors that have just restarted, each with the expiry of the routes of its previous daemon.
   NeighborMap<Instant> retention_ends_;
   enum class Synchronization : std::uint8_t { kNone, kRunning, kEnding };

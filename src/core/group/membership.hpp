@@ -4,6 +4,7 @@
 #include "group/group_view.hpp"
 #include "group/prefix_ownership.hpp"
 #include "group/repair_hold.hpp"
+#include "protocol/poll_gate.hpp"
 
 namespace vento {
 
@@ -17,6 +18,8 @@ struct GroupAddress {
   bool is_removing = false;
   /// A holder between here and the root has switched to another binding.
   bool is_draining = false;
+
+  bool operator==(const GroupAddress&) const = default;
 };
 
 /// Why the node is a member. Each role includes the previous.
@@ -106,6 +109,12 @@ struct Membership {
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
   PrefixOwnership ownership;
+  /// Grows whenever the view, the routes or the derived state of this group or of one above it may have
+  /// changed.
+  std::uint64_t version = 0;
+  /// The role as of `version`.
+  MemberRole derived_role = MemberRole::kIdentity;
+  PollGate gate;
 
   [[nodiscard]] bool has_view() const { return view.id != 0; }
   [[nodiscard]] bool is_real() const { return role == MemberRole::kReal; }

@@ -60,6 +60,11 @@ void BorderWatch::poll() {
   // A group that moved through this node would be split by its exit.
   if (daemon_.is_shutting_down) return;
 
+  const NetworkRank greatest = groups_.get_summary_index().get_greatest_network(ancestry.network.id);
+  if (greatest.id == 0 || (ancestry.is_complete() && greatest < ancestry.network)) {
+    last_order_ = {};
+    return;
+  }
   // The nodes on one side of a slow link unite first, or the link would end up inside a low-level group.
   auto target = select_join_target(groups_, links_, ancestry.network.id, 0, mover_.get_destination());
   bool is_slow = target && (target->is_saturated || is_bottleneck(groups_, links_, *target));
@@ -182,8 +187,8 @@ void BorderWatch::announce_missed_move() {
 void BorderWatch::publish_unmerged_network() {
   const std::vector<GroupAddress>& addresses = groups_.get_own_addresses();
   const NetworkId network_id = addresses.empty() ? 0 : addresses.front().prefix.network_id;
-  const auto is_foreign = [&](const auto& neighbor) { return neighbor.second.network.id != network_id; };
-  border_timer_.update(context_, network_id != 0 && std::ranges::any_of(groups_.get_summaries(), is_foreign));
+  border_timer_.update(context_,
+                       network_id != 0 && groups_.get_summary_index().has_foreign_neighbor(network_id));
   if (border_timer_.has_lasted(context_, kPublicationDelay))
     groups_.get_network_routes().publish_network(network_id);
 }

@@ -20,6 +20,7 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
                                              NetworkId excluded_network, GroupId preferred_group,
                                              GroupId avoided_group, Duration max_round_trip) {
   std::optional<JoinTarget> best;
+  if (groups.get_summary_index().get_greatest_network(excluded_network).id == 0) return best;
   std::tuple<NetworkRank, bool, bool, bool, bool, std::int64_t, bool, int> best_rank;
   for (const auto& [neighbor, summary] : groups.get_summaries()) {
     if (summary.network.id == 0 || summary.network.id == excluded_network) continue;

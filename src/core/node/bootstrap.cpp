@@ -69,7 +69,9 @@ void Bootstrap::poll() {
   Instant deadline{};
   for (const Locator& locator : inherited_locators_) deadline = std::max(deadline, locator.deadline);
   groups_.set_inherited_locators(std::move(prefixes), deadline);
-  restore_memberships();
+  NeighborSet changed_neighbors = groups_.take_changed_summaries();
+  for (const NeighborId neighbor : changed_neighbors) election_.observe_neighbor(neighbor);
+  restore_memberships(std::move(changed_neighbors));
   if (founded_group_ != 0 && groups_.get_ancestry(founded_group_).is_complete()) {
     // The merge of this network would stall as the join did, so the whole mesh needs its route.
     if (const NetworkId network = groups_.get_ancestry(founded_group_).network.id;
@@ -135,7 +137,7 @@ void Bootstrap::poll_stalled_join() {
 
 // Unless a neighbor lists its groups, the previous daemon may have connected any group of a neighbor.
 // Memberships that turn out to be unnecessary retire like any other.
-void Bootstrap::restore_memberships() {
+void Bootstrap::restore_memberships(NeighborSet neighbors) {
   if (contact_time_ == kNever) return;
   const auto& former = groups_.get_former_memberships();
   const bool is_starting = context_.now <= contact_time_ + kStartupPeriod;
@@ -149,30 +151,42 @@ void Bootstrap::restore_memberships() {
   for (auto& [id, group] : groups_.get_memberships()) {
     if (restored_groups_.contains(id)) groups_.update_standing(group, has_membership_evidence(group));
   }
-  const std::uint64_t version = groups_.get_summary_version();
-  if (std::exchange(summary_version_, version) == version) return;
-  const bool is_list_known = former && !former->groups.empty();
-  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+  if (former && former->groups != former_groups_) {
+    former_groups_ = former->groups;
+    for (const auto& [neighbor, summary] : groups_.get_summaries()) neighbors.insert(neighbor);
+  }
+  const bool is_list_known = !former_groups_.empty();
+  for (const NeighborId neighbor : neighbors) {
+    const NodeSummary& summary = groups_.get_summaries().at(neighbor);
     // After a long outage, the neighbors are in new networks, whose groups this node has never connected.
     const bool was_peer = std::ranges::any_of(inherited_locators_, [&](const Locator& locator) {
       return summary.network.id == 0 || summary.network.id == to_prefix(locator).network_id;
     });
     for (const MembershipSummary& other : summary.memberships) {
-      const bool was_member = former && contains(former->groups, other.id);
-      const bool may_connect_parts = was_member && other.is_failed &&
-                                     std::ranges::count_if(groups_.get_summaries(), [&](const auto& entry) {
-                                       return entry.second.find_membership(other.id) != nullptr;
-                                     }) > 1;
+      if (restored_groups_.contains(other.id)) continue;
+      const bool was_member = contains(former_groups_, other.id);
       // A neighbor in another network may be a connectivity identity in a former group.
       const bool is_working_former_group = was_member && !other.is_failed && !inherited_locators_.empty();
       const bool may_have_been_member =
           is_starting && (was_peer ? was_member || !is_list_known : is_working_former_group);
-      if ((may_have_been_member || may_connect_parts) && restored_groups_.insert(other.id).second)
-        groups_.attach_group(other.id, other.level, kReclaimTimeout);
-      Membership* group = restored_groups_.contains(other.id) ? groups_.find_group(other.id) : nullptr;
-      if (group != nullptr) groups_.update_standing(*group, has_membership_evidence(*group));
+      if (!may_have_been_member && !(was_member && may_connect_parts(other.id))) continue;
+      restored_groups_.insert(other.id);
+      groups_.attach_group(other.id, other.level, kReclaimTimeout);
+      if (Membership* group = groups_.find_group(other.id))
+        groups_.update_standing(*group, has_membership_evidence(*group));
     }
   }
+}
+
+bool Bootstrap::may_connect_parts(GroupId group) const {
+  std::size_t member_count = 0;
+  bool has_failed = false;
+  return std::ranges::any_of(groups_.get_summaries(), [&](const auto& entry) {
+    const MembershipSummary* other = entry.second.find_membership(group);
+    member_count += other != nullptr ? 1 : 0;
+    has_failed |= other != nullptr && other->is_failed;
+    return has_failed && member_count > 1;
+  });
 }
 
 Instant Bootstrap::get_reclaim_deadline(Duration margin) const {

@@ -62,7 +62,10 @@ class Bootstrap {
   /// Drops the inherited locators that a binding has taken over. Returns whether the others have drained.
   bool poll_replacement();
   void poll_stalled_join();
-  void restore_memberships();
+  /// `neighbors` have sent a summary since the last call.
+  void restore_memberships(NeighborSet neighbors);
+  /// Returns whether several neighbors are in `group`, and it has failed at one of them.
+  [[nodiscard]] bool may_connect_parts(GroupId group) const;
   /// Returns whether the state file or the kernel suggests that the previous daemon was a member of `group`.
   [[nodiscard]] bool has_membership_evidence(const Membership& group) const;
   /// Returns whether a reclaim has started or may still become possible.
@@ -95,7 +98,8 @@ class Bootstrap {
   /// For how long the node has had a locator of its own.
   ConditionTimer drain_timer_;
   std::set<GroupId> restored_groups_;
-  std::uint64_t summary_version_ = 0;
+  /// The former groups with which the summaries have been compared.
+  std::vector<GroupId> former_groups_;
   /// When the first neighbor appeared.
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;

@@ -34,26 +34,34 @@ bool has_slow_segment(const LinkLayer& links) {
 
 void FounderElection::leave_election() {
   boot_ = {};
+  lossy_neighbors_.clear();
   interface_delay_ = Duration{};
   restart_timer();
+}
+
+void FounderElection::observe_neighbor(NeighborId neighbor) {
+  if (links_.get_round_trip_loss(neighbor) >= kMaxCountedLoss) lossy_neighbors_.insert(neighbor);
+}
+
+std::size_t FounderElection::count_neighbors() {
+  for (const NeighborId neighbor : std::exchange(lossy_neighbors_, {})) {
+    if (groups_.get_summaries().contains(neighbor)) observe_neighbor(neighbor);
+  }
+  return groups_.get_summaries().size() - lossy_neighbors_.size();
 }
 
 bool FounderElection::poll_election() {
   if (!interface_delay_) interface_delay_ = context_.now - context_.start_time;
   const auto& summaries = groups_.get_summaries();
-  // A marginal link comes up late, and is about to go on standby.
-  const std::size_t neighbor_count = std::ranges::count_if(summaries, [&](const auto& entry) {
-    return links_.get_round_trip_loss(entry.first) < kMaxCountedLoss;
-  });
+  const std::size_t neighbor_count = count_neighbors();
   // A leaf ranks last, because all requests to the first coordinator would share its one link.
   const Incarnation own_rank = context_.self >> 1 | Incarnation{neighbor_count <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  int silence_proximity = links_.has_silent_interface() ? kSilenceRadius : 0;
-  for (const auto& [neighbor, summary] : summaries) {
-    if (summary.boot.founder_rank != 0) founder = std::min(founder, summary.boot.founder_rank);
-    silence_proximity = std::max(silence_proximity, summary.boot.silence_proximity - 1);
-  }
+  const BootState adjacent = groups_.get_summary_index().get_boot_state();
+  if (adjacent.founder_rank != 0) founder = std::min(founder, adjacent.founder_rank);
+  const int silence_proximity =
+      std::max(links_.has_silent_interface() ? kSilenceRadius : 0, adjacent.silence_proximity - 1);
   boot_.silence_proximity = static_cast<std::uint8_t>(silence_proximity);
   const bool has_new_neighbor = std::exchange(neighbor_count_, neighbor_count) < neighbor_count;
   if (std::exchange(boot_.founder_rank, founder) != founder || has_new_neighbor) {
@@ -64,6 +72,7 @@ bool FounderElection::poll_election() {
   }
   quiet_timer_.update(context_, !groups_.has_route_to_working_network());
   if (poll_distant_networks(networks)) return true;
+  if (!quiet_timer_.has_lasted(context_, kFounderDelay)) return false;
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());

@@ -14,6 +14,8 @@ class FounderElection {
   FounderElection(Context& context, const GroupSet& groups, const LinkLayer& links)
       : context_(context), groups_(groups), links_(links) {}
 
+  /// Call for each neighbor whose summary has arrived.
+  void observe_neighbor(NeighborId neighbor);
   /// Returns whether this node has won, or has waited too long for the winner or its network.
   bool poll_election();
   void restart_timer() {
@@ -25,6 +27,8 @@ class FounderElection {
   [[nodiscard]] const BootState& get_boot_state() const { return boot_; }
 
  private:
+  /// Updates `lossy_neighbors_`, and returns the number of the others.
+  std::size_t count_neighbors();
   /// Returns whether the nearest of `networks` is far away and has not come much closer for a while.
   bool poll_distant_networks(const std::vector<const Route*>& networks);
 
@@ -35,7 +39,10 @@ class FounderElection {
   /// The time from the start to the first poll, for which the host waits until an interface works.
   std::optional<Duration> interface_delay_;
   Duration startup_time_{};
+  /// Without `lossy_neighbors_`.
   std::size_t neighbor_count_ = 0;
+  /// A marginal link comes up late, and is about to go on standby.
+  NeighborSet lossy_neighbors_;
   /// For how long the node has heard of no network, no new neighbor and no lower founder.
   ConditionTimer quiet_timer_;
   /// In hops. The node founds a network unless this distance halves by the deadline.

@@ -89,11 +89,10 @@ bool JoinTimer::is_awaiting_partner() const {
 
 // In a mass start the join is queued, not stalled. A new network would add a merge to the same queue.
 void JoinTimer::restart_on_growth() {
-  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
-    if (summary.network.node_count < adjacent_node_count_ + kMassJoinNodeCount) continue;
-    adjacent_node_count_ = summary.network.node_count;
-    edge_timer_.reset();
-  }
+  const std::uint32_t node_count = groups_.get_summary_index().get_greatest_network().node_count;
+  if (node_count < adjacent_node_count_ + kMassJoinNodeCount) return;
+  adjacent_node_count_ = node_count;
+  edge_timer_.reset();
 }
 
 std::ptrdiff_t JoinTimer::count_networks() const {

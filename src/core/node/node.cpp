@@ -39,6 +39,7 @@ class Node::Components final : public LinkListener {
         bootstrap(services, links, committees, mover, stored_hint, std::move(config.inherited_locators),
                   config.inherited_routes),
         kernel_table(context, daemon, links, groups, config.inherited_routes) {
+    context.verifies_skipped_polls = config.verifies_skipped_polls;
     held_locators.set_installed(bootstrap.get_inherited_locators());
     daemon.is_restarted = !held_locators.get_installed().empty();
     if (daemon.is_restarted) groups.begin_synchronization();

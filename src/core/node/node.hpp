@@ -37,6 +37,9 @@ struct NodeConfig {
   std::optional<NodeKey> node_key;
   /// `node_key` was read from a disk, which may be a copy of another node's.
   bool is_node_key_stored = false;
+  /// Also polls the state machines that a pass would skip, and aborts if that changes anything. It finds
+  /// missed inputs, and is for tests, since it undoes the savings of journal/incremental-passes.md.
+  bool verifies_skipped_polls = false;
 };
 
 /// The host applies the fields in order: a packet may acknowledge that a route or locator change is done.

@@ -18,6 +18,7 @@ class Coalescer {
         allocator_(allocator) {}
 
   void poll();
+  [[nodiscard]] bool is_surveying() const { return survey_ != 0; }
 
  private:
   void order_moves(const std::vector<Contact>& contacts);

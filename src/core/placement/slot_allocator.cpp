@@ -359,9 +359,10 @@ bool SlotAllocator::has_orphan() const {
   return std::ranges::any_of(table_.slots, [&](const Slot& slot) {
     const auto lease = slot.counts == NodeCounts{} ? leases_.find(slot.grant) : leases_.end();
     if (lease == leases_.end()) return false;
-    const Duration age = context_.now - lease->second.renewal_time;
-    return context_.has_reached(lease->second.renewal_time + kLostNodeLifetime) &&
-           age + kMaxOrphanWait < get_reuse_delay(std::chrono::seconds(slot.lease_seconds));
+    const Instant renewal_time = lease->second.renewal_time;
+    const Instant reuse_time = renewal_time + get_reuse_delay(std::chrono::seconds(slot.lease_seconds));
+    return context_.has_reached(renewal_time + kLostNodeLifetime) &&
+           !context_.has_reached(reuse_time - kMaxOrphanWait);
   });
 }
 

@@ -29,10 +29,11 @@ void SplitDetector::update_counts() {
   counts_ = {};
   reachable_child_count_ = 0;
   // A holder that returns while it drains its previous locators has several slots, the newest one last.
+  std::vector<HolderId> counted_holders;
+  counted_holders.reserve(table_.slots.size());
   for (auto slot = table_.slots.rbegin(); slot != table_.slots.rend(); ++slot) {
-    update_slot(*slot, std::any_of(table_.slots.rbegin(), slot, [&](const Slot& newer) {
-      return newer.holder == slot->holder && newer.counts != NodeCounts{};
-    }));
+    update_slot(*slot, contains(counted_holders, slot->holder));
+    if (slot->counts != NodeCounts{}) counted_holders.push_back(slot->holder);
   }
   const auto has_expired = [&](const auto& entry) {
     return !is_undecided() && context_.has_reached(entry.second.time + kLostNodeLifetime);

@@ -10,6 +10,7 @@
 #include "address/prefix.hpp"
 #include "base/backoff.hpp"
 #include "base/event.hpp"
+#include "base/invariant.hpp"
 #include "base/random.hpp"
 #include "protocol/constants.hpp"
 
@@ -22,19 +23,29 @@ class Context {
   /// Returns whether `deadline` has passed. If it has not, a pass runs when it does.
   bool has_reached(Instant deadline) {
     if (deadline <= now) return true;
-    next_pass_ = std::min(next_pass_, deadline);
+    schedule_pass_at(deadline);
     return false;
   }
   /// Schedules a pass after `delay` and returns its time.
   Instant schedule_pass(Duration delay) {
-    next_pass_ = std::min(next_pass_, now + delay);
+    schedule_pass_at(now + delay);
     return now + delay;
   }
   /// Call after changing state that another state machine reads.
-  void request_pass() { next_pass_ = std::min(next_pass_, now); }
+  void request_pass() { schedule_pass_at(now); }
   /// Returns whether a pass is due, and if so clears the schedule, which the pass rebuilds.
   bool begin_pass();
   [[nodiscard]] Instant get_next_pass() const { return next_pass_; }
+  /// Calls `step`, and returns the earliest pass that it requests instead of scheduling that. Aborts at a
+  /// request for a pass before `min_time`.
+  template <typename Step>
+  Instant capture_next_pass(const Step& step, Instant min_time = Instant::min()) {
+    const Instant scheduled_pass = std::exchange(next_pass_, kNever);
+    min_pass_time_ = min_time;
+    step();
+    min_pass_time_ = Instant::min();
+    return std::exchange(next_pass_, scheduled_pass);
+  }
 
   /// Returns the number of slots of a group of `level`.
   [[nodiscard]] std::size_t get_capacity(int level) const { return group_sizes_[level - 1]; }
@@ -55,10 +66,19 @@ class Context {
   const Duration lease_duration;
   const Instant start_time;
   Instant now;
+  /// See PollGate::poll.
+  bool verifies_skipped_polls = false;
 
  private:
+  void schedule_pass_at(Instant time) {
+    if (time >= next_pass_) return;
+    assert_invariant(time >= min_pass_time_, "a skipped poll requests no earlier pass");
+    next_pass_ = time;
+  }
+
   GroupSizes group_sizes_;
   Instant next_pass_;
+  Instant min_pass_time_ = Instant::min();
   std::vector<Event> events_;
 };
 

@@ -655,6 +655,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     entry.best.reset();
   }
   if (destination.kind == DestinationKind::kVoter) select_coordinator();
+  ++version_;
   context_.request_pass();
 }
 

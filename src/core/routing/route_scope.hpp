@@ -260,6 +260,8 @@ class RouteScope {
   [[nodiscard]] bool is_synchronized(NeighborId neighbor) const {
     return has_exchange(neighbor) && peers_.at(neighbor).is_synchronized;
   }
+  /// Grows whenever a selected route changes.
+  [[nodiscard]] std::uint64_t get_version() const { return version_; }
   /// Changes whenever the next hop, holder or suspicion of a child, network or gateway does.
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
   /// The same for the exports.
@@ -371,6 +373,7 @@ class RouteScope {
   std::uint32_t last_query_ = 0;
   std::uint32_t anchor_penalty_ = 0;
   std::uint32_t transit_penalty_ = 0;
+  std::uint64_t version_ = 0;
   std::uint64_t forwarding_version_ = 0;
   std::uint64_t export_version_ = 0;
   PositionSet changed_children_;
