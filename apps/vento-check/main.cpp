@@ -22,6 +22,7 @@ struct Options {
   std::string html_path;
   bool validate = false;
   bool follow = false;
+  bool merge = false;
 };
 
 void write_file(const std::string& path, const std::string& text) {
@@ -63,6 +64,11 @@ void follow_record(const Scenario& scenario) {
   }
 }
 
+void print_merged_record(const Scenario& scenario, const Options& options) {
+  read_records(scenario, {options.record_paths.begin(), options.record_paths.end()},
+               [&](const RecordEntry& entry) { std::cout << format_entry(scenario, entry) << '\n'; });
+}
+
 int check_records(const Scenario& scenario, const Options& options) {
   Checker checker(scenario);
   std::optional<HtmlReport> html;
@@ -94,6 +100,10 @@ int run_command(int argument_count, char** arguments) {
   app.add_option("--html", options.html_path, "Write a self-contained page that replays the run to FILE")
       ->type_name("FILE")
       ->needs(records);
+  app.add_flag("--merge", options.merge,
+               "Print the records as one, with corrected clocks, and do not judge them")
+      ->needs(records)
+      ->excludes("--report", "--html");
   auto* const validate =
       app.add_flag("--validate", options.validate, "Print the normalized scenario")->excludes(records);
   app.add_flag("--follow", options.follow, "Read a record from standard input and answer its query lines")
@@ -109,7 +119,8 @@ int run_command(int argument_count, char** arguments) {
   const Scenario scenario = load_scenario(options.scenario_path);
   if (options.validate) std::cout << format_scenario(scenario) << '\n';
   if (options.follow) follow_record(scenario);
-  return records->empty() ? 0 : check_records(scenario, options);
+  if (options.merge) print_merged_record(scenario, options);
+  return records->empty() || options.merge ? 0 : check_records(scenario, options);
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ def test_kill_coordinator_hits_the_smaller_island(tmp_path):
 
 
 @pytest.mark.parametrize(
-    "options", [["babeld", "--hello-seconds=1"], ["yggdrasil"]], ids=lambda item: item[0]
+    "options", [["babeld", "--hello-seconds=1"], ["bird"], ["yggdrasil"]], ids=lambda item: item[0]
 )
 def test_other_daemon(tmp_path, options):
     if not shutil.which(options[0], path="/usr/bin:/usr/sbin"):

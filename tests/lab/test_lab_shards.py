@@ -48,6 +48,16 @@ def test_hosts_get_equal_connected_slices():
     assert sum(host_indexes[node] != host_indexes[node + 1] for node in range(9)) == 2
 
 
+def test_a_hub_and_its_sectors_share_a_host():
+    document = create_chain(4)
+    for leaf in range(4, 44):
+        document["nodes"].append({"id": leaf})
+        document["links"].append({"source": leaf % 4, "target": leaf, "segment": 1 + leaf % 8})
+    host_indexes = assign_hosts(parse_scenario(document), 4)
+    assert all(host_indexes[node] == host_indexes[node % 4] for node in range(44))
+    assert list(Counter(host_indexes.values()).values()) == [11] * 4
+
+
 def start_merge(hosts, directory, *options):
     """The start times differ, as they do between hosts whose clocks differ."""
     flows = [{"source": 3, "target": 8, "rate_pps": 100}, {"source": 8, "target": 0, "rate_pps": 20}]

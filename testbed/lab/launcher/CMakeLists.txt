@@ -7,7 +7,7 @@ add_custom_target(vento-lab-launcher ALL
   COMMAND ${CMAKE_COMMAND} -E copy_if_different ${CMAKE_CURRENT_SOURCE_DIR}/vento-lab
           ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/vento-lab
   COMMENT "Copying vento-lab")
-add_dependencies(vento-lab-launcher vento-lab-recorder vento-lab-relay vento-lab-traffic)
+add_dependencies(vento-lab-launcher vento-lab-cpu-limit vento-lab-recorder vento-lab-relay vento-lab-traffic)
 
 install(PROGRAMS vento-lab DESTINATION bin)
 install(FILES ${python_files} DESTINATION libexec/vento/vento_lab)

@@ -13,8 +13,11 @@ namespace {
 /// VIRTIO_NET_HDR_F_NEEDS_CSUM; <linux/virtio_net.h> does not compile as C++.
 constexpr std::uint8_t kNeedsChecksumFlag = 1;
 
+/// Returns the destination port, except in a reply of the upstream.
 std::uint16_t get_udp_port(const ip6_hdr& header, std::span<const std::uint8_t> payload) {
-  return header.ip6_nxt == IPPROTO_UDP ? ntohs(take_header<udphdr>(payload).uh_dport) : 0;
+  if (header.ip6_nxt != IPPROTO_UDP) return 0;
+  const auto udp_header = take_header<udphdr>(payload);
+  return ntohs(udp_header.uh_sport) == kUpstreamPort ? kUpstreamPort : ntohs(udp_header.uh_dport);
 }
 
 FrameKind classify_tunneled_packet(std::span<const std::uint8_t> datagram) {
@@ -22,7 +25,9 @@ FrameKind classify_tunneled_packet(std::span<const std::uint8_t> datagram) {
   take_header<UdpAndVxlanHeaders>(datagram);
   const auto header = take_header<ip6_hdr>(datagram);
   const auto port = get_udp_port(header, datagram);
-  return port == kFlowPort || port == kStableProbePort ? FrameKind::kProbe : FrameKind::kOther;
+  if (port == kUpstreamPort) return FrameKind::kFlow;
+  if (port == kFlowPort) return FrameKind::kStableFlow;
+  return port == kStableProbePort ? FrameKind::kProbe : FrameKind::kOther;
 }
 
 FrameKind classify_packet(std::span<const std::uint8_t> packet) {
@@ -40,7 +45,7 @@ FrameKind classify_packet(std::span<const std::uint8_t> packet) {
   const auto port = get_udp_port(header, packet);
   if (port == kDirectoryPort) return FrameKind::kControl;
   if (port == kTunnelPort) return classify_tunneled_packet(packet);
-  if (port == kFlowPort) return FrameKind::kFlow;
+  if (port == kFlowPort || port == kUpstreamPort) return FrameKind::kFlow;
   return port == kProbePort ? FrameKind::kProbe : FrameKind::kOther;
 }
 

@@ -21,8 +21,9 @@ enum class FrameKind : std::uint8_t {
   kControl,
   /// A packet of a scenario flow. It is exempt from configured loss, so every missing packet counts.
   kFlow,
-  /// A probe, the ICMPv6 error for one, or the copy of a flow to a stable address. It is also exempt from the
-  /// rate limit, so probing is no load.
+  /// The copy of a flow to a stable address. It is also exempt from a link's rate, but not from a segment's.
+  kStableFlow,
+  /// A probe, or the ICMPv6 error for one. It is exempt from all rates, so probing is no load.
   kProbe,
   kOther,
 };

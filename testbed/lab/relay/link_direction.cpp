@@ -4,21 +4,38 @@
 
 namespace vento::lab {
 
+void LinkDirection::set_attributes(const LinkAttributes& attributes) {
+  attributes_ = attributes;
+  medium_.rate_kbit = attributes.rate_kbit;
+  medium_.background_percent = attributes.background_percent;
+}
+
 Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator) {
-  Delivery delivery{.copy_count = 1, .delay_s = attributes_.delay_ms / 1000};
-  if (attributes_.rate_kbit > 0 && frame.kind != FrameKind::kProbe) {
-    const double bytes_per_s = attributes_.rate_kbit * 1000 / 8;
-    const double end_s = std::max(now_s, busy_until_s_) + static_cast<double>(frame.size) / bytes_per_s;
-    const double max_byte_count =
-        frame.kind == FrameKind::kControl ? attributes_.control_queue_byte_count : kQueueByteCount;
-    if ((end_s - now_s) * bytes_per_s > max_byte_count) return {};
-    busy_until_s_ = end_s;
-    delivery.delay_s += busy_until_s_ - now_s;
+  const bool is_limited = attributes_.rate_kbit > 0 && frame.kind != FrameKind::kStableFlow;
+  const auto wait_s = is_limited ? take_airtime(frame, medium_, queue_, now_s, generator) : 0;
+  return wait_s ? propagate_frame(frame, now_s, *wait_s, generator) : Delivery{};
+}
+
+std::optional<double> LinkDirection::take_airtime(const FrameInfo& frame, Medium& medium,
+                                                  TransmitQueue& queue, double now_s,
+                                                  std::mt19937_64& generator) const {
+  if (frame.kind == FrameKind::kProbe) return 0;
+  const double rate_kbit =
+      attributes_.rate_kbit > 0 ? std::min(attributes_.rate_kbit, medium.rate_kbit) : medium.rate_kbit;
+  const double max_byte_count =
+      frame.kind == FrameKind::kControl ? attributes_.control_queue_byte_count : kQueueByteCount;
+  return queue.add_frame(medium, frame.size, rate_kbit, max_byte_count, now_s, generator);
+}
+
+Delivery LinkDirection::propagate_frame(const FrameInfo& frame, double now_s, double wait_s,
+                                        std::mt19937_64& generator) {
+  if (attributes_.rate_kbit > 0 && frame.kind == FrameKind::kControl) {
     if (control_byte_count_ == 0) first_control_frame_s_ = now_s;
-    if (frame.kind == FrameKind::kControl) control_byte_count_ += frame.size;
+    control_byte_count_ += frame.size;
   }
   if (is_blocked_) return {};
-  if (frame.kind == FrameKind::kFlow || frame.kind == FrameKind::kProbe) return delivery;
+  Delivery delivery{.copy_count = 1, .delay_s = wait_s + attributes_.delay_ms / 1000};
+  if (frame.kind != FrameKind::kControl && frame.kind != FrameKind::kOther) return delivery;
   if (frame.kind == FrameKind::kControl) {
     delivery.delay_s += attributes_.control_delay_ms / 1000;
     delivery.delay_s += get_remaining_stall_s(now_s + delivery.delay_s);

@@ -4,6 +4,7 @@
 #include <random>
 
 #include "relay/frame.hpp"
+#include "relay/transmit_queue.hpp"
 
 namespace vento::lab {
 
@@ -22,6 +23,8 @@ struct LinkAttributes {
   double multicast_loss_percent = 0;
   double reorder_percent = 0;
   double duplicate_percent = 0;
+  /// See Medium.
+  double background_percent = 0;
   /// Control frames enter the queue until it holds this many bytes.
   double control_queue_byte_count = kQueueByteCount;
   /// Added to `delay_ms` for control frames.
@@ -39,12 +42,19 @@ struct Delivery {
 class LinkDirection {
  public:
   /// Directions with the same `link_index` stall in the same intervals.
-  explicit LinkDirection(const LinkAttributes& attributes, int link_index = 0)
-      : attributes_(attributes), link_index_(link_index) {}
+  explicit LinkDirection(const LinkAttributes& attributes, int link_index = 0) : link_index_(link_index) {
+    set_attributes(attributes);
+  }
 
-  void set_attributes(const LinkAttributes& attributes) { attributes_ = attributes; }
+  void set_attributes(const LinkAttributes& attributes);
   void set_blocked(bool is_blocked) { is_blocked_ = is_blocked; }
+  /// Sends a frame on a link that shares no airtime.
   Delivery transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator);
+  /// Returns the time until a frame for this link has been sent on `medium`, or no value if `queue` is full.
+  std::optional<double> take_airtime(const FrameInfo& frame, Medium& medium, TransmitQueue& queue,
+                                     double now_s, std::mt19937_64& generator) const;
+  /// Applies all other attributes to a frame that has been sent `wait_s` after `now_s`.
+  Delivery propagate_frame(const FrameInfo& frame, double now_s, double wait_s, std::mt19937_64& generator);
   /// Returns the control bytes that used the limited rate since the previous call, lost frames included.
   /// To keep the record small, a link of 1 Mbit/s or more returns 0 until it has 1 KiB or a frame of 2 s ago.
   std::size_t take_control_byte_count(double now_s);
@@ -55,7 +65,8 @@ class LinkDirection {
   LinkAttributes attributes_;
   int link_index_;
   bool is_blocked_ = false;
-  double busy_until_s_ = std::numeric_limits<double>::lowest();
+  Medium medium_;
+  TransmitQueue queue_;
   std::size_t control_byte_count_ = 0;
   double first_control_frame_s_ = 0;
 };

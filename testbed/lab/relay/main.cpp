@@ -19,7 +19,9 @@ namespace vento::lab {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkAttributes, rate_kbit, delay_ms, loss_percent,
                                                 multicast_loss_percent, reorder_percent, duplicate_percent,
-                                                control_queue_byte_count, control_delay_ms, control_stall_s)
+                                                control_queue_byte_count, control_delay_ms, control_stall_s,
+                                                background_percent)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Medium, rate_kbit, frame_overhead_s, background_percent)
 
 namespace {
 
@@ -42,7 +44,9 @@ class Relay {
     for (const Json& item : worker.get_config().at("ports")) {
       Port& port = ports_[item.at("index")];
       port.sender = item.at("node");
-      port.is_shared = item.at("is_shared");
+      port.is_shared = item.at("segment") != 0;
+      if (const Json& medium = item.at("medium"); !medium.is_null())
+        port.medium = &media_.try_emplace(item.at("segment"), medium.get<Medium>()).first->second;
       port.links.push_back({item.at("peer_index"), item.at("link"),
                             LinkDirection(item.at("attributes").get<LinkAttributes>(), item.at("link"))});
       port.links.back().direction.set_blocked(item.at("is_blocked"));
@@ -93,6 +97,9 @@ class Relay {
     /// Only a port on a shared segment has several.
     std::vector<PortLink> links;
     bool is_shared = false;
+    /// Set if the links of the segment share their airtime.
+    Medium* medium = nullptr;
+    TransmitQueue queue;
     /// The source of the last frame, if `is_shared`.
     MacAddress sender_address{};
     /// Set if the interface is a tunnel.
@@ -136,7 +143,8 @@ class Relay {
     if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &arrival) < 0 || worker_.get_time() < 0) return;
     const std::chrono::duration<double> backlog =
         std::chrono::system_clock::now().time_since_epoch() - (arrival.tv_sec * 1s + arrival.tv_nsec * 1ns);
-    if (backlog < max_backlog_ + 10ms) return;
+    // A frame of the set-up waits until the run starts.
+    if (backlog < max_backlog_ + 10ms || backlog.count() > worker_.get_time()) return;
     max_backlog_ = backlog;
     const Json line{{"type", "metric"},
                     {"t", worker_.get_time()},
@@ -158,10 +166,17 @@ class Relay {
     std::span<const std::uint8_t> addresses = bytes;
     const auto destination = take_header<MacAddress>(addresses);
     if (port.is_shared) port.sender_address = take_header<MacAddress>(addresses);
+    // The copies of a multicast share one transmission.
+    std::optional<double> wait_s;
     for (PortLink& link : port.links) {
       if (port.is_shared && !frame.is_multicast && ports_.at(link.peer_index).sender_address != destination)
         continue;
-      const Delivery delivery = link.direction.transmit_frame(frame, now_s, generator_);
+      if (port.medium != nullptr && !wait_s) {
+        wait_s = link.direction.take_airtime(frame, *port.medium, port.queue, now_s, generator_);
+        if (!wait_s) return;
+      }
+      const Delivery delivery = wait_s ? link.direction.propagate_frame(frame, now_s, *wait_s, generator_)
+                                       : link.direction.transmit_frame(frame, now_s, generator_);
       for (int copy = 0; copy < delivery.copy_count; ++copy) {
         queue_.emplace(now_s + delivery.delay_s,
                        DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
@@ -244,6 +259,8 @@ class Relay {
   std::mt19937_64 generator_{std::random_device{}()};
   /// By interface index.
   std::unordered_map<int, Port> ports_;
+  /// By segment.
+  std::map<std::uint32_t, Medium> media_;
   /// The interface index of one tunnel to each remote host.
   std::map<int, int> heartbeat_ports_;
   TunnelMeter tunnels_;

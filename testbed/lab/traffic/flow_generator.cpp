@@ -17,12 +17,14 @@ constexpr int kMaxBurstSize = 64;
 
 FlowGenerator::FlowGenerator(Worker& worker, const LocatorTable& locators)
     : locators_(locators),
+      upstream_address_(parse_address(worker.get_config().at("upstream_address")).value()),
       output_(worker.get_config().at("flow_counts")),
       sockets_(worker, kFlowPort,
                [this, &worker](const Payload& payload) { count_arrival(payload, worker.get_time()); }) {
   for (const Json& flow : worker.get_config().at("flows")) {
     flows_.push_back({flow.at("index"), flow.at("source"), flow.at("target"),
-                      1 / flow.at("rate_pps").get<double>(), flow.at("is_stable")});
+                      1 / flow.at("rate_pps").get<double>(), flow.at("is_stable"), flow.at("is_internet"),
+                      flow.at("start_s")});
   }
 }
 
@@ -48,7 +50,7 @@ void FlowGenerator::count_arrival(const Payload& payload, double now_s) {
 void FlowGenerator::start_flows(double now_s) {
   double phase = 0;
   for (Flow& flow : flows_) {
-    flow.next_send_s = now_s + flow.interval_s * phase;
+    flow.next_send_s = now_s + flow.start_s + flow.interval_s * phase;
     phase += 1 / static_cast<double>(flows_.size());
   }
 }
@@ -67,9 +69,13 @@ void FlowGenerator::send_due_packets(double now_s) {
                             .is_stable = flow.is_stable};
       BatchCounts& counts = counts_[{flow.index, flow.is_stable, batch}];
       if (counts.sent_count++ == 0) counts.first_send_s = now_s;
+      if (flow.is_internet) {
+        sockets_.send_payload(upstream_address_, kUpstreamPort, payload);
+        continue;
+      }
       const auto destination = flow.is_stable ? locators_.get_stable_address(flow.target)
                                               : locators_.get_preferred_locator(flow.target);
-      if (destination) sockets_.send_payload(*destination, payload);
+      if (destination) sockets_.send_payload(*destination, kFlowPort, payload);
     }
   }
 }

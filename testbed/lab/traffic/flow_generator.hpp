@@ -1,5 +1,6 @@
 // The scenario's flows. Each packet goes to the locator that its target prefers at that moment, or to its
-// stable address.
+// stable address. That of an `internet` flow goes to the upstream, which returns it; its target is its
+// source.
 //
 // Source and target may be on different hosts, so each side logs its own packet count per batch (10 ms of
 // one flow). vento_lab/verdict.py joins the counts into the record's `flow` lines.
@@ -26,6 +27,9 @@ class FlowGenerator {
     ScenarioNodeId target;
     double interval_s;
     bool is_stable;
+    bool is_internet;
+    /// From time 0.
+    double start_s;
     double next_send_s = std::numeric_limits<double>::infinity();
     std::uint64_t sent_count = 0;
   };
@@ -42,6 +46,7 @@ class FlowGenerator {
   void count_arrival(const Payload& payload, double now_s);
 
   const LocatorTable& locators_;
+  Ipv6Address upstream_address_;
   LineWriter output_;
   NodeSockets sockets_;
   std::vector<Flow> flows_;

@@ -5,6 +5,7 @@
 #include "traffic/flow_generator.hpp"
 #include "traffic/locator_exchange.hpp"
 #include "traffic/prober.hpp"
+#include "traffic/upstream_server.hpp"
 
 namespace vento::lab {
 namespace {
@@ -17,10 +18,12 @@ enum class Phase : std::uint8_t { kColdStart, kScenario, kEnded };
 
 void run_traffic(Worker& worker) {
   LocatorTable locators;
-  // First, because the other two leave the host's namespace.
+  // First, because the others leave the host's namespace.
   LocatorExchange exchange(worker, locators);
   FlowGenerator flows(worker, locators);
   Prober prober(worker, locators);
+  std::optional<UpstreamServer> upstream;
+  if (!worker.get_config().at("upstream_namespace").is_null()) upstream.emplace(worker);
   Phase phase = Phase::kColdStart;
   worker.wait_for_origin();
 

@@ -25,18 +25,18 @@ NodeSockets::NodeSockets(Worker& worker, std::uint16_t port, const PayloadHandle
   }
 }
 
-void NodeSockets::send_payload(const Ipv6Address& destination, const Payload& payload) {
-  const udp::endpoint endpoint(asio::ip::address_v6(destination), port_);
+void NodeSockets::send_payload(const Ipv6Address& destination, std::uint16_t port, const Payload& payload) {
+  const udp::endpoint endpoint(asio::ip::address_v6(destination), port);
   sendto(sockets_.at(payload.source).native_handle(), &payload, sizeof payload, 0, endpoint.data(),
          endpoint.size());
 }
 
 void NodeSockets::post_payload(const Ipv6Address& destination, const Payload& payload) {
   // A long queue would send to stale locators.
-  if (queued_count_ >= kMaxQueuedCount) return send_payload(destination, payload);
+  if (queued_count_ >= kMaxQueuedCount) return send_payload(destination, port_, payload);
   ++queued_count_;
   asio::post(senders_, [this, destination, payload] {
-    send_payload(destination, payload);
+    send_payload(destination, port_, payload);
     --queued_count_;
   });
 }

@@ -49,8 +49,8 @@ class NodeSockets {
   NodeSockets(Worker& worker, std::uint16_t port, const PayloadHandler& handle_payload);
 
   /// Sends from `payload.source`. A packet without a route is lost like any other.
-  void send_payload(const Ipv6Address& destination, const Payload& payload);
-  /// Like send_payload, but on another thread if one is about to be free.
+  void send_payload(const Ipv6Address& destination, std::uint16_t port, const Payload& payload);
+  /// Like send_payload, but to the port of these sockets, and on another thread if one is about to be free.
   void post_payload(const Ipv6Address& destination, const Payload& payload);
 
  private:

@@ -1,6 +1,6 @@
 """Runs one real routing daemon per network namespace and records what the kernel does. See docs/lab.md."""
 
-from .daemons import Babeld, Daemon, Ventod, Yggdrasil
+from .daemons import Babeld, Bird, Daemon, Ventod, Yggdrasil
 from .errors import LabError
 from .mesh import Mesh
 from .programs import get_program_path
@@ -8,6 +8,7 @@ from .scenario import Operation, Scenario, load_scenario, parse_scenario
 
 __all__ = [
     "Babeld",
+    "Bird",
     "Daemon",
     "LabError",
     "Mesh",

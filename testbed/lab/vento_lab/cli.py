@@ -12,14 +12,17 @@ import traceback
 from collections.abc import Callable
 from pathlib import Path
 
-from .daemons import Babeld, Daemon, Ventod, Yggdrasil
+from .daemons import Babeld, Bird, Daemon, Ventod, Yggdrasil
 from .demo import DEMO_GROUP_SIZES, run_demo
 from .display import print_message
 from .errors import LabError
 from .nodes import DAEMON_NICE_INCREMENT
+from .record import RECORD_FILE, SCENARIO_FILE
 from .runner import RunOptions, run_scenario
 from .scenario import Scenario, load_scenario
 from .shard import Shard, resolve_hosts
+from .time_table import format_time_table
+from .timeline import Timeline
 from .verdict import check_records
 
 _ERROR_STATUS = 2
@@ -137,7 +140,7 @@ def _create_parser() -> argparse.ArgumentParser:
     run_parser.add_argument("scenario", type=Path, metavar="SCENARIO", help="a scenario or topology as JSON")
     _add_mesh_options(run_parser)
     run_parser.add_argument(
-        "--daemon", choices=("vento", "babeld", "yggdrasil"), default="vento", help="(default: vento)"
+        "--daemon", choices=("vento", "babeld", "bird", "yggdrasil"), default="vento", help="(default: vento)"
     )
     run_parser.add_argument(
         "--hello-seconds",
@@ -172,6 +175,9 @@ def _create_parser() -> argparse.ArgumentParser:
         help="every 10 s, a third of the links hold their control packets for this long",
     )
     run_parser.add_argument(
+        "--unlimited-cold-start", action="store_true", help="apply the scenario's cpu_mips only from time 0"
+    )
+    run_parser.add_argument(
         "--require-settled",
         action="store_true",
         default=None,
@@ -197,6 +203,7 @@ def _create_parser() -> argparse.ArgumentParser:
         end_when_settled=None,
         require_settled=None,
         kill_coordinator=None,
+        unlimited_cold_start=False,
         group_sizes=DEMO_GROUP_SIZES,
         idle_seconds=3,
         settle_timeout=15,
@@ -207,6 +214,14 @@ def _create_parser() -> argparse.ArgumentParser:
         "directories", type=Path, nargs="+", metavar="DIR", help="a --record-dir of the run"
     )
     _add_report_options(check_parser)
+
+    table_parser = commands.add_parser("time-table", help="print where the time of a merge or a start went")
+    table_parser.add_argument(
+        "records", type=Path, nargs="+", metavar="RECORD", help="each --record-dir of a run, or record files"
+    )
+    table_parser.add_argument(
+        "--scenario", type=Path, metavar="FILE", help="the scenario of a record file, such as the simulator's"
+    )
     return parser
 
 
@@ -242,8 +257,8 @@ def _create_daemon(arguments: argparse.Namespace, scenario: Scenario, shard: Sha
         _reject_options(arguments, "only with --upgrade-from", "--upgraded-percent")
     if arguments.daemon == "babeld":
         return Babeld(scenario, arguments.hello_seconds, arguments.stagger_seconds or 0)
-    if arguments.daemon == "yggdrasil":
-        return Yggdrasil(scenario)
+    if arguments.daemon != "vento":
+        return Bird(scenario) if arguments.daemon == "bird" else Yggdrasil(scenario)
     daemon = _create_ventod(arguments, shard)
     upgraded_count = round(len(scenario.nodes) * (arguments.upgraded_percent or 0) / 100)
     # The scenario is the seed, so every shard draws the same nodes.
@@ -288,7 +303,18 @@ def _create_shard(arguments: argparse.Namespace) -> Shard | None:
     )
 
 
+def _print_time_table(arguments: argparse.Namespace) -> None:
+    if not arguments.records[0].is_dir():
+        _require_options(arguments, "--scenario")
+    record_paths = [path / RECORD_FILE if path.is_dir() else path for path in arguments.records]
+    timeline = Timeline(arguments.scenario or arguments.records[0] / SCENARIO_FILE, record_paths)
+    print(format_time_table(timeline), end="")
+
+
 def _run_command(arguments: argparse.Namespace) -> int:
+    if arguments.command == "time-table":
+        _print_time_table(arguments)
+        return 0
     if arguments.command == "check":
         _require_options(arguments, "--report")
         return check_records(arguments.directories, arguments.report, arguments.html)
@@ -302,6 +328,7 @@ def _run_command(arguments: argparse.Namespace) -> int:
         is_quiet=arguments.quiet,
         kills_coordinator=bool(arguments.kill_coordinator),
         requires_settled_start=bool(arguments.require_settled),
+        has_unlimited_cold_start=arguments.unlimited_cold_start,
         end_hold_s=arguments.end_when_settled,
     )
     # With this privilege the daemons keep the caller's priority, and do not yield to unrelated processes.

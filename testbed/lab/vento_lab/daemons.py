@@ -8,7 +8,7 @@ import subprocess
 from abc import ABC, abstractmethod
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from ipaddress import IPv6Address, IPv6Network
+from ipaddress import IPv4Address, IPv6Address, IPv6Network
 from pathlib import Path
 
 from .errors import LabError
@@ -16,6 +16,9 @@ from .network import INTERFACE_PREFIX, get_interface_name
 from .programs import find_system_program, get_program_path
 from .sandbox import Command
 from .scenario import Link, Scenario
+from .uplinks import UPSTREAM_ADDRESS
+
+_FIRST_PRIVATE_AS = 4_200_000_000
 
 
 @dataclass(frozen=True)
@@ -67,6 +70,8 @@ class Daemon(ABC):
     has_cpu_share_per_link = False
     # The `ip` commands that create the devices which the daemon would otherwise create at its start.
     device_commands: Sequence[str] = ()
+    # The arguments that make a node a gateway. Without them, a scenario may have no gateway and no CPU limit.
+    gateway_arguments: Sequence[str] = ()
 
     @abstractmethod
     def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
@@ -89,6 +94,7 @@ class Ventod(Daemon):
         "link set vento-stable addrgenmode none",
         "link set vento-stable up",
     )
+    gateway_arguments = ("--announce=default", f"--health-check={UPSTREAM_ADDRESS}")
 
     def __init__(
         self, arguments: Sequence[str] = (), program: Path | None = None, key: bytes | None = None
@@ -123,15 +129,23 @@ def _get_babel_interface_type(link: Link) -> str:
     return "wireless" if link.attributes.keys() & {"loss_percent", "multicast_loss_percent"} else "wired"
 
 
-class Babeld(Daemon):
+class _HostRouteDaemon(Daemon):
+    """Routes one static address per node."""
+
+    # A hub with the share of a leaf reads its hellos late, and its links flap.
+    has_cpu_share_per_link = True
+
+    def get_static_address(self, node_index: int) -> IPv6Address:
+        return self.address_space[node_index + 1]
+
+
+class Babeld(_HostRouteDaemon):
     """journal/peer-comparison.md gives the effect of each setting."""
 
     name = "babeld"
     # babeld sends its whole table as one burst in a fixed order, so a shorter queue drops the same routes
     # every time. This stands for a traffic shaper on the router that gives precedence to Babel.
     relay_attributes = {"control_queue_byte_count": 256 * 1024}
-    # A hub with the share of a leaf reads its hellos late, and its links flap.
-    has_cpu_share_per_link = True
 
     def __init__(
         self, scenario: Scenario, hello_interval_s: float | None = None, stagger_s: float = 0
@@ -176,8 +190,64 @@ class Babeld(Daemon):
             *self._timers,
         ]
 
-    def get_static_address(self, node_index: int) -> IPv6Address:
-        return self.address_space[node_index + 1]
+
+def _get_bgp_cost(link: Link) -> int:
+    """Follows the link's rate and loss, so that BIRD chooses paths like those of Vento."""
+    rate_factor = min(max(8000 / link.attributes.get("rate_kbit", 8000), 1), 62.5)
+    delivered_share = max(1 - link.attributes.get("loss_percent", 0) / 100, 0.5)
+    return round(16 * rate_factor / delivered_share**12)
+
+
+class Bird(_HostRouteDaemon):
+    """One AS per node and one eBGP session per link, as in RFC 7938, with BFD and with link costs in AIGP."""
+
+    name = "bird"
+
+    def __init__(self, scenario: Scenario) -> None:
+        if any(link.segment for link in scenario.links):
+            raise LabError("links[].segment: not supported for bird")
+        self._node_links = scenario.node_links
+        self._node_indexes = {node: index for index, node in enumerate(scenario.nodes)}
+        self._program = find_system_program("bird", "bird2")
+        self._ip_program = find_system_program("ip", "iproute2")
+
+    def prepare_command(self, node: int, files: NodeFiles, interfaces: Sequence[str]) -> Command:
+        index = self._node_indexes[node]
+        # BIRD originates AIGP only for a route that has an IGP metric.
+        config = f"""
+            log stderr all;
+            router id {IPv4Address(index + 1)};
+            protocol device {{ }}
+            protocol kernel {{ ipv6 {{ export where source != RTS_STATIC; }}; }}
+            protocol bfd {{ interface "{INTERFACE_PREFIX}*" {{ interval 20 ms; multiplier 7; }}; }}
+            protocol static {{
+              ipv6; route {self.get_static_address(index)}/128 unreachable {{ igp_metric = 1; }};
+            }}"""
+        address_commands = ""
+        for link in self._node_links[node]:
+            peer, name = link.get_peer(node), get_interface_name(link)
+            address, peer_address = (f"fe80::{1 + link.ends.index(end)}" for end in (node, peer))
+            address_commands += f"address replace {address}/64 dev {name} nodad\n"
+            config += f"""
+                protocol bgp {{
+                  local {address} as {_FIRST_PRIVATE_AS + index};
+                  neighbor {peer_address} as {_FIRST_PRIVATE_AS + self._node_indexes[peer]};
+                  interface "{name}"; bfd yes; check link yes;
+                  connect delay time 1; connect retry time 1; error wait time 1, 1;
+                  ipv6 {{ import all; export all; aigp originate; cost {_get_bgp_cost(link)}; }};
+                }}"""
+        config_path, batch_path = files.directory / "bird.conf", files.directory / "addresses"
+        config_path.write_text(config)
+        batch_path.write_text(address_commands)
+        command: Command = [self._program, "-f", "-c", config_path, "-s", files.socket_path]
+        return [
+            "/bin/sh",
+            "-c",
+            '"$0" -batch "$1" && shift && exec "$@"',
+            self._ip_program,
+            batch_path,
+            *command,
+        ]
 
 
 class Yggdrasil(Daemon):

@@ -34,7 +34,8 @@ class Mesh:
     """A context manager that builds the topology and starts the daemons. It does not play the events.
 
     Link operations work on the links that have attributes, start down, appear in an event or are listed in
-    `relayed_links`. The record is temporary unless `record_directory` is given.
+    `relayed_links`. The record is temporary unless `record_directory` is given. With
+    `has_unlimited_cold_start`, the scenario's `cpu_mips` apply only from time 0.
     """
 
     def __init__(
@@ -45,10 +46,15 @@ class Mesh:
         record_directory: Path | None = None,
         relayed_links: Iterable[NodePair] = (),
         shard: Shard | None = None,
+        has_unlimited_cold_start: bool = False,
     ) -> None:
         self.scenario, self.shard = scenario, shard
         self.topology = Topology(scenario)
         self.daemon = daemon or Ventod()
+        if (scenario.gateways or scenario.cpu_mips) and not self.daemon.gateway_arguments:
+            raise LabError(f"nodes[].gateway and nodes[].cpu_mips: not supported for {self.daemon.name}")
+        # The times of the operations on all hosts.
+        self._operation_times_s: list[float] = []
         enter_user_namespace()
         with ExitStack() as stack:
             self._sandbox = stack.enter_context(closing(Sandbox()))
@@ -67,6 +73,8 @@ class Mesh:
                 closing(Observer(scenario, self.daemon, self._sandbox, self.network, self.record, shard))
             )
             self._follower = stack.enter_context(closing(ProgressFollower(self._sandbox, self.record)))
+            if not has_unlimited_cold_start:
+                self.nodes.cpu_limits.enforce_limits()
             self._start_initial_nodes(shard)
             self._monitor = ResourceMonitor(self.record, self.nodes.get_process_ids)
             self._drops = DropCounters(self.record)
@@ -93,6 +101,7 @@ class Mesh:
         """Records and applies the part of `operation` that concerns this host."""
         if operation.name == "resume":
             self._restart_killed_daemons(operation.nodes)
+        self._operation_times_s.append(self.record.get_time())
         self.topology.apply_operation(operation)
         nodes = [node for node in operation.nodes if node not in self.network.remote_hosts]
         links = [pair for pair in operation.links if self.network.get_local_ends(pair)]
@@ -173,12 +182,14 @@ class Mesh:
         return self.wait_until(has_settled, timeout_s)
 
     def mark_time_zero(self) -> None:
+        self.nodes.cpu_limits.enforce_limits()
         self._monitor.start_cpu_measurement()
         self.observer.mark_time_zero()
 
     def finish_record(self, idle_duration_s: float = 0) -> None:
         """Ends the run, measures idle control traffic for `idle_duration_s` and completes the record."""
         self._monitor.record_cpu_times()
+        end_s = self.record.get_time()
         self.observer.end_run()
         if idle_duration_s > 0:
             self.observer.measure_idle_control(self.topology, idle_duration_s)
@@ -189,6 +200,7 @@ class Mesh:
         self._monitor.record_summary()
         self._drops.record_node_drops(self.network.namespaces.values())
         self._sandbox.kill_processes()
+        self.nodes.cpu_limits.record_usage(self.record, self._operation_times_s, end_s)
 
     def _start_initial_nodes(self, shard: Shard | None) -> None:
         nodes = [node for node in self.scenario.initial_nodes if node not in self.network.remote_hosts]

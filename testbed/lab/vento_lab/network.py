@@ -18,6 +18,7 @@ import time
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import ExitStack, closing
+from dataclasses import asdict
 from pathlib import Path
 from typing import NamedTuple
 
@@ -29,6 +30,7 @@ from .record import Record
 from .sandbox import Sandbox
 from .scenario import Link, NodePair, Operation, Scenario
 from .shard import Shard, get_remote_hosts
+from .uplinks import UPLINK_INTERFACE, UPSTREAM_COMMANDS, list_gateway_commands, list_upstream_commands
 from .workers import Worker
 
 INTERFACE_PREFIX = "mesh"
@@ -98,6 +100,9 @@ class Network:
         self.nodes = [node for node in scenario.nodes if node not in self.remote_hosts]
         self.namespaces: dict[int, Namespace] = {}
         self.relays: list[Worker] = []
+        # Set if this host has a gateway.
+        self.upstream: Namespace | None = None
+        self._gateways = [node for node in scenario.gateways if node not in self.remote_hosts]
         self._scenario, self._sandbox, self._record, self._shard = scenario, sandbox, record, shard
         self.ip_program = find_system_program("ip", "iproute2")
         self._resources = ExitStack()
@@ -125,8 +130,6 @@ class Network:
         redirected: list[Link] = []
         for link in self._scenario.links:
             local_ends = self.get_local_ends(link.ends)
-            if link.segment and len(local_ends) == 1:
-                raise LabError(f"segment {link.segment}: its nodes are on different hosts")
             for node in local_ends:
                 if link.segment:
                     self._first_segment_links.setdefault((link.segment, node), link)
@@ -152,6 +155,8 @@ class Network:
                 link for index, link in enumerate(relayed) if (link.segment or index) % relay_count == offset
             ]
             self._create_relay(links, relay_attributes)
+        if self._gateways:
+            self._create_upstream()
         run_concurrently(self._set_interfaces_up, self.nodes)
         deadline = time.monotonic() + _LINK_LOCAL_TIMEOUT_S
         for node in self.nodes:
@@ -230,6 +235,8 @@ class Network:
     def power_on_node(self, node: int) -> None:
         self._device_deletions.pop(node).result()
         self.namespaces[node].write_ipv6_settings({"all/disable_ipv6": 0})
+        if node in self._gateways:
+            self._configure_uplink(node)
 
     def read_sent_counts(self) -> dict[tuple[int, int], SentCounts]:
         """Returns what each interface has sent so far, by node and link index."""
@@ -333,7 +340,7 @@ class Network:
         self._redirected_ports ^= {index}
         if not is_enabled:
             return [f"filter delete dev port{index} ingress"]
-        peer_index = _get_port_index(link, link.ends[1 - link.ends.index(sender)])
+        peer_index = _get_port_index(link, link.get_peer(sender))
         action = f"mirred egress redirect dev port{peer_index}"
         return [f"filter add dev port{index} ingress u32 match u32 0 0 action {action}"]
 
@@ -351,11 +358,13 @@ class Network:
         namespace = self._create_ports(links)
         addresses = self._shard.host_addresses if self._shard else []
         host_indexes = {address: index for index, address in enumerate(addresses)}
+        media = {segment: asdict(medium) for segment, medium in self._scenario.media.items()}
         ports = [
             {
                 "index": self._get_port(link, sender),
                 "peer_index": self._get_port(link, receiver),
-                "is_shared": link.segment != 0,
+                "segment": link.segment,
+                "medium": media.get(link.segment),
                 "is_blocked": link.segment != 0 and not link.is_up,
                 "node": sender,
                 "link": link.index,
@@ -369,6 +378,18 @@ class Network:
             relay = Worker(self._sandbox, "relay", {"record": str(self._record.path), "ports": ports})
         self.relays.append(self._resources.enter_context(closing(relay)))
         self._link_relays.update((link.index, (namespace, relay)) for link in links)
+
+    def _create_upstream(self) -> None:
+        self.upstream = self.create_namespace(_NODE_SETTINGS)
+        with self.upstream.enter():
+            self._run_ip(UPSTREAM_COMMANDS)
+            for index, node in enumerate(self._gateways):
+                self._run_ip(list_upstream_commands(index, self.namespaces[node].path))
+                self._configure_uplink(node)
+
+    def _configure_uplink(self, node: int) -> None:
+        with self.namespaces[node].enter():
+            self._run_ip(list_gateway_commands(self._gateways.index(node)))
 
     def _set_interfaces_up(self, node: int) -> None:
         with self.namespaces[node].enter():
@@ -384,6 +405,6 @@ class Network:
 
     def _delete_daemon_devices(self, node: int) -> None:
         with self.namespaces[node].enter():
-            devices = _read_device_counts().keys() - {"lo", *self.get_interface_names(node)}
+            devices = _read_device_counts().keys() - {"lo", UPLINK_INTERFACE, *self.get_interface_names(node)}
             if devices:
                 self._run_ip(f"link delete {name}" for name in devices)

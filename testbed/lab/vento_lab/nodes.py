@@ -12,6 +12,7 @@ from enum import Enum, auto
 from functools import partial
 
 from .background import run_concurrently
+from .cpu_limit import CpuLimits
 from .daemons import Daemon, NodeFiles
 from .errors import LabError
 from .logs import LogCollector
@@ -77,6 +78,11 @@ class NodeSet:
         self, scenario: Scenario, daemon: Daemon, sandbox: Sandbox, network: Network, logs: LogCollector
     ) -> None:
         self._daemon, self._sandbox, self._network, self._logs = daemon, sandbox, network, logs
+        self._gateways = set(scenario.gateways)
+        self.cpu_limits = CpuLimits(
+            {node: cpu_mips for node, cpu_mips in scenario.cpu_mips.items() if node in network.namespaces},
+            sandbox.memory_directory,
+        )
         self._nodes: dict[int, Node] = {}
         for index, node_id in enumerate(scenario.nodes):
             if node_id in network.namespaces:
@@ -141,6 +147,9 @@ class NodeSet:
         node = self[node_id]
         interfaces = self._network.get_interface_names(node.id)
         command = self._daemon.prepare_command(node.id, node.files, interfaces)
+        if node.id in self._gateways:
+            command = [*command, *self._daemon.gateway_arguments]
+        command = self.cpu_limits.wrap_command(node.id, command)
         if address := self._daemon.get_static_address(node.index):
             script = f'"$0" address replace {address}/128 dev lo noprefixroute && exec "$@"'
             command = ["/bin/sh", "-c", script, self._network.ip_program, *command]

@@ -9,6 +9,7 @@ from .sandbox import Sandbox
 from .scenario import Scenario, Topology
 from .shard import Shard
 from .traffic import get_path_delay_bound, get_queue_delay_bound, plan_traffic
+from .uplinks import UPSTREAM_ADDRESS
 from .workers import Worker
 
 # For the packets that are in a kernel queue when the run ends.
@@ -44,6 +45,8 @@ class Observer:
         }
         traffic_config = plan_traffic(scenario, daemon, shard, network.remote_hosts)
         traffic_config["flow_counts"] = str(record.directory / FLOW_COUNTS_FILE)
+        traffic_config["upstream_address"] = str(UPSTREAM_ADDRESS)
+        traffic_config["upstream_namespace"] = network.upstream and network.upstream.path
         self._traffic = Worker(sandbox, "traffic", common_config | traffic_config)
         recorder_config = {
             "header": dict(header, type="run"),

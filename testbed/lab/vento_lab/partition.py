@@ -3,9 +3,10 @@
 Every crossing costs a packet on the hosts' own network. journal/shards.md compares the alternatives.
 """
 
-from collections import deque
+from collections import Counter, deque
 from collections.abc import Mapping, Sequence
 from functools import lru_cache
+from itertools import accumulate
 
 from .scenario import Scenario
 
@@ -42,30 +43,59 @@ def _sort_along_axis(graph: _Graph, axis_index: int) -> list[int]:
     return list(order)
 
 
-def _divide_graph(graph: _Graph, part_count: int) -> list[list[int]]:
+def _take_nodes(order: Sequence[int], weights: Mapping[int, int], total_weight: int) -> set[int]:
+    """Returns the first nodes of `order`, whose weights add up to about `total_weight`."""
+    totals = accumulate(weights[node] for node in order)
+    return {node for node, total in zip(order, totals) if total - weights[node] // 2 <= total_weight}
+
+
+def _divide_graph(graph: _Graph, weights: Mapping[int, int], part_count: int) -> list[list[int]]:
     """Bisects `graph` recursively, each time across the axis that cuts the fewest links."""
     if part_count == 1:
         return [list(graph)]
     first_part_count = part_count // 2
-    size = len(graph) * first_part_count // part_count
+    weight = sum(weights[node] for node in graph) * first_part_count // part_count
     orders = [_sort_along_axis(graph, index) for index in range(_AXIS_COUNT)]
     first_side = min(
-        (set(order[::step][:size]) for order in orders for step in (1, -1)),
+        (_take_nodes(order[::step], weights, weight) for order in orders for step in (1, -1)),
         key=lambda side: sum(neighbor not in side for node in side for neighbor in graph[node]),
     )
     first, second = (
         {node: [neighbor for neighbor in graph[node] if neighbor in side] for node in sorted(side)}
         for side in (first_side, graph.keys() - first_side)
     )
-    return _divide_graph(first, first_part_count) + _divide_graph(second, part_count - first_part_count)
+    return _divide_graph(first, weights, first_part_count) + _divide_graph(
+        second, weights, part_count - first_part_count
+    )
+
+
+def _find_representatives(scenario: Scenario) -> dict[int, int]:
+    """Maps each node to the first of the nodes that must share its host, because segments connect them."""
+    graph: dict[int, list[int]] = {node: [] for node in scenario.nodes}
+    first_members: dict[int, int] = {}
+    for link in scenario.links:
+        for node in link.ends if link.segment else ():
+            first_member = first_members.setdefault(link.segment, node)
+            graph[node].append(first_member)
+            graph[first_member].append(node)
+    representatives: dict[int, int] = {}
+    for node in scenario.nodes:
+        if node not in representatives:
+            representatives.update(dict.fromkeys(_measure_distances(graph, node), node))
+    return representatives
 
 
 @lru_cache(maxsize=1)
 def assign_hosts(scenario: Scenario, host_count: int) -> Mapping[int, int]:
     """Returns each node's host index. The result depends only on the arguments."""
-    graph: dict[int, list[int]] = {node: [] for node in scenario.nodes}
+    representatives = _find_representatives(scenario)
+    weights = Counter(representatives.values())
+    graph: dict[int, list[int]] = {node: [] for node in weights}
     for link in scenario.links:
-        source, target = link.ends
-        graph[source].append(target)
-        graph[target].append(source)
-    return {node: index for index, part in enumerate(_divide_graph(graph, host_count)) for node in part}
+        source, target = (representatives[node] for node in link.ends)
+        if source != target:
+            graph[source].append(target)
+            graph[target].append(source)
+    parts = _divide_graph(graph, weights, host_count)
+    host_indexes = {node: index for index, part in enumerate(parts) for node in part}
+    return {node: host_indexes[representative] for node, representative in representatives.items()}

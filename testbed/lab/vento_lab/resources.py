@@ -19,12 +19,12 @@ _libc = ctypes.CDLL(None)
 _libc.if_nameindex.restype = ctypes.c_void_p
 
 
-def _read_cpu_ticks() -> tuple[int, int]:
-    """Returns the busy and the total ticks of all processors."""
+def _read_cpu_ticks() -> tuple[int, int, int]:
+    """Returns the busy, the stolen and the total ticks of all processors."""
     with open("/proc/stat") as file:
         user, nice, system, idle, iowait, irq, softirq, steal = map(int, file.readline().split()[1:9])
-    busy_ticks = user + nice + system + irq + softirq + steal
-    return busy_ticks, busy_ticks + idle + iowait
+    busy_ticks = user + nice + system + irq + softirq
+    return busy_ticks, steal, busy_ticks + steal + idle + iowait
 
 
 class ResourceMonitor:
@@ -33,6 +33,8 @@ class ResourceMonitor:
         self._get_process_ids = get_process_ids
         self._cpu_ticks = _read_cpu_ticks()
         self._cpu_percent = 0.0
+        # Of the time in which the hypervisor ran other guests, since start_cpu_measurement.
+        self._max_stolen_percent = 0.0
         self._sample_count = 0
         self._max_rtnl_wait_s = 0.0
         self.total_rtnl_wait_s = 0.0
@@ -42,6 +44,7 @@ class ResourceMonitor:
 
     def start_cpu_measurement(self) -> None:
         self._initial_cpu_times_s = self._read_cpu_times()
+        self._max_stolen_percent = 0
 
     def record_cpu_times(self) -> None:
         """Covers the running daemons, since start_cpu_measurement or their later start."""
@@ -52,7 +55,9 @@ class ResourceMonitor:
 
     def record_sample(self) -> None:
         ticks = _read_cpu_ticks()
-        self._cpu_percent = 100 * (ticks[0] - self._cpu_ticks[0]) / max(1, ticks[1] - self._cpu_ticks[1])
+        busy_ticks, stolen_ticks, total_ticks = (new - old for new, old in zip(ticks, self._cpu_ticks))
+        self._cpu_percent = 100 * busy_ticks / max(1, total_ticks)
+        self._max_stolen_percent = max(self._max_stolen_percent, 100 * stolen_ticks / max(1, total_ticks))
         self._cpu_ticks = ticks
         self._sample_count += 1
         if self._sample_count % _LOAD_SAMPLES_PER_MEMORY_SAMPLE == 0:
@@ -70,6 +75,9 @@ class ResourceMonitor:
 
     def record_summary(self) -> None:
         self._record.write_line("metric", name="rtnl_wait_max_s", value=round(self._max_rtnl_wait_s, 3))
+        self._record.write_line(
+            "metric", name="host_stolen_percent", value=round(self._max_stolen_percent, 1)
+        )
         self._sample_memory()
         self._write_sample()
         if self._peak_rss_kib:

@@ -39,6 +39,7 @@ class RunOptions:
     is_quiet: bool = False
     kills_coordinator: bool = False
     requires_settled_start: bool = False
+    has_unlimited_cold_start: bool = False
     # If set, the run ends once the mesh has been settled for this long after the last event.
     end_hold_s: float | None = None
 
@@ -107,7 +108,13 @@ def run_scenario(
     _warn_about_neighbor_limit(scenario, len(shard.host_addresses) if shard else 1)
     if not options.is_quiet:
         print_message(f"Creating {len(scenario.nodes)} nodes and {len(scenario.links)} links")
-    with Mesh(scenario, daemon, record_directory=options.record_directory, shard=shard) as mesh:
+    with Mesh(
+        scenario,
+        daemon,
+        record_directory=options.record_directory,
+        shard=shard,
+        has_unlimited_cold_start=options.has_unlimited_cold_start,
+    ) as mesh:
         display = ProgressDisplay(mesh, options.is_quiet)
         daemon_exit = None
         try:

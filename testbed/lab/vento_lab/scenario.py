@@ -23,6 +23,9 @@ class Link:
     # 0 for a point-to-point link.
     segment: int = 0
 
+    def get_peer(self, node: int) -> int:
+        return self.ends[1 - self.ends.index(node)]
+
 
 @dataclass(frozen=True)
 class Operation:
@@ -44,6 +47,18 @@ class Flow:
     source: int
     target: int
     rate_pps: float
+    start_s: float = 0
+    # Such a flow is a round trip, so its target is its source.
+    is_internet: bool = False
+
+
+@dataclass(frozen=True)
+class Medium:
+    """The airtime that the links of a segment share."""
+
+    rate_kbit: float
+    background_percent: float
+    frame_overhead_s: float = 150e-6
 
 
 class Scenario:
@@ -54,13 +69,27 @@ class Scenario:
         self.stable_pair_count: int = document["stable_pair_count"]
         self.nodes: list[int] = [node["id"] for node in document["nodes"]]
         self.initial_nodes: list[int] = [node["id"] for node in document["nodes"] if node["up"]]
-        self.flows = [Flow(index, **flow) for index, flow in enumerate(document["flows"])]
+        self.gateways: list[int] = [node["id"] for node in document["nodes"] if node.get("gateway")]
+        # By node, for those with a limit.
+        self.cpu_mips: dict[int, float] = {
+            node["id"]: node["cpu_mips"] for node in document["nodes"] if "cpu_mips" in node
+        }
+        # By segment.
+        self.media = {segment.pop("id"): Medium(**segment) for segment in document.get("segments", [])}
+        self.flows: list[Flow] = []
+        for index, flow in enumerate(document["flows"]):
+            flow.setdefault("target", flow["source"])
+            self.flows.append(Flow(index, is_internet=flow.pop("internet", False), **flow))
         self.links: list[Link] = []
         for index, link in enumerate(document["links"]):
             ends, is_up = (link.pop("source"), link.pop("target")), link.pop("up")
             segment = link.pop("segment", 0)
             attributes = {key: value for key, value in link.items() if value}
             self.links.append(Link(index, ends, is_up, attributes, segment))
+        self.node_links: dict[int, list[Link]] = {node: [] for node in self.nodes}
+        for link in self.links:
+            for node in link.ends:
+                self.node_links[node].append(link)
         self.events: list[Event] = []
         for event in document["events"]:
             links = [(source, target) for source, target in event.get("links", [])]

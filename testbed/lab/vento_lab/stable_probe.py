@@ -71,14 +71,12 @@ class StableProber:
 
 def list_connected_nodes(mesh: Mesh, start: int) -> list[int]:
     """Returns `start` and the running nodes that it reaches over working links."""
-    neighbors: dict[int, list[int]] = {node: [] for node in mesh.scenario.nodes}
-    for link in mesh.scenario.links:
-        if link.index not in mesh.topology.broken_links:
-            for first, second in (link.ends, link.ends[::-1]):
-                neighbors[first].append(second)
     nodes, visited = [start], {start}
     for node in nodes:
-        for neighbor in neighbors[node]:
+        links = (
+            link for link in mesh.scenario.node_links[node] if link.index not in mesh.topology.broken_links
+        )
+        for neighbor in (link.get_peer(node) for link in links):
             if neighbor not in visited and neighbor in mesh.topology.running_nodes:
                 visited.add(neighbor)
                 nodes.append(neighbor)

@@ -64,6 +64,7 @@ def plan_traffic(
         flows += [
             flow | {"is_stable": True, "rate_pps": min(flow["rate_pps"], _MAX_STABLE_RATE_PPS)}
             for flow in flows
+            if not flow["is_internet"]
         ]
     return {
         "flows": flows,

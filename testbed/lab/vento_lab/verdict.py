@@ -89,9 +89,10 @@ def derive_lines(scenario: Scenario, directories: Sequence[Path]) -> Iterator[di
         times = failure_times[scenario.flows[flow].target]
         is_unlogged = any(0 <= time_s - batch.first_send_s < _UNLOGGED_INTERVAL_S for time_s in times)
         if batch.sent_count > 0 and not is_unlogged:
+            line_type = "internet_flow" if scenario.flows[flow].is_internet else "flow"
             lines[batch.directory_index].append(
                 {
-                    "type": "stable_flow" if is_stable else "flow",
+                    "type": "stable_flow" if is_stable else line_type,
                     "t": batch.first_send_s,
                     "flow": flow,
                     "sent_count": batch.sent_count,

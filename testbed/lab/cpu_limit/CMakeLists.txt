@@ -1,0 +1,10 @@
+vento_add_module(lab_cpu_limit)
+set_target_properties(vento_lab_cpu_limit PROPERTIES POSITION_INDEPENDENT_CODE ON)
+add_library(vento-lab-cpu-limit MODULE main.cpp)
+target_link_libraries(vento-lab-cpu-limit PRIVATE vento_lab_cpu_limit)
+set_target_properties(vento-lab-cpu-limit PROPERTIES
+  PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/vento)
+install(TARGETS vento-lab-cpu-limit DESTINATION libexec/vento)
+if(BUILD_TESTING)
+  target_link_libraries(lab_cpu_limit_test PRIVATE :libsodium.a)
+endif()
