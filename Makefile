@@ -18,7 +18,7 @@ TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
 	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
 MODEL_PACKAGES := spin gcc libc6-dev
-BENCH_PACKAGES := babeld yggdrasil
+BENCH_PACKAGES := babeld bird2 yggdrasil
 
 list_files = $(wildcard $(shell git ls-files --cached --others --exclude-standard $(1)))
 list_scripts = $(shell awk 'FNR == 1 && /^.!.*$(1)/ { print FILENAME } { nextfile }' $(call list_files))

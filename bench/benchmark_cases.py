@@ -15,7 +15,7 @@ from benchmark_daemons import Column
 # A flow packet's size on the wire.
 _FLOW_FRAME_BITS = 162 * 8
 _NODES_PER_MARGINAL_LINK = 7
-_ALL_PEERS = ("babeld", "yggdrasil")
+_ALL_PEERS = ("babeld", "bird", "yggdrasil")
 
 
 @dataclass(frozen=True)
@@ -115,7 +115,7 @@ _MERGE_CASES = [
         name="slow-merge",
         generator_arguments="merge --bridge-rate-kbit 64 --bridge-loss-percent 10",
         expected_wall_time_s=80,
-        peers=("babeld",),
+        peers=("babeld", "bird"),
         tail_s=60,
         fills_bridge=True,
     ),
@@ -135,8 +135,54 @@ _FAILOVER = Case("", "", _NODES, _FAILOVER_FIELDS, 230, peer_hold_s=None)
 _LINK_FAULTS = f"link-faults {_TRAFFIC} --downtime-s 30 --recovery-s 15"
 _STAR = {"--nodes": (601,)}
 
+_PEAK_FIELDS = ("cpu_busy_max_percent", "internet_outage_p50_s", "internet_outage_p99_s")
+
+
+def _add_peak_profile(case: Case, *report_fields: str) -> Case:
+    """Only ventod runs with a CPU limit and gateways."""
+    return replace(
+        case,
+        name=f"peak-{case.name}",
+        generator_arguments=f"{case.generator_arguments} --load-profile peak",
+        report_fields=(*(report_fields or case.report_fields), *_PEAK_FIELDS),
+        expected_wall_time_s=case.expected_wall_time_s + 40,
+        peers=(),
+    )
+
+
+_PEAK_MERGE = _add_peak_profile(
+    _MERGE,
+    "main_reachable_s",
+    "main_settled_s",
+    "stable_reachable_s",
+    "bridge_control_bytes",
+    "undelivered_packet_count",
+    "max_loop_s",
+    "airtime_stretch_mean",
+    "gateway_airtime_stretch_mean",
+)
+_PEAK_COLD_START = _add_peak_profile(
+    replace(_COLD_START, idle_duration_s=0), "cold_start_s", "max_faultless_loop_s", "route_count_mean"
+)
+_HUB_RETURN_CASES = [
+    Case(
+        f"hub-return-{downtime_s}s",
+        f"hub-return --shape star --downtime-s {downtime_s}",
+        _STAR,
+        ("reachable_s", "settled_s", "renumbered_count", *_RESOURCE_FIELDS),
+        70 + downtime_s,
+        is_resizable=False,
+    )
+    for downtime_s in (10, 70, 400)
+]
+_SILENT_CUT = replace(_FAILOVER, name="silent-cut", generator_arguments=_LINK_FAULTS)
+_HUB_REBOOTS = replace(
+    _FAILOVER, name="hub-reboots", generator_arguments=f"hub-reboots {_TRAFFIC}", expected_wall_time_s=360
+)
+
 _DEFAULT_CASES = [
     *_MERGE_CASES,
+    _PEAK_MERGE,
     replace(
         _MERGE,
         name="lossless-merge",
@@ -146,13 +192,17 @@ _DEFAULT_CASES = [
     ),
     _COLD_START,
     # Not for Yggdrasil, whose sample of probed pairs rarely includes a joining node.
-    Case("join", "crowd --hub-count 0", {**_NODES, "--crowd-size": (10,)}, _JOIN_FIELDS, peers=("babeld",)),
+    Case(
+        "join",
+        "crowd --hub-count 0",
+        {**_NODES, "--crowd-size": (10,)},
+        _JOIN_FIELDS,
+        peers=("babeld", "bird"),
+    ),
     _CROWD,
     Case("hub", "cold-start --shape star", _STAR, ("cold_start_s", "rss_max_kib"), 45, is_resizable=False),
-    replace(_FAILOVER, name="silent-cut", generator_arguments=_LINK_FAULTS),
-    replace(
-        _FAILOVER, name="hub-reboots", generator_arguments=f"hub-reboots {_TRAFFIC}", expected_wall_time_s=360
-    ),
+    _SILENT_CUT,
+    _HUB_REBOOTS,
 ]
 _FAILOVER_CASES = [
     # Otherwise most coordinators are cut vertices, so that their death splits groups.
@@ -187,17 +237,7 @@ _FAILOVER_CASES = [
         140,
         peers=(),
     ),
-    *(
-        Case(
-            f"hub-return-{downtime_s}s",
-            f"hub-return --shape star --downtime-s {downtime_s}",
-            _STAR,
-            ("reachable_s", "settled_s", "renumbered_count", *_RESOURCE_FIELDS),
-            70 + downtime_s,
-            is_resizable=False,
-        )
-        for downtime_s in (10, 70, 400)
-    ),
+    *_HUB_RETURN_CASES,
     *(
         replace(
             _FAILOVER,
@@ -227,6 +267,7 @@ _RADIO_CASES = [
         {"--nodes": (40,)},
         ("idle_frames_per_s", "idle_kbit_per_s"),
         100,
+        peers=("babeld", "yggdrasil"),
         peer_hold_s=None,
         idle_duration_s=60,
         is_resizable=False,
@@ -236,7 +277,7 @@ _RADIO_CASES = [
         report_fields=("tcp_mbit_per_s", "best_path_mbit_per_s", "tcp_80_percent_s"),
         run_experiment=link_choice.measure_slow_shortcut,
     ),
-    # Not for Yggdrasil, which has no kernel routes.
+    # Not for Yggdrasil, which has no kernel routes, or for BIRD, whose link costs are static.
     Case(
         "degraded-link",
         report_fields=("loss_switch_s", "multicast_loss_switch_s"),
@@ -245,12 +286,24 @@ _RADIO_CASES = [
         run_experiment=link_choice.measure_degraded_link,
     ),
 ]
+_PEAK_CASES = [
+    replace(
+        _PEAK_MERGE,
+        name="peak-loaded-merge",
+        generator_arguments=f"{_PEAK_MERGE.generator_arguments} --background-percent 80",
+    ),
+    _PEAK_COLD_START,
+    *map(_add_peak_profile, (_CROWD, _SILENT_CUT, _HUB_REBOOTS, *_HUB_RETURN_CASES)),
+]
 _LARGE_CASES = [
     *(
         replace(case, name=f"reference-{case.name}", sizes={"--island-sizes": (2500, 1200)})
-        for case in (*_MERGE_CASES, _STABLE_MERGE)
+        for case in (*_MERGE_CASES, _STABLE_MERGE, _PEAK_MERGE)
     ),
-    replace(_COLD_START, name="large-cold-start", sizes={"--nodes": (6000,)}),
+    *(
+        replace(case, name=f"large-{case.name}", sizes={"--nodes": (6000,)})
+        for case in (_COLD_START, _PEAK_COLD_START)
+    ),
 ]
 
 CASES = [
@@ -258,6 +311,7 @@ CASES = [
     _STABLE_MERGE,
     *_FAILOVER_CASES,
     *_RADIO_CASES,
+    *_PEAK_CASES,
     *(replace(case, expected_wall_time_s=300, peers=(), is_resizable=False) for case in _LARGE_CASES),
 ]
 

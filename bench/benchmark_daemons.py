@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from pathlib import Path
 
-from vento_lab import Babeld, Daemon, Scenario, Ventod, Yggdrasil, get_program_path
+from vento_lab import Babeld, Bird, Daemon, Scenario, Ventod, Yggdrasil, get_program_path
 
 
 @dataclass(frozen=True)
@@ -31,6 +31,8 @@ class Column:
     def create_daemon(self, scenario: Scenario) -> Daemon:
         if self.daemon == "babeld":
             return Babeld(scenario, self.hello_interval_s)
+        if self.daemon == "bird":
+            return Bird(scenario)
         return Ventod(program=self.get_program("ventod")) if self.is_vento else Yggdrasil(scenario)
 
 
@@ -41,6 +43,7 @@ COLUMNS = {
         Column("babeld", "babeld"),
         Column("babeld-hello-1s", "babeld", 1),
         Column("babeld-hello-0.1s", "babeld", 0.1),
+        Column("bird", "bird"),
         Column("yggdrasil", "yggdrasil"),
     )
 }

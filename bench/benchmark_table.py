@@ -13,7 +13,12 @@ _SATURATED_CPU_PERCENT = 95
 _VENTO_PREFIXES = ("settled", "stable", "join", "renumbered", "split", "larger_part")
 # For all other fields, less is better.
 _MAXIMIZED_FIELDS = ("delivered_percent", "tcp_mbit_per_s", "best_path_mbit_per_s")
-_HOST_FIELDS = ("host_cpu_peak_percent", "host_cpu_scenario_percent", "rtnl_wait_max_s")
+_HOST_FIELDS = (
+    "host_cpu_peak_percent",
+    "host_cpu_scenario_percent",
+    "host_stolen_percent",
+    "rtnl_wait_max_s",
+)
 _NOTES = """
 `none`: the run never reached the state, could not measure the field, or wrote no report.
 Yggdrasil is judged by sampled probes, and its control figures include the probes and flows.
@@ -24,7 +29,9 @@ Its flows are encrypted, so they are not exempt from the links' configured loss.
 def _is_saturated(case: Case, result: RunResult) -> bool:
     """The cold start counts only in a case that measures it."""
     field = "host_cpu_peak_percent" if case.measures_cold_start else "host_cpu_scenario_percent"
-    return bool(result.report.get(field, 0) >= _SATURATED_CPU_PERCENT)
+    return bool(
+        result.report.get(field, 0) + result.report.get("host_stolen_percent", 0) >= _SATURATED_CPU_PERCENT
+    )
 
 
 def _format_number(value: float) -> str:
