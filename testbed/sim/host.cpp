@@ -53,9 +53,9 @@ void Host::call_core(const Call& call) {
 }
 
 template <typename Call>
-void Host::deliver_input(Call call) {
+void Host::deliver_input(Call call, InputQueue queue) {
   if (cpu_.is_limited()) {
-    cpu_.queue_input([this, call = std::move(call)] { call_core(call); });
+    cpu_.queue_input(queue, [this, call = std::move(call)] { call_core(call); });
   } else {
     call_core(call);
     schedule_poll();
@@ -63,15 +63,17 @@ void Host::deliver_input(Call call) {
 }
 
 template <typename Call>
-void Host::deliver_packet(std::size_t byte_count, Call call) {
-  if (cpu_.is_input_queue_full()) {
+void Host::deliver_packet(InputQueue queue, std::size_t byte_count, Call call) {
+  if (cpu_.is_full(queue)) {
     recorder_.record_entry(CounterEntry{"socket_drop_count", 1});
     return;
   }
-  deliver_input([this, byte_count, call = std::move(call)] {
-    cpu_.add_work(Activity::kCompute, kReceiveCost + kCostPerByte * byte_count);
-    call();
-  });
+  deliver_input(
+      [this, byte_count, call = std::move(call)] {
+        cpu_.add_work(Activity::kCompute, kReceiveCost + kCostPerByte * byte_count);
+        call();
+      },
+      queue);
 }
 
 void Host::schedule_poll() {
@@ -224,7 +226,7 @@ void Host::handle_packet(ReceivedPacket packet) {
   if (is_input_dropped(packet.interface_index)) return;
   if (is_executing()) {
     const std::size_t byte_count = packet.payload.size();
-    deliver_packet(byte_count, [this, packet = std::move(packet)] {
+    deliver_packet(InputQueue::kLinkSocket, byte_count, [this, packet = std::move(packet)] {
       node_->get_link_layer().receive_packet(get_local_time(), packet.interface_index, packet.source,
                                              packet.payload,
                                              get_local_time() - clock_.to_local(packet.arrival_time));
@@ -241,7 +243,7 @@ EchoAnswer Host::get_echo_answer() const {
 
 void Host::handle_echo_answer(const PeerAddress& peer, EchoAnswer answer) {
   if (!is_executing() || is_input_dropped(peer.first)) return;
-  deliver_packet(0, [this, peer, answer] {
+  deliver_packet(InputQueue::kLinkSocket, 0, [this, peer, answer] {
     node_->get_link_layer().report_stall(get_local_time(), peer, answer == EchoAnswer::kReply);
   });
 }
@@ -291,7 +293,7 @@ void Host::handle_datagram(const RoutedDatagram& datagram) {
   if (!kernel_.has_address(datagram.destination)) {
     tunnel_.forward_datagram(datagram);
   } else if (is_executing()) {
-    deliver_packet(datagram.payload.size(), [this, payload = datagram.payload] {
+    deliver_packet(InputQueue::kDirectorySocket, datagram.payload.size(), [this, payload = datagram.payload] {
       node_->get_directory().receive_datagram(get_local_time(), payload);
     });
   }
@@ -303,14 +305,14 @@ void Host::capture_user_packet(const Ipv6Address& destination) {
   Bytes packet{0x60, 0, 0, 0, 0, 0, 59, 255};
   for (const Ipv6Address& address : {tunnel_.get_address().value_or(Ipv6Address{}), destination})
     packet.insert(packet.end(), address.begin(), address.end());
-  deliver_packet(packet.size(), [this, packet, arrival_time = get_local_time()] {
+  deliver_packet(InputQueue::kLookupDevice, packet.size(), [this, packet, arrival_time = get_local_time()] {
     node_->get_directory().receive_user_packet(get_local_time(), packet, get_local_time() - arrival_time);
   });
 }
 
 void Host::handle_unreachable_error(const Ipv6Address& destination) {
   if (is_executing())
-    deliver_packet(0, [this, destination] {
+    deliver_packet(InputQueue::kLinkSocket, 0, [this, destination] {
       node_->get_directory().receive_unreachable_error({destination, 128});
     });
 }

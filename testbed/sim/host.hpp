@@ -93,10 +93,10 @@ class Host final : public NetworkListener {
   void call_core(const Call& call);
   /// Like call_core, and schedules a poll. With a limited CPU, `call` waits for the daemon's earlier work.
   template <typename Call>
-  void deliver_input(Call call);
-  /// The same for an input that is read from a socket, and dropped if that is full.
+  void deliver_input(Call call, InputQueue queue = InputQueue::kEvents);
+  /// The same for an input that is read from `queue`, and dropped if that is full.
   template <typename Call>
-  void deliver_packet(std::size_t byte_count, Call call);
+  void deliver_packet(InputQueue queue, std::size_t byte_count, Call call);
   void schedule_poll();
   [[noreturn]] void throw_failure(std::string_view failure_class, std::string_view problem) const;
 

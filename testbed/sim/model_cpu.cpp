@@ -5,6 +5,25 @@
 #include <utility>
 
 namespace vento::sim {
+namespace {
+
+struct QueueLimits {
+  /// A socket's buffer holds a packet in about 1 KiB.
+  std::size_t capacity;
+  /// In one iteration.
+  std::size_t max_read_count;
+};
+
+/// In the order of InputQueue.
+constexpr std::array<QueueLimits, 4> kQueueLimits{
+    {{SIZE_MAX, SIZE_MAX}, {4096, 2048}, {2048, 64}, {4096, 64}}};
+
+}  // namespace
+
+bool ModelCpu::is_full(InputQueue queue) const {
+  const auto index = static_cast<std::size_t>(queue);
+  return inputs_.at(index).size() >= kQueueLimits.at(index).capacity;
+}
 
 void ModelCpu::add_work(Activity activity, Instructions instructions) {
   if (!is_limited() || instructions == 0) return;
@@ -19,8 +38,8 @@ void ModelCpu::add_work(Activity activity, Instructions instructions) {
   unrecorded_work_.back().end = busy_until_;
 }
 
-void ModelCpu::queue_input(Scheduler::Action input) {
-  inputs_.push_back(std::move(input));
+void ModelCpu::queue_input(InputQueue queue, Scheduler::Action input) {
+  inputs_.at(static_cast<std::size_t>(queue)).push_back(std::move(input));
   schedule_steps();
 }
 
@@ -43,35 +62,41 @@ void ModelCpu::clear_work() {
   std::erase_if(unrecorded_work_, [this](const WorkInterval& work) { return work.start >= busy_until_; });
   if (!unrecorded_work_.empty())
     unrecorded_work_.back().end = std::min(unrecorded_work_.back().end, busy_until_);
-  inputs_.clear();
+  inputs_ = {};
   outputs_.clear();
-  iteration_input_count_ = 0;
+  queue_index_ = read_count_ = 0;
   needs_poll_ = is_paused_ = false;
 }
 
 void ModelCpu::schedule_steps() {
-  if (is_paused_ || (outputs_.empty() && inputs_.empty() && !needs_poll_)) return;
+  const auto is_empty = [](const auto& queue) { return queue.empty(); };
+  if (is_paused_ || (outputs_.empty() && !needs_poll_ && std::ranges::all_of(inputs_, is_empty))) return;
   step_timer_.set_deadline(outputs_.empty() ? busy_until_ : outputs_.front().first);
+}
+
+Scheduler::Action ModelCpu::take_next_step() {
+  if (!outputs_.empty()) {
+    Scheduler::Action output = std::move(outputs_.front().second);
+    outputs_.pop_front();
+    return output;
+  }
+  for (; queue_index_ < inputs_.size(); ++queue_index_, read_count_ = 0) {
+    auto& queue = inputs_.at(queue_index_);
+    if (queue.empty() || read_count_++ == kQueueLimits.at(queue_index_).max_read_count) continue;
+    Scheduler::Action input = std::move(queue.front());
+    queue.pop_front();
+    needs_poll_ = true;
+    return input;
+  }
+  queue_index_ = 0;
+  return std::exchange(needs_poll_, false) ? poll_core_ : nullptr;
 }
 
 void ModelCpu::run_steps() {
   const Duration now = scheduler_.get_time();
   while (!is_paused_ && (outputs_.empty() ? busy_until_ : outputs_.front().first) <= now) {
-    Scheduler::Action step;
-    if (!outputs_.empty()) {
-      step = std::move(outputs_.front().second);
-      outputs_.pop_front();
-    } else if (!inputs_.empty() && iteration_input_count_ < kMaxIterationInputCount) {
-      step = std::move(inputs_.front());
-      inputs_.pop_front();
-      ++iteration_input_count_;
-      needs_poll_ = true;
-    } else if (std::exchange(needs_poll_, false)) {
-      step = poll_core_;
-      iteration_input_count_ = 0;
-    } else {
-      return;
-    }
+    const Scheduler::Action step = take_next_step();
+    if (!step) return;
     step();
   }
   schedule_steps();

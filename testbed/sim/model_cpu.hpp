@@ -1,7 +1,7 @@
 // The processor of one machine, and the event loop of its daemon.
 //
 // An iteration reads the waiting inputs one by one, polls the core, and applies the outputs one by one. Each
-// step takes as long as its instructions, and inputs wait in a bounded queue meanwhile. With an unlimited
+// step takes as long as its instructions, and inputs wait in bounded queues meanwhile. With an unlimited
 // CPU, every step runs at once and takes no time.
 #pragma once
 
@@ -14,12 +14,11 @@ namespace vento::sim {
 
 enum class Activity : std::uint8_t { kCompute, kSend, kNetlink };
 
+/// The descriptors of ventod, in the order in which an iteration reads them. kEvents never overflows.
+enum class InputQueue : std::uint8_t { kEvents, kLinkSocket, kDirectorySocket, kLookupDevice };
+
 class ModelCpu {
  public:
-  /// The sockets' buffers, at about 1 KiB per packet.
-  static constexpr std::size_t kMaxInputCount = 4096;
-  /// The most inputs that ventod reads between two polls.
-  static constexpr std::size_t kMaxIterationInputCount = 2048;
   /// The interval of a CpuEntry.
   static constexpr Duration kRecordInterval = 100ms;
 
@@ -33,12 +32,12 @@ class ModelCpu {
         poll_core_(std::move(poll_core)) {}
 
   [[nodiscard]] bool is_limited() const { return cpu_mips_ > 0; }
-  [[nodiscard]] bool is_input_queue_full() const { return inputs_.size() >= kMaxInputCount; }
+  [[nodiscard]] bool is_full(InputQueue queue) const;
 
   /// Delays all later steps.
   void add_work(Activity activity, Instructions instructions);
   /// Requires is_limited().
-  void queue_input(Scheduler::Action input);
+  void queue_input(InputQueue queue, Scheduler::Action input);
   /// Runs `output` when all work so far is done.
   template <typename Action>
   void queue_output(Action output) {
@@ -62,6 +61,8 @@ class ModelCpu {
 
   /// Runs the steps that are due.
   void run_steps();
+  /// Returns an empty action if the daemon is idle.
+  Scheduler::Action take_next_step();
   void schedule_steps();
   void record_work();
 
@@ -73,9 +74,11 @@ class ModelCpu {
 
   Duration busy_until_{};
   /// Unlike std::deque, these allocate nothing while they are unused.
-  boost::container::deque<Scheduler::Action> inputs_;
+  std::array<boost::container::deque<Scheduler::Action>, 4> inputs_;
   boost::container::deque<std::pair<Duration, Scheduler::Action>> outputs_;
-  std::size_t iteration_input_count_ = 0;
+  /// The queue that this iteration has reached, and the inputs that it has read there.
+  std::size_t queue_index_ = 0;
+  std::size_t read_count_ = 0;
   bool needs_poll_ = false;
   bool is_paused_ = false;
   std::vector<WorkInterval> unrecorded_work_;

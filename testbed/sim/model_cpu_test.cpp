@@ -20,8 +20,8 @@ class ModelCpuTest : public testing::Test {
     steps.push_back(name + std::to_string(scheduler.get_time() / 1ms));
   }
 
-  void queue_input() {
-    cpu.queue_input([this] {
+  void queue_input(InputQueue queue = InputQueue::kLinkSocket) {
+    cpu.queue_input(queue, [this] {
       log_step("input");
       cpu.add_work(Activity::kCompute, 10'000);
     });
@@ -49,6 +49,13 @@ TEST_F(ModelCpuTest, InputsWaitForTheWorkBeforeThem) {
   EXPECT_EQ(entries[0].compute_time, 20ms);
   EXPECT_EQ(entries[0].send_time, 80ms);
   EXPECT_EQ(entries[2].send_time, 30ms);
+}
+
+TEST_F(ModelCpuTest, FullDirectorySocketDelaysAPollByOnly64Datagrams) {
+  while (!cpu.is_full(InputQueue::kDirectorySocket)) queue_input(InputQueue::kDirectorySocket);
+  EXPECT_FALSE(cpu.is_full(InputQueue::kLinkSocket));
+  scheduler.run_until(1s);
+  EXPECT_EQ(steps.at(64), "poll640");
 }
 
 TEST_F(ModelCpuTest, PauseDelaysAnOutputAndExitDiscardsIt) {
