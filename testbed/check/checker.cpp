@@ -1,13 +1,16 @@
 // Applies each entry to the mesh state, and notifies the checks that depend on it.
 #include "check/checker.hpp"
 
+#include "check/cpu_metrics.hpp"
 #include "check/detour_check.hpp"
 #include "check/failover_metrics.hpp"
+#include "check/internet_metrics.hpp"
 #include "check/interruption_check.hpp"
 #include "check/loop_metrics.hpp"
 #include "check/migration_metrics.hpp"
 #include "check/outage_check.hpp"
 #include "check/overhead_metrics.hpp"
+#include "check/phase_metrics.hpp"
 #include "check/restart_check.hpp"
 #include "check/route_metrics.hpp"
 #include "check/runner_metrics.hpp"
@@ -95,6 +98,10 @@ class Checker::Components {
     splits_.finish_run(report);
     interruptions_.finish_run(report);
     write_route_metrics(mesh_, report);
+    write_airtime_metrics(mesh_, report);
+    phases_.finish_run(report);
+    cpu_.finish_run(report);
+    internet_.finish_run(report);
     overhead_.finish_run(report);
     traffic_.finish_run(report);
     stable_traffic_.finish_run(report);
@@ -156,6 +163,7 @@ class Checker::Components {
     migrations_.update_node(node);
     restarts_.update_node(node);
     failovers_.update_node(node);
+    phases_.update_node(node);
     loops_.invalidate_node(node);
     propagate_component_changes();
   }
@@ -176,6 +184,7 @@ class Checker::Components {
     const ObservedState state = get_next_state(mesh_.get_daemon_state(node), kind);
     if (state == mesh_.get_daemon_state(node)) return;
     clock_.last_change = clock_.now;
+    phases_.record_operation(kind);
     if (restarts_.has_run(node)) record_node_fault(node);
     detours_.record_node_operation(node);
     mesh_.set_daemon_state(node, state, clock_.now);
@@ -190,8 +199,13 @@ class Checker::Components {
   void apply_link_operation(const Operation& operation, DirectedLink link) {
     if (!mesh_.apply_link_operation(operation, link)) return;
     clock_.last_change = clock_.now;
-    if (operation.kind == OperationKind::kLinkUp) runner_metrics_.record_link_up(clock_.now);
-    if (operation.kind != OperationKind::kLinkUp) outages_.record_link_fault(link.link, operation.kind);
+    phases_.record_operation(operation.kind);
+    if (operation.kind == OperationKind::kLinkUp) {
+      runner_metrics_.record_link_up(clock_.now);
+      convergence_.record_link_up();
+    } else {
+      outages_.record_link_fault(link.link, operation.kind);
+    }
     membership_.update_link(link.link);
     const ScenarioLink& ends = mesh_.get_scenario().links[link.link];
     for (const NodeIndex node : {ends.source, ends.target}) {
@@ -203,6 +217,7 @@ class Checker::Components {
 
   void apply_entry(const Operation& operation) {
     apply_entry(TimeZeroEntry{});
+    cpu_.record_operation();
     inspect_flow_paths();
     outages_.record_link_loads();
     for (const NodeIndex node : operation.nodes) apply_node_operation(operation.kind, node);
@@ -236,6 +251,7 @@ class Checker::Components {
     if (!entry.present) kernel.remove_route(*prefix);
     reachability_.invalidate_prefix(entry.node, *prefix);
     if (entry.present) kernel.replace_route(*prefix, link);
+    if (link != kNoLink) phases_.add_route(entry.node, *prefix);
     loops_.invalidate_node(entry.node);
     loops_.add_sample(entry.node, *prefix);
     has_step_changes_ = true;
@@ -331,8 +347,8 @@ class Checker::Components {
     const auto locator = mesh_.get_kernel(ends.target).get_preferred_locator();
     if (entry.lost_count > 0 && locator) loops_.add_sample(ends.source, *locator);
   }
-  void apply_entry(const InternetFlowEntry& /*entry*/) {}
-  void apply_entry(const CpuEntry& /*entry*/) {}
+  void apply_entry(const InternetFlowEntry& entry) { internet_.add_packets(entry); }
+  void apply_entry(const CpuEntry& entry) { cpu_.add_sample(entry); }
   void apply_entry(const MoverProbeEntry& entry) { traffic_.add_mover_probe(entry); }
   void apply_entry(const ControlEntry& entry) { overhead_.add_control(entry); }
   void apply_entry(const IdleControlEntry& entry) { overhead_.add_idle_control(entry); }
@@ -371,6 +387,9 @@ class Checker::Components {
   FailoverMetrics failovers_{context_};
   LoopMetrics loops_{context_, reachability_};
   MigrationMetrics migrations_{context_};
+  PhaseMetrics phases_{context_};
+  CpuMetrics cpu_{context_};
+  InternetMetrics internet_{context_};
   OverheadMetrics overhead_{context_, convergence_};
 
   std::unordered_map<std::uint64_t, LinkIndex> interface_links_;

@@ -42,6 +42,7 @@ void ConvergenceCheck::add_to_counts(const NodeState& state) {
   ++running_count_;
   if (state.locator_count == 0) ++unaddressed_count_;
   if (state.locator_count > 1) ++moving_count_;
+  if (state.component != kNoPart) ++member_counts_[state.component];
   if (!state.target) return;
   ++component_sizes_[state.target->component];
   ++network_sizes_[{state.target->component, state.target->address.get_network()}];
@@ -52,6 +53,7 @@ void ConvergenceCheck::remove_from_counts(const NodeState& state) {
   --running_count_;
   if (state.locator_count == 0) --unaddressed_count_;
   if (state.locator_count > 1) --moving_count_;
+  if (state.component != kNoPart) decrement_count(member_counts_, state.component);
   if (!state.target) return;
   decrement_count(component_sizes_, state.target->component);
   decrement_count(network_sizes_, {state.target->component, state.target->address.get_network()});
@@ -62,7 +64,8 @@ void ConvergenceCheck::update_node(NodeIndex node) {
   const PartLabel component = context_.mesh.get_component(node);
   const NodeState& previous = nodes_[node];
   NodeState current{context_.mesh.is_running(node), locators.size(), std::nullopt,
-                    previous.locator_change_time};
+                    previous.locator_change_time, component};
+  if (component != previous.component) largest_component_.reset();
   if (component != kNoPart && !locators.empty()) current.target = {component, locators.front().address, node};
   if (current.locator_count != previous.locator_count) {
     last_locator_change_ = current.locator_change_time = context_.clock.now;
@@ -151,12 +154,30 @@ bool ConvergenceCheck::is_reachable() {
   return (unaddressed_count_ == 0 || may_be_exhausted) && !reachability_.find_failure();
 }
 
+void ConvergenceCheck::update_main_conditions(bool are_all_reachable) {
+  if (!largest_component_) {
+    const auto entry =
+        std::ranges::max_element(member_counts_, {}, [](const auto& count) { return count.second; });
+    largest_component_ = entry == member_counts_.end() ? kNoPart : entry->first;
+  }
+  const PartLabel component = *largest_component_;
+  const auto network = network_sizes_.lower_bound({component, {}});
+  const bool has_locators = network != network_sizes_.end() && network->first.first == component;
+  const bool reachable =
+      are_all_reachable || (has_locators && component_sizes_[component] == member_counts_[component] &&
+                            !reachability_.find_failure_in(component));
+  main_reachable_.update_condition(reachable, context_.clock);
+  main_settled_.update_condition(
+      reachable && (!has_locators || network->second == component_sizes_[component]), context_.clock);
+}
+
 void ConvergenceCheck::finish_step() {
   const bool reachable = is_reachable();
   if (reachable) context_.verdicts.route_convergence.add_checks();
   if (reachable && !uses_probes_only()) update_first_reachable_time(context_.clock.now);
   reachable_.update_condition(reachable, context_.clock);
   settled_.update_condition(reachable && has_one_network_per_component(), context_.clock);
+  update_main_conditions(reachable);
 }
 
 void ConvergenceCheck::check_deadlines() {
@@ -283,6 +304,9 @@ void ConvergenceCheck::finish_run(Report& report) {
   report["first_reachable_s"] = first_delay < 0s ? Report() : Report(to_seconds(first_delay));
   report["reachable_s"] = format_interval(context_.clock.last_change, get_reported_start(reachable_));
   report["settled_s"] = format_interval(context_.clock.last_change, get_reported_start(settled_));
+  const Duration main_origin = last_link_up_time_.value_or(context_.clock.last_change);
+  report["main_reachable_s"] = format_interval(main_origin, get_reported_start(main_reachable_));
+  report["main_settled_s"] = format_interval(main_origin, get_reported_start(main_settled_));
   report["unsettled_reason"] = get_reported_start(settled_) ? Report() : Report(describe_unsettled_state());
   report["sampled_probe_failure_count"] = probe_failure_count_;
   check_end_conditions();

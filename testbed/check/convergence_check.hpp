@@ -42,6 +42,7 @@ class ConvergenceCheck {
   /// Evaluates the state after all entries of one instant.
   void finish_step();
   void check_deadlines();
+  void record_link_up() { last_link_up_time_ = context_.clock.now; }
   void record_cold_start() { cold_start_ = get_reported_start(settled_); }
 
   /// Fills every field except `identity_count` and `violation_count`.
@@ -59,6 +60,7 @@ class ConvergenceCheck {
     std::size_t locator_count = 0;
     std::optional<Reachability::Target> target;
     Duration locator_change_time{};
+    PartLabel component = kNoPart;
   };
 
   struct Finding {
@@ -84,6 +86,8 @@ class ConvergenceCheck {
   void add_to_counts(const NodeState& state);
   void remove_from_counts(const NodeState& state);
   bool is_reachable();
+  /// Evaluates the conditions for the largest component. `are_all_reachable` is the result of is_reachable.
+  void update_main_conditions(bool are_all_reachable);
   [[nodiscard]] bool has_one_network_per_component() const {
     return network_sizes_.size() == component_sizes_.size();
   }
@@ -101,6 +105,10 @@ class ConvergenceCheck {
   /// Both count preferred locators.
   std::map<std::pair<PartLabel, PrefixKey>, std::size_t> network_sizes_;
   std::map<PartLabel, std::size_t> component_sizes_;
+  /// Counts all nodes of the true graph.
+  std::map<PartLabel, std::size_t> member_counts_;
+  /// No value after a node has changed its component.
+  std::optional<PartLabel> largest_component_;
   Duration last_locator_change_{};
 
   std::deque<UnansweredProbe> unanswered_probes_;
@@ -118,6 +126,9 @@ class ConvergenceCheck {
 
   ConditionTracker reachable_;
   ConditionTracker settled_;
+  ConditionTracker main_reachable_;
+  ConditionTracker main_settled_;
+  std::optional<Duration> last_link_up_time_;
   std::optional<Duration> cold_start_;
   Duration last_violation_time_ = kDistantPast;
 };

@@ -1,6 +1,7 @@
 #include "check/reachability.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace vento {
 
@@ -142,12 +143,36 @@ bool Reachability::verify_walk(Obligation obligation) {
 
 std::optional<Reachability::Failure> Reachability::find_failure() {
   if (watch_count_ > max_watch_count_) reset_verification();
+  auto failure = verify_obligations({});
+  while (!failure && !deferred_obligations_.empty()) {
+    obligations_.push_back(deferred_obligations_.back());
+    deferred_obligations_.pop_back();
+    failure = verify_obligations({});
+  }
+  if (!failure && max_watch_count_ == SIZE_MAX)
+    max_watch_count_ = 2 * (watch_count_ + kTopLevel * nodes_.size());
+  return failure;
+}
+
+std::optional<Reachability::Failure> Reachability::find_failure_in(PartLabel component) {
+  if (std::exchange(verified_component_, component) != component) {
+    obligations_.insert(obligations_.begin(), deferred_obligations_.begin(), deferred_obligations_.end());
+    deferred_obligations_.clear();
+  }
+  return verify_obligations(component);
+}
+
+std::optional<Reachability::Failure> Reachability::verify_obligations(std::optional<PartLabel> component) {
   while (refill_obligations()) {
     const Obligation obligation = obligations_.back();
     const auto [node, prefix] = obligation;
     obligations_.pop_back();
     const Target* const target = find_target(mesh_.get_component(node), prefix);
     if (target == nullptr) continue;
+    if (component && *component != target->component) {
+      deferred_obligations_.push_back(obligation);
+      continue;
+    }
     const bool has_child_obligations = prefix.get_level() > 0 && (is_watching_within(node, prefix) ||
                                                                   mesh_.get_kernel(node).is_inside(prefix));
     if (prefix.get_level() <= kTopLevel && !verify_walk(obligation)) {
@@ -156,7 +181,6 @@ std::optional<Reachability::Failure> Reachability::find_failure() {
     }
     if (has_child_obligations) push_children(obligation);
   }
-  if (max_watch_count_ == SIZE_MAX) max_watch_count_ = 2 * (watch_count_ + kTopLevel * nodes_.size());
   return std::nullopt;
 }
 

@@ -46,6 +46,8 @@ class Reachability {
 
   /// Returns a pair without a working route, if there is one.
   std::optional<Failure> find_failure();
+  /// The same among the nodes of `component`.
+  std::optional<Failure> find_failure_in(PartLabel component);
 
  private:
   struct Obligation {
@@ -69,6 +71,8 @@ class Reachability {
   [[nodiscard]] bool is_watching_within(NodeIndex node, PrefixKey prefix) const;
   void push_children(Obligation obligation);
   bool verify_walk(Obligation obligation);
+  /// Verifies `obligations_` and all new work. With a `component`, it defers that of the other nodes.
+  std::optional<Failure> verify_obligations(std::optional<PartLabel> component);
 
   const MeshState& mesh_;
   std::set<Target> targets_;
@@ -80,6 +84,9 @@ class Reachability {
 
   /// Unverified work, from the most to the least specific.
   std::vector<Obligation> obligations_;
+  /// None of these is in `verified_component_`, unless its node is dirty.
+  std::vector<Obligation> deferred_obligations_;
+  PartLabel verified_component_ = kNoPart;
   std::vector<NodeIndex> dirty_nodes_;
   std::set<std::pair<PartLabel, PrefixKey>> new_prefixes_;
 };

@@ -41,6 +41,9 @@ class NaiveMesh {
     for (NodeIndex node = 0; node < kNodeCount; ++node) add_locator(node);
   }
 
+  /// Ends the checker's step, at which it also verifies the largest component alone.
+  void advance_time() { time_ += 1us; }
+
   bool get_checker_verdict() { return checker_.get_progress().reachable; }
 
   [[nodiscard]] bool has_present_node() const { return std::ranges::any_of(nodes_, &Node::is_present); }
@@ -119,7 +122,7 @@ class NaiveMesh {
     return {scenario_.links[link].source, scenario_.links[link].target};
   }
 
-  void add_entry(EntryBody body) { checker_.add_entry({0s, std::move(body)}); }
+  void add_entry(EntryBody body) { checker_.add_entry({time_, std::move(body)}); }
 
   void set_route(NodeIndex node, const Prefix& prefix, InterfaceIndex index) {
     nodes_[node].routes[prefix] = index;
@@ -195,6 +198,7 @@ class NaiveMesh {
     return path;
   }
 
+  Duration time_{};
   Random random_;
   Scenario scenario_;
   Checker checker_{scenario_};
@@ -202,12 +206,13 @@ class NaiveMesh {
 };
 
 TEST(ReachabilityTest, AgreesWithANaiveWalkerAfterEveryChange) {
-  constexpr std::uint64_t kSeedCount = 40;
+  constexpr std::uint64_t kSeedCount = 60;
   constexpr int kStepCount = 2000;
   std::uint64_t reachable_count = 0;
   for (std::uint64_t seed = 0; seed < kSeedCount; ++seed) {
     NaiveMesh mesh(seed);
     for (int step = 0; step < kStepCount; ++step) {
+      if (seed >= 40) mesh.advance_time();
       const auto failing_pair = mesh.find_failing_pair();
       // Odd seeds query rarely, so that many changes are verified at once.
       if (mesh.has_present_node() && (seed % 2 == 0 || step % 7 == 0)) {

@@ -20,7 +20,7 @@ class RingFixture : public testing::Test {
   static constexpr GroupId kGroupA = 0xa;
   static constexpr GroupId kGroupB = 0xb;
 
-  RingFixture() {
+  explicit RingFixture(Scenario ring = make_scenario()) : scenario(std::move(ring)) {
     for (NodeIndex node = 0; node < kRingSize; ++node) {
       add_entry(0s, InterfaceEntry{node, kToPrevious, (node + kRingSize - 1) % kRingSize});
       add_entry(0s, InterfaceEntry{node, kToNext, node});
@@ -109,7 +109,7 @@ class RingFixture : public testing::Test {
   void expect_pass() { EXPECT_EQ(report["passed"], true) << format_summary(report); }
   const Report& get_promise(const char* name) { return report["promises"][name]; }
 
-  Scenario scenario = make_scenario();
+  Scenario scenario;
   Checker checker{scenario};
   Report report;
 };

@@ -8,5 +8,7 @@ namespace vento {
 
 /// Writes `route_count_mean`, `route_count_max`, `stretch_mean` and `levels_in_use`.
 void write_route_metrics(const MeshState& mesh, Report& report);
+/// Writes `airtime_stretch_mean` and `gateway_airtime_stretch_mean`.
+void write_airtime_metrics(const MeshState& mesh, Report& report);
 
 }  // namespace vento

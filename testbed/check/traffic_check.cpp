@@ -8,6 +8,9 @@ namespace {
 constexpr double kLossLimitPercent = 1;
 /// The migration window closes this long after the last change of a locator or identity.
 constexpr Duration kMigrationWindowTail = 1s;
+/// Missing packets count for `max_outage_s` without a fault that explains them, if none arrives for this
+/// long.
+constexpr Duration kMinUnexplainedOutage = 1s;
 
 }  // namespace
 
@@ -149,6 +152,14 @@ void TrafficCheck::classify_packets(const QueuedPackets& packets) {
     flow.outage_start = flow.outage_start.value_or(packets.time);
   } else if (sent_count > 0) {
     flow.outage_start.reset();
+  }
+
+  if (flow.gap_start && packets.time - *flow.gap_start > kMinUnexplainedOutage)
+    flow.max_outage = std::max(flow.max_outage, packets.time - *flow.gap_start);
+  if (lost_count + late_count < sent_count || !packets.is_connected) {
+    flow.gap_start.reset();
+  } else if (sent_count > 0) {
+    flow.gap_start = flow.gap_start.value_or(packets.time);
   }
 
   flow.has_delivered |= lost_count + late_count < sent_count;

@@ -55,6 +55,8 @@ class TrafficCheck {
     /// Faults before this time explain no further loss.
     Duration recovery_time = kDistantPast;
     std::optional<Duration> outage_start;
+    /// Since when every packet is missing, for whatever reason.
+    std::optional<Duration> gap_start;
     Duration max_outage{};
     std::uint64_t outage_packet_count = 0;
 

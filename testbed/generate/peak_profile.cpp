@@ -125,10 +125,7 @@ std::map<Edge, double> sum_flow_rates(const Scenario& scenario) {
   // A further vertex, next to every gateway, is the target of the internet flows.
   AdjacencyLists adjacency = build_initial_adjacency(scenario);
   const Vertex upstream = adjacency.size();
-  adjacency.emplace_back();
-  for (NodeIndex node = 0; node < upstream; ++node) {
-    if (scenario.nodes[node].is_gateway) adjacency[upstream].push_back(node);
-  }
+  adjacency.push_back(list_gateways(scenario));
   std::map<Vertex, std::vector<ScenarioFlow>> flows_by_target;
   for (const ScenarioFlow& flow : scenario.flows)
     flows_by_target[flow.is_internet ? upstream : flow.target].push_back(flow);

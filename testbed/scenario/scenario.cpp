@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <algorithm>
 #include <array>
 #include <fstream>
 #include <set>
@@ -137,6 +136,14 @@ std::string read_file(const std::filesystem::path& path) {
 
 }  // namespace
 
+std::vector<NodeIndex> list_gateways(const Scenario& scenario) {
+  std::vector<NodeIndex> gateways;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (scenario.nodes[node].is_gateway) gateways.push_back(node);
+  }
+  return gateways;
+}
+
 Scenario parse_scenario(std::string_view text) {
   const nlohmann::json document = parse_json(text);
   const JsonField root(document);
@@ -153,7 +160,7 @@ Scenario parse_scenario(std::string_view text) {
       field["segment"].throw_error("has another link between the same nodes");
   }
   scenario.segments = parse_segments(root["segments"]);
-  const bool has_gateway = std::ranges::any_of(scenario.nodes, &ScenarioNode::is_gateway);
+  const bool has_gateway = !list_gateways(scenario).empty();
   for (const JsonField& flow : root["flows"].get_elements(kMaxFlowCount)) {
     scenario.flows.push_back(parse_flow(node_index, flow, has_gateway));
   }

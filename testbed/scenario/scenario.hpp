@@ -133,6 +133,8 @@ struct Scenario {
   std::vector<ScenarioSegment> segments;
 };
 
+std::vector<NodeIndex> list_gateways(const Scenario& scenario);
+
 /// Returns the name used in files, such as "link_up".
 std::string_view get_operation_name(OperationKind kind);
 inline bool is_link_operation(OperationKind kind) { return kind >= OperationKind::kLinkDown; }

@@ -2,11 +2,8 @@
 
 namespace vento::sim {
 
-GatewayChoice::GatewayChoice(Mesh& mesh) : mesh_(mesh), choices_(mesh.get_hosts().size()) {
-  for (NodeIndex node = 0; node < choices_.size(); ++node) {
-    if (mesh.get_scenario().nodes[node].is_gateway) gateways_.push_back(node);
-  }
-}
+GatewayChoice::GatewayChoice(Mesh& mesh)
+    : mesh_(mesh), gateways_(list_gateways(mesh.get_scenario())), choices_(mesh.get_hosts().size()) {}
 
 std::optional<NodeIndex> GatewayChoice::select_gateway(NodeIndex client) {
   Choice& choice = choices_[client];
