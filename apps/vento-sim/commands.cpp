@@ -19,6 +19,7 @@ void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.max_expiry_delay = overrides.max_expiry_delay.value_or(settings.max_expiry_delay);
   settings.max_activation_delay = overrides.max_activation_delay.value_or(settings.max_activation_delay);
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
+  settings.has_unlimited_cold_start |= overrides.has_unlimited_cold_start;
   settings.configures_rates = overrides.configures_rates;
   settings.thread_count = overrides.thread_count;
   if (overrides.lease_seconds) settings.lease_duration = 1s * *overrides.lease_seconds;

@@ -14,6 +14,7 @@ struct SettingOverrides {
   std::optional<Duration> max_expiry_delay;
   std::optional<Duration> max_activation_delay;
   std::optional<Duration> settle_timeout;
+  bool has_unlimited_cold_start = false;
   bool configures_rates = false;
   std::uint32_t thread_count = 1;
 };

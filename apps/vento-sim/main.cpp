@@ -63,6 +63,8 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                      "Kernels activate new locators up to this late (default 0)");
   add_seconds_option(command, "--settle-timeout-s", overrides.settle_timeout,
                      "Fail if the cold start takes longer (default 120)");
+  command.add_flag("--unlimited-cold-start", overrides.has_unlimited_cold_start,
+                   "Apply cpu_mips only from time 0");
   command.add_flag("--configure-rates", overrides.configures_rates,
                    "Tell each daemon the rates of its links");
   add_integer_option(command, "--threads", overrides.thread_count, 1, 64,
@@ -221,7 +223,8 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
                                                {"move-timeouts", TrialKind::kMoveTimeouts},
                                                {"move-restarts", TrialKind::kMoveRestarts},
                                                {"failed-removals", TrialKind::kFailedRemovals},
-                                               {"radio", TrialKind::kRadio}};
+                                               {"radio", TrialKind::kRadio},
+                                               {"slow-cpus", TrialKind::kSlowCpus}};
   command
       .add_option_function<std::string>(
           "--kind",

@@ -118,6 +118,22 @@ void add_radio_links(Scenario& scenario, Random& random) {
     add_marginal_links(scenario, draw_between(random, 1, 1 + node_count / 7), random);
 }
 
+void add_slow_cpus(Scenario& scenario, Random& random) {
+  // Four times what a busy neighbor costs, so that every node could keep up.
+  constexpr double kMinMipsPerNeighbor = 4;
+  const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+  const double slow_percent = draw_element(random, std::array{5, 30, 100});
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    const double cpu_mips = draw_chance(random, slow_percent)
+                                ? draw_element(random, std::array{15, 40, 100})
+                                : draw_element(random, std::array{250, 400, 10'000});
+    scenario.nodes[node].cpu_mips =
+        std::max(cpu_mips, kMinMipsPerNeighbor * static_cast<double>(adjacency[node].size()));
+  }
+  for (std::uint32_t id = std::ranges::max(scenario.links, {}, &ScenarioLink::segment).segment; id > 0; --id)
+    scenario.segments.push_back({id, 1000.0 * draw_between(random, 15, 150)});
+}
+
 void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
   using enum FaultTarget;
   using enum FaultPattern;
@@ -172,12 +188,13 @@ Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kin
               draw_between(random, is_large ? kMinLargeMeshNodeCount : kMinTrialNodeCount, max_node_count),
               targets_moves ? 2 : 1, random);
   add_bypass_links(scenario, random);
-  const double impaired_percent =
-      kind == TrialKind::kRadio ? 0 : draw_element(random, std::array{0, 0, 10, 50});
+  const bool has_radio_links = kind == TrialKind::kRadio || kind == TrialKind::kSlowCpus;
+  const double impaired_percent = has_radio_links ? 0 : draw_element(random, std::array{0, 0, 10, 50});
   for (ScenarioLink& link : scenario.links) {
     if (draw_chance(random, impaired_percent)) impair_link(link, random);
   }
-  if (kind == TrialKind::kRadio) add_radio_links(scenario, random);
+  if (has_radio_links) add_radio_links(scenario, random);
+  if (kind == TrialKind::kSlowCpus) add_slow_cpus(scenario, random);
   const NodeList initial_nodes = add_late_starts(scenario, random);
   add_uneven_flows(scenario, initial_nodes, kFlowCount, kFlowRatePps, random);
   // A later `restore_state` brings back this state, stale by then.

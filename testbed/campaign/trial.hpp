@@ -37,6 +37,8 @@ enum class TrialKind : std::uint8_t {
   kFailedRemovals,
   /// kMixed on radio links, with marginal links and shared segments. Some meshes exceed `max_node_count`.
   kRadio,
+  /// kMixed on radio links and shared segments, with slow and unequal CPUs.
+  kSlowCpus,
 };
 
 /// A fault whose time and target are known only during the run.

@@ -32,7 +32,8 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
       network_(network),
       random_(derive_random(settings_.seed, RandomStream::kHost, scenario_id_)),
       clock_(random_),
-      cpu_(index, input.scenario.nodes[index].cpu_mips, scheduler, recorder, [this] { poll_node(); }),
+      cpu_(index, settings_.has_unlimited_cold_start ? 0 : input.scenario.nodes[index].cpu_mips, scheduler,
+           recorder, [this] { poll_node(); }),
       kernel_(index, recorder),
       expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)),
       daemon_interface_count_(network.count_daemon_interfaces(index)) {

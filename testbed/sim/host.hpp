@@ -43,6 +43,8 @@ class Host final : public NetworkListener {
   void handle_carrier_change(InterfaceIndex index) override;
   /// Passes the running node to `command`, as the control socket does, and schedules a poll.
   void run_command(const std::function<void(Node&)>& command);
+  /// See Settings::has_unlimited_cold_start.
+  void limit_cpu(double cpu_mips) { cpu_.set_limit(cpu_mips); }
   /// Notes that the kernel sent a user packet on the interface `index`.
   void count_user_packet(InterfaceIndex index);
   void handle_datagram(const RoutedDatagram& datagram) override;

@@ -34,6 +34,8 @@ class ModelCpu {
   [[nodiscard]] bool is_limited() const { return cpu_mips_ > 0; }
   [[nodiscard]] bool is_full(InputQueue queue) const;
 
+  /// Requires an unlimited CPU.
+  void set_limit(double cpu_mips) { cpu_mips_ = cpu_mips; }
   /// Delays all later steps.
   void add_work(Activity activity, Instructions instructions);
   /// Requires is_limited().

@@ -21,6 +21,7 @@ Settings parse_settings(std::string_view text) {
   settings.false_suspicion_interval =
       field["false_suspicion_interval_s"].get_duration(settings.false_suspicion_interval);
   settings.link_stall_time = field["link_stall_s"].get_duration(settings.link_stall_time);
+  settings.has_unlimited_cold_start = field["unlimited_cold_start"].get_bool(false);
   if (const JsonField time = field["max_merge_time_s"]; time.is_present())
     settings.max_merge_time = time.get_duration({});
   if (const JsonField sizes = field["group_sizes"]; sizes.is_present()) {
@@ -54,6 +55,7 @@ std::string format_run_input(const RunInput& input) {
       {"max_removal_delay_s", to_seconds(input.settings.max_removal_delay)},
       {"link_stall_s", to_seconds(input.settings.link_stall_time)},
       {"false_suspicion_interval_s", to_seconds(input.settings.false_suspicion_interval)}};
+  if (input.settings.has_unlimited_cold_start) document["simulator"]["unlimited_cold_start"] = true;
   if (const auto time = input.settings.max_merge_time)
     document["simulator"]["max_merge_time_s"] = to_seconds(*time);
   document.update(nlohmann::ordered_json::parse(format_scenario(input.scenario)));

@@ -31,6 +31,8 @@ struct Settings {
   std::optional<Duration> max_merge_time;
   /// The run fails if the initial topology has not settled by then.
   Duration settle_timeout = 120s;
+  /// The nodes get their `cpu_mips` only at time 0, so that a mesh which cannot start on them can be tested.
+  bool has_unlimited_cold_start = false;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
   bool configures_rates = false;
   /// See LinkConfig::idle_interval_scale.

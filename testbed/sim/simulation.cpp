@@ -96,6 +96,9 @@ void Simulation::run_cold_start() {
 void Simulation::run_events() {
   time_zero_ = mesh_.get_time();
   mesh_.get_recorder().record_entry(TimeZeroEntry{});
+  for (NodeIndex node = 0; input_.settings.has_unlimited_cold_start && node < mesh_.get_hosts().size();
+       ++node)
+    mesh_.get_host(node).limit_cpu(input_.scenario.nodes[node].cpu_mips);
   const ScenarioEvent* merge_event = nullptr;
   for (const ScenarioEvent& event : input_.scenario.events) {
     if (event.at <= input_.settings.max_merge_time.value_or(Duration::max())) merge_event = &event;
