@@ -16,7 +16,8 @@ TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 	libfaketime iputils-ping iperf3 curl procps chromium chromium-driver python3-selenium fonts-dejavu-core \
 	busybox qemu-user systemd bind9-dnsutils dnsmasq-base protobuf-compiler
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
-	libtool linux-libc-dev-mips-cross linux-libc-dev-arm64-cross
+	libtool gcc-mipsel-linux-gnu linux-libc-dev-mips-cross linux-libc-dev-mipsel-cross linux-libc-dev-armel-cross \
+	linux-libc-dev-arm64-cross
 MODEL_PACKAGES := spin gcc libc6-dev
 BENCH_PACKAGES := babeld bird2 yggdrasil
 

@@ -1,6 +1,6 @@
 # Toolchain of the router build
 
-**Problem.** `ventod` must be a static big-endian MIPS program of at most 2.5 MB, built from Debian packages only.
+**Problem.** `ventod` must be a static big-endian MIPS program of at most 2.5 MB (now 3 MB), built from Debian packages only.
 
 | Option | Result |
 |---|---|
@@ -17,6 +17,37 @@ The cost is a download of LLVM's source and about 8 CPU minutes for the two sysr
 - The first mixed mesh passed on aarch64 and ended as 21 networks on MIPS: the emulated daemons sent, but received nothing.
   qemu 7.2 converts a received `sin6_scope_id` with a 16-bit swap, so a big-endian guest reads `index << 16`.
   The daemon now accepts that form when the index names no interface.
+
+## Speed
+
+All figures are user instructions of little-endian MIPS32r2 under qemu-user.
+
+**Curve arithmetic.** Clang's scheduler interleaves the ten sums of a field multiplication, and MIPS has one accumulator: `fe25519_mul` had 90 `madd`
+instructions, 1,062 moves to or from the accumulator, and 776 loads and stores. The first guess, that `-Os` was the cause, was wrong.
+
+| Compiler of the two curve files | Signature, millions | Verification | X25519 |
+|---|--:|--:|--:|
+| Clang `-Os` (before) | 1.54 | 4.83 | 4.20 |
+| Clang `-O2` | 1.52 | 4.81 | 4.19 |
+| Clang `-Os`, `-march=mips2`, which has no `madd` | 1.40 | 4.46 | 3.87 |
+| Clang `-Os`, `-mllvm -pre-RA-sched=list-hybrid` | 0.83 | 2.37 | 2.05 |
+| GCC 12 `-O2` | 0.72 | 1.88 | 1.69 |
+| GCC 12 `-Os` (chosen) | 0.58 | 1.36 | 1.23 |
+
+Compiling all of libsodium with GCC raised SipHash, which runs for each packet, from 845 to 1,097 instructions, so only those two files use it.
+On ARMv7, Clang needs 0.54 and 1.31 million, and stays.
+
+**Optimization level.** A hub with 20 leaves at the protocol of `ed31dc0`, in thousands of instructions per received packet. The three builds ran side by side, three times.
+
+| Build | `ventod`, MB | Busy leaves | Return after 10 s |
+|---|--:|--:|--:|
+| `-Oz` (before) | 2.38 | 61.8 to 62.8 | 101 to 111 |
+| `-Os`, and `-Oz` for six rarely run modules (chosen) | 2.71 | 52.4 to 52.8 | 88 to 96 |
+| `-O2`, and `-Oz` for those | 3.22 | 46.0 to 46.7 | 77 to 83 |
+
+`-O2` exceeds the 3 MB of free flash. `-O2` for only the link, routing, group and node modules took 2.89 MB and, in one run, gained no more than `-Os`
+throughout (2.85 MB), since the daemon's own loop was a large part of the cost. What remained in that run: `memcpy`, `memcmp` and `memset` 21%, which Clang
+rarely inlines on MIPS, SipHash 7%, and software floating point and 64-bit division at least 6%.
 
 ## Other limits of qemu-user
 

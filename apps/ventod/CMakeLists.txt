@@ -25,3 +25,8 @@ if(NOT VENTO_SANITIZE AND NOT CMAKE_CROSSCOMPILING)
       vento_directory vento_tunnel vento_consensus vento_coordinator vento_placement vento_migration vento_node
     APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:Release>:-Os>)
 endif()
+
+# The router builds use -Os. These modules are large and run rarely. See journal/router-toolchain.md.
+cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
+  TARGET vento_config vento_control vento_gateway vento_state vento_topology vento_tunnel vento_ventoctl
+  APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:MinSizeRel>:-Oz>)

@@ -11,7 +11,12 @@ from vento_lab.runner import RunOptions, run_scenario
 
 DIST_DIRECTORY = Path(__file__).parents[2] / "build/dist"
 # The 24Kc, the core of most MIPS routers, has no floating-point unit.
-EMULATORS = {"mips": ["qemu-mips", "-cpu", "24Kc"], "aarch64": ["qemu-aarch64", "-cpu", "cortex-a53"]}
+EMULATORS = {
+    "mips": ["qemu-mips", "-cpu", "24Kc"],
+    "mipsel": ["qemu-mipsel", "-cpu", "24Kc"],
+    "arm": ["qemu-arm", "-cpu", "cortex-a9,vfp=off,neon=off"],
+    "aarch64": ["qemu-aarch64", "-cpu", "cortex-a53"],
+}
 
 
 class MixedVentod(Ventod):
@@ -30,14 +35,20 @@ class MixedVentod(Ventod):
 
 
 @pytest.mark.parametrize(
-    "architecture, machine", [("mips", "32-bit MSB executable, MIPS"), ("aarch64", "aarch64")]
+    "architecture, machine",
+    [
+        ("mips", "32-bit MSB executable, MIPS"),
+        ("mipsel", "32-bit LSB executable, MIPS"),
+        ("arm", "32-bit LSB executable, ARM"),
+        ("aarch64", "aarch64"),
+    ],
 )
 def test_daemon_is_static_stripped_and_small(architecture, machine):
     path = DIST_DIRECTORY / architecture / "ventod"
     description = subprocess.check_output(["file", "--brief", path], text=True)
     for attribute in (machine, "statically linked", ", stripped"):
         assert attribute in description
-    assert path.stat().st_size <= 2_500_000
+    assert path.stat().st_size <= 3_000_000
 
 
 @pytest.mark.parametrize("architecture", EMULATORS)

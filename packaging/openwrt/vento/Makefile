@@ -16,7 +16,7 @@ define Package/vento
   CATEGORY := Network
   SUBMENU := Routing and Redirection
   TITLE := Hierarchical mesh addressing and routing daemon
-  DEPENDS := @IPV6 @(mips||aarch64) +kmod-nf-conntrack-netlink +kmod-nft-core +kmod-nft-fib +kmod-nft-nat +kmod-tun +kmod-vxlan
+  DEPENDS := @IPV6 @(mips||mipsel||arm_v7||aarch64) +kmod-nf-conntrack-netlink +kmod-nft-core +kmod-nft-fib +kmod-nft-nat +kmod-tun +kmod-vxlan
 endef
 
 define Package/vento/description
