@@ -22,6 +22,8 @@ constexpr Duration kShutdownTimeout = 2s;
 constexpr Duration kFirstInterfaceTimeout = 30s;
 /// Exceeds the 1 s by which the kernel's lifetime of a locator is rounded down.
 constexpr Duration kExpiryLogMargin = 2s;
+/// Some components have timers that request no wakeup of their own.
+constexpr Duration kMaxFullPollInterval = 200ms;
 
 FileDescriptor open_signal_descriptor() {
   sigset_t signals;
@@ -69,15 +71,18 @@ Daemon::Daemon(CommandLine command_line, Config config)
                    logger_) {
   apply_config(started_at_, config_);
   name_conflict_table_.restore_conflict();
-  event_loop_.set_watch(signals_.get(), POLLIN, [this] { handle_signals(); });
-  // A packet can arrive together with the notification that makes its interface usable.
-  const auto receive_input = [this] {
+  event_loop_.set_watch(
+      signals_.get(), POLLIN, [this] { handle_signals(); }, EventPriority::kKernel);
+  const auto receive_notifications = [this] {
     kernel_.receive_notifications(read_clock());
     link_driver_.update_interfaces(read_clock(), config_);
-    link_driver_.receive_packets();
+    full_poll_time_ = {};
   };
-  event_loop_.set_watch(kernel_.get_descriptor(), POLLIN, receive_input);
-  event_loop_.set_watch(link_socket_.get_descriptor(), POLLIN, receive_input);
+  event_loop_.set_watch(kernel_.get_descriptor(), POLLIN, receive_notifications, EventPriority::kKernel);
+  event_loop_.set_watch(
+      link_socket_.get_descriptor(), POLLIN,
+      [this, receive_notifications] { link_driver_.receive_packets(receive_notifications); },
+      EventPriority::kLink);
 }
 
 Node Daemon::create_node() {
@@ -219,12 +224,26 @@ void Daemon::run_until_stopped() {
   service_notifier_.send_state("READY=1");
   while (shutdown_deadline_ == kNever ||
          (!node_.is_shutdown_complete() && read_clock() < shutdown_deadline_)) {
-    event_loop_.dispatch_events(get_next_deadline());
-    poll_components();
+    const bool has_other_event = event_loop_.dispatch_events(
+        std::min({host_deadline_, node_.get_next_deadline(), tunnel_guard_.get_next_deadline()}));
+    if (has_other_event || !try_poll_links()) poll_components();
   }
   state_store_.flush_state();
   report_state_error();
   logger_.log_event({"stopped", "routes stay in the kernel, and locators stay until their leases expire"});
+}
+
+// Most iterations only answer a probe or send one.
+bool Daemon::try_poll_links() {
+  const Instant now = read_clock();
+  if (now >= std::min(full_poll_time_, tunnel_guard_.get_next_deadline())) return false;
+  stall_prober_.receive_answers(now);
+  packets_.clear();
+  if (!node_.try_poll_links(now, packets_)) return false;
+  kernel_.get_neighbor_cache().apply_changes(now, node_.get_link_layer().take_neighbor_entry_changes());
+  link_driver_.send_packets(packets_);
+  stall_prober_.send_probes(now);
+  return true;
 }
 
 void Daemon::poll_components() {
@@ -246,6 +265,8 @@ void Daemon::poll_components() {
   service_notifier_.poll(now);
   logger_.poll();
   poll_state_store(now);
+  host_deadline_ = get_host_deadline();
+  full_poll_time_ = std::min(host_deadline_, now + kMaxFullPollInterval);
 }
 
 void Daemon::poll_probers() {
@@ -352,13 +373,12 @@ void Daemon::report_state_error() {
   if (!error.empty()) logger_.log_warning("state-dir: " + error);
 }
 
-Instant Daemon::get_next_deadline() const {
-  return std::min({node_.get_next_deadline(), kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
+Instant Daemon::get_host_deadline() const {
+  return std::min({kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
                    tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
                    state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
                    mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
-                   tunnel_guard_.get_next_deadline(), dns_server_.get_next_deadline(), next_expiry_log_time_,
-                   shutdown_deadline_});
+                   dns_server_.get_next_deadline(), next_expiry_log_time_, shutdown_deadline_});
 }
 
 }  // namespace vento

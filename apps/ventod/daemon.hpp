@@ -34,6 +34,8 @@ class Daemon {
   void wait_for_first_interface();
   /// Returns false after a failed kernel change.
   bool poll_kernel();
+  /// Returns false if more than the link layer has work.
+  bool try_poll_links();
   void poll_components();
   void poll_probers();
   void apply_output(Output output);
@@ -44,7 +46,8 @@ class Daemon {
   void store_name_conflict();
   void poll_state_store(Instant now);
   void report_state_error();
-  [[nodiscard]] Instant get_next_deadline() const;
+  /// Returns the earliest deadline of the components that link packets do not affect.
+  [[nodiscard]] Instant get_host_deadline() const;
 
   const CommandLine command_line_;
   /// The value of `lan-interface`, which may be an alternative name. `config_` has the primary name.
@@ -82,6 +85,10 @@ class Daemon {
   bool is_identity_log_stale_ = false;
   bool has_stored_name_ = false;
   Instant next_expiry_log_time_ = kNever;
+  /// The result of get_host_deadline after the latest poll_components, and when the next call of that is due.
+  Instant host_deadline_{};
+  Instant full_poll_time_{};
+  std::vector<Packet> packets_;
   Instant shutdown_deadline_ = kNever;
 };
 

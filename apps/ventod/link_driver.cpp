@@ -12,7 +12,9 @@ namespace {
 
 constexpr Duration kSampleInterval = 1500ms;
 /// A flood must not starve the timers and the other descriptors.
-constexpr int kMaxPacketsPerDispatch = 2048;
+constexpr std::size_t kMaxPacketsPerDispatch = 2048;
+/// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
+constexpr Duration kMaxFloodBacklog = 100ms;
 /// Holds about a thousand echo requests.
 constexpr int kEchoBufferSize = 512 << 10;
 
@@ -81,33 +83,69 @@ void LinkDriver::deactivate_interface(Instant now, InterfaceIndex index, std::st
   link_layer_.remove_interface(now, index);
 }
 
-void LinkDriver::receive_packets() {
-  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
-    const std::optional<Datagram> packet = socket_.receive_packet();
-    if (!packet) return;
-    auto entry = active_interfaces_.find(packet->interface_index);
-    // qemu-user 7.2 byte-swaps a received scope ID as 16 bits, so a big-endian guest reads the index shifted.
-    if (std::endian::native == std::endian::big && (packet->interface_index & 0xffff) == 0 &&
-        entry == active_interfaces_.end()) {
-      entry = active_interfaces_.find(packet->interface_index >> 16);
-    }
-    if (entry == active_interfaces_.end()) continue;
-    if (packet->source == entry->second.config.link_local_address) {
+void LinkDriver::receive_packets(std::function<void()> update_interfaces) {
+  if (backlog_time_ != kNever) return;
+  for (std::size_t count = 0; count < kMaxPacketsPerDispatch; count += kMaxDatagramsPerCall) {
+    const std::span<const Datagram> packets = socket_.receive_packets();
+    for (const Datagram& packet : packets) receive_packet(packet, update_interfaces);
+    unread_since_ = packets.size() < kMaxDatagramsPerCall ? kNever : packets.back().arrival_time;
+    if (unread_since_ == kNever) return;
+  }
+}
+
+void LinkDriver::receive_packet(Datagram packet, std::function<void()>& update_interfaces) {
+  auto entry = active_interfaces_.find(packet.interface_index);
+  // qemu-user 7.2 byte-swaps a received scope ID as 16 bits, so a big-endian guest reads the index shifted.
+  if (std::endian::native == std::endian::big && (packet.interface_index & 0xffff) == 0 &&
+      entry == active_interfaces_.end()) {
+    packet.interface_index >>= 16U;
+    entry = active_interfaces_.find(packet.interface_index);
+  }
+  if (entry == active_interfaces_.end() && update_interfaces) {
+    std::exchange(update_interfaces, nullptr)();
+    entry = active_interfaces_.find(packet.interface_index);
+  }
+  const Instant now = read_clock();
+  bool is_useful = false;
+  if (entry != active_interfaces_.end()) {
+    if (packet.source == entry->second.config.link_local_address) {
       entry->second.firewall_state = "open";
-    } else if (const Instant now = read_clock(); tunnel_guard_.admit_packet(now, *packet)) {
-      link_layer_.receive_packet(now, entry->first, packet->source, packet->payload,
-                                 now - packet->arrival_time);
+    } else if (tunnel_guard_.admit_packet(now, packet)) {
+      is_useful = link_layer_.receive_packet(now, entry->first, packet.source, packet.payload,
+                                             now - packet.arrival_time);
     }
+  }
+  if (!flood_limiter_.record_packet(now, packet.arrival_time, PacketClass::classify_packet(packet),
+                                    is_useful))
+    return;
+  apply_sampling_ratios();
+  if (now - packet.arrival_time > kMaxFloodBacklog) socket_.discard_received_packets();
+}
+
+void LinkDriver::apply_sampling_ratios() {
+  const LinkSocket::SamplingRatios ratios = flood_limiter_.list_sampling_ratios();
+  socket_.set_sampling_ratios(ratios);
+  for (const auto& [packet_class, ratio] : ratios) {
+    if (const ActiveInterface* interface = find_interface(packet_class.interface_index))
+      logger_.log_warning(
+          fmt::format("{} is flooded with repeated or invalid link packets; check it for a layer 2 loop",
+                      interface->name));
   }
 }
 
 void LinkDriver::send_packets(const std::vector<Packet>& packets) {
+  send_batch_.clear();
   for (const Packet& packet : packets) {
-    const ActiveInterface* interface = find_interface(packet.interface_index);
-    // The link layer treats a failed send like any other loss.
-    if (interface != nullptr && socket_.send_packet(packet, interface->config.link_local_address) != 0)
-      ++send_failure_count_;
+    if (const ActiveInterface* interface = find_interface(packet.interface_index))
+      send_batch_.push_back(
+          {packet.interface_index, interface->config.link_local_address, packet.destination, packet.payload});
   }
+  // The link layer treats a failed send like any other loss.
+  send_failure_count_ += socket_.send_packets(send_batch_);
+  // Packets that became due later wait for the input, which may acknowledge what they would repeat.
+  backlog_time_ = std::min(backlog_time_, link_layer_.get_current_time());
+  if (packets.size() < kMaxPacketsPerPoll || link_layer_.get_next_deadline() > backlog_time_)
+    backlog_time_ = kNever;
 }
 
 void LinkDriver::probe_firewall() {
@@ -131,7 +169,7 @@ void LinkDriver::probe_firewall() {
 }
 
 void LinkDriver::report_echo_replies() {
-  for (int count = 0; count < kMaxPacketsPerDispatch; ++count) {
+  for (std::size_t count = 0; count < kMaxPacketsPerDispatch; ++count) {
     std::array<std::uint8_t, sizeof(icmp6_hdr) + 1> buffer{};
     const std::optional<Datagram> request = receive_datagram(echo_socket_, buffer);
     if (!request) return;
@@ -157,6 +195,7 @@ bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
 void LinkDriver::poll(Instant now) {
   if (now < get_next_deadline()) return;
   sample_at_ = now + kSampleInterval;
+  if (flood_limiter_.poll(std::min(now, unread_since_))) apply_sampling_ratios();
   report_echo_replies();
   try {
     const auto counters = read_interface_counters();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "config/config.hpp"
+#include "flood_limiter.hpp"
 #include "kernel/interface_table.hpp"
 #include "link/link_layer.hpp"
 #include "logger.hpp"
@@ -32,7 +33,11 @@ class LinkDriver {
 
   /// Passes the interface table's changes to the link layer.
   void update_interfaces(Instant now, const Config& config);
-  void receive_packets();
+  /// Does nothing while the packets that were due at the latest poll of the link layer are not all sent.
+  /// `update_interfaces` runs at most once, before a packet of an unknown interface, which can arrive just
+  /// after the notification that makes the interface usable.
+  void receive_packets(std::function<void()> update_interfaces = {});
+  /// Sends the result of the latest poll of the link layer.
   void send_packets(const std::vector<Packet>& packets);
   /// Tests whether the firewall lets link packets through, on each interface that has no neighbor.
   void probe_firewall();
@@ -50,6 +55,8 @@ class LinkDriver {
  private:
   void activate_interface(Instant now, const MeshInterface& interface, const Config& config);
   void deactivate_interface(Instant now, InterfaceIndex index, std::string_view reason);
+  void receive_packet(Datagram packet, std::function<void()>& update_interfaces);
+  void apply_sampling_ratios();
   /// Tells the link layer of the kernel's replies to the neighbors' probes. As user traffic, they would cause
   /// further probes.
   void report_echo_replies();
@@ -62,6 +69,12 @@ class LinkDriver {
   std::map<InterfaceIndex, ActiveInterface> active_interfaces_;
   /// Gets a copy of each echo request, and is read with the transmit counters.
   FileDescriptor echo_socket_;
+  FloodLimiter flood_limiter_;
+  std::vector<Datagram> send_batch_;
+  /// The time of the poll that left due packets unsent, if any of those are still due.
+  Instant backlog_time_ = kNever;
+  /// The socket may hold packets that arrived after this time.
+  Instant unread_since_ = kNever;
   Instant sampled_at_;
   Instant sample_at_;
   std::uint64_t send_failure_count_ = 0;

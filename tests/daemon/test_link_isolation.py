@@ -1,11 +1,14 @@
 """A fault or a flood on one interface does not affect the other interfaces."""
 
 import re
+import signal
 import socket
 import time
+from contextlib import closing
 
 import pytest
 from daemon_network import LINK_PORT, start_mesh, wait_until
+from vento_lab.background import BackgroundLoop
 
 IPV6_FREEBIND = 78
 
@@ -42,6 +45,44 @@ def test_unauthenticated_sources_do_not_block_a_tunnel_peer(network):
     wait_until(lambda: router.get_counter("malformed_packets") >= 4096)
     peer.start_daemon()
     wait_until(lambda: router.get_report("neighbors"), 10)
+
+
+def read_receive_drop_count(host):
+    return int(re.search(r"Udp6RcvbufErrors\s+(\d+)", host.run_command("cat /proc/net/snmp6").stdout)[1])
+
+
+def test_layer_2_loop_does_not_starve_the_other_interfaces_of_a_slow_router(network):
+    left, router, right = network.add_chain(3)
+    station = network.add_host()
+    switch = network.add_segment([router, station])
+    start_mesh([left, router, right, station])
+    switch.run_command("ip link add loop0 master segment type veth peer name loop1")
+    switch.run_command("ip link set loop1 master segment")
+    for name in ("loop0", "loop1"):
+        switch.run_command(f"tc qdisc add dev {name} root tbf rate 30mbit burst 3000 limit 200000")
+        switch.run_command(f"ip link set {name} up")
+    # These packets stay in the loop. The hellos of the daemons may be seconds away.
+    with station.namespace.enter(), socket.socket(socket.AF_INET6, socket.SOCK_DGRAM) as sender:
+        index = socket.if_nametoindex(f"mesh1-{switch.name}")
+        for _ in range(200):
+            sender.sendto(bytes(40), ("ff02::7665:6e74", LINK_PORT, 0, index))
+    wait_until(lambda: any("is flooded" in warning for warning in router.get_events("warning")), 10)
+    time.sleep(1)
+    drop_count = read_receive_drop_count(router)
+
+    def pause_router():
+        router.daemon.send_signal(signal.SIGSTOP)
+        time.sleep(0.5)
+        router.daemon.send_signal(signal.SIGCONT)
+
+    with closing(BackgroundLoop(pause_router, 0.005)) as loop:
+        result = left.run_command(f"ping -nq -c 100 -i 0.05 {right.get_locator()}")
+        loop.check_health()
+    assert " 100 received" in result.stdout
+    assert read_receive_drop_count(router) == drop_count
+    assert not left.get_events("neighbor_lost") and not right.get_events("neighbor_lost")
+    switch.run_command("ip link delete loop0")
+    wait_until(lambda: left.send_ping(station.get_locator()))
 
 
 def stop_transmit_queue(host, interface):

@@ -126,25 +126,22 @@ void LinkLayer::remove_interface(Instant now, InterfaceIndex index) {
   state_->erase_interface(index, true);
 }
 
-void LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
+bool LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
                                Duration socket_delay) {
   state_->now = now;
   Interface* interface = state_->find_interface(index);
-  if (interface == nullptr) {
-    return;
-  }
+  if (interface == nullptr) return false;
   LinkCounters& counters = state_->context.local.counters;
   ++counters.received_packet_count;
   counters.received_byte_count += payload.size() + kPacketOverhead;
   const PeerKey key{index, source};
   const std::optional<PacketFields> fields = state_->validate_packet(key, payload);
-  if (fields && (state_->peers.size() < kMaxPeerCount || state_->peers.contains(key))) {
-    Peer& peer = state_->peers.try_emplace(key, key, *interface, state_->context).first->second;
-    // Kernel timestamps follow the wall clock, so a value out of range means that the clock stepped.
-    const bool is_plausible =
-        socket_delay > Duration::zero() && socket_delay < link_detail::kMaxEncodedAckDelay;
-    peer.receive_packet(now, is_plausible ? now - socket_delay : now, *fields);
-  }
+  if (!fields || (state_->peers.size() >= kMaxPeerCount && !state_->peers.contains(key))) return false;
+  Peer& peer = state_->peers.try_emplace(key, key, *interface, state_->context).first->second;
+  // Kernel timestamps follow the wall clock, so a value out of range means that the clock stepped.
+  const bool is_plausible =
+      socket_delay > Duration::zero() && socket_delay < link_detail::kMaxEncodedAckDelay;
+  return peer.receive_packet(now, is_plausible ? now - socket_delay : now, *fields);
 }
 
 bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const {
@@ -159,8 +156,6 @@ bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const 
 void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->now = now;
   link_detail::PeerContext& context = state_->context;
-  // Bounds the memory that a hub's burst takes. The other peers stay due for the next poll.
-  constexpr std::size_t kMaxPacketsPerPoll = 64;
   const std::size_t packet_limit = packets.size() + kMaxPacketsPerPoll;
   while (Peer* peer = context.timers.find_expired(now)) {
     if (!peer->poll(now, packets)) {

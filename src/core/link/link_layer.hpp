@@ -40,7 +40,8 @@ class LinkLayer {
   void remove_interface(Instant now, InterfaceIndex index);
   /// `socket_delay` is the time since the kernel received the packet. Without it, packets that are read in
   /// one batch make the link look faster than it is.
-  void receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
+  /// Returns false if the packet was invalid, a duplicate, or a repetition in a handshake.
+  bool receive_packet(Instant now, InterfaceIndex index, const Ipv6Address& source, ByteSpan payload,
                       Duration socket_delay = {});
   /// Returns whether a mesh key authenticates `payload` from `sender`. It changes no state or counter.
   [[nodiscard]] bool is_authentic(const PeerAddress& sender, ByteSpan payload) const;

@@ -20,6 +20,8 @@ inline constexpr std::size_t kMaxPacketSize = 1232;
 /// Ethernet, IPv6 and UDP headers. Pacing and byte counters include them.
 inline constexpr std::size_t kPacketOverhead = 62;
 inline constexpr std::size_t kMaxMessageSize = 65536;
+/// A poll stops at about this many packets, which bounds its time and memory. The rest stays due.
+inline constexpr std::size_t kMaxPacketsPerPoll = 64;
 /// Neighbors plus addresses in a handshake. Packets from further addresses are dropped.
 inline constexpr std::size_t kMaxPeerCount = 4096;
 

@@ -324,7 +324,7 @@ bool has_required_fields(const PacketFields& fields) {
 }  // namespace
 
 Bytes encode_packet(const PacketFields& fields) {
-  std::array<char, kMaxFieldsSize> storage{};
+  std::array<char, kMaxFieldsSize> storage;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   protozero::fixed_size_buffer_adaptor buffer(storage);
   Writer writer(buffer);
   const bool is_compact = fields.type == PacketType::kCompact;

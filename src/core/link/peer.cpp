@@ -69,41 +69,35 @@ void Peer::detach_interface(Instant now, bool is_failure) {
   update_deadline(now);
 }
 
-void Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
+bool Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
   // A restart is no fault of the link. The new daemon already forwards over it by its inherited routes.
   if (has_handshake_fields(fields.type) && fields.handshake.incarnation != closed_incarnation_) {
     damper_.release_peer();
   }
-  if (now < damper_.get_release_time()) {
-    return;
-  }
-  if (fields.type == PacketType::kHello) {
-    receive_hello(now, fields.handshake);
-  } else if (fields.type == PacketType::kChallenge) {
-    receive_challenge(now, fields);
-  } else {
-    receive_channel_packet(now, arrived_at, fields);
-  }
+  if (now < damper_.get_release_time()) return false;
+  const bool is_new = fields.type == PacketType::kHello ? receive_hello(now, fields.handshake)
+                      : fields.type == PacketType::kChallenge
+                          ? receive_challenge(now, fields)
+                          : receive_channel_packet(now, arrived_at, fields);
   refresh_state(now);
+  return is_new;
 }
 
-void Peer::receive_hello(Instant now, const HandshakeFields& hello) {
+bool Peer::receive_hello(Instant now, const HandshakeFields& hello) {
   const bool matches_session = session_ && hello.incarnation == session_->info.incarnation &&
                                hello.interface_generation == session_->interface_generation;
-  if (matches_session && !session_->hello_filter.accept_hello(now, hello)) return;
+  if (matches_session && !session_->hello_filter.accept_hello(now, hello)) return false;
   const auto index = static_cast<std::uint8_t>(hello.hello_index);
   consecutive_hello_count_ = index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
   next_hello_index_ = index + 1;
-  if (!matches_session) {
-    challenge_sender(now, hello);
-    return;
-  }
+  if (!matches_session) return challenge_sender(now, hello);
   session_->channel.get_link_cost().record_hello(index);
   receive_beacon(now, hello);
   if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
     consecutive_hello_count_ = 0;
     session_->channel.request_hello_report(now);
   }
+  return true;
 }
 
 void Peer::receive_beacon(Instant now, const HandshakeFields& hello) {
@@ -114,22 +108,20 @@ void Peer::receive_beacon(Instant now, const HandshakeFields& hello) {
   session_->channel.get_liveness().record_beacon(now, hello.beacon_interval);
 }
 
-void Peer::receive_challenge(Instant now, const PacketFields& fields) {
+bool Peer::receive_challenge(Instant now, const PacketFields& fields) {
   // Either the challenge that opened this session, or the answer to a replay by a peer that has the session.
   if (session_ && (fields.handshake.token == session_->tokens.remote ||
                    fields.session_id == session_->tokens.get_inbound_session_id())) {
-    return;
+    return false;
   }
   if (session_ && fields.handshake.closed_session_id == session_->tokens.get_inbound_session_id())
     session_->channel.get_liveness().record_remote_close();
-  if (is_fresh_echo(now, fields.handshake.echoed_token)) {
-    open_session(now, fields.handshake);
-  } else {
-    challenge_sender(now, fields.handshake);
-  }
+  if (!is_fresh_echo(now, fields.handshake.echoed_token)) return challenge_sender(now, fields.handshake);
+  open_session(now, fields.handshake);
+  return true;
 }
 
-void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
+bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields) {
   const HandshakeFields& handshake = fields.handshake;
   const bool is_accept = fields.type == PacketType::kAccept;
   const std::uint64_t session_id =
@@ -141,29 +133,32 @@ void Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
     // Either a replay, or the peer still has a session that this end lost.
     ++context_.local.counters.replayed_packet_count;
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
-  } else if (session_->channel.receive_packet(now, arrived_at, fields.channel)) {
-    session_->has_defect_report = fields.channel.has_defect_report;
-    session_->remote_stub_role = fields.channel.stub_role;
-    if (fields.channel.has_hello_report) interface_->record_hello_report(now, context_.random);
-    if (session_->channel.needs_hellos(now)) interface_->request_hello(now);
+    return false;
   }
+  if (!session_->channel.receive_packet(now, arrived_at, fields.channel)) return false;
+  session_->has_defect_report = fields.channel.has_defect_report;
+  session_->remote_stub_role = fields.channel.stub_role;
+  if (fields.channel.has_hello_report) interface_->record_hello_report(now, context_.random);
+  if (session_->channel.needs_hellos(now)) interface_->request_hello(now);
+  return true;
 }
 
-void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
+bool Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
   if (!session_) {
     set_neighbor_entry(handshake.mac_address);
   } else if (!attempt_) {
     session_->channel.request_probe(now);
   }
   start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
-  if (attempt_->tokens.remote == 0) {
+  const bool is_first = attempt_->tokens.remote == 0;
+  if (is_first) {
     // Earlier challenges had nothing to echo, so they do not delay this one.
     attempt_->challenge_at = now;
     interface_->record_new_peer();
   }
   // Only challenges have a node ID. Behind a long queue, the token of a hello expires before its echo
   // arrives.
-  if (attempt_->tokens.remote == 0 || handshake.node_id != 0 || !interface_->is_slow(now)) {
+  if (is_first || handshake.node_id != 0 || !interface_->is_slow(now)) {
     attempt_->tokens.record_remote(now, handshake);
   }
   attempt_->uses_multicast = session_ && handshake.mac_address != proven_mac_address_;
@@ -175,6 +170,7 @@ void Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
   if (!session_ && now - attempt_->first_heard_at >= kOneWayTimeout) {
     context_.rejections.add_peer({key_.first, key_.second, RejectionReason::kOneWay, now});
   }
+  return is_first;
 }
 
 Duration Peer::report_slow_round_trip(Instant now) {

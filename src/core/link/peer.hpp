@@ -53,8 +53,8 @@ class Peer {
   void attach_interface(Instant now, Interface& interface);
   /// Ends the session before the interface is destroyed. `is_failure` counts it for flap damping.
   void detach_interface(Instant now, bool is_failure);
-  /// `fields` is authentic, and the interface is attached.
-  void receive_packet(Instant now, Instant arrived_at, const PacketFields& fields);
+  /// `fields` is authentic, and the interface is attached. See LinkLayer::receive_packet for the result.
+  bool receive_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Appends the packets that are due. Returns false if the peer has expired and must be destroyed.
   bool poll(Instant now, std::vector<Packet>& packets);
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
@@ -131,12 +131,12 @@ class Peer {
     bool is_closing = false;
   };
 
-  void receive_hello(Instant now, const HandshakeFields& hello);
+  bool receive_hello(Instant now, const HandshakeFields& hello);
   void receive_beacon(Instant now, const HandshakeFields& hello);
-  void receive_challenge(Instant now, const PacketFields& fields);
-  void receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
-  /// Answers a packet that does not prove its freshness.
-  void challenge_sender(Instant now, const HandshakeFields& handshake);
+  bool receive_challenge(Instant now, const PacketFields& fields);
+  bool receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
+  /// Answers a packet that does not prove its freshness. Returns true if it is the first of the attempt.
+  bool challenge_sender(Instant now, const HandshakeFields& handshake);
   /// Whether the attempt is unanswered, and the node has restarted with another address on the same slow
   /// link.
   [[nodiscard]] bool has_returned_elsewhere() const;

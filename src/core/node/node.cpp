@@ -105,6 +105,7 @@ class Node::Components final : public LinkListener {
 
   bool handle_message(NeighborId neighbor, Priority priority, ByteSpan message) override {
     context.now = links.get_current_time();
+    has_new_message = true;
     return priority == Priority::kRouting ? gossip.handle_message(neighbor, message)
                                           : relay.handle_message(neighbor, message);
   }
@@ -226,6 +227,8 @@ class Node::Components final : public LinkListener {
   std::unique_ptr<TopologyCollector> topology_collector;
   std::vector<IdentityGroups> identity_groups;
   Instant expected_poll_time = kNever;
+  /// A message has arrived since the last poll.
+  bool has_new_message = false;
 };
 
 Node::Node(Instant now, NodeConfig config, const Random::Seed& seed)
@@ -252,6 +255,7 @@ Output Node::poll(Instant now) {
     if (components_->names) components_->names->handle_stall();
     context.request_pass();
   }
+  components_->has_new_message = false;
   components_->held_locators.complete_removals();
   Output output;
   int pass_count = 0;
@@ -265,6 +269,18 @@ Output Node::poll(Instant now) {
   components_->expected_poll_time = get_next_deadline();
 
   return output;
+}
+
+bool Node::try_poll_links(Instant now, std::vector<Packet>& packets) {
+  Components& parts = *components_;
+  if (parts.has_new_message || now >= parts.context.get_next_pass() ||
+      now - kMinStallTime > parts.expected_poll_time ||
+      (parts.directory && now >= parts.directory->get_next_deadline()))
+    return false;
+  parts.context.now = now;
+  parts.links.poll(now, packets);
+  parts.expected_poll_time = get_next_deadline();
+  return true;
 }
 
 Instant Node::get_next_deadline() const {

@@ -71,6 +71,9 @@ class Node {
   TopologyCollector& get_topology_collector();
 
   Output poll(Instant now);
+  /// A cheaper poll, for a host whose only inputs since the last one were those of the link layer. Returns
+  /// false, and does nothing, if a layer above that has work.
+  bool try_poll_links(Instant now, std::vector<Packet>& packets);
   [[nodiscard]] Instant get_next_deadline() const;
 
   /// Reports that the kernel delivers packets to all locators of the latest Output, except for `addresses`.

@@ -31,10 +31,26 @@ int DatagramSocket::send_datagram(const Datagram& datagram, std::uint16_t remote
   const int error = vento::send_datagram(socket_, datagram, remote_port);
   // A raw socket returns ENOBUFS both for a full buffer and for a packet that the queue has dropped.
   if (error != EAGAIN && (error != ENOBUFS || !is_send_buffer_full())) return error;
+  return replace_socket() ? vento::send_datagram(socket_, datagram, remote_port) : error;
+}
+
+bool DatagramSocket::replace_socket() {
   const FileDescriptor replacement = create_socket_();
-  if (dup3(replacement.get(), socket_.get(), O_CLOEXEC) < 0) return error;
+  if (dup3(replacement.get(), socket_.get(), O_CLOEXEC) < 0) return false;
   bind_local_port();
-  return vento::send_datagram(socket_, datagram, remote_port);
+  return true;
+}
+
+std::size_t DatagramSocket::send_datagrams(std::span<const Datagram> datagrams, std::uint16_t remote_port) {
+  std::size_t failure_count = 0;
+  while (!datagrams.empty()) {
+    const std::size_t sent_count =
+        datagrams.size() > 1 ? vento::send_datagrams(socket_, datagrams, remote_port) : 0;
+    // Only a call of its own returns the error of a datagram.
+    if (sent_count == 0 && send_datagram(datagrams.front(), remote_port) != 0) ++failure_count;
+    datagrams = datagrams.subspan(std::max<std::size_t>(sent_count, 1));
+  }
+  return failure_count;
 }
 
 }  // namespace vento

@@ -20,6 +20,10 @@ class DatagramSocket {
   [[nodiscard]] const FileDescriptor& get_descriptor() const { return socket_; }
   /// Returns 0 or an errno value. A replacement loses the received datagrams that are not read yet.
   int send_datagram(const Datagram& datagram, std::uint16_t remote_port);
+  /// Returns how many of `datagrams` failed.
+  std::size_t send_datagrams(std::span<const Datagram> datagrams, std::uint16_t remote_port);
+  /// Drops the received datagrams that are not read yet. Returns false if that fails.
+  bool replace_socket();
 
  private:
   void bind_local_port();

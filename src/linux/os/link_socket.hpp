@@ -17,8 +17,21 @@ void set_control_priority(const FileDescriptor& socket);
 /// Returns an unbound, non-blocking IPv6 UDP socket with control priority and buffers of `buffer_size` bytes.
 FileDescriptor open_priority_socket(int buffer_size);
 
+/// The packets of one interface that either belong to a channel, or do not.
+struct PacketClass {
+  static PacketClass classify_packet(const Datagram& packet);
+
+  InterfaceIndex interface_index = 0;
+  bool is_channel = false;
+
+  auto operator<=>(const PacketClass&) const = default;
+};
+
 class LinkSocket {
  public:
+  /// The kernel delivers a random one in this many packets of each class. It is a power of 2.
+  using SamplingRatios = std::map<PacketClass, std::uint32_t>;
+
   /// Binds kLinkPort exclusively, which also limits each network namespace to one daemon.
   LinkSocket();
 
@@ -27,21 +40,28 @@ class LinkSocket {
   int join_group(InterfaceIndex index);
   void leave_group(InterfaceIndex index);
 
-  /// Returns 0 or an errno value.
-  int send_packet(const Packet& packet, const Ipv6Address& source);
+  /// Returns how many of `packets` failed.
+  std::size_t send_packets(std::span<const Datagram> packets) {
+    return socket_.send_datagrams(packets, kLinkPort);
+  }
   /// Sends an empty multicast packet that passes the firewall's output and input hooks for the interface and
   /// returns to this socket without reaching the wire. Returns 0 or an errno value.
   int send_loopback_probe(InterfaceIndex index, const Ipv6Address& source);
-  /// The payload is valid until the next call.
-  std::optional<Datagram> receive_packet() { return receive_datagram(socket_.get_descriptor(), buffer_); }
+  /// See BatchReceiver.
+  std::span<const Datagram> receive_packets() {
+    return receiver_.receive_datagrams(socket_.get_descriptor());
+  }
+  void set_sampling_ratios(SamplingRatios ratios);
+  void discard_received_packets() { socket_.replace_socket(); }
 
  private:
+  SamplingRatios sampling_ratios_;
   DatagramSocket socket_;
   /// net.core.optmem_max limits the memberships of one socket, so unbound sockets hold them.
   std::vector<FileDescriptor> membership_sockets_;
   std::map<InterfaceIndex, std::size_t> membership_socket_indexes_;
   /// One spare byte lets the link layer recognize an oversized packet.
-  std::array<std::uint8_t, kMaxPacketSize + 1> buffer_{};
+  BatchReceiver receiver_{kMaxPacketSize + 1};
 };
 
 }  // namespace vento

@@ -7,27 +7,46 @@
 #include "os/clock.hpp"
 
 namespace vento {
-namespace {
 
-/// A msghdr with one buffer, a peer address and space for one control message: IPV6_PKTINFO or SO_TIMESTAMP.
+/// What the msghdr of one datagram points to. The control message is IPV6_PKTINFO or SO_TIMESTAMP.
 struct DatagramHeader {
-  explicit DatagramHeader(ByteSpan payload)
-      : buffer{const_cast<std::uint8_t*>(payload.data()), payload.size()} {}
+  msghdr prepare_reception(ByteSpan payload) {
+    buffer = {const_cast<std::uint8_t*>(payload.data()), payload.size()};
+    return {.msg_name = &peer,
+            .msg_namelen = sizeof(peer),
+            .msg_iov = &buffer,
+            .msg_iovlen = 1,
+            .msg_control = control.data(),
+            .msg_controllen = sizeof(control)};
+  }
+
+  msghdr prepare_transmission(const Datagram& datagram, std::uint16_t port) {
+    const msghdr message = prepare_reception(datagram.payload);
+    peer = make_ipv6_address(datagram.destination, port, datagram.interface_index);
+    in6_pktinfo origin{.ipi6_addr = std::bit_cast<in6_addr>(datagram.source)};
+    // The scope ID selects the interface of a link-local packet, and qemu-user does not byte-swap
+    // ipi6_ifindex.
+    if (!IN6_IS_ADDR_LINKLOCAL(&origin.ipi6_addr)) origin.ipi6_ifindex = datagram.interface_index;
+    cmsghdr* header = CMSG_FIRSTHDR(&message);
+    header->cmsg_level = IPPROTO_IPV6;
+    header->cmsg_type = IPV6_PKTINFO;
+    header->cmsg_len = CMSG_LEN(sizeof(origin));
+    std::memcpy(CMSG_DATA(header), &origin, sizeof(origin));
+    return message;
+  }
 
   sockaddr_in6 peer{};
-  iovec buffer;
+  iovec buffer{};
   alignas(cmsghdr) std::array<char, CMSG_SPACE(sizeof(in6_pktinfo))> control{};
-  msghdr message{.msg_name = &peer,
-                 .msg_namelen = sizeof(peer),
-                 .msg_iov = &buffer,
-                 .msg_iovlen = 1,
-                 .msg_control = control.data(),
-                 .msg_controllen = sizeof(control)};
 };
+
+namespace {
+
+using ClockPair = std::pair<Instant, Duration>;
 
 /// Returns the time and the wall clock's time at one instant. Back-to-back packets arrive about 10 us apart,
 /// so a cache miss between the two readings would reverse their order.
-std::pair<Instant, Duration> read_clock_pair() {
+ClockPair read_clock_pair() {
   constexpr Duration kMaxError = 2us;
   constexpr int kMaxAttemptCount = 3;
   for (int attempt_count = 1;; ++attempt_count) {
@@ -41,12 +60,24 @@ std::pair<Instant, Duration> read_clock_pair() {
 
 /// Receive timestamps exist only for the wall clock. An implausible delay means that it stepped, and counts
 /// as 0.
-Instant compute_arrival_time(const cmsghdr& control) {
+Instant compute_arrival_time(const cmsghdr& control, const ClockPair& clocks) {
   timeval timestamp{};
   std::memcpy(&timestamp, CMSG_DATA(&control), sizeof(timestamp));
-  const auto [now, wall_time] = read_clock_pair();
+  const auto [now, wall_time] = clocks;
   const auto delay = wall_time - std::chrono::seconds(timestamp.tv_sec) - Duration(timestamp.tv_usec);
   return delay > 0s && delay < 10s ? now - delay : now;
+}
+
+/// `clocks` is read if it has no value and `message` has a timestamp.
+Datagram parse_message(const msghdr& message, std::size_t size, std::optional<ClockPair>& clocks) {
+  const auto& peer = *static_cast<const sockaddr_in6*>(message.msg_name);
+  const cmsghdr* control = CMSG_FIRSTHDR(&message);
+  if (control != nullptr && !clocks) clocks = read_clock_pair();
+  return {
+      .interface_index = peer.sin6_scope_id,
+      .source = std::bit_cast<Ipv6Address>(peer.sin6_addr),
+      .payload = {static_cast<const std::uint8_t*>(message.msg_iov->iov_base), size},
+      .arrival_time = control != nullptr && clocks ? compute_arrival_time(*control, *clocks) : read_clock()};
 }
 
 }  // namespace
@@ -90,28 +121,61 @@ sockaddr_in6 make_ipv6_address(const Ipv6Address& address, std::uint16_t port, I
 }
 
 int send_datagram(const FileDescriptor& socket, const Datagram& datagram, std::uint16_t port) {
-  DatagramHeader header(datagram.payload);
-  header.peer = make_ipv6_address(datagram.destination, port, datagram.interface_index);
-  in6_pktinfo origin{.ipi6_addr = std::bit_cast<in6_addr>(datagram.source)};
-  // The scope ID selects the interface of a link-local packet, and qemu-user does not byte-swap ipi6_ifindex.
-  if (!IN6_IS_ADDR_LINKLOCAL(&origin.ipi6_addr)) origin.ipi6_ifindex = datagram.interface_index;
-  cmsghdr* control = CMSG_FIRSTHDR(&header.message);
-  control->cmsg_level = IPPROTO_IPV6;
-  control->cmsg_type = IPV6_PKTINFO;
-  control->cmsg_len = CMSG_LEN(sizeof(origin));
-  std::memcpy(CMSG_DATA(control), &origin, sizeof(origin));
-  return sendmsg(socket.get(), &header.message, MSG_DONTWAIT) < 0 ? errno : 0;
+  DatagramHeader header;
+  const msghdr message = header.prepare_transmission(datagram, port);
+  return sendmsg(socket.get(), &message, MSG_DONTWAIT) < 0 ? errno : 0;
 }
 
 std::optional<Datagram> receive_datagram(const FileDescriptor& socket, std::span<std::uint8_t> buffer) {
-  DatagramHeader header(buffer);
-  const ssize_t size = recvmsg(socket.get(), &header.message, MSG_DONTWAIT);
+  DatagramHeader header;
+  msghdr message = header.prepare_reception(buffer);
+  const ssize_t size = recvmsg(socket.get(), &message, MSG_DONTWAIT);
   if (size < 0) return std::nullopt;
-  const cmsghdr* control = CMSG_FIRSTHDR(&header.message);
-  return Datagram{.interface_index = header.peer.sin6_scope_id,
-                  .source = std::bit_cast<Ipv6Address>(header.peer.sin6_addr),
-                  .payload = buffer.first(size),
-                  .arrival_time = control == nullptr ? read_clock() : compute_arrival_time(*control)};
+  std::optional<ClockPair> clocks;
+  return parse_message(message, size, clocks);
+}
+
+std::size_t send_datagrams(const FileDescriptor& socket, std::span<const Datagram> datagrams,
+                           std::uint16_t port) {
+  std::array<DatagramHeader, kMaxDatagramsPerCall> headers;
+  std::array<mmsghdr, kMaxDatagramsPerCall> messages{};
+  const std::size_t count = std::min(datagrams.size(), kMaxDatagramsPerCall);
+  for (std::size_t index = 0; index < count; ++index)
+    messages.at(index).msg_hdr = headers.at(index).prepare_transmission(datagrams[index], port);
+  return std::max(sendmmsg(socket.get(), messages.data(), count, MSG_DONTWAIT), 0);
+}
+
+struct BatchReceiver::Batch {
+  void prepare_message(std::size_t index) {
+    const std::size_t size = payloads.size() / kMaxDatagramsPerCall;
+    messages.at(index).msg_hdr =
+        headers.at(index).prepare_reception(ByteSpan(payloads).subspan(index * size, size));
+  }
+
+  Bytes payloads;
+  std::array<DatagramHeader, kMaxDatagramsPerCall> headers{};
+  std::array<mmsghdr, kMaxDatagramsPerCall> messages{};
+  std::array<Datagram, kMaxDatagramsPerCall> datagrams{};
+};
+
+BatchReceiver::BatchReceiver(std::size_t max_payload_size) : batch_(std::make_unique<Batch>()) {
+  batch_->payloads.resize(max_payload_size * kMaxDatagramsPerCall);
+  for (std::size_t index = 0; index < kMaxDatagramsPerCall; ++index) batch_->prepare_message(index);
+}
+
+BatchReceiver::~BatchReceiver() = default;
+
+std::span<const Datagram> BatchReceiver::receive_datagrams(const FileDescriptor& socket) {
+  auto& messages = batch_->messages;
+  const std::size_t count =
+      std::max(recvmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr), 0);
+  std::optional<ClockPair> clocks;
+  for (std::size_t index = 0; index < count; ++index) {
+    batch_->datagrams.at(index) =
+        parse_message(messages.at(index).msg_hdr, messages.at(index).msg_len, clocks);
+    batch_->prepare_message(index);
+  }
+  return std::span(batch_->datagrams).first(count);
 }
 
 }  // namespace vento

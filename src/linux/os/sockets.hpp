@@ -6,6 +6,8 @@
 #include <sys/time.h>
 #include <sys/un.h>
 
+#include <memory>
+
 #include "address/ipv6.hpp"
 #include "base/types.hpp"
 #include "os/file_descriptor.hpp"
@@ -57,5 +59,25 @@ int send_datagram(const FileDescriptor& socket, const Datagram& datagram, std::u
 /// Returns no value if nothing is queued. The payload refers to `buffer` and is truncated to its size.
 /// `destination` is not set, and `interface_index` is 0 unless the source is link-local.
 std::optional<Datagram> receive_datagram(const FileDescriptor& socket, std::span<std::uint8_t> buffer);
+
+inline constexpr std::size_t kMaxDatagramsPerCall = 8;
+/// Sends up to kMaxDatagramsPerCall of `datagrams` with one system call. Returns how many preceded the first
+/// failure.
+std::size_t send_datagrams(const FileDescriptor& socket, std::span<const Datagram> datagrams,
+                           std::uint16_t port);
+
+/// Like receive_datagram, for up to kMaxDatagramsPerCall datagrams with one system call.
+class BatchReceiver {
+ public:
+  explicit BatchReceiver(std::size_t max_payload_size);
+  ~BatchReceiver();
+
+  /// The result and its payloads are valid until the next call.
+  std::span<const Datagram> receive_datagrams(const FileDescriptor& socket);
+
+ private:
+  struct Batch;
+  std::unique_ptr<Batch> batch_;
+};
 
 }  // namespace vento
