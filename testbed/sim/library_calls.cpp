@@ -15,6 +15,10 @@ namespace {
 /// Measured with the libsodium of the router build.
 constexpr Instructions kSignatureCost = 1'550'000;
 constexpr Instructions kVerificationCost = 4'840'000;
+constexpr Instructions kKeyConversionCost = 4'380'000;
+constexpr Instructions kKeyAgreementCost = 4'200'000;
+/// For each BLAKE2b block. A key takes one.
+constexpr Instructions kHashBlockCost = 7'700;
 /// Estimates, for a message of a few hundred bytes and a full dictionary.
 constexpr Instructions kCompressionCost = 150'000;
 constexpr Instructions kDecompressionCost = 30'000;
@@ -26,6 +30,14 @@ decltype(crypto_sign_detached) sign_message __asm__("__real_crypto_sign_detached
 decltype(crypto_sign_verify_detached) verify_signature __asm__("__real_crypto_sign_verify_detached");
 [[gnu::used]] decltype(crypto_sign_verify_detached) verify_signature_once __asm__(
     "__wrap_crypto_sign_verify_detached");
+decltype(crypto_sign_ed25519_pk_to_curve25519) convert_key __asm__(
+    "__real_crypto_sign_ed25519_pk_to_curve25519");
+[[gnu::used]] decltype(crypto_sign_ed25519_pk_to_curve25519) count_key_conversion __asm__(
+    "__wrap_crypto_sign_ed25519_pk_to_curve25519");
+decltype(crypto_box_beforenm) agree_on_key __asm__("__real_crypto_box_beforenm");
+[[gnu::used]] decltype(crypto_box_beforenm) count_key_agreement __asm__("__wrap_crypto_box_beforenm");
+decltype(crypto_generichash) compute_hash __asm__("__real_crypto_generichash");
+[[gnu::used]] decltype(crypto_generichash) count_hash __asm__("__wrap_crypto_generichash");
 decltype(deflateEnd) end_compression __asm__("__real_deflateEnd");
 [[gnu::used]] decltype(deflateEnd) count_compression __asm__("__wrap_deflateEnd");
 decltype(inflateEnd) end_decompression __asm__("__real_inflateEnd");
@@ -57,6 +69,25 @@ int verify_signature_once(const unsigned char* signature, const unsigned char* m
   const int result = verify_signature(signature, message, message_size, public_key);
   if (result == 0) entry = digest[1];
   return result;
+}
+
+int count_key_conversion(unsigned char* exchange_key, const unsigned char* public_key) {
+  add_library_work(kKeyConversionCost);
+  return convert_key(exchange_key, public_key);
+}
+
+int count_key_agreement(unsigned char* shared_key, const unsigned char* public_key,
+                        const unsigned char* secret_key) {
+  add_library_work(kKeyAgreementCost);
+  return agree_on_key(shared_key, public_key, secret_key);
+}
+
+int count_hash(unsigned char* hash, std::size_t hash_size, const unsigned char* message,
+               unsigned long long message_size, const unsigned char* key, std::size_t key_size) {
+  constexpr std::size_t kBlockSize = 128;
+  const std::size_t block_count = (message_size + kBlockSize - 1) / kBlockSize + (key_size > 0 ? 1 : 0);
+  add_library_work(kHashBlockCost * static_cast<Instructions>(block_count));
+  return compute_hash(hash, hash_size, message, message_size, key, key_size);
 }
 
 int count_compression(z_streamp stream) {

@@ -6,21 +6,17 @@
 
 namespace vento {
 
-Directory::Directory(Context& context, const LinkLayer& links, const GroupSet& groups,
+Directory::Directory(Context& context, LinkLayer& links, const GroupSet& groups,
                      const KernelTable& kernel_table, Relay& relay, const NodeKey& key, bool is_key_stored)
     : context_(context),
       groups_(groups),
       endpoint_{context, {key, context.self, context.start_time}},
       publisher_(endpoint_, groups, relay),
       store_(endpoint_, groups, relay),
-      search_router_(links, groups, relay),
-      datagram_relay_(context, links, groups, kernel_table, relay),
+      forwarder_(endpoint_, links, groups, kernel_table, relay),
+      search_router_(links, groups, forwarder_),
       locator_monitor_(context, kernel_table, resolver_),
       is_key_stored_(is_key_stored) {
-  relay.set_handler<Search>([this](const Search& search, const Path&) { handle_search(search); });
-  relay.set_handler<RelayedDatagram>([this](const RelayedDatagram& datagram, const Path& return_path) {
-    handle_relayed_copy(datagram, return_path);
-  });
   relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
     store_.handle_publication(publication);
     if (next_placement_ == kNever) schedule_placement();
@@ -77,26 +73,30 @@ void Directory::receive_datagram(Instant now, ByteSpan payload) {
   context_.now = now;
   const auto message = decode_message<DirectMessage>(payload);
   if (message) {
-    handle_message(*message, false);
+    handle_message(*message, Transport::kDatagram);
   } else {
     ++endpoint_.counters.refused_message_count;
   }
 }
 
-void Directory::handle_relayed_copy(const RelayedDatagram& datagram, const Path& return_path) {
+void Directory::handle_relayed_copy(LookupForwarder::Arrival arrival) {
+  const RelayedDatagram& datagram = arrival.datagram;
   const auto matches_locator = [&](const GroupAddress& address) {
     return address.prefix.to_ipv6().address == datagram.locator;
   };
   if (datagram.locator != endpoint_.signer.get_record().locator &&
       std::ranges::none_of(groups_.get_own_addresses(), matches_locator)) {
-    datagram_relay_.forward_copy(datagram, return_path);
+    forwarder_.send_datagram(std::move(arrival.datagram), arrival.sender);
+  } else if (datagram.is_only_copy) {
+    handle_message(datagram.message, Transport::kRelayed);
   } else if (datagram.has_crossed_lossy_link) {
-    handle_message(datagram.message, true);
+    handle_message(datagram.message, Transport::kBoth);
   }
 }
 
-void Directory::handle_message(const DirectMessage& message, bool is_relayed) {
+void Directory::handle_message(DirectMessage message, Transport transport) {
   if (!endpoint_.signer.has_locator()) return;
+  resolver_.expand_tagged_fields(message, transport);
   if (message.publication_token != 0) publisher_.handle_acknowledgment(message.publication_token);
   // An answer may carry the reverse query, whose requester is then already resolved.
   if (message.answer) handle_answer(*message.answer, message.echoed_timestamp, message.is_tentative);
@@ -105,7 +105,7 @@ void Directory::handle_message(const DirectMessage& message, bool is_relayed) {
   if (!endpoint_.signer.is_address_active()) return;
   if (message.query && message.query->target == get_id()) resolver_.handle_query(*message.query);
   if (message.update && !locator_monitor_.is_premature(*message.update))
-    resolver_.handle_update(*message.update, is_relayed);
+    resolver_.handle_update(*message.update, transport);
   if (message.clone_hint) clone_detector_.handle_hint(*message.clone_hint);
   if (message.correspondents_owner == get_id()) recovery_.handle_correspondents(message.correspondents);
 }
@@ -133,13 +133,15 @@ Resolution Directory::resolve_id(Instant now, StableId id) {
   return resolver_.resolve_id(id);
 }
 
-void Directory::handle_search(const Search& search) {
-  const Query& query = search.query;
-  if (query.target == get_id() && query.requester_incarnation != context_.self &&
-      endpoint_.signer.has_locator() && endpoint_.signer.is_address_active())
-    resolver_.handle_query(query);
-  store_.handle_query(query);
-  search_router_.forward_search(search);
+void Directory::handle_searches() {
+  while (const std::optional<Search> search = forwarder_.take_search()) {
+    const Query& query = search->query;
+    if (query.target == get_id() && query.requester_incarnation != context_.self &&
+        endpoint_.signer.has_locator() && endpoint_.signer.is_address_active())
+      resolver_.handle_query(query);
+    store_.handle_query(query);
+    search_router_.forward_search(*search);
+  }
 }
 
 void Directory::handle_stall() {
@@ -260,6 +262,7 @@ void Directory::replace_key(const LocatorRecord& clone_record) {
 
 void Directory::set_key(const NodeKey& key) {
   endpoint_.signer.set_key(key);
+  endpoint_.keys.clear();
   endpoint_.tentative_end = {};
   clone_detector_.forget_clones();
   // Only a query under the new key makes the correspondent report its moves to this node.
@@ -296,6 +299,9 @@ void Directory::poll_clone_searches() {
 }
 
 DirectoryOutput Directory::poll() {
+  for (LookupForwarder::Arrival& arrival : forwarder_.take_datagrams())
+    handle_relayed_copy(std::move(arrival));
+  handle_searches();
   if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
   if (std::exchange(is_publication_urgent_, false) && publisher_.publish_record() &&
       next_republication_ != kNever)
@@ -310,12 +316,15 @@ DirectoryOutput Directory::poll() {
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
   for (const Query& query : std::exchange(endpoint_.searches, {})) search_router_.start_search(query);
-  for (const RelayedDatagram& datagram : std::exchange(endpoint_.relayed_copies, {}))
-    datagram_relay_.send_copy(datagram);
+  handle_searches();
+  for (RelayedDatagram& datagram : std::exchange(endpoint_.relayed_copies, {}))
+    forwarder_.send_datagram(std::move(datagram));
+  forwarder_.poll();
   return std::exchange(endpoint_.output, {});
 }
 
 Instant Directory::get_next_deadline() const {
+  if (forwarder_.is_ready()) return context_.now;
   return std::min({next_placement_, next_republication_, first_clone_search_,
                    clone_search_timer_.get_next_deadline(), resolver_.get_next_deadline(),
                    move_notifier_.get_next_deadline(), publisher_.get_next_deadline(),

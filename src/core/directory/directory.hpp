@@ -5,7 +5,6 @@
 #include "directory/clone_detector.hpp"
 #include "directory/clone_search_timer.hpp"
 #include "directory/correspondent_recovery.hpp"
-#include "directory/datagram_relay.hpp"
 #include "directory/locator_monitor.hpp"
 #include "directory/move_notifier.hpp"
 #include "directory/publisher.hpp"
@@ -23,7 +22,7 @@ struct DirectoryStatus {
 class Directory {
  public:
   /// `is_key_stored` says that `key` was read from a disk, which may be a copy of another node's.
-  Directory(Context& context, const LinkLayer& links, const GroupSet& groups, const KernelTable& kernel_table,
+  Directory(Context& context, LinkLayer& links, const GroupSet& groups, const KernelTable& kernel_table,
             Relay& relay, const NodeKey& key, bool is_key_stored);
 
   /// Reports that the previous daemon of this kernel wrote the state file, which is thus no new copy.
@@ -58,9 +57,10 @@ class Directory {
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:
-  void handle_message(const DirectMessage& message, bool is_relayed);
-  void handle_relayed_copy(const RelayedDatagram& datagram, const Path& return_path);
-  void handle_search(const Search& search);
+  void handle_message(DirectMessage message, Transport transport);
+  void handle_relayed_copy(LookupForwarder::Arrival arrival);
+  /// Handles the searches for this node, which may cause further ones.
+  void handle_searches();
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative);
   /// Estimates how many nodes change their locators when this one changes to `locator`.
   [[nodiscard]] std::uint32_t count_movers(const Prefix& locator) const;
@@ -81,8 +81,8 @@ class Directory {
   DirectoryEndpoint endpoint_;
   Publisher publisher_;
   ReplicaStore store_;
+  LookupForwarder forwarder_;
   SearchRouter search_router_;
-  DatagramRelay datagram_relay_;
   Resolver resolver_{endpoint_};
   MoveNotifier move_notifier_{endpoint_, resolver_};
   LocatorMonitor locator_monitor_;

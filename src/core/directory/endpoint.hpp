@@ -7,14 +7,22 @@
 
 namespace vento {
 
+/// How a message to a locator travels.
+enum class Transport : std::uint8_t {
+  kDatagram,  ///< The kernels forward it.
+  kRelayed,   ///< The daemons do, so that it waits for its turn at a slow link and is not lost there.
+  kBoth,      ///< A relayed copy makes up for the loss of marginal links.
+};
+
 struct DirectoryEndpoint {
   Context& context;
   RecordSigner signer;
+  PairwiseKeys keys{signer};
   DirectoryOutput output;
   DirectoryCounters counters;
   /// Queries to send to the replicas.
   std::vector<Query> searches;
-  /// Copies of datagrams, for the DatagramRelay.
+  /// For the LookupForwarder.
   std::vector<RelayedDatagram> relayed_copies;
   /// Locators that have been proven since the last poll, for the publisher.
   std::vector<Correspondent> proven_correspondents;
@@ -24,10 +32,16 @@ struct DirectoryEndpoint {
   Instant tentative_end{};
 
   void send_datagram(const Ipv6Address& locator, const DirectMessage& message,
-                     bool needs_relayed_copy = false) {
-    output.datagrams.push_back({locator, encode_message(message)});
-    if (needs_relayed_copy || (message.query && message.query->needs_relayed_copy()))
-      relayed_copies.push_back({locator, message});
+                     Transport transport = Transport::kDatagram) {
+    if (transport != Transport::kRelayed) output.datagrams.push_back({locator, encode_message(message)});
+    if (transport != Transport::kDatagram)
+      relayed_copies.push_back(
+          {.locator = locator, .message = message, .is_only_copy = transport == Transport::kRelayed});
+  }
+
+  void send_query(const Ipv6Address& locator, const Query& query) {
+    send_datagram(locator, {.query = query},
+                  query.needs_relayed_copy() ? Transport::kBoth : Transport::kDatagram);
   }
 
   [[nodiscard]] Query make_query(StableId target, std::uint64_t nonce, std::uint8_t attempt) const {
@@ -40,9 +54,9 @@ struct DirectoryEndpoint {
             signer.get_uptime(context.now)};
   }
 
-  /// Returns whether the owner signed `record`, and counts it as refused otherwise.
+  /// Returns whether `record` is from its owner, and counts it as refused otherwise.
   bool verify_record(const LocatorRecord& record) {
-    if (record.has_valid_signature()) return true;
+    if (record.tagged_owner != 0 || record.has_valid_signature()) return true;
     ++counters.refused_message_count;
     return false;
   }

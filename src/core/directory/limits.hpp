@@ -47,6 +47,10 @@ inline constexpr int kQueueMarginFactor = 6;
 inline constexpr Duration kMaxQueueMargin = 1200ms;
 /// Attempts that arrive closer together were held up by a queue, and share one answer.
 inline constexpr Duration kMinAnswerInterval = 100ms;
+/// Further answers to one nonce are signed, because a router with version 0.3.0 relays no tagged one.
+inline constexpr int kMaxTaggedAnswerCount = 4;
+/// The searches of a confirmation are Query::is_confirmation before this attempt.
+inline constexpr int kConfirmationAttemptCount = 3;
 inline constexpr Duration kNegativeCacheLifetime = 250ms;
 /// Until this time after a first lookup, its repetitions keep its nonce, so an answer may arrive after the
 /// timeout.
@@ -184,6 +188,8 @@ inline constexpr Duration kCloneRepeatSpacing = 1s;
 /// Both grow fourfold after each search, until the delay reaches this limit.
 inline constexpr Duration kMaxCloneRepeatDelay = 64 * kCloneRepeatDelay;
 
+/// The first attempts that cross a slow link although their owner may be on this side.
+inline constexpr RateLimiter kSlowLinkFirstAttemptRate{1s, 16};
 inline constexpr RateLimiter kSearchRate{20ms, 256};
 inline constexpr RateLimiter kCorrespondentDatagramRate{10ms, 128};
 inline constexpr RateLimiter kFinalConfirmRate{100ms, 8};

@@ -2,12 +2,12 @@
 #pragma once
 
 #include "directory/limits.hpp"
-#include "directory/record.hpp"
+#include "directory/pairwise_keys.hpp"
 #include "group/relay.hpp"
 
 namespace vento {
 
-/// Asks the owner of `target` to sign `nonce`. The requester's fields are unproven hints.
+/// Asks the owner of `target` to authenticate `nonce`. The requester's fields are unproven hints.
 struct Query {
   StableId target = 0;
   std::uint64_t nonce = 0;
@@ -17,6 +17,16 @@ struct Query {
   Ipv6Address requester_locator{};
   /// The requester's uptime when it sent this attempt. The owner echoes it.
   Duration timestamp{};
+  /// The answer has to cross that link too, so it is relayed, and shares the link's queue of lookups.
+  bool has_crossed_slow_link = false;
+  /// The query confirms a locator that probably still works, so its search need not cross a slow link.
+  bool is_confirmation = false;
+  /// This or `has_pairwise_key` asks for a TaggedRecord. A confirmation omits it and `ticket` at first.
+  std::optional<PublicKey> requester_key;
+  /// The requester has the pairwise key, and a ticket of the owner.
+  bool has_pairwise_key = false;
+  bool has_ticket = false;
+  std::optional<Ticket> ticket;
 
   [[nodiscard]] bool is_valid() const {
     return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
@@ -26,7 +36,8 @@ struct Query {
   [[nodiscard]] bool needs_relayed_copy() const {
     return attempt >= kFirstRelayedAttempt && target != requester;
   }
-  VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp)
+  VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp,
+               has_crossed_slow_link, is_confirmation, requester_key, has_pairwise_key, has_ticket, ticket)
 };
 
 /// Carries a query down the hierarchy to the replicas of its target.
@@ -49,8 +60,38 @@ struct Search {
   bool is_for_exporter = false;
 
   [[nodiscard]] bool is_valid() const { return query.is_valid() && networks.size() <= kMaxRequiredNetworks; }
-  [[nodiscard]] RequestAttempt get_attempt() const { return {query.nonce, query.attempt}; }
   VENTO_FIELDS(query, group, level, networks, hop_limit, is_for_exporter)
+};
+
+/// The receiver of one copy of a search, and its values for Search.
+struct SearchBranch {
+  /// From the node that has the branch.
+  Path path;
+  GroupId group = 0;
+  std::uint8_t level = 0;
+  std::vector<NetworkId> networks;
+  std::uint8_t hop_limit = 0;
+  bool is_for_exporter = false;
+
+  [[nodiscard]] Search make_search(const Query& query) const {
+    return {query, group, level, networks, hop_limit, is_for_exporter};
+  }
+  bool operator==(const SearchBranch&) const = default;
+  [[nodiscard]] bool is_valid() const {
+    return path.size() <= kMaxPathLength && networks.size() <= kMaxRequiredNetworks;
+  }
+  VENTO_FIELDS(path, group, level, networks, hop_limit, is_for_exporter)
+};
+
+/// The copies of one attempt that take the same link.
+struct RoutedSearch {
+  static constexpr std::size_t kMaxBranchCount = 256;
+
+  Query query;
+  std::vector<SearchBranch> branches;
+
+  [[nodiscard]] bool is_valid() const { return query.is_valid() && branches.size() <= kMaxBranchCount; }
+  VENTO_FIELDS(query, branches)
 };
 
 /// A node that the owner of a record has resolved. It is an unsigned hint of whom to query.
@@ -106,6 +147,17 @@ struct CloneHint {
   VENTO_FIELDS(locator)
 };
 
+/// A Query beside a tagged answer, which has its other fields.
+struct ReverseQuery {
+  std::uint64_t nonce = 0;
+  std::uint8_t attempt = 0;
+  Duration timestamp{};
+  bool has_ticket = false;
+
+  [[nodiscard]] bool is_valid() const { return nonce != 0; }
+  VENTO_FIELDS(nonce, attempt, timestamp, has_ticket)
+};
+
 struct DirectMessage {
   std::optional<Query> query;
   std::optional<LocatorRecord> answer;
@@ -121,12 +173,25 @@ struct DirectMessage {
   std::uint64_t publication_token = 0;
   /// The sender of `answer` may be a clone that has yet to find the original.
   bool is_tentative = false;
+  /// These three replace `answer`, `update` and `query` between nodes with a pairwise key.
+  std::optional<TaggedRecord> tagged_answer;
+  std::optional<TaggedRecord> tagged_update;
+  std::optional<ReverseQuery> reverse_query;
+  /// With `tagged_answer`: a ticket for the receiver to keep, and one that the receiver has issued.
+  std::optional<Ticket> issued_ticket;
+  std::optional<Ticket> returned_ticket;
 
+  /// Returns 0 if the message has no answer.
+  [[nodiscard]] std::uint64_t get_answered_nonce() const {
+    if (tagged_answer) return tagged_answer->nonce;
+    return answer ? answer->nonce : 0;
+  }
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
-               correspondents_owner, publication_token, is_tentative)
+               correspondents_owner, publication_token, is_tentative, tagged_answer, tagged_update,
+               reverse_query, issued_ticket, returned_ticket)
 };
 
-/// The copy of a datagram that the daemons pass along their routes to `locator`.
+/// A datagram that the daemons pass along their routes to `locator`.
 struct RelayedDatagram {
   static constexpr MessageType kType = MessageType::kDirectoryDatagram;
 
@@ -136,11 +201,14 @@ struct RelayedDatagram {
   /// Otherwise the receiver ignores the copy. If a loss-free path drops the datagram, as a firewall does, it
   /// would drop user packets too, and a failed lookup reports that to their sender.
   bool has_crossed_lossy_link = false;
+  /// No UDP datagram has `message`, so the receiver accepts it, and replies in the same way.
+  bool is_only_copy = false;
 
   /// Equal for all repetitions of a message to one locator.
   [[nodiscard]] std::uint64_t get_subject() const {
     std::uint64_t subject = message.query ? message.query->nonce : 0;
-    if (message.answer) subject = 3 * message.answer->nonce;
+    if (message.get_answered_nonce() != 0) subject = 3 * message.get_answered_nonce();
+    if (message.tagged_update) subject = message.tagged_update->incarnation + message.tagged_update->sequence;
     if (message.update) subject = message.update->incarnation + message.update->sequence;
     if (message.acknowledgment) subject = message.acknowledgment->sender + message.acknowledgment->sequence;
     for (const std::uint8_t byte : locator) subject = 257 * subject + byte;
@@ -149,7 +217,17 @@ struct RelayedDatagram {
   [[nodiscard]] bool is_valid() const {
     return is_locator_address(locator) && message.correspondents.empty();
   }
-  VENTO_FIELDS(locator, message, hop_count, has_crossed_lossy_link)
+  VENTO_FIELDS(locator, message, hop_count, has_crossed_lossy_link, is_only_copy)
+};
+
+/// For a neighbor with NodeSummary::accepts_lookup_batches.
+struct LookupBatch {
+  static constexpr MessageType kType = MessageType::kLookupBatch;
+
+  std::vector<RoutedSearch> searches;
+  std::vector<RelayedDatagram> datagrams;
+
+  VENTO_FIELDS(searches, datagrams)
 };
 
 }  // namespace vento

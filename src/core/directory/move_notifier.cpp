@@ -77,13 +77,20 @@ void MoveNotifier::update_drain_hold() {
 }
 
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
-  DirectMessage message{.update = endpoint_.signer.get_record()};
+  DirectMessage message;
+  // The receiver may have lost the pairwise key in a restart, so repetitions are signed.
+  if (update.sent_count == 0 && endpoint_.keys.has_key(id)) {
+    message.tagged_update = endpoint_.keys.tag_record(id, endpoint_.signer.get_record(), false);
+  } else {
+    message.update = endpoint_.signer.get_record();
+  }
   // A requester that has lost the answer cannot accept any update.
   if (update.sent_count > 1) resolver_.repeat_answer(id, message);
-  const bool needs_relayed_copy = update.sent_count >= kFirstRelayedAttempt;
-  endpoint_.send_datagram(locator, message, needs_relayed_copy);
+  Transport transport = update.sent_count >= kFirstRelayedAttempt ? Transport::kBoth : Transport::kDatagram;
+  if (update.sent_count == 0 && resolver_.is_behind_slow_link(id)) transport = Transport::kRelayed;
+  endpoint_.send_datagram(locator, message, transport);
   if (const std::optional<Ipv6Address> unproven_locator = resolver_.find_unproven_locator(id))
-    endpoint_.send_datagram(*unproven_locator, {.update = endpoint_.signer.get_record()}, needs_relayed_copy);
+    endpoint_.send_datagram(*unproven_locator, {.update = endpoint_.signer.get_record()}, transport);
   update.start_time = std::min(update.start_time, context_.now);
   update.last_send_time = context_.now;
   const Duration timeout = resolver_.get_retry_timeout(id);

@@ -15,13 +15,6 @@ StableId read_id(const std::uint8_t* bytes) {
   return id;
 }
 
-Bytes encode_signed_content(LocatorRecord record) {
-  constexpr std::string_view kDomain = "vento locator record";
-  record.signature = {};
-  std::ranges::copy(kDomain, record.signature.begin());
-  return encode_message(record);
-}
-
 }  // namespace
 
 Ipv6Prefix get_stable_prefix(StableId id) {
@@ -42,14 +35,22 @@ std::optional<StableId> parse_stable_id(const Ipv6Address& address) {
   return read_id(&address[1]);
 }
 
-StableId LocatorRecord::get_owner() const {
+StableId derive_stable_id(const PublicKey& public_key) {
   std::array<std::uint8_t, 16> hash{};
   crypto_generichash(hash.data(), hash.size(), public_key.data(), public_key.size(), nullptr, 0);
   return read_id(hash.data());
 }
 
+Bytes LocatorRecord::encode_content() const {
+  constexpr std::string_view kDomain = "vento locator record";
+  LocatorRecord content = *this;
+  content.signature = {};
+  std::ranges::copy(kDomain, content.signature.begin());
+  return encode_message(content);
+}
+
 bool LocatorRecord::has_valid_signature() const {
-  const Bytes content = encode_signed_content(*this);
+  const Bytes content = encode_content();
   return crypto_sign_verify_detached(signature.data(), content.data(), content.size(), public_key.data()) ==
          0;
 }
@@ -71,22 +72,46 @@ void RecordSigner::set_locator(const Ipv6Address& locator) {
   sign_record(record_);
 }
 
-LocatorRecord RecordSigner::sign_answer(Instant now, std::uint64_t nonce) const {
+LocatorRecord RecordSigner::make_answer(Instant now, std::uint64_t nonce) const {
   LocatorRecord answer = record_;
   answer.nonce = nonce;
   answer.uptime = get_key_age(now);
+  return answer;
+}
+
+LocatorRecord RecordSigner::sign_answer(Instant now, std::uint64_t nonce) const {
+  LocatorRecord answer = make_answer(now, nonce);
   sign_record(answer);
   return answer;
 }
 
 void RecordSigner::sign_record(LocatorRecord& record) const {
-  record.signature = sign_content(encode_signed_content(record));
+  record.signature = sign_content(record.encode_content());
 }
 
 std::array<std::uint8_t, 64> RecordSigner::sign_content(ByteSpan content) const {
   std::array<std::uint8_t, 64> signature{};
   crypto_sign_detached(signature.data(), nullptr, content.data(), content.size(), secret_key_.data());
   return signature;
+}
+
+std::optional<SecretKey> RecordSigner::agree_on_key(const PublicKey& public_key) const {
+  PublicKey exchange_public_key{};
+  SecretKey exchange_secret_key{};
+  SecretKey shared_key{};
+  crypto_sign_ed25519_sk_to_curve25519(exchange_secret_key.data(), secret_key_.data());
+  if (crypto_sign_ed25519_pk_to_curve25519(exchange_public_key.data(), public_key.data()) != 0 ||
+      crypto_box_beforenm(shared_key.data(), exchange_public_key.data(), exchange_secret_key.data()) != 0)
+    return std::nullopt;
+  return shared_key;
+}
+
+SecretKey RecordSigner::derive_ticket_key() const {
+  SecretKey seed{};
+  SecretKey key{};
+  crypto_sign_ed25519_sk_to_seed(seed.data(), secret_key_.data());
+  crypto_kdf_derive_from_key(key.data(), key.size(), 1, "vtticket", seed.data());
+  return key;
 }
 
 }  // namespace vento

@@ -10,7 +10,10 @@ namespace vento {
 
 /// The 56 bits that identify a stable /64.
 using StableId = std::uint64_t;
+using PublicKey = std::array<std::uint8_t, 32>;
+using SecretKey = std::array<std::uint8_t, 32>;
 
+StableId derive_stable_id(const PublicKey& public_key);
 Ipv6Prefix get_stable_prefix(StableId id);
 Ipv6Address get_stable_address(StableId id);
 /// Returns no value if `address` is outside the stable space.
@@ -22,7 +25,7 @@ inline bool is_locator_address(const Ipv6Address& address) { return kLocatorSpac
 /// `sequence` orders the records of one incarnation. Those of different incarnations have no order: only a
 /// signed `nonce` shows which incarnation is running.
 struct LocatorRecord {
-  std::array<std::uint8_t, 32> public_key{};
+  PublicKey public_key{};
   Incarnation incarnation = 0;
   std::uint64_t sequence = 0;
   Ipv6Address locator{};
@@ -30,9 +33,16 @@ struct LocatorRecord {
   std::uint64_t nonce = 0;
   Duration uptime{};
   std::array<std::uint8_t, 64> signature{};
+  /// Not on the wire. If set, the record has no signature, and the pairwise key of this owner has verified
+  /// it.
+  StableId tagged_owner = 0;
 
   /// The address follows from `public_key`, so a valid signature is always that of the address's owner.
-  [[nodiscard]] StableId get_owner() const;
+  [[nodiscard]] StableId get_owner() const {
+    return tagged_owner != 0 ? tagged_owner : derive_stable_id(public_key);
+  }
+  /// Returns the bytes that a signature or tag covers.
+  [[nodiscard]] Bytes encode_content() const;
   [[nodiscard]] bool has_valid_signature() const;
 
   bool operator==(const LocatorRecord&) const = default;
@@ -59,9 +69,14 @@ class RecordSigner {
   [[nodiscard]] Duration get_uptime(Instant now) const { return now - start_time_; }
   /// Returns the LocatorRecord::uptime of an answer, which decides between clones.
   [[nodiscard]] Duration get_key_age(Instant now) const { return now - key_time_; }
+  /// The result is not signed.
+  [[nodiscard]] LocatorRecord make_answer(Instant now, std::uint64_t nonce) const;
   [[nodiscard]] LocatorRecord sign_answer(Instant now, std::uint64_t nonce) const;
   /// `content` must identify its type, so that the signature is valid for no other.
   [[nodiscard]] std::array<std::uint8_t, 64> sign_content(ByteSpan content) const;
+  /// See PairwiseKeys. Returns no value if `public_key` is invalid.
+  [[nodiscard]] std::optional<SecretKey> agree_on_key(const PublicKey& public_key) const;
+  [[nodiscard]] SecretKey derive_ticket_key() const;
 
  private:
   void sign_record(LocatorRecord& record) const;

@@ -83,8 +83,7 @@ void ReplicaStore::handle_query(const Query& query) {
   const std::size_t datagram_count = endpoint_.output.datagrams.size();
   const bool is_clone_search = query.target == query.requester;
   for (const Ipv6Address& locator : find_locators(query.target)) {
-    if (!is_clone_search || locator != query.requester_locator)
-      endpoint_.send_datagram(locator, {.query = query});
+    if (!is_clone_search || locator != query.requester_locator) endpoint_.send_query(locator, query);
   }
   if (is_clone_search && query.timestamp < kMaxRecoveryUptime)
     send_correspondents(query.target, query.requester_incarnation, query.requester_locator);

@@ -86,37 +86,115 @@ bool Resolver::is_answered(const Entry& entry, const Query& query) const {
   return query.nonce == entry.answered_nonce && (!is_later_attempt || is_early);
 }
 
-void Resolver::handle_query(const Query& query) {
-  std::optional<Query> reverse_query;
-  if (Entry* entry = find_or_add_entry(query.requester)) {
-    if (is_answered(*entry, query)) return;
-    entry->is_silent = false;
-    entry->answered_nonce = query.nonce;
-    entry->answered_attempt = query.attempt;
-    entry->answer_time = context_.now;
-    const std::optional<Ipv6Address> previous_locator = find_unproven_locator(query.requester);
-    entry->claimed_locator = query.requester_locator;
-    entry->has_claimed_move =
-        entry->incarnation == query.requester_incarnation && entry->locator != query.requester_locator;
-    if (entry->has_claimed_move && previous_locator != query.requester_locator)
-      endpoint_.relocated_ids.push_back(query.requester);
-    entry->claim_expiry = context_.now + kMaxConfirmInterval;
-    if (!entry->is_stored) store_correspondent(query.requester);
-    if (entry->incarnation == query.requester_incarnation && entry->locator == query.requester_locator) {
-      entry->expiry = context_.now + kCorrespondentLifetime;
-    } else {
-      // The round trip was that of another incarnation, at another locator.
-      if (entry->incarnation != query.requester_incarnation) entry->round_trip = {};
-      start_lookup(*entry, query.requester_locator, entry->locator ? Urgency::kUrgent : Urgency::kBackground);
-      if (context_.now >= entry->lookup->next_attempt) reverse_query = start_attempt(query.requester, *entry);
-    }
+std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query, bool is_second_copy) {
+  entry.is_silent = false;
+  if (std::exchange(entry.answered_nonce, query.nonce) != query.nonce) entry.answer_count = 0;
+  entry.answered_attempt = query.attempt;
+  entry.answer_time = context_.now;
+  entry.is_behind_slow_link |= query.has_crossed_slow_link;
+  const std::optional<Ipv6Address> previous_locator = find_unproven_locator(query.requester);
+  entry.claimed_locator = query.requester_locator;
+  entry.has_claimed_move =
+      entry.incarnation == query.requester_incarnation && entry.locator != query.requester_locator;
+  if (entry.has_claimed_move && previous_locator != query.requester_locator)
+    endpoint_.relocated_ids.push_back(query.requester);
+  entry.claim_expiry = context_.now + kMaxConfirmInterval;
+  if (!entry.is_stored) store_correspondent(query.requester);
+  if (entry.incarnation == query.requester_incarnation && entry.locator == query.requester_locator) {
+    entry.expiry = context_.now + kCorrespondentLifetime;
+    return std::nullopt;
   }
-  endpoint_.send_datagram(query.requester_locator,
-                          {.query = reverse_query,
-                           .answer = endpoint_.signer.sign_answer(context_.now, query.nonce),
-                           .echoed_timestamp = query.timestamp,
-                           .is_tentative = context_.now < endpoint_.tentative_end},
-                          query.needs_relayed_copy());
+  // The round trip was that of another incarnation, at another locator.
+  if (entry.incarnation != query.requester_incarnation) entry.round_trip = {};
+  start_lookup(entry, query.requester_locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
+  if (context_.now >= entry.lookup->next_attempt) return start_attempt(query.requester, entry);
+  if (!is_second_copy || entry.query_count == 0) return std::nullopt;
+  return make_query(query.requester, entry, entry.query_count - 1);
+}
+
+void Resolver::handle_query(const Query& query) {
+  PairwiseKeys& keys = endpoint_.keys;
+  std::optional<Query> reverse_query;
+  int answer_count = 0;
+  Entry* entry = find_or_add_entry(query.requester);
+  if (entry != nullptr) {
+    // A search arrives through several replicas. A second answer costs less than the retry after a loss.
+    const bool is_second_copy = is_answered(*entry, query);
+    if (is_second_copy && (entry->answer_count > 1 || !query.requester_key || query.has_crossed_slow_link))
+      return;
+    reverse_query = record_requester(*entry, query, is_second_copy);
+    answer_count = entry->answer_count++;
+  }
+  DirectMessage message{.echoed_timestamp = query.timestamp,
+                        .is_tentative = context_.now < endpoint_.tentative_end};
+  if (entry != nullptr && answer_count < kMaxTaggedAnswerCount &&
+      (query.requester_key ? keys.add_key(query.requester, *query.requester_key, query.ticket)
+                           : query.has_pairwise_key && keys.has_key(query.requester))) {
+    message.tagged_answer = keys.tag_record(
+        query.requester, endpoint_.signer.make_answer(context_.now, query.nonce), !query.has_pairwise_key);
+    if (reverse_query) {
+      message.reverse_query = {reverse_query->nonce, reverse_query->attempt, reverse_query->timestamp,
+                               reverse_query->has_ticket};
+    }
+    if (!query.has_ticket && !query.has_crossed_slow_link)
+      message.issued_ticket = keys.issue_ticket(query.requester);
+    if (!query.has_pairwise_key) message.returned_ticket = keys.find_ticket(query.requester);
+  } else {
+    message.answer = endpoint_.signer.sign_answer(context_.now, query.nonce);
+    message.query = reverse_query;
+    if (reverse_query) message.query->has_crossed_slow_link = query.has_crossed_slow_link;
+  }
+  Transport transport = Transport::kDatagram;
+  if (query.needs_relayed_copy() || (reverse_query && reverse_query->needs_relayed_copy()))
+    transport = Transport::kBoth;
+  if (query.has_crossed_slow_link && answer_count == 0) transport = Transport::kRelayed;
+  endpoint_.send_datagram(query.requester_locator, message, transport);
+}
+
+std::optional<LocatorRecord> Resolver::open_answer(const DirectMessage& message) {
+  PairwiseKeys& keys = endpoint_.keys;
+  if (!message.tagged_answer) return std::nullopt;
+  const TaggedRecord& tagged = *message.tagged_answer;
+  const StableId id = tagged.get_owner();
+  if (!entries_.contains(id)) return std::nullopt;
+  if (tagged.public_key) keys.add_key(id, *tagged.public_key, message.returned_ticket);
+  const std::optional<LocatorRecord> answer = keys.open_record(tagged);
+  if (!answer) ++endpoint_.counters.refused_message_count;
+  if (answer && message.issued_ticket) keys.store_ticket(id, *message.issued_ticket);
+  return answer;
+}
+
+void Resolver::expand_tagged_fields(DirectMessage& message, Transport transport) {
+  if (message.tagged_update) message.update = endpoint_.keys.open_record(*message.tagged_update);
+  const std::optional<LocatorRecord> answer = open_answer(message);
+  if (!answer) return;
+  message.answer = answer;
+  if (!message.reverse_query) return;
+  message.query = {.target = endpoint_.signer.get_id(),
+                   .nonce = message.reverse_query->nonce,
+                   .attempt = message.reverse_query->attempt,
+                   .requester = answer->get_owner(),
+                   .requester_incarnation = answer->incarnation,
+                   .requester_locator = answer->locator,
+                   .timestamp = message.reverse_query->timestamp,
+                   .has_crossed_slow_link = transport == Transport::kRelayed,
+                   .requester_key = answer->public_key,
+                   .has_pairwise_key = true,
+                   .has_ticket = message.reverse_query->has_ticket};
+}
+
+Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt) const {
+  Query query = endpoint_.make_query(id, entry.nonce, attempt);
+  const std::optional<Ticket> ticket = endpoint_.keys.find_ticket(id);
+  query.is_confirmation = entry.locator && entry.lookup->hint == entry.locator &&
+                          entry.lookup->urgency == Urgency::kBackground && is_routed(id) &&
+                          attempt < kConfirmationAttemptCount;
+  query.has_pairwise_key = endpoint_.keys.has_key(id);
+  query.has_ticket = ticket.has_value();
+  if (query.is_confirmation && query.has_pairwise_key && attempt == 0) return query;
+  query.requester_key = endpoint_.signer.get_record().public_key;
+  query.ticket = ticket;
+  return query;
 }
 
 void Resolver::repeat_answer(StableId id, DirectMessage& message) const {
@@ -195,8 +273,8 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   entry.incarnation_start_time = answer.start_time;
   entry.proof_time = answer.query_time;
   entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
-  const Duration min_interval =
-      answer.record.incarnation == entry.incarnation ? kConfirmInterval : kFirstConfirmInterval;
+  Duration min_interval = entry.is_behind_slow_link ? kMaxConfirmInterval : kConfirmInterval;
+  if (answer.record.incarnation != entry.incarnation) min_interval = kFirstConfirmInterval;
   entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
                                                kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
                                                min_interval, kMaxConfirmInterval));
@@ -204,7 +282,7 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   accept_record(id, entry, answer.record);
 }
 
-void Resolver::handle_update(const LocatorRecord& update, bool is_relayed) {
+void Resolver::handle_update(const LocatorRecord& update, Transport transport) {
   if (!endpoint_.verify_record(update)) return;
   if (const auto found = entries_.find(update.get_owner()); found != entries_.end()) {
     auto& [id, entry] = *found;
@@ -223,7 +301,7 @@ void Resolver::handle_update(const LocatorRecord& update, bool is_relayed) {
     start_lookup(*entry, update.locator, Urgency::kBackground);
   }
   const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
-  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment}, is_relayed);
+  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment}, transport);
 }
 
 void Resolver::handle_yield(Entry& entry) {
@@ -348,6 +426,7 @@ Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
     endpoint_.counters.dropped_packet_count += take_packets(victim->second).size();
     erase_entry(victim);
   }
+  endpoint_.keys.retain_key(id);
   Entry& entry = entries_[id];
   entry.expiry = context_.now;
   return &entry;
@@ -357,6 +436,7 @@ std::map<StableId, Resolver::Entry>::iterator Resolver::erase_entry(
     std::map<StableId, Entry>::iterator entry) {
   if (entry->second.is_stored)
     endpoint_.output.correspondents[get_stable_prefix(entry->first)] = std::nullopt;
+  endpoint_.keys.release_key(entry->first);
   return entries_.erase(entry);
 }
 
@@ -398,11 +478,10 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
   Lookup& lookup = *entry.lookup;
   std::optional<Query> query;
   if (endpoint_.signer.has_locator()) {
-    query = endpoint_.make_query(id, entry.nonce, entry.query_count++);
+    query = make_query(id, entry, entry.query_count++);
     entry.query_time = context_.now;
     ++lookup.attempt_count;
-    if (entry.locator && entry.locator != lookup.hint)
-      endpoint_.send_datagram(*entry.locator, {.query = query});
+    if (entry.locator && entry.locator != lookup.hint) endpoint_.send_query(*entry.locator, *query);
     // A requester that has left its hint reports its new locator itself.
     const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
     if (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) pending_searches_[id] = *query;
@@ -416,7 +495,7 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
 
 void Resolver::send_query(StableId id, Entry& entry) {
   const std::optional<Query> query = start_attempt(id, entry);
-  if (query && entry.lookup->hint) endpoint_.send_datagram(*entry.lookup->hint, {.query = query});
+  if (query && entry.lookup->hint) endpoint_.send_query(*entry.lookup->hint, *query);
 }
 
 // Owners that are known to be silent share the tokens that the other lookups leave.
@@ -447,8 +526,7 @@ void Resolver::send_final_confirmation(StableId id, Entry& entry) {
   confirmation_limiter_.take_token(context_.now);
   if (!entry.lookup) start_lookup(entry, entry.locator, Urgency::kBackground);
   entry.query_time = context_.now;
-  endpoint_.send_datagram(*entry.locator,
-                          {.query = endpoint_.make_query(id, entry.nonce, entry.query_count++)});
+  endpoint_.send_query(*entry.locator, make_query(id, entry, entry.query_count++));
   has_reached(context_.now + interval);
 }
 

@@ -1,9 +1,9 @@
 // The cache of correspondents: their proven locators, their kernel routes, and the packets that wait for
 // them.
 //
-// A locator is proven by an answer that signs this node's nonce, or by an update of the same incarnation with
-// a higher sequence number. A node that is queried resolves the requester in turn, so each end of a
-// connection knows whom to update when it moves.
+// A locator is proven by a signed or tagged answer with this node's nonce, or by an update of the same
+// incarnation with a higher sequence number. A node that is queried resolves the requester in turn, so each
+// end of a connection knows whom to update when it moves.
 //
 // Of two incarnations that answer, the one that started first is used, because the other will replace its
 // key.
@@ -39,9 +39,11 @@ class Resolver {
   void handle_query(const Query& query);
   /// Adds the answer to the latest query of the correspondent `id` to `message`, if that was a recent retry.
   void repeat_answer(StableId id, DirectMessage& message) const;
+  /// Sets the answer, update and query of `message` from the short forms that a pairwise key verifies.
+  void expand_tagged_fields(DirectMessage& message, Transport transport);
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false);
-  /// With `is_relayed`, the acknowledgment has a relayed copy too.
-  void handle_update(const LocatorRecord& update, bool is_relayed = false);
+  /// `transport` has brought `update`, and takes the acknowledgment.
+  void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
@@ -72,6 +74,7 @@ class Resolver {
   [[nodiscard]] bool is_routed(StableId id) const;
   /// Returns when this node last answered a query of the correspondent `id`.
   [[nodiscard]] Instant get_answer_time(StableId id) const { return entries_.at(id).answer_time; }
+  [[nodiscard]] bool is_behind_slow_link(StableId id) const { return entries_.at(id).is_behind_slow_link; }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
   [[nodiscard]] Duration get_round_trip(StableId id) const;
@@ -137,6 +140,7 @@ class Resolver {
     /// Of the latest answered query from this correspondent, which arrives once per replica.
     std::uint64_t answered_nonce = 0;
     std::uint8_t answered_attempt = 0;
+    int answer_count = 0;
     Instant answer_time{};
     Duration round_trip{};
     std::vector<BufferedPacket> packets;
@@ -150,6 +154,8 @@ class Resolver {
     Instant search_time{};
     bool is_silent = false;
     bool is_stored = false;
+    /// A query of this correspondent had Query::has_crossed_slow_link set.
+    bool is_behind_slow_link = false;
     /// `claimed_locator` is from `incarnation`, and differs from `locator`.
     bool has_claimed_move = false;
     Instant unrouted_end{};
@@ -162,6 +168,11 @@ class Resolver {
   Entry* request_entry(StableId id);
   [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
+  /// Stores what the requester claims, and returns the query for its proof if one is due.
+  std::optional<Query> record_requester(Entry& entry, const Query& query, bool is_second_copy);
+  /// Returns the record of `message.tagged_answer`, if that is from a correspondent.
+  std::optional<LocatorRecord> open_answer(const DirectMessage& message);
+  [[nodiscard]] Query make_query(StableId id, const Entry& entry, std::uint8_t attempt) const;
   void start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgency urgency = Urgency::kUrgent);
   /// Sends the next attempt to the replicas and the proven locator as needed, and returns it for the hint.
   std::optional<Query> start_attempt(StableId id, Entry& entry);

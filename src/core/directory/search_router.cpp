@@ -13,7 +13,6 @@ constexpr int kMaxQueriedNeighbors = 4;
 void SearchRouter::start_search(const Query& query) {
   // A former clone keeps its node ID until it restarts, and a search for clones has no second attempt.
   if (send_to_adjacent_owner(query) && query.attempt == 0 && query.target != query.requester) return;
-  // A link with a backlog promotes only the first copies, so those that cover the most nodes lead.
   const auto routes = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
   std::size_t max_length = 0;
   for (const Route* route : routes) max_length = std::max(max_length, route->path.size());
@@ -27,17 +26,15 @@ void SearchRouter::search_foreign_networks(const Query& query, const std::vector
   std::map<NeighborId, std::vector<NetworkId>> networks;
   for (const Route* route : routes) {
     if (route->path.empty()) continue;
-    const auto summary = groups_.get_summaries().find(route->next_hop);
-    if (hop_limit > 0 && summary != groups_.get_summaries().end() && summary->second.accepts_network_lists &&
-        std::ranges::count(routes, route->next_hop, &Route::next_hop) > 1) {
+    if (hop_limit > 0 && std::ranges::count(routes, route->next_hop, &Route::next_hop) > 1) {
       networks[route->next_hop].push_back(route->destination.id);
     } else {
-      send_search(route->path, Search{query, 0, Search::kWholeNetwork});
+      forwarder_.send_search(route->path, Search{query, 0, Search::kWholeNetwork});
     }
   }
   for (auto& [neighbor, ids] : networks) {
-    send_search({links_.get_neighbor(neighbor).incarnation},
-                Search{query, 0, 0, std::move(ids), static_cast<std::uint8_t>(hop_limit - 1)});
+    forwarder_.send_search({links_.get_neighbor(neighbor).incarnation},
+                           Search{query, 0, 0, std::move(ids), static_cast<std::uint8_t>(hop_limit - 1)});
   }
 }
 
@@ -72,12 +69,8 @@ void SearchRouter::search_exporters(const Query& query) {
   if (routes.empty()) return;
   // One exporter for each attempt at most doubles the searches that this node sends.
   const Path& path = routes[query.attempt % routes.size()]->path;
-  if (!path.empty()) send_search(path, {.query = query, .level = Search::kOwner, .is_for_exporter = true});
-}
-
-// No user waits for a node's search for its own clones.
-void SearchRouter::send_search(const Path& path, const Search& search) {
-  relay_.send_message(path, search, {.is_urgent = search.query.target != search.query.requester});
+  if (!path.empty())
+    forwarder_.send_search(path, {.query = query, .level = Search::kOwner, .is_for_exporter = true});
 }
 
 bool SearchRouter::send_to_adjacent_owner(const Query& query) {
@@ -85,7 +78,7 @@ bool SearchRouter::send_to_adjacent_owner(const Query& query) {
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     const NeighborInfo& info = links_.get_neighbor(neighbor);
     if (to_stable_id(info.node_id) != query.target) continue;
-    send_search({info.incarnation}, Search{query, 0, Search::kOwner});
+    forwarder_.send_search({info.incarnation}, Search{query, 0, Search::kOwner});
     has_sent = true;
   }
   return has_sent;
@@ -108,7 +101,7 @@ void SearchRouter::search_nearby_groups(const Query& query) {
       search = {query, group.id, group.level};
       searched_groups.push_back(group.id);
     }
-    send_search({links_.get_neighbor(neighbor).incarnation}, search);
+    forwarder_.send_search({links_.get_neighbor(neighbor).incarnation}, search);
   }
 }
 
@@ -126,16 +119,16 @@ void SearchRouter::search_group(const Query& query, const Membership& group, boo
   if (group.level > kHomeLevel) {
     for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
       if (includes_own_children || !route->path.empty())
-        send_search(route->path, Search{query, route->value, child_level});
+        forwarder_.send_search(route->path, Search{query, route->value, child_level});
     }
     return;
   }
   if (group.level > 1) {
     for (const Route* route : select_searched_groups(group, query.target, query.attempt))
-      send_search(route->path, Search{query, route->value, child_level});
+      forwarder_.send_search(route->path, Search{query, route->value, child_level});
   } else if (const auto replicas = select_holders(group, query.target); !replicas.empty()) {
     // Attempts alternate, because a replica may have died without its route being withdrawn yet.
-    send_search(replicas[query.attempt % replicas.size()]->path, Search{query});
+    forwarder_.send_search(replicas[query.attempt % replicas.size()]->path, Search{query});
   }
 }
 

@@ -3,20 +3,19 @@
 // The networks behind one neighbor share a message, so the load on a link does not grow with their number.
 #pragma once
 
-#include "directory/messages.hpp"
+#include "directory/lookup_forwarder.hpp"
 
 namespace vento {
 
 class SearchRouter {
  public:
-  SearchRouter(const LinkLayer& links, const GroupSet& groups, Relay& relay)
-      : links_(links), groups_(groups), relay_(relay) {}
+  SearchRouter(const LinkLayer& links, const GroupSet& groups, LookupForwarder& forwarder)
+      : links_(links), groups_(groups), forwarder_(forwarder) {}
 
   void start_search(const Query& query);
   void forward_search(const Search& search);
 
  private:
-  void send_search(const Path& path, const Search& search);
   bool send_to_adjacent_owner(const Query& query);
   void search_nearby_groups(const Query& query);
   void search_exporters(const Query& query);
@@ -28,7 +27,7 @@ class SearchRouter {
 
   const LinkLayer& links_;
   const GroupSet& groups_;
-  Relay& relay_;
+  LookupForwarder& forwarder_;
 };
 
 }  // namespace vento

@@ -2,48 +2,36 @@
 
 #include <gtest/gtest.h>
 
+#include "directory/test_forwarder.hpp"
 #include "group/export_route.hpp"
-#include "group/test_layers.hpp"
 
 namespace vento {
 namespace {
 
 TEST(SearchRouter, RepeatedSearchReachesTheOriginOfAnExport) {
-  TestLayers node;
-  node.relay.add_neighbor(node.neighbor);
+  TestForwarder node;
   node.groups.get_global_routes().apply_update(
       node.neighbor, {.exports = {make_export_route({100, {0, 0, 0, 0, 3, 4}, 0}, kGlobalLevel)}});
   node.groups.poll();
-  SearchRouter router(node.links, node.groups, node.relay);
+  SearchRouter router(node.links, node.groups, node.forwarder);
   for (const std::uint8_t attempt : {1, 2}) {
     router.forward_search({{.target = 7, .nonce = 1, .attempt = attempt}, 9, 1});
-    node.network.run_for(1s);
-    EXPECT_EQ(std::ssize(node.network.right.messages), attempt - 1);
+    EXPECT_EQ(std::ssize(node.take_searches(1s)), attempt - 1);
   }
 }
 
 class NetworkSearchTest : public testing::Test {
  protected:
   NetworkSearchTest() {
-    node.relay.add_neighbor(node.neighbor);
     for (const NetworkId id : networks) node.advertise_network(id);
   }
 
-  /// Returns the searches that have reached the neighbor.
-  std::vector<Search> take_searches() {
-    node.network.run_for(5s);
-    std::vector<Search> searches;
-    for (const Bytes& message : std::exchange(node.network.right.messages[Priority::kDirectory], {})) {
-      const Envelope envelope = decode_message<Envelope>(message).value_or(Envelope{});
-      if (const auto search = decode_message<Search>(envelope.payload)) searches.push_back(*search);
-    }
-    return searches;
-  }
+  std::vector<Search> take_searches() { return node.take_searches(5s); }
 
   const std::vector<NetworkId> networks{101, 102, 103};
   const Query query{.target = 7, .nonce = 1, .requester_locator = {0xfd, 0x76}};
-  TestLayers node;
-  SearchRouter router{node.links, node.groups, node.relay};
+  TestForwarder node;
+  SearchRouter router{node.links, node.groups, node.forwarder};
 };
 
 TEST_F(NetworkSearchTest, NetworksBehindOneNeighborShareAMessage) {
@@ -79,19 +67,17 @@ TEST_F(NetworkSearchTest, SearchForClonesContinuesBeyondANeighborWithTheSameNode
   EXPECT_EQ(take_searches().size(), 1U);
 }
 
-TEST_F(NetworkSearchTest, EarlierVersionGetsOneMessagePerNetwork) {
-  node.groups.set_summary(node.neighbor, {.is_leaf = true});
-  router.forward_search({.query = query, .networks = networks, .hop_limit = 5});
-  EXPECT_EQ(std::ranges::count(take_searches(), Search::kWholeNetwork, &Search::level), 3);
-}
-
 TEST_F(NetworkSearchTest, ListEndsAtItsHopLimit) {
   node.groups.set_summary(node.neighbor, {.is_leaf = true, .accepts_network_lists = true});
   router.forward_search({.query = query, .networks = {101, 103, 104}, .hop_limit = 1});
   const Search search = take_searches().at(0);
   EXPECT_EQ(search.networks, (std::vector<NetworkId>{101, 103}));
   router.forward_search(search);
-  EXPECT_EQ(std::ranges::count(take_searches(), Search::kWholeNetwork, &Search::level), 2);
+  // Both routes end at the neighbor, so their copies are equal.
+  const std::vector<Search> searches = take_searches();
+  ASSERT_EQ(searches.size(), 1U);
+  EXPECT_EQ(searches.front().level, Search::kWholeNetwork);
+  EXPECT_TRUE(searches.front().networks.empty());
 }
 
 TEST_F(NetworkSearchTest, MemberWithoutALocatorInALevelOneRootSearchesIt) {

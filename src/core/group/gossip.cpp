@@ -244,7 +244,8 @@ void Gossip::update_summary(const BootState& boot) {
                       .is_leaf = neighbors_.size() == 1,
                       .is_restarted = daemon_.is_restarted,
                       .deputy = groups_.get_deputy(),
-                      .accepts_network_lists = true};
+                      .accepts_network_lists = true,
+                      .accepts_lookup_batches = true};
   // Only exports can replace the stale routes through a lost neighbor.
   export_filter_start_ =
       neighbors_.size() > 1 ? kNever : std::min(export_filter_start_, context_.now + kStaleRouteLifetime);

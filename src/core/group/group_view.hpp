@@ -163,14 +163,16 @@ struct NodeSummary {
   bool is_restarted = false;
   /// See GroupSet::select_deputy.
   Incarnation deputy = 0;
-  /// The sender forwards Search::networks, which version 0.2.0 ignores.
+  /// Version 0.3.0 sends Search::networks only to such a neighbor.
   bool accepts_network_lists = false;
+  /// The sender handles a LookupBatch, which version 0.3.0 ignores.
+  bool accepts_lookup_batches = false;
 
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
   VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter,
-               is_restarted, deputy, accepts_network_lists)
+               is_restarted, deputy, accepts_network_lists, accepts_lookup_batches)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

@@ -11,12 +11,6 @@ constexpr Duration kMaxDeferrableDelay = 250ms;
 constexpr Duration kMaxDeferralTime = 60s;
 /// Two nodes may briefly each take the other for the coordinator.
 constexpr int kMaxRedirects = 6;
-/// A further search replaces the oldest, so a slow link builds no backlog of expired lookups.
-constexpr std::uint32_t kMaxQueuedSearches = 64;
-/// A move can use the whole control budget of a slow link for many seconds. An urgent search that finds this
-/// backlog at the lowest priority takes the highest instead, at a limited rate for each link.
-constexpr Duration kMinSearchPromotionDelay = 50ms;
-constexpr RateLimiter kSearchPromotionRate{250ms, 8};
 /// The estimate of a queue delay ignores the other priorities and retransmissions.
 constexpr int kQueueDelayMargin = 4;
 constexpr Duration kMaxSaturatedRoundTrip = 7s;
@@ -66,13 +60,18 @@ Duration Relay::estimate_round_trip(const Path& path, GroupId group) const {
          std::ssize(known_path) * links_.get_retransmission_timeout(first_hop->second);
 }
 
+std::optional<NeighborId> Relay::find_neighbor(Incarnation incarnation) const {
+  const auto [first, last] = neighbors_.equal_range(incarnation);
+  const auto cheapest = std::ranges::min_element(
+      first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
+  return cheapest == last ? std::nullopt : std::optional(cheapest->second);
+}
+
 void Relay::add_neighbor(NeighborId neighbor) {
   neighbors_.emplace(links_.get_neighbor(neighbor).incarnation, neighbor);
 }
 
 void Relay::remove_neighbor(NeighborId neighbor) {
-  search_counts_.erase(neighbor);
-  promotion_limiters_.erase(neighbor);
   deferral_ends_.erase(neighbor);
   std::erase_if(neighbors_, [&](const auto& entry) { return entry.second == neighbor; });
 }
@@ -80,6 +79,10 @@ void Relay::remove_neighbor(NeighborId neighbor) {
 bool Relay::handle_message(NeighborId neighbor, ByteSpan bytes) {
   auto envelope = decode_message<Envelope>(bytes);
   if (!envelope) return false;
+  if (const auto handler = hop_handlers_.find(envelope->type); handler != hop_handlers_.end()) {
+    handler->second(neighbor, *envelope);
+    return true;
+  }
   envelope->return_path =
       join_paths(context_.self, {links_.get_neighbor(neighbor).incarnation}, envelope->return_path);
   groups_.attach_group(envelope->options.attach_group, envelope->options.attach_level, kGrantPinTime);
@@ -101,9 +104,6 @@ bool Relay::admit_deferrable_message(NeighborId neighbor) {
 
 bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   Duration timeout = links_.get_slow_round_trip(neighbor);
-  // The previous attempt of a search may not have left yet.
-  if (envelope.type == MessageType::kDirectorySearch)
-    timeout += links_.get_queue_delay(neighbor, Priority::kDirectory);
   if (timeout == 0s) return true;
   RequestAttempt attempt;
   if (links_.is_saturated(neighbor)) {
@@ -114,22 +114,6 @@ bool Relay::admit_attempt(const Envelope& envelope, NeighborId neighbor) {
   if (const auto decoder = attempt_decoders_.find(envelope.type); decoder != attempt_decoders_.end())
     attempt = decoder->second(envelope.payload);
   return retry_filter_.admit_attempt(context_.now, neighbor, attempt, timeout);
-}
-
-// Each node that passes a repeated search on sends it to an exporter, and these copies can share a link.
-bool Relay::is_duplicate_search(const Envelope& envelope, NeighborId neighbor) {
-  return envelope.type == MessageType::kDirectorySearch &&
-         links_.get_queue_delay(neighbor, Priority::kDirectory) > 0s &&
-         !duplicate_filter_.admit_attempt(
-             context_.now, neighbor, {compute_copy_hash(envelope), ++search_copy_count_}, kMaxQueueDelay);
-}
-
-bool Relay::promote_search(const Envelope& envelope, NeighborId neighbor) {
-  return envelope.type == MessageType::kDirectorySearch && envelope.options.is_urgent &&
-         !links_.is_saturated(neighbor) &&
-         links_.get_queue_delay(neighbor, Priority::kDirectory) >= kMinSearchPromotionDelay &&
-         promotion_limiters_.try_emplace(neighbor, kSearchPromotionRate)
-             .first->second.take_token(context_.now);
 }
 
 void Relay::add_to_inbox(Instant expiry, Envelope envelope) {
@@ -145,45 +129,30 @@ void Relay::forward_envelope(Envelope envelope) {
     context_.request_pass();
     return;
   }
-  const auto [first, last] = neighbors_.equal_range(envelope.forward_path.front());
-  const auto cheapest = std::ranges::min_element(
-      first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
-  if (cheapest == last) return;
-  const Duration queue_delay = links_.get_queue_delay(cheapest->second, Priority::kControl);
+  const std::optional<NeighborId> neighbor = find_neighbor(envelope.forward_path.front());
+  if (!neighbor) return;
+  const Duration queue_delay = links_.get_queue_delay(*neighbor, Priority::kControl);
   const bool has_timeout =
       envelope.type == MessageType::kSlotRequest || envelope.type == MessageType::kConsensus;
-  if (has_timeout && is_saturated_slow_link(links_, cheapest->second))
-    send_message(envelope.return_path,
-                 DelayNotice{links_.get_slow_round_trip(cheapest->second) + queue_delay});
+  if (has_timeout && is_saturated_slow_link(links_, *neighbor))
+    send_message(envelope.return_path, DelayNotice{links_.get_slow_round_trip(*neighbor) + queue_delay});
   if (queue_delay > get_max_queue_delay(envelope)) return;
-  if (envelope.options.is_deferrable && !admit_deferrable_message(cheapest->second)) return;
-  if (is_duplicate_search(envelope, cheapest->second)) return;
-  const bool is_promoted = promote_search(envelope, cheapest->second);
-  if (!is_promoted && !admit_attempt(envelope, cheapest->second)) return;
+  if (envelope.options.is_deferrable && !admit_deferrable_message(*neighbor)) return;
+  if (!admit_attempt(envelope, *neighbor)) return;
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
-    attachments_[{envelope.options.attach_group, cheapest->second}] =
+    attachments_[{envelope.options.attach_group, *neighbor}] =
         context_.now + 2 * kRequestTimeout + kQueueDelayMargin * queue_delay;
   }
   envelope.forward_path.erase(envelope.forward_path.begin());
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;
   if (is_directory) envelope.return_path.clear();
-  if (is_promoted) {
-    links_.send_message(cheapest->second, Priority::kControl, encode_message(envelope));
-    return;
-  }
-  std::uint64_t replacement_key = envelope.replacement_key;
-  if (envelope.type == MessageType::kDirectorySearch)
-    replacement_key = ~std::uint64_t{search_counts_[cheapest->second]++ % kMaxQueuedSearches +
-                                     (envelope.options.is_urgent ? kMaxQueuedSearches : 0)};
   // A retirement can wait. Its probes would delay renewals, and the routes that tell it to stop probing.
   const bool is_retirement =
       envelope.type == MessageType::kProbe || envelope.type == MessageType::kProbeReply;
   // A saturated link sends the other messages of that priority at a few bytes per second.
-  const bool is_urgent =
-      envelope.options.is_urgent || (is_retirement && links_.is_saturated(cheapest->second));
-  links_.send_message(cheapest->second,
-                      is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
-                      encode_message(envelope), replacement_key, is_urgent);
+  const bool is_urgent = envelope.options.is_urgent || (is_retirement && links_.is_saturated(*neighbor));
+  links_.send_message(*neighbor, is_directory || is_retirement ? Priority::kDirectory : Priority::kControl,
+                      encode_message(envelope), envelope.replacement_key, is_urgent);
 }
 
 void Relay::poll() {

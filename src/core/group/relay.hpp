@@ -30,6 +30,7 @@ enum class MessageType : std::uint8_t {
   kDirectorySearch = 64,
   kDirectoryPublication,
   kDirectoryDatagram,
+  kLookupBatch,
   kNameRecord = 80,
   kNameRequest,
   kNameSearch,
@@ -117,6 +118,16 @@ class Relay {
     }
   }
 
+  /// Registers `handler(neighbor, message, forward_path)`, which gets each such message at every node of its
+  /// path, at once and without a pass. The relay does not forward it.
+  template <typename Message, typename Handler>
+  void set_hop_handler(Handler handler) {
+    hop_handlers_[Message::kType] = [handler](NeighborId neighbor, const Envelope& envelope) {
+      if (auto message = decode_message<Message>(envelope.payload))
+        handler(neighbor, std::move(*message), envelope.forward_path);
+    };
+  }
+
   /// Estimates the round-trip time along `path` and on to the coordinator of `group`. Only the first link is
   /// measured, so each link counts as that slow.
   [[nodiscard]] Duration estimate_round_trip(const Path& path, GroupId group) const;
@@ -129,6 +140,9 @@ class Relay {
   [[nodiscard]] bool can_send(const Path& path) const {
     return path.empty() || neighbors_.contains(path.front());
   }
+
+  /// Returns the cheapest link to the daemon `incarnation`.
+  [[nodiscard]] std::optional<NeighborId> find_neighbor(Incarnation incarnation) const;
 
   void add_neighbor(NeighborId neighbor);
   void remove_neighbor(NeighborId neighbor);
@@ -143,11 +157,6 @@ class Relay {
   bool admit_deferrable_message(NeighborId neighbor);
   /// Returns false if `envelope` is an early retry and the link to `neighbor` is slow.
   bool admit_attempt(const Envelope& envelope, NeighborId neighbor);
-  /// Returns whether the link to `neighbor` has a backlog, and has just taken the same search for the same
-  /// receiver.
-  bool is_duplicate_search(const Envelope& envelope, NeighborId neighbor);
-  /// Returns whether `envelope` is a search that passes the backlog of the link to `neighbor`.
-  bool promote_search(const Envelope& envelope, NeighborId neighbor);
   /// Returns false if the envelope has to wait for a coordinator.
   bool deliver_envelope(Envelope& envelope);
 
@@ -155,14 +164,11 @@ class Relay {
   LinkLayer& links_;
   GroupSet& groups_;
   std::multimap<Incarnation, NeighborId> neighbors_;
-  std::map<NeighborId, std::uint32_t> search_counts_;
-  std::map<NeighborId, RateLimiter> promotion_limiters_;
   std::map<NeighborId, Instant> deferral_ends_;
   std::map<MessageType, std::function<void(const Envelope&)>> handlers_;
+  std::map<MessageType, std::function<void(NeighborId, const Envelope&)>> hop_handlers_;
   std::map<MessageType, RequestAttempt (*)(ByteSpan)> attempt_decoders_;
   RetryFilter retry_filter_;
-  RetryFilter duplicate_filter_;
-  std::uint64_t search_copy_count_ = 0;
   /// From the latest DelayNotice.
   Duration saturated_round_trip_{};
   Instant notice_expiry_{};

@@ -26,13 +26,6 @@ struct RetriedMessage {
   VENTO_FIELDS(attempt_id)
 };
 
-struct TestSearch {
-  static constexpr MessageType kType = MessageType::kDirectorySearch;
-  Bytes content;
-
-  VENTO_FIELDS(content)
-};
-
 class RelayTest : public testing::Test, public TestLayers {
  public:
   RelayTest() {
@@ -192,24 +185,6 @@ TEST_F(RelayTest, SaturatedLinkReportsItsRoundTripToTheSenderOfASlotRequest) {
 }
 
 TEST_F(RelayTest, RejectsAMalformedEnvelope) { EXPECT_FALSE(relay.handle_message(neighbor, Bytes{0xff})); }
-
-TEST_F(RelayTest, DuplicateSearchesTakeNoPromotionFromOthers) {
-  for (std::uint8_t index = 0; index < 40; ++index)
-    relay.send_message({peer}, TestSearch{Bytes(2000, index)});
-  for (int count = 0; count < 10; ++count) relay.send_message({peer, 5}, TestSearch{}, {.is_urgent = true});
-  relay.send_message({peer, 6}, TestSearch{}, {.is_urgent = true});
-  const auto envelopes = transmit_envelopes();
-  ASSERT_EQ(envelopes.size(), 2U);
-  EXPECT_EQ(envelopes[1].forward_path, Path{6});
-}
-
-TEST_F(RelayTest, OnlyAFewUrgentSearchesPassABacklog) {
-  for (std::uint8_t index = 0; index < 60; ++index)
-    relay.send_message({peer}, TestSearch{Bytes(2000, index)}, {.is_urgent = index >= 40});
-  const auto envelopes = transmit_envelopes();
-  ASSERT_EQ(envelopes.size(), 8U);
-  EXPECT_TRUE(envelopes[0].options.is_urgent);
-}
 
 }  // namespace
 }  // namespace vento

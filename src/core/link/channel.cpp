@@ -428,7 +428,9 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   const std::size_t initial_free_size = batch.free_size;
   const bool is_throttled =
       priority == Priority::kDirectory && directory_throttle_.is_active(now, policy_.probing.busy_until);
-  sender.fill_batch(batch, is_throttled ? DirectoryThrottle::kBurstSize : kMaxPacketSize);
+  const bool is_unpaced = is_lookup_waiting(priority) && !is_shared();
+  const std::size_t target_size = is_unpaced ? kMaxPacketSize - 1 : kMaxPacketSize;
+  sender.fill_batch(batch, is_throttled ? DirectoryThrottle::kBurstSize : target_size);
   while (priority == Priority::kRouting && can_produce_message() && produce_at_ <= now) {
     produce_at_ = kNever;
     Bytes message = listener_.produce_message(neighbor_);
@@ -443,6 +445,7 @@ void Channel::fill_batch(Instant now, Priority priority, SegmentBatch& batch) {
   }
   const std::size_t size = initial_free_size - batch.free_size;
   credits_.spend_credit(priority, size);
+  if (is_unpaced) lookup_size_ += size;
   if (is_throttled && size > 0) {
     directory_throttle_.record_transmission(now, size);
   }
@@ -459,8 +462,14 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   } else {
     // The schedule limits the trials of a shared interface, where one would empty a neighbor's bucket for
     // seconds.
-    pacer_.charge_packet(now, fields.is_padded && policy_.share_count > 1 ? 0 : size);
+    const bool has_only_lookups =
+        lookup_size_ > 0 && std::ranges::all_of(fields.segments, [](const Segment& segment) {
+          return segment.priority == Priority::kDirectory;
+        });
+    const bool is_free = fields.is_padded ? policy_.share_count > 1 : has_only_lookups;
+    pacer_.charge_packet(now, is_free ? 0 : size - std::min(size, lookup_size_));
   }
+  lookup_size_ = 0;
   if (uses_shared_budget()) {
     const std::int64_t minimum_sum = std::min(kMinRate * policy_.share_count, get_capacity() / 2);
     policy_.shared_budget.charge_packet(now, size, std::max(minimum_sum, is_fast() ? get_capacity() / 6 : 0));
@@ -564,9 +573,11 @@ Instant Channel::get_send_time(Priority priority) const {
   }
   const Instant borrow_time =
       uses_shared_budget() ? policy_.shared_budget.get_release_time(priority) : kNever;
+  Instant release_time = pacer_.get_release_time(priority);
+  if (is_lookup_waiting(priority))
+    release_time = is_shared() ? pacer_.get_release_time(Priority::kRouting) : Instant::min();
   return std::max({data_time, partial_packet_time_ + quality_.get_coalescing_delay(),
-                   size_limiter_.get_release_time(priority),
-                   std::min(pacer_.get_release_time(priority), borrow_time)});
+                   size_limiter_.get_release_time(priority), std::min(release_time, borrow_time)});
 }
 
 Instant Channel::get_deadline() const {
@@ -576,6 +587,14 @@ Instant Channel::get_deadline() const {
     deadline = std::min(deadline, get_send_time(priority));
   }
   return deadline;
+}
+
+bool Channel::has_low_rate() const {
+  constexpr std::int64_t kMaxLowRate = 4 * kDefaultCapacity;
+  constexpr Duration kMinUnmeasuredRoundTrip = 40ms;
+  const std::int64_t rate = get_link_rate();
+  return rate != 0 ? rate <= kMaxLowRate
+                   : !is_fast() && quality_.get_min_round_trip() >= kMinUnmeasuredRoundTrip;
 }
 
 bool Channel::is_saturated(Instant now) const {

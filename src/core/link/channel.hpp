@@ -78,6 +78,11 @@ class Channel {
   /// Whether the round trip is long, and the capacity is not known to exceed kDefaultCapacity.
   [[nodiscard]] bool is_slow() const;
   [[nodiscard]] bool is_shared() const { return policy_.share_count > 1; }
+  /// See LinkLayer::has_low_rate.
+  [[nodiscard]] bool has_low_rate() const;
+  [[nodiscard]] bool has_urgent_message(Priority priority) const {
+    return senders_[static_cast<std::size_t>(priority)].has_urgent_message();
+  }
   [[nodiscard]] bool is_saturated(Instant now) const;
   [[nodiscard]] bool has_received_packet() const { return received_.largest != 0; }
   /// Whether the link is in use and fast enough for frequent hellos, which measure its multicast loss.
@@ -128,6 +133,11 @@ class Channel {
   [[nodiscard]] bool uses_shared_budget() const {
     return policy_.share_count > 1 && (pacer_.get_rate() == kMinRate || is_fast());
   }
+  /// Returns whether a user waits for the next segments of `priority`. On a link of their own, those need no
+  /// tokens: the flight limit and the DirectoryThrottle confine them to capacity that is idle.
+  [[nodiscard]] bool is_lookup_waiting(Priority priority) const {
+    return priority == Priority::kDirectory && has_urgent_message(priority);
+  }
   /// Adds the segments of every priority that may send. `is_trial` overrides the pacer.
   void select_segments(Instant now, bool is_trial, SegmentBatch& batch);
   void fill_batch(Instant now, Priority priority, SegmentBatch& batch);
@@ -165,6 +175,8 @@ class Channel {
   SizeLimiter size_limiter_{quality_};
   RepeatTimer repeat_timer_{quality_, cost_};
   DirectoryThrottle directory_throttle_;
+  /// The bytes of the packet under construction that need no tokens.
+  std::size_t lookup_size_ = 0;
   std::array<StreamSender, kPriorityCount> senders_{
       StreamSender(Priority::kControl), StreamSender(Priority::kRouting), StreamSender(Priority::kDirectory)};
   std::array<StreamReceiver, kPriorityCount> receivers_;

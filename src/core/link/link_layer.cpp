@@ -350,6 +350,16 @@ bool LinkLayer::is_saturated(NeighborId neighbor) const {
   return peer != nullptr && peer->get_channel().is_saturated(state_->now);
 }
 
+bool LinkLayer::has_low_rate(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().has_low_rate();
+}
+
+bool LinkLayer::has_urgent_message(NeighborId neighbor, Priority priority) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().has_urgent_message(priority);
+}
+
 Duration LinkLayer::get_queue_delay(NeighborId neighbor, Priority priority) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr ? peer->get_channel().get_queue_delay(priority) : Duration{};

@@ -122,6 +122,11 @@ class LinkLayer {
   [[nodiscard]] float get_round_trip_loss(NeighborId neighbor) const;
   /// Returns whether the link has both user traffic and a standing queue.
   [[nodiscard]] bool is_saturated(NeighborId neighbor) const;
+  /// Returns whether the link carries at most 1 Mbit/s, or is unmeasured and has the round trip of such a
+  /// link.
+  [[nodiscard]] bool has_low_rate(NeighborId neighbor) const;
+  /// Returns whether an urgent message of `priority` waits for a transmission.
+  [[nodiscard]] bool has_urgent_message(NeighborId neighbor, Priority priority) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
   [[nodiscard]] Duration get_queue_delay(NeighborId neighbor, Priority priority) const;
   /// Delivers no further message of `neighbor`, and ends the adjacency as a failure in the next poll.

@@ -72,6 +72,14 @@ void StreamSender::fill_batch(SegmentBatch& batch, std::size_t target_size) {
   }
 }
 
+bool StreamSender::has_urgent_message() const {
+  const auto is_lost_urgent = [](const SentSegment& segment) { return segment.is_lost && segment.is_urgent; };
+  if (lost_count_ > 0 && std::ranges::any_of(unacknowledged_, is_lost_urgent)) return true;
+  // Only a message that is partly sent precedes an urgent one.
+  return !queue_.empty() &&
+         (queue_.front().is_urgent || (queue_.size() > 1 && std::next(queue_.begin())->is_urgent));
+}
+
 void StreamSender::split_segment(std::size_t index) {
   SentSegment fragment = std::move(unacknowledged_[index]);
   const Bytes data = std::exchange(fragment.data, {});
@@ -107,7 +115,8 @@ StreamSender::SentSegment& StreamSender::cut_segment(std::size_t max_size, bool 
   SentSegment segment{.sequence = next_sequence_++,
                       .replacement_key = replacement_key,
                       .ends_message = front_offset_ == message.size(),
-                      .is_compressed = is_compressed};
+                      .is_compressed = is_compressed,
+                      .is_urgent = is_urgent};
   segment.data = data.size() == message.size() ? std::move(message) : Bytes(data.begin(), data.end());
   if (segment.ends_message) {
     queue_.pop_front();

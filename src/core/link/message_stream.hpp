@@ -66,6 +66,8 @@ class StreamSender {
   [[nodiscard]] bool has_urgent_segment() const {
     return lost_count_ > 0 || front_offset_ > 0 || (!queue_.empty() && queue_.front().is_urgent);
   }
+  /// Whether an urgent message has unsent data, or a segment that awaits retransmission.
+  [[nodiscard]] bool has_urgent_message() const;
   /// Whether a message enqueued now would be the next to be sent.
   [[nodiscard]] bool is_flushed() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
@@ -88,6 +90,7 @@ class StreamSender {
     std::uint64_t replacement_key = 0;
     bool ends_message = false;
     bool is_compressed = false;
+    bool is_urgent = false;
     /// It awaits retransmission.
     bool is_lost = false;
     std::uint8_t fragment_index = 0;

@@ -205,8 +205,8 @@ TEST_F(MemoryLimitTest, RandomMessagesOfEveryType) {
     relay_random_messages<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
                           ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest,
                           SiblingReply, LossNotice, DelayNotice, Search, Publication, RelayedDatagram,
-                          NameRecord, NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName,
-                          TraceRequest, TraceReply, ReportRequest, NodeReport>();
+                          LookupBatch, NameRecord, NameAcknowledgment, NameRequest, NameSearch, NameReply,
+                          NeighborName, TraceRequest, TraceReply, ReportRequest, NodeReport>();
   }
   expect_heap_growth_below(5 * kMebibyte);
 }

@@ -54,7 +54,7 @@ class Mutator {
     if (draw_index(4) == 3) return mutate_member(envelope);
     mutate_payload<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
                    ReservationRequest, ReservationReply, Probe, ProbeReply, LossNotice, SiblingRequest,
-                   SiblingReply, Search, Publication, RelayedDatagram>(envelope);
+                   SiblingReply, Search, Publication, RelayedDatagram, LookupBatch>(envelope);
   }
 
   void mutate_field(ReplicaMessage& message) {

@@ -19,9 +19,9 @@ TEST_F(WireSchemaTest, DeclaresExactlyTheMessagesOfTheCodec) {
   // The payloads of an Envelope, in the order of MessageType.
   check_types<ConsensusMessage, SlotRequest, SlotReply, MoveOrder, SurveyRequest, SurveyReply,
               ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest, SiblingReply,
-              LossNotice, DelayNotice, Search, Publication, RelayedDatagram, NameRecord, NameAcknowledgment,
-              NameRequest, NameSearch, NameReply, NeighborName, TraceRequest, TraceReply, ReportRequest,
-              NodeReport>();
+              LossNotice, DelayNotice, Search, Publication, RelayedDatagram, LookupBatch, NameRecord,
+              NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName, TraceRequest, TraceReply,
+              ReportRequest, NodeReport>();
   // The next test checks the first, and src/linux/gateway the second.
   EXPECT_EQ(list_unchecked_messages(), (Names{"LinkPacket", "SessionMessage"}));
 }

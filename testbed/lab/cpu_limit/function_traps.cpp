@@ -32,7 +32,9 @@ struct Trap {
 
 constinit std::array traps{Trap{"crypto_sign_detached", 1'550'000},
                            Trap{"crypto_sign_seed_keypair", 1'550'000},
-                           Trap{"crypto_sign_verify_detached", 4'840'000}};
+                           Trap{"crypto_sign_verify_detached", 4'840'000},
+                           // With the conversion of the Ed25519 key that precedes it.
+                           Trap{"crypto_box_beforenm", 8'580'000}};
 
 void handle_trap(int /*signal_number*/, siginfo_t* /*info*/, void* context) {
   greg_t& instruction_pointer = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];
