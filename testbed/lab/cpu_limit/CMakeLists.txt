@@ -4,6 +4,11 @@ add_library(vento-lab-cpu-limit MODULE main.cpp)
 target_link_libraries(vento-lab-cpu-limit PRIVATE vento_lab_cpu_limit)
 set_target_properties(vento-lab-cpu-limit PROPERTIES
   PREFIX "" LIBRARY_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR}/libexec/vento)
+# Otherwise the library would load libstdc++ into the daemon, which adds to its resident memory.
+target_compile_options(vento-lab-cpu-limit PRIVATE -fno-threadsafe-statics)
+foreach(target vento_lab_cpu_limit vento-lab-cpu-limit)
+  target_compile_options(${target} PRIVATE -fno-exceptions)
+endforeach()
 install(TARGETS vento-lab-cpu-limit DESTINATION libexec/vento)
 if(BUILD_TESTING)
   target_link_libraries(lab_cpu_limit_test PRIVATE :libsodium.a)

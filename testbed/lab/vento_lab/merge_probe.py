@@ -14,8 +14,8 @@ from .stable_probe import StableProber, list_connected_nodes, read_stable_addres
 # The daemon buffers a packet during its lookup, so this interval matters only after a failed one.
 _SEND_INTERVAL_S = 0.1
 _ANNOUNCEMENT_INTERVAL_S = 0.25
-# A target node and its stable address, which its host sends to the host of the source.
-_ANNOUNCEMENT = struct.Struct("!q16s")
+# A target node, its stable address and whether a packet has arrived. Its host sends that to the source's.
+_ANNOUNCEMENT = struct.Struct("!q16s?")
 
 
 def _sample_nodes(mesh: Mesh, nodes: list[int]) -> list[int]:
@@ -47,8 +47,10 @@ class MergeProbe:
         pairs = _sample_pairs(mesh, operation)
         self._local_nodes = {node for pair in pairs for node in mesh.network.get_local_ends(pair)}
         self._prober = StableProber(mesh, self._local_nodes)
-        # The time of the next packet, for each pair that has an end on this host and no arrival here yet.
-        self._send_times = {pair: 0.0 for pair in pairs if mesh.network.get_local_ends(pair)}
+        # By target, for the pairs that have an end on this host.
+        self._sources = {pair[1]: pair[0] for pair in pairs if mesh.network.get_local_ends(pair)}
+        # The time of the next packet, for each of those pairs that has no arrival yet.
+        self._send_times = {(source, target): 0.0 for target, source in self._sources.items()}
         self._is_started = False
         self._next_announcement_s = 0.0
         self._socket = None
@@ -86,16 +88,19 @@ class MergeProbe:
     def _exchange_addresses(self, endpoint: socket.socket) -> None:
         with contextlib.suppress(BlockingIOError, struct.error):
             while True:
-                node, address = _ANNOUNCEMENT.unpack(endpoint.recv(_ANNOUNCEMENT.size))
-                if node in self._remote_hosts:
+                node, address, has_arrived = _ANNOUNCEMENT.unpack(endpoint.recv(_ANNOUNCEMENT.size))
+                if node in self._remote_hosts and node in self._sources:
                     self._prober.addresses[node] = str(IPv6Address(address))
+                    if has_arrived:
+                        self._send_times.pop((self._sources[node], node), None)
         if self._record.get_time() < self._next_announcement_s:
             return
         self._next_announcement_s = self._record.get_time() + _ANNOUNCEMENT_INTERVAL_S
         # A daemon on a busy host installs its stable address late.
         self._prober.add_nodes(self._local_nodes)
-        for source, target in self._send_times:
+        for target, source in self._sources.items():
             if source in self._remote_hosts and self._has_socket(target):
-                announcement = _ANNOUNCEMENT.pack(target, IPv6Address(self._prober.addresses[target]).packed)
+                address = IPv6Address(self._prober.addresses[target]).packed
+                announcement = _ANNOUNCEMENT.pack(target, address, (source, target) not in self._send_times)
                 with contextlib.suppress(OSError):
                     endpoint.sendto(announcement, (self._remote_hosts[source], endpoint.getsockname()[1]))
