@@ -28,21 +28,26 @@ so signatures need their own cost. libsodium is linked statically and cannot be 
 A star of real daemons, in millions of instructions per second with system calls. "Busy" is 5 packets/s from each leaf to the next. The MIPS column is from
 a Malta guest, less the idle guest's 1.1 million and the forwarding. Its kernel part is an estimate for 150 leaves. Single runs, all on a busy host.
 
-| Case | MIPS | Cold for 100 µs | **Cold for 400 µs** |
-|---|--:|--:|--:|
-| Leaf, idle | 0.29 | 1.1 to 1.4 | 0.42 to 0.51 |
-| Leaf, busy | 1.4 | 2.0 to 3.4 | 1.4 to 2.8 |
-| Hub of 10, idle; busy | 1.1; 9.5 | 3.2; 14 | 1.2; 8.4 |
-| Hub of 50, idle; busy | 4.6; 42 | 9.8; 48 | 4.4; 44 |
-| Hub of 150, idle; busy | 15; 136 | 28; 207 | 16; 99, while the host withheld 74% of the time |
-| Hub of 10, 50, 150 returns after 10 s, millions in all | User space alone: 111, 213, 815 | 150, 474, 1,363 | 93, 313, 674 |
+| Case | MIPS | Cold for 100 µs | Cold for 400 µs | **The same, with sleeps of 1 ms** |
+|---|--:|--:|--:|--:|
+| Leaf, idle | 0.29 | 1.1 to 1.4 | 0.42 to 0.51 | 0.40 to 0.50 |
+| Leaf, busy | 1.4 | 2.0 to 3.4 | 1.4 to 2.8 | 1.5 to 1.9 |
+| Hub of 10, idle; busy | 1.1; 9.5 | 3.2; 14 | 1.2; 8.4 | 2.4; 8.4 |
+| Hub of 50, idle; busy | 4.6; 42 | 9.8; 48 | 4.4; 44 | 5.7; 37 |
+| Hub of 150, idle; busy | 15; 136 | 28; 207 | 16; 99 | 13; 89 |
+| Hub of 10, 50, 150 returns after 10 s, millions in all | User space alone: 111, 213, 815 | 150, 474, 1,363 | 93, 313, 674 | 126, 318, 858 |
 
-Wrong guess: the rates fitted to unthrottled daemons (the middle column) would hold with the limit on. The library's own sleeps let the caches go cold again,
-so the same work takes longer.
+In the last two columns the host withheld 70% of the time from the busy hub of 150, which therefore worked in larger batches.
+
+Wrong guesses:
+
+- The rates fitted to unthrottled daemons (100 µs) would hold with the limit on. The library's own sleeps let the caches go cold again, so the same work takes longer.
+- A late wakeup could simply count as stolen. With sleeps of 0.4 ms, saturated daemons in the first full-size run got 45 to 97% of their CPU. They may now make up
+  for 20 ms of lateness while they have work, and sleep at least 1 ms. A packet can thus leave up to 1 ms early.
 
 ## Limits
 
-- The rates were fitted to these same runs. Hubs in a steady state are within 30%, leaves up to twice too expensive, and a return too cheap by an unknown share of kernel work.
+- The rates were fitted to these same runs. Busy hubs are up to 35% too cheap, nearly idle daemons up to twice too expensive, and a return too cheap by an unknown share of kernel work.
 - A tight loop that runs at the host's full speed is too cheap by up to three times (estimated).
 - The netlink costs are estimates. Flash writes cost only the CPU time of a write to memory.
 - The costs are those of the router build of 0.3.0. A faster Ed25519 on routers needs new constants in `function_traps.cpp`.

@@ -155,13 +155,23 @@ def create_merge_record():
     ]
 
 
-def test_time_table_has_the_limit_the_phases_the_waits_and_the_critical_path(tmp_path):
+def run_time_table(directory, record_lines):
     document = create_chain(4)
     for link, delay_ms in zip(document["links"], (10, 25, 5)):
         link.update(delay_ms=delay_ms, up=delay_ms != 25)
-    record_path = tmp_path / "record.jsonl"
-    record_path.write_text("".join(json.dumps(line) + "\n" for line in create_merge_record()))
-    result = run_lab("time-table", record_path, "--scenario", write_scenario(tmp_path, document))
+    record_path = directory / "record.jsonl"
+    record_path.write_text("".join(json.dumps(line) + "\n" for line in record_lines))
+    return run_lab("time-table", record_path, "--scenario", write_scenario(directory, document))
+
+
+def test_time_table_shows_a_mover_that_did_not_finish(tmp_path):
+    lines = [line for line in create_merge_record() if line.get("node") != 3 or line["t"] < 12]
+    row = "| New locator preferred | 2 | 2.000 | never | never | 1: not finished after 10 s |"
+    assert row in run_time_table(tmp_path, lines).stdout
+
+
+def test_time_table_has_the_limit_the_phases_the_waits_and_the_critical_path(tmp_path):
+    result = run_time_table(tmp_path, create_merge_record())
     for row in (
         "| Route to the other network | 0.600 | 0.085 | 3 bridge crossings of 25 ms, 1 flood of 10 ms |",
         "| Route to the other network | 4 | 0.100 | 0.600 | 0.600 | 1: busy CPU of 2 (2) |",

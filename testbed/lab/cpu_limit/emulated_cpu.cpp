@@ -6,10 +6,13 @@ namespace vento::lab {
 
 void EmulatedCpu::add_work(Activity activity, double duration_s, double now_s) {
   advance_time(activity, finish_time_s_ + duration_s);
-  if (now_s > finish_time_s_) advance_time(Activity::kStolen, now_s);
+  advance_time(Activity::kStolen, now_s - kMaxLagS);
 }
 
-void EmulatedCpu::end_idle_period(double now_s) { finish_time_s_ = std::max(finish_time_s_, now_s); }
+void EmulatedCpu::add_idle_period(double start_s, double end_s) {
+  advance_time(Activity::kStolen, start_s);
+  finish_time_s_ = std::max(finish_time_s_, end_s);
+}
 
 void EmulatedCpu::advance_time(Activity activity, double end_s) {
   auto index = static_cast<std::size_t>(finish_time_s_ / bin_duration_s_);
@@ -20,7 +23,7 @@ void EmulatedCpu::advance_time(Activity activity, double end_s) {
         static_cast<std::uint32_t>((bin_end_s - finish_time_s_) * 1e9);
     finish_time_s_ = bin_end_s;
   }
-  finish_time_s_ = end_s;
+  finish_time_s_ = std::max(finish_time_s_, end_s);
 }
 
 }  // namespace vento::lab

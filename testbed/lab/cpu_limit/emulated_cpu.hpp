@@ -14,6 +14,9 @@ using ProfileBin = std::array<std::uint32_t, 5>;
 
 class EmulatedCpu {
  public:
+  /// Every sleep ends late. Without this allowance, a saturated daemon would lose that share of its CPU.
+  static constexpr double kMaxLagS = 0.02;
+
   /// Times are in seconds from the start of `bins[0]`. Work after the last bin takes time, but has no
   /// account.
   EmulatedCpu(std::span<ProfileBin> bins, double bin_duration_s)
@@ -21,10 +24,11 @@ class EmulatedCpu {
 
   /// Returns the time at which all work so far is finished.
   [[nodiscard]] double get_finish_time_s() const { return finish_time_s_; }
-  /// Appends work that the host finished at `now_s`. If the host was the slower one, the rest is kStolen.
+  /// Appends work that the host finished at `now_s`. If the host was the slower one, later work makes up for
+  /// kMaxLagS of that, and the rest is kStolen.
   void add_work(Activity activity, double duration_s, double now_s);
-  /// The daemon had no work until `now_s`.
-  void end_idle_period(double now_s);
+  /// The daemon had no work from `start_s` to `end_s`.
+  void add_idle_period(double start_s, double end_s);
 
  private:
   void advance_time(Activity activity, double end_s);

@@ -42,7 +42,9 @@ constexpr double kWarmInstructionRate = 3e9;
 /// The CPU time after an idle period for which the caches count as cold.
 constexpr double kColdDurationS = 400e-6;
 /// A shorter sleep would cost the host more than the work that it stands for.
-constexpr double kMinSleepS = 400e-6;
+constexpr double kMinSleepS = 1e-3;
+/// A shorter wait found its input ready, so the daemon was not idle.
+constexpr double kMinIdleDurationS = 50e-6;
 /// Reading the clock accounts for the work so far only after this long, since that needs a system call.
 constexpr double kMaxUnchargedDurationS = 50e-6;
 
@@ -81,7 +83,7 @@ class CpuLimit {
  public:
   CpuLimit(const ProfileHeader& header, std::span<ProfileBin> bins)
       : header_(header), cpu_(bins, header.bin_duration_s) {
-    end_idle_period();
+    end_wait(0);
   }
 
   [[nodiscard]] double get_time() const { return read_clock(CLOCK_BOOTTIME) - header_.origin_s; }
@@ -103,8 +105,9 @@ class CpuLimit {
     add_instructions(activity, instruction_count);
   }
 
-  void end_idle_period() {
-    cpu_.end_idle_period(get_time());
+  void end_wait(double start_s) {
+    if (const double now_s = get_time(); now_s > start_s + kMinIdleDurationS)
+      cpu_.add_idle_period(start_s, now_s);
     remaining_cold_s_ = kColdDurationS;
     charge_instructions(Activity::kCompute, kWaitCost);
   }
@@ -113,7 +116,7 @@ class CpuLimit {
   void add_instructions(Activity activity, double instruction_count) {
     charge_time_s_ = get_time();
     const double cpu_mips = header_.cpu_mips;
-    if (cpu_mips == 0) return cpu_.end_idle_period(charge_time_s_);
+    if (cpu_mips == 0) return cpu_.add_idle_period(0, charge_time_s_);
     cpu_.add_work(activity, instruction_count / cpu_mips / 1e6, charge_time_s_);
     if (cpu_.get_finish_time_s() < charge_time_s_ + kMinSleepS) return;
     const timespec end = to_timespec(header_.origin_s + cpu_.get_finish_time_s());
@@ -183,9 +186,10 @@ template <typename Wait>
 int charge_wait(double timeout_s, const Wait& wait) {
   const double deadline_s = limit->get_time() + timeout_s;
   limit->charge_cpu_time(Activity::kCompute);
-  const int result = wait(std::max(0.0, deadline_s - limit->get_time()));
+  const double start_s = limit->get_time();
+  const int result = wait(std::max(0.0, deadline_s - start_s));
   const int error = errno;
-  limit->end_idle_period();
+  limit->end_wait(start_s);
   errno = error;
   return result;
 }

@@ -48,9 +48,16 @@ def _get_percentile(values: Iterable[float], percent: float) -> float:
     return ordered[max(0, math.ceil(len(ordered) * percent / 100) - 1)]
 
 
+def _format_cell(value: object) -> str:
+    """A float is a time in seconds."""
+    if not isinstance(value, float):
+        return str(value)
+    return "never" if math.isinf(value) else f"{value:.3f}"
+
+
 def _format_table(header: Sequence[str], rows: Iterable[Sequence[object]]) -> str:
-    """Returns no text for a table without rows. A float is a time in seconds."""
-    lines = [[f"{cell:.3f}" if isinstance(cell, float) else str(cell) for cell in row] for row in rows]
+    """Returns no text for a table without rows."""
+    lines = [list(map(_format_cell, row)) for row in rows]
     table = [header, ["---"] * len(header), *lines] if lines else []
     return "".join(f"| {' | '.join(cells)} |\n" for cells in table)
 
@@ -67,20 +74,24 @@ def _describe_node(timeline: Timeline, node: int) -> str:
 def _trace_hops(timeline: Timeline, times_s: Mapping[int, float], node: int) -> list[_Hop]:
     """Returns the path of a flood to `node`. Each node's predecessor is the neighbor that finished first."""
     hops: list[_Hop] = []
-    while True:
+    while math.isfinite(times_s[node]):
         candidates = [
             _Hop(link, peer, times_s[peer], times_s[node], get_hop_time(timeline.scenario, link, peer))
             for link in timeline.scenario.node_links[node]
             if times_s.get(peer := link.get_peer(node), math.inf) < times_s[node]
         ]
         if not candidates:
-            return hops
+            break
         hops.insert(0, min(candidates, key=lambda hop: hop.start_s + hop.least_duration_s))
         node = hops[0].sender
+    return hops
 
 
-def _find_cause(timeline: Timeline, hops: Sequence[_Hop]) -> str:
-    """Names what delayed the slowest hop of a path."""
+def _find_cause(timeline: Timeline, times_s: Mapping[int, float], last_node: int) -> str:
+    """Names what delayed the slowest hop on the path to `last_node`."""
+    if math.isinf(times_s[last_node]):
+        return f"not finished after {timeline.end_s:.0f} s"
+    hops = _trace_hops(timeline, times_s, last_node)
     if not hops:
         return "it began the phase"
     hop = max(hops, key=lambda hop: hop.excess_s)
@@ -119,7 +130,7 @@ def _list_phase_rows(timeline: Timeline) -> Iterator[Sequence[object]]:
             continue
         percentiles_s = [_get_percentile(times_s.values(), percent) for percent in (50, 90, 100)]
         tail = [node for node, time_s in times_s.items() if time_s >= percentiles_s[1]]
-        causes = Counter(_find_cause(timeline, _trace_hops(timeline, times_s, node)) for node in tail)
+        causes = Counter(_find_cause(timeline, times_s, node) for node in tail)
         description = "; ".join(f"{count}: {cause}" for cause, count in causes.most_common(3))
         yield phase, len(times_s), *percentiles_s, description
 
@@ -155,7 +166,7 @@ def _list_cpu_rows(timeline: Timeline, end_s: float) -> Iterator[Sequence[object
 
 def _list_milestones(timeline: Timeline, end_s: float) -> list[tuple[float, str, str]]:
     """Returns the time of each step of the largest move, its description, and what it waits for."""
-    movers = timeline.phases[PREFERRED_PHASE]
+    movers = timeline.movers
     steps = [step for step in timeline.move_steps if step["t"] < end_s]
     level = max((step["value"] for step in steps if step["node"] in movers), default=0)
     milestones = [(0.0, "The link comes up", "the handshake and the first route")]
@@ -220,7 +231,7 @@ def format_time_table(timeline: Timeline) -> str:
     last_times_s = timeline.phases[PREFERRED_PHASE] or timeline.phases[ROUTE_PHASE]
     if not last_times_s:
         return "No node got a new locator or a route to another network.\n"
-    end_s = _get_percentile(last_times_s.values(), 90)
+    end_s = min(_get_percentile(last_times_s.values(), 90), timeline.end_s)
     phase_header = ("Phase", "Nodes", "50%, s", "90%, s", "Last, s", "The last tenth: why, by node count")
     cpu_header = ("Computing", "Sending", "Netlink", "Disk", "Stolen", "Waiting")
     wait_header = ("From, s", "Step", "Waits for", "Time, %", "Bridge load, %", "Busy CPUs")

@@ -1,9 +1,10 @@
 """What each node did after the main event of a recorded run: its phases and the use of its CPU."""
 
 import json
+import math
 import subprocess
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from ipaddress import IPv6Address
 from pathlib import Path
 from typing import Any
@@ -18,19 +19,24 @@ INSTALLED_PHASE = "New locator installed"
 PREFERRED_PHASE = "New locator preferred"
 REMOVED_PHASE = "Old locator removed"
 LOAD_FIELDS = ("compute_s", "send_s", "netlink_s", "disk_s")
-_LINE_TYPES = ("operation", "address", "route", "event", "cpu", "control", "stable_probe")
+_LINE_TYPES = ("operation", "address", "route", "event", "cpu", "control", "stable_probe", "end")
 
 Line = dict[str, Any]
 
 
 def _read_lines(scenario_path: Path, record_paths: Sequence[Path]) -> Iterator[Line]:
-    """Yields the lines of _LINE_TYPES in time order, on one clock."""
+    """Yields the lines of _LINE_TYPES up to the end of the run, in time order and on one clock."""
     command: Command = [get_program_path("vento-check"), scenario_path, *record_paths, "--merge"]
     markers = [f'"type":"{line_type}"' for line_type in _LINE_TYPES]
     pipe = subprocess.PIPE
     with subprocess.Popen(command, stdout=pipe, stderr=pipe, text=True) as process:
         assert process.stdout and process.stderr
-        yield from (json.loads(text) for text in process.stdout if any(map(text.__contains__, markers)))
+        has_ended = False
+        for text in process.stdout:
+            if not has_ended and any(marker in text for marker in markers):
+                line = json.loads(text)
+                has_ended = line["type"] == "end"
+                yield line
         if message := process.stderr.read():
             raise LabError(message.strip().removeprefix("vento-check: "))
 
@@ -73,7 +79,10 @@ class Timeline:
         self.move_steps = [
             line for line in self._lines["event"] if line["kind"] == "move_step" and line["t"] >= 0
         ]
-        # The time at which each node finished each phase.
+        self.end_s: float = lines[-1]["t"] if lines else 0
+        # In a merge, the nodes of the network that has to renumber.
+        self.movers: set[int] = set()
+        # The time at which each node finished each phase. It is infinite for a mover that did not.
         self.phases: dict[str, dict[int, float]] = {
             phase: {} for phase in (ROUTE_PHASE, INSTALLED_PHASE, PREFERRED_PHASE, REMOVED_PHASE)
         }
@@ -106,9 +115,26 @@ class Timeline:
         times_s: dict[tuple[int, int], float] = {}
         for line in self._lines["stable_probe"]:
             pair = line["source"], line["target"]
-            time_s = line["t"] if line["arrived"] else float("inf")
+            time_s = line["t"] if line["arrived"] else math.inf
             times_s[pair] = min(times_s.get(pair, time_s), time_s)
         return list(times_s.values())
+
+    def _find_movers(self, old_locators: Mapping[int, str], final_locators: Mapping[int, str]) -> None:
+        """Of the networks at the bridge, takes one that half of its nodes left, or else the smaller."""
+        ends = self.bridge.ends if self.bridge else ()
+        members: dict[bytes, set[int]] = {
+            _get_network(old_locators[end]): set() for end in ends if end in old_locators
+        }
+        if len(members) < 2:
+            return
+        for node, locator in old_locators.items():
+            members.get(_get_network(locator), set()).add(node)
+
+        def rank_network(network: bytes) -> tuple[bool, int]:
+            has_left = [_get_network(final_locators[node]) != network for node in members[network]]
+            return sum(has_left) >= len(has_left) / 2, -len(has_left)
+
+        self.movers = members[max(members, key=rank_network)]
 
     def _find_phase_times(self) -> None:
         old_locators: dict[int, str] = {}
@@ -118,6 +144,7 @@ class Timeline:
                 final_locators[line["node"]] = line["address"]
                 if line["t"] < 0:
                     old_locators[line["node"]] = line["address"]
+        self._find_movers(old_locators, final_locators)
         for line in self._lines["route"] if self.bridge else ():
             locator = old_locators.get(line["node"])
             is_usable = line["t"] >= 0 and line["present"] and line["index"] != 0
@@ -127,6 +154,8 @@ class Timeline:
             node, address = line["node"], line["address"]
             old_locator, final_locator = old_locators.get(node), final_locators.get(node)
             if line["t"] < 0 or not final_locator or final_locator == old_locator:
+                continue
+            if self.movers and node not in self.movers:
                 continue
             # In a merge, later moves inside the new network do not count.
             is_new = address == final_locator or (
@@ -139,3 +168,5 @@ class Timeline:
                     self.phases[PREFERRED_PHASE].setdefault(node, line["t"])
             elif address == old_locator and not line["present"]:
                 self.phases[REMOVED_PHASE].setdefault(node, line["t"])
+        for phase in (INSTALLED_PHASE, PREFERRED_PHASE, REMOVED_PHASE):
+            self.phases[phase] = dict.fromkeys(self.movers, math.inf) | self.phases[phase]
