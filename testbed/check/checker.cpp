@@ -109,7 +109,7 @@ class Checker::Components {
     failovers_.finish_run(report);
     loops_.finish_run(report);
     verdicts_.write_report(report);
-    runner_metrics_.finish_run(report);
+    runner_metrics_.finish_run(mesh_, report);
     return report;
   }
 

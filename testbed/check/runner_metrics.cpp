@@ -17,9 +17,12 @@ void RunnerMetrics::add_stable_probe(Duration time, const StableProbeEntry& entr
   if (entry.arrived) arrival_time = std::min(arrival_time, time);
 }
 
-void RunnerMetrics::finish_run(Report& report) const {
+void RunnerMetrics::finish_run(const MeshState& mesh, Report& report) const {
   Duration last_arrival_time = link_up_time_;
-  for (const auto& [ends, time] : arrival_times_) last_arrival_time = std::max(last_arrival_time, time);
+  for (const auto& [ends, time] : arrival_times_) {
+    if (time != Duration::max() || mesh.are_connected(ends.first, ends.second))
+      last_arrival_time = std::max(last_arrival_time, time);
+  }
   if (!arrival_times_.empty() && last_arrival_time != Duration::max())
     report["stable_reachable_s"] = to_seconds(last_arrival_time - link_up_time_);
   for (const auto& [name, value] : metrics_) report.emplace(name, value);

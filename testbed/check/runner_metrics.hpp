@@ -4,6 +4,7 @@
 #include <map>
 
 #include "check/checker.hpp"
+#include "check/mesh_state.hpp"
 
 namespace vento {
 
@@ -13,7 +14,7 @@ class RunnerMetrics {
   void add_counter(const CounterEntry& entry) { counters_[entry.name] += entry.count; }
   void add_stable_probe(Duration time, const StableProbeEntry& entry);
   void record_link_up(Duration time) { link_up_time_ = time; }
-  void finish_run(Report& report) const;
+  void finish_run(const MeshState& mesh, Report& report) const;
 
  private:
   std::map<std::string, double> metrics_;

@@ -96,6 +96,13 @@ Report run_peak_merge(std::uint32_t thread_count) {
   return Simulation({scenario, {.thread_count = thread_count}}).run_scenario();
 }
 
+TEST(PeakProfile, FirstContactsStartAlthoughAnotherEventFollows) {
+  Scenario scenario = generate_scenario(
+      "merge", {.load_profile = LoadProfile::kPeak, .island_sizes = {4, 3}, .duration = 25s});
+  scenario.events.push_back({21s, {OperationKind::kSnapshotState, {0}}});
+  EXPECT_GT(Simulation({scenario}).run_scenario()["stable_reachable_s"], 0);
+}
+
 TEST(PeakProfile, RunIsTheSameWithAnyNumberOfThreads) {
   const Report report = run_peak_merge(2);
   EXPECT_TRUE(report["passed"]) << format_summary(report);

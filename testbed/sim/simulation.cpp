@@ -104,7 +104,7 @@ void Simulation::run_events() {
     if (event.at <= input_.settings.max_merge_time.value_or(Duration::max())) merge_event = &event;
   }
   for (const ScenarioEvent& event : input_.scenario.events) {
-    if (&event == merge_event) {
+    if (&event == merge_event || traffic_.is_under_load()) {
       mesh_.get_scheduler().schedule_priority_action(
           *time_zero_ + event.at,
           [this, operation = event.operation] { traffic_.start_merge_probes(operation); });

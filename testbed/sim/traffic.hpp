@@ -19,6 +19,7 @@ class Traffic {
 
   Traffic(Mesh& mesh, std::uint64_t seed);
 
+  [[nodiscard]] bool is_under_load() const { return is_under_load_; }
   /// Starts the scenario's flows, the mover probes and the probes of sampled pairs.
   void start_sending();
   /// Measures `stable_reachable_s` if `operation`, which is about to be applied, joins two islands.
