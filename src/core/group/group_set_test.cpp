@@ -157,7 +157,9 @@ TEST_F(GroupSetTest, LeavesAllGroupsAfterAPausePastTheLease) {
 TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
   const GroupId root = derive_group_id(kNetwork, 3);
   groups.poll();
-  groups.set_summary(neighbor, {{{root, 3, 1}, {8, 3, 2}}});
+  groups.set_summary(neighbor, {{{root, 3, 1}}});
+  EXPECT_EQ(groups.find_group(root), nullptr) << "the root may not have been founded";
+  groups.set_summary(neighbor, {{{root, 3, 1, true}, {8, 3, 2, true}}});
   groups.poll();
   ASSERT_NE(groups.find_group(root), nullptr);
   EXPECT_EQ(groups.find_group(root)->role, MemberRole::kReal);

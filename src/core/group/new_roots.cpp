@@ -18,7 +18,8 @@ void attach_new_roots(GroupSet& groups, const NodeSummary& neighbor) {
     const NetworkId network_id = get_root_network(groups, group);
     if (network_id == 0) continue;
     for (const MembershipSummary& other : neighbor.memberships) {
-      if (other.level > group.level && other.id == derive_group_id(network_id, other.level))
+      // The border node of a merge attaches to the new root before that is founded.
+      if (other.is_ready && other.level > group.level && other.id == derive_group_id(network_id, other.level))
         groups.attach_group(other.id, other.level);
     }
   }

@@ -1,4 +1,4 @@
-// Makes the members of a root join a group that was founded above it as soon as a neighbor is in that group.
+// Makes the members of a root join a group that was founded above it as soon as a neighbor is ready in it.
 //
 // The view that names a new root may be delayed, or never arrive if the old root is split. The members of the
 // old root would meanwhile have no route to its siblings, and would answer their waves.

@@ -29,6 +29,11 @@ bool is_leaving_group(const GroupSet& groups, const Membership& group) {
   return has_leaving_child;
 }
 
+bool is_stub(const RouteScope& scope, NeighborId neighbor, const RouteScope::Peer& peer) {
+  return peer.export_filter == ExportFilter::kNone && peer.is_complete &&
+         !scope.has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
+}
+
 std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
@@ -43,9 +48,8 @@ std::size_t get_encoded_size(const WaveResult& result) {
 
 }  // namespace
 
-WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group, HolderId holder,
-                         Position position) {
-  return start_wave({0, group, kind, required_group, holder, position});
+WaveId Waves::start_wave(GroupId group, WaveKind kind, GroupId required_group) {
+  return start_wave({0, group, kind, required_group});
 }
 
 WaveId Waves::start_wave(WaveKind kind, NetworkChange change) {
@@ -291,6 +295,7 @@ void Waves::poll_network_wave(Wave& wave) {
 void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
   for (const auto& [neighbor, peer] : scope.get_peers()) {
     if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
+    if (wave.request.skips_stubs && is_stub(scope, neighbor, peer)) continue;
     if (enqueue_request(neighbor, wave.request)) {
       wave.neighbors.insert(neighbor);
     } else {

@@ -71,9 +71,11 @@ struct WaveRequest {
   NetworkChange change;
   /// For kCount.
   Duration age{};
+  /// A stub forwards by its default hops whether or not it has applied the wave, so none is asked.
+  bool skips_stubs = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               kReservedField, kReservedField)
+               kReservedField, kReservedField, skips_stubs)
 };
 
 struct WaveResult {
@@ -107,8 +109,9 @@ class Waves {
         const NodeSummary& own_summary)
       : context_(context), daemon_(daemon), links_(links), groups_(groups), own_summary_(own_summary) {}
 
-  WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0, HolderId holder = 0,
-                    Position position = 0);
+  /// Ignores `request.id`.
+  WaveId start_wave(WaveRequest request);
+  WaveId start_wave(GroupId group, WaveKind kind, GroupId required_group = 0);
   WaveId start_wave(WaveKind kind, NetworkChange change);
   WaveId start_count(GroupId group, Instant baseline_time);
   /// Every wave has a final result within kWaveTimeout. Call again after a provisional one.
@@ -154,7 +157,6 @@ class Waves {
     std::size_t size = 0;
   };
 
-  WaveId start_wave(WaveRequest request);
   [[nodiscard]] bool can_forward(const WaveRequest& request) const;
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);

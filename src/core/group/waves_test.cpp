@@ -110,13 +110,32 @@ TEST_F(WavesTest, ASwitchWaitsForTheLocatorOfALateMember) {
 TEST_F(WavesTest, WaitsWhileThePositionLeadsToAnotherHolder) {
   RouteScope& routes = groups.found_group(8, 1)->routes;
   routes.set_origin({{DestinationKind::kChild, 2}, 0, 41}, true);
-  wave = waves.start_wave(8, WaveKind::kBarrier, 8, 42, 2);
+  wave = waves.start_wave({.group = 8, .required_group = 8, .holder = 42, .position = 2});
   waves.poll();
   EXPECT_FALSE(waves.take_result(wave));
 
   routes.set_origin({{DestinationKind::kChild, 2}, 0, 42}, true);
   waves.poll();
   EXPECT_FALSE(waves.take_result(wave).value().has_failed);
+}
+
+TEST_F(WavesTest, SkipsALeafOnlyWhileItHasDefaultHopsAndNoVote) {
+  RouteScope& routes = groups.find_group(7)->routes;
+  const auto is_skipped = [&](ExportFilter filter, bool skips_stubs) {
+    groups.set_summary(neighbor, {.memberships = {{7, 1, 1}}, .is_leaf = true, .export_filter = filter});
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    routes.collect_updates(neighbor, updates, size);
+    wave = waves.start_wave({.group = 7, .skips_stubs = skips_stubs});
+    waves.poll();
+    return waves.take_result(wave).has_value();
+  };
+  EXPECT_TRUE(is_skipped(ExportFilter::kNone, true));
+  EXPECT_FALSE(is_skipped(ExportFilter::kNone, false));
+  EXPECT_FALSE(is_skipped(ExportFilter::kAll, true));
+  routes.apply_update(neighbor,
+                      {.routes = {{{DestinationKind::kVoter, links.get_neighbor(neighbor).incarnation}}}});
+  EXPECT_FALSE(is_skipped(ExportFilter::kNone, true));
 }
 
 TEST_F(WavesTest, ReportsAnEstablishedMemberToAnInitiatorThatHasJustStarted) {

@@ -161,8 +161,11 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
   if (destination == nullptr || (block == nullptr && !may_move_alone) || !retry_timer_.take_attempt(context_))
     return;
   // The grant would attach this node a round trip later. Now the routes cross a slow link together with it.
-  if (is_slow && ancestry.is_complete() && block != nullptr && destination->level == level + 1)
-    groups_.attach_group(destination->id, destination->level, kGrantPinTime);
+  if (is_slow && ancestry.is_complete() && block != nullptr) {
+    const GroupId new_root = derive_group_id(target.summary->network.id, level + 1);
+    groups_.attach_group(destination->level == level + 1 ? destination->id : new_root, level + 1,
+                         kGrantPinTime);
+  }
   send_order(relay_, {}, level,
              {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
 }

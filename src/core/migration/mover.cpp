@@ -179,6 +179,7 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
                             (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
   order_.destination = request.group;
+  unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
   holder_.state.add_binding({.parent = request.group,
                              .position = reply.position,
@@ -335,7 +336,9 @@ Duration Mover::get_drain_time() const {
   const Duration transit_time = std::min(context_.now - grant_time_, kDrainTime);
   if (!drain_guard_.has_established_member()) return kStartupDrainTime + transit_time;
   // The old prefix of a split repair competes with the other part's.
-  return (is_merging() ? kMergeDrainTime : kDrainTime) + transit_time;
+  if (!is_merging()) return kDrainTime + transit_time;
+  // Only the packets of the last correspondents are still in flight at the end of a slow Switch wave.
+  return std::max(kMergeDrainTime - (context_.now - state_time_), kDrainTime) + transit_time;
 }
 
 // The holder of a split repair has no network.
@@ -401,7 +404,12 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
 
 WaveId Mover::start_confirm_wave() {
   const Binding& binding = *holder_.state.find_binding(BindingState::kAnnounced);
-  return waves_.start_wave(binding.parent, WaveKind::kBarrier, binding.parent, holder_.id, binding.position);
+  // A stub may still have an `unreachable` route for a previous holder of the position.
+  return waves_.start_wave({.group = binding.parent,
+                            .required_group = binding.parent,
+                            .holder = holder_.id,
+                            .position = binding.position,
+                            .skips_stubs = binding.grant == unrouted_grant_});
 }
 
 void Mover::enter_state(State state) {

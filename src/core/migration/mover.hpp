@@ -121,6 +121,8 @@ class Mover {
   /// The wave of kConfirm, if it started during kAnnounce.
   WaveId early_confirm_wave_ = 0;
   WaveId removal_wave_ = 0;
+  /// The latest grant, if its reply had SlotReply::is_position_unrouted.
+  GrantId unrouted_grant_ = 0;
   Instant grant_time_{};
   Instant state_time_{};
   /// The timeout of the current state.

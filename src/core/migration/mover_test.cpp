@@ -158,6 +158,24 @@ TEST_F(MoverTest, PrefersTheNewBindingOnlyAfterTheDestinationConfirms) {
   EXPECT_EQ(get_parent(kActive), kDestination);
 }
 
+TEST_F(MoverTest, ConfirmSkipsStubsOnlyIfThePositionHasNoStaleRoutes) {
+  order_move();
+  mover.handle_reply({.holder = context.self,
+                      .grant = requests.at(0).grant,
+                      .send_time = context.now,
+                      .lease_duration = kLease,
+                      .is_position_unrouted = true},
+                     {});
+  advance_time({});
+  EXPECT_TRUE(services.waves.take_batch(neighbor).requests.at(0).skips_stubs);
+
+  mover.abandon_move();
+  state.add_binding(
+      {.parent = kDestination, .grant = 6, .state = kAnnounced, .deadline = context.now + kLease});
+  advance_time({});
+  EXPECT_FALSE(services.waves.take_batch(neighbor).requests.at(0).skips_stubs);
+}
+
 TEST_F(MoverTest, MergeConfirmsDuringAnnounceAndWaitsForBoth) {
   daemon.is_activation_pending = true;
   mover.handle_order({MoveReason::kMerge, context.self, 0, kDestination, {}, {100, 6}}, {});
@@ -331,6 +349,18 @@ TEST_F(MergingMoverTest, KeepsTheOldLocatorWhileTheSwitchWaveIsUnanswered) {
   daemon.is_activation_pending = false;
   context.request_pass();
   run_for(2 * kMergeDrainTime);
+  EXPECT_EQ(get_parent(kDropped), kSource);
+}
+
+TEST_F(MergingMoverTest, TheDrainOverlapsTheSwitchWave) {
+  daemon.is_activation_pending = true;
+  receive_result({notify_wave});
+  run_for(kMergeDrainTime);
+  daemon.is_activation_pending = false;
+  context.request_pass();
+  run_for(2 * kDrainTime);
+  EXPECT_EQ(get_parent(kDraining), kSource);
+  run_for(kDrainTime);
   EXPECT_EQ(get_parent(kDropped), kSource);
 }
 

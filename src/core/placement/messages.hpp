@@ -114,11 +114,13 @@ struct SlotReply {
   bool is_group_moving = false;
   /// For kGranted, the group that has the slot. Version 0.3.0 omits it, and grants only in the requested one.
   GroupId group = 0;
+  /// For kGranted: no member can still have a route to a previous holder of `position`.
+  bool is_position_unrouted = false;
 
   [[nodiscard]] bool is_valid() const { return revoked_grants.size() <= kMaxQueueLength; }
   [[nodiscard]] std::uint64_t get_subject() const { return grant; }
   VENTO_FIELDS(result, holder, grant, send_time, lease_duration, position, revoked_grants, current_grant,
-               is_group_moving, group)
+               is_group_moving, group, is_position_unrouted)
 };
 
 /// Asks a holder to move to `destination`.

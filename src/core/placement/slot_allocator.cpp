@@ -56,6 +56,7 @@ void SlotAllocator::handle_request(const SlotRequest& request, const Path& retur
         // The holder may already be waiting to return, as a step of another path.
         if (slot != nullptr && reservation.outgoing == slot->holder) reservation.outgoing = 0;
       }
+      if (slot != nullptr) vacancy_times_[slot->position] = context_.now;
       std::erase_if(table_.slots, [&](const Slot& held) { return held.grant == request.grant; });
       leases_.erase(request.grant);
       if (!request.is_withdrawal()) defer_reply(return_path, not_held);
@@ -95,6 +96,7 @@ bool SlotAllocator::reclaim_slot(const SlotRequest& request, const Path& return_
     return true;
   }
   leases_.erase(slot->grant);
+  vacancy_times_[*position] = context_.now;
   *slot = {*position, request.holder, request.grant, slot->lease_seconds};
   renew_lease(*slot, request, return_path, Result::kGranted);
   return true;
@@ -166,6 +168,9 @@ void SlotAllocator::renew_lease(Slot& slot, const SlotRequest& request, const Pa
     reply.revoked_grants = table_.holder.revoked_grants;
     reply.is_group_moving = group_.addresses.size() > 1;
     reply.group = group_.id;
+    const auto vacancy = vacancy_times_.find(slot.position);
+    reply.is_position_unrouted =
+        (vacancy != vacancy_times_.end() ? vacancy->second : start_time_) + kMoveTimeout < context_.now;
   }
   defer_reply(path, std::move(reply),
               request.operation == Operation::kRenew ? lease / kRenewalBatchDivisor : Duration{});

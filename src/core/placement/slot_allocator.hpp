@@ -137,6 +137,10 @@ class SlotAllocator {
   SlotTable& table_;
   std::map<GrantId, Lease> leases_;
   Instant next_expiry_{};
+  /// When each position was last released or reclaimed. The routes of a slot that expires have ended before.
+  std::map<Position, Instant> vacancy_times_;
+  /// A previous coordinator may have freed any position until then. The founder has no predecessor.
+  Instant start_time_ = group_.attach_time == context_.now ? Instant::min() : context_.now;
   std::vector<Joiner> joiners_;
   std::vector<Reservation> reservations_;
   std::vector<DeferredReply> deferred_replies_;

@@ -65,6 +65,18 @@ class SlotAllocatorTest : public testing::Test, public TestLayers {
   std::optional<SlotReply> immediate_reply;
 };
 
+TEST_F(SlotAllocatorTest, APositionIsUnroutedOnlyLongAfterItsRelease) {
+  fill_group();
+  EXPECT_TRUE(send_request(kJoin, 1).is_position_unrouted);
+  send_request(kRelease, 1);
+  send_request(kRelease, 2);
+  EXPECT_FALSE(send_request(kJoin, 5).is_position_unrouted);
+  advance_time(kMoveTimeout + 1s);
+  EXPECT_TRUE(send_request(kJoin, 6).is_position_unrouted);
+  replace_coordinator();
+  EXPECT_FALSE(send_request(kJoin, 6).is_position_unrouted) << "the predecessor may have freed it just now";
+}
+
 TEST_F(SlotAllocatorTest, AStoredLocatorAloneDoesNotShowThatTheHolderHasRejoined) {
   const Position position = send_request(kJoin, 1).position;
   SlotRequest request = make_request(kJoin, 2);
