@@ -205,6 +205,35 @@ void check_gateway(Findings& findings, const Json& status) {
   if (!announcements.empty()) findings.finish_check("gateway", "every prefix is announced");
 }
 
+void check_internet(Findings& findings, const Json& status) {
+  const std::map<std::string, std::string_view> successes{{"own_route", "takes the node's own route"},
+                                                          {"answered", "returns replies"},
+                                                          {"untested", "has a gateway, and no traffic yet"},
+                                                          {"no_gateway", "has no gateway"}};
+  std::vector<std::string> details;
+  bool has_path = false;
+  for (const char version : {'6', '4'}) {
+    const Json state = status.value(fmt::format("ipv{}_internet", version), Json());
+    if (!state.is_string()) continue;
+    has_path |= state != "no_gateway";
+    const Json gateway = status.at(fmt::format("ipv{}_gateway", version));
+    const std::string subject = fmt::format("IPv{}: the gateway{}", version,
+                                            gateway.is_string() ? " " + gateway.get<std::string>() : "");
+    if (state == "gateway_failed") {
+      findings.add_failure("internet", subject + " refuses or is silent, and no other one answers");
+    } else if (state == "unanswered") {
+      findings.add_failure("internet", subject + " returns no reply to the packets of this node");
+    } else if (state == "destination_unanswered") {
+      findings.add_warning("internet",
+                           subject + " passes its health check, but the last packets got no reply");
+    } else if (const auto success = successes.find(state.get<std::string>()); success != successes.end()) {
+      details.push_back(fmt::format("IPv{} {}", version, success->second));
+    }
+  }
+  if (!has_path && !details.empty()) findings.add_failure("internet", "the LAN has no gateway and no uplink");
+  if (!details.empty()) findings.finish_check("internet", fmt::format("{}", fmt::join(details, "; ")));
+}
+
 }  // namespace
 
 Json diagnose_node(const Json& host, const Json& status, const Json& interfaces, const Json& neighbors) {
@@ -221,6 +250,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces,
   check_peers(findings, status, neighbors);
   check_daemon(findings, status);
   check_gateway(findings, status);
+  check_internet(findings, status);
   check_tunnel(findings, status);
   return findings.take_rows();
 }

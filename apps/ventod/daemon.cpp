@@ -302,6 +302,7 @@ void Daemon::apply_output(Output output) {
   if (output.identities_changed) log_identities(now, is_identity_log_stale_);
   kernel_.get_neighbor_cache().apply_changes(read_clock(),
                                              node_.get_link_layer().take_neighbor_entry_changes());
+  tunnel_driver_.admit_neighbors();
   kernel_.get_route_table().replace_routes(std::move(output.replaced_routes));
   if (output.locators) {
     logger_.log_new_locators(*output.locators);

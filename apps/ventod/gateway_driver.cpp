@@ -38,7 +38,7 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
   std::tie(gateway_prefixes_, locator_) = parse_translation_records(routes);
   adoption_end_ = read_clock() + kStaleRouteLifetime;
   kernel_.set_observer([this](const nlmsghdr& message) {
-    if (has_edge_) uplink_table_.apply_notification(message);
+    uplink_table_.apply_notification(message);
     route_table_.apply_notification(message);
     tunnel_driver_.apply_notification(message);
   });
@@ -77,6 +77,7 @@ void GatewayDriver::poll_firewall(Instant now) {
     if (is_check_due && firewall_ && !firewall_->check_table()) needs_firewall_ = true;
     if (needs_firewall_) update_firewall();
     if (is_check_due && firewall_) firewall_->remove_stale_translations();
+    if (is_check_due) poll_limiter();
     firewall_error_.clear();
   } catch (const std::system_error& error) {
     ipv4_forwarding_.set_interfaces({});
@@ -107,13 +108,20 @@ void GatewayDriver::poll_inputs() {
   needs_firewall_ |= std::exchange(learned_prefixes_, prefixes) != prefixes;
 }
 
+void GatewayDriver::poll_fixed_prefixes() {
+  std::vector<IpRoute> routes = list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links());
+  if (routes == fixed_prefix_routes_) return;
+  needs_routes_ = true;
+  std::set<Ipv6Prefix> prefixes;
+  for (const IpRoute& route : routes) prefixes.insert(route.prefix);
+  needs_firewall_ |= std::exchange(fixed_prefixes_, prefixes) != prefixes;
+  fixed_prefix_routes_ = std::move(routes);
+}
+
 void GatewayDriver::poll_gateway_prefixes() {
-  std::set<Ipv6Prefix> fixed_prefixes;
-  if (config_.is_masquerading && !config_.lan_interface.empty()) {
-    for (const IpRoute& route : list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links()))
-      fixed_prefixes.insert(route.prefix);
-  }
-  uplink_table_.set_learned_prefixes(std::move(fixed_prefixes));
+  poll_fixed_prefixes();
+  uplink_table_.set_learned_prefixes(
+      config_.is_masquerading && !config_.lan_interface.empty() ? fixed_prefixes_ : std::set<Ipv6Prefix>{});
   if (uplink_table_.is_stale()) needs_tables_ = needs_firewall_ = true;
 
   std::vector<GatewayPrefix> prefixes;
@@ -128,14 +136,35 @@ void GatewayDriver::poll_gateway_prefixes() {
   needs_firewall_ |= std::exchange(locator_, locator) != locator;
 }
 
+void GatewayDriver::poll_limiter() {
+  if (config_.announced_prefixes.empty()) {
+    limiter_.reset();
+    return;
+  }
+  if (!limiter_) limiter_.emplace();
+  for (const Ipv6Prefix& client : limiter_->poll())
+    logger_.log_warning(
+        format_ip_address(client.address) +
+        " has its share of the connection tracking table, and its new connections are dropped");
+}
+
+std::string_view GatewayDriver::get_internet_state(bool is_ipv4) const {
+  const bool has_lan = !config_.lan_interface.empty();
+  if (is_ipv4 && !has_lan) return {};
+  if (uplink_table_.find_route(is_ipv4 ? kIpv4Space : kDefaultPrefix) != nullptr) return "own_route";
+  if (!config_.gateway_policy.accepts_prefix(kDefaultPrefix)) return {};
+  const std::string_view state = session_driver_.get_internet_state(read_clock(), is_ipv4);
+  if (state != "no_gateway") return state;
+  // A gateway without sessions announces only the route.
+  if (!is_ipv4 && kernel_.get_route_table().has_route(kDefaultPrefix)) return "untested";
+  return has_lan ? state : std::string_view();
+}
+
 void GatewayDriver::update_firewall() {
   const LinkMap& links = kernel_.get_links();
-  const bool had_edge =
-      std::exchange(has_edge_, has_mesh_edge(config_, links, kernel_.get_interface_table()));
-  if (has_edge_ && (needs_tables_ || !had_edge))
-    uplink_table_.load_tables(client_, config_.announced_prefixes);
-  if (has_edge_) uplink_table_.refresh_addresses(client_);
-  if (!has_edge_) uplink_table_.clear_tables();
+  has_edge_ = has_mesh_edge(config_, links, kernel_.get_interface_table());
+  if (needs_tables_) uplink_table_.load_tables(client_, config_.announced_prefixes);
+  uplink_table_.refresh_addresses(client_);
   uplink_version_ = uplink_table_.get_version();
   needs_tables_ = false;
   needs_routes_ = true;
@@ -168,6 +197,9 @@ void GatewayDriver::update_firewall() {
   policy.gateway_locators = gateway_locators_;
   set_forwarding_interfaces(policy, links,
                             ipv4_forwarding_.set_interfaces(policy.ipv4.forwarding_interfaces));
+  // The packets to a newly announced prefix must be tracked before the firewall lets them leave.
+  tunnel_driver_.set_ingress_policy(
+      make_ingress_policy(policy, kernel_.get_interface_table(), uplink_table_, fixed_prefixes_));
   firewall_->set_policy(has_edge_ || has_counters_ || policy.has_translations() ? std::optional(policy)
                                                                                 : std::nullopt);
   for (ForwardingProbe& probe : probes_) probe.restart_probes();
@@ -232,10 +264,7 @@ void GatewayDriver::apply_routes(Instant now) {
   needs_routes_ |= session_driver_.take_change();
   // Before its first poll, the tunnel driver has not adopted the devices that the inherited routes use.
   if (now < route_retry_time_ || !has_polled_) return;
-  std::vector<IpRoute> routes;
-  if (has_edge_) routes = list_fixed_prefix_routes(kernel_.get_route_table(), kernel_.get_links());
-  needs_routes_ |= routes != fixed_prefix_routes_;
-  fixed_prefix_routes_ = std::move(routes);
+  poll_fixed_prefixes();
   if (needs_routes_ || needs_forwarding_) update_pins();
   try {
     if (route_table_.is_stale() && repair_time_ == kNever) repair_time_ = now + kRouteRepairDelay;
@@ -282,9 +311,11 @@ void GatewayDriver::update_routes() {
     append_uplink_routes(prefix, monitor_.is_announced(prefix), uplink_table_, fixed_prefix_routes_, routes);
   }
   append_translation_records(gateway_prefixes_, locator_, routes);
-  append_transit_routes(fixed_prefix_routes_, config_, routes);
+  const std::vector<IpRoute> overrides = list_site_overrides(fixed_prefix_routes_, uplink_table_);
+  std::ranges::copy(overrides, back_inserter(routes));
   std::vector<RuleEntry> rules;
-  if (!fixed_prefix_routes_.empty()) {
+  if (!fixed_prefix_routes_.empty() && (has_edge_ || !overrides.empty())) {
+    append_transit_routes(fixed_prefix_routes_, config_, routes);
     const bool has_source_check =
         firewall_ && firewall_->get_policy() && !firewall_->get_policy()->admitted_prefixes.empty();
     rules = list_fixed_prefix_rules(fixed_prefix_routes_, kernel_.get_interface_table(), uplink_table_,
@@ -379,7 +410,7 @@ Instant GatewayDriver::get_next_deadline() const {
   if (firewall_error_.empty() &&
       kernel_counters_.reconciliation_count != kernel_.get_counters().reconciliation_count)
     return {};
-  if (firewall_error_.empty() && needs_counters()) return {};
+  if (firewall_error_.empty() && (needs_firewall_ || needs_counters())) return {};
   const Instant check_time = firewall_ && firewall_->has_translations() ? next_check_ : kNever;
   return std::min({check_time, monitor_.get_next_deadline(), session_driver_.get_next_deadline(),
                    repair_time_, offer_mover_.get_next_deadline(), probes_[0].get_next_deadline(),

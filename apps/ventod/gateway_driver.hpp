@@ -6,6 +6,7 @@
 
 #include "gateway/advertisement_listener.hpp"
 #include "gateway/carrier_address.hpp"
+#include "gateway/connection_limiter.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
@@ -33,6 +34,9 @@ class GatewayDriver {
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const {
     return monitor_.get_announcements();
   }
+  /// Returns "own_route", or SessionDriver::get_internet_state. It is empty if the node does not use that IP
+  /// version of the Internet.
+  [[nodiscard]] std::string_view get_internet_state(bool is_ipv4) const;
   /// Says why the edge firewall is not installed.
   [[nodiscard]] const std::string& get_firewall_error() const { return firewall_error_; }
   [[nodiscard]] const SessionDriver& get_session_driver() const { return session_driver_; }
@@ -40,7 +44,9 @@ class GatewayDriver {
  private:
   /// Reads the inputs of the firewall for which no notification exists.
   void poll_inputs();
+  void poll_fixed_prefixes();
   void poll_gateway_prefixes();
+  void poll_limiter();
   void update_firewall();
   void update_listener(const EdgePolicy& policy);
   /// Logs a failure, which is repeated after a delay.
@@ -82,6 +88,8 @@ class GatewayDriver {
   std::optional<EdgeFirewall> firewall_;
   std::string firewall_error_;
   std::optional<ConnectionPinner> pinner_;
+  /// Only on a gateway.
+  std::optional<ConnectionLimiter> limiter_;
 
   /// The inputs of the last update.
   KernelCounters kernel_counters_;
@@ -102,7 +110,8 @@ class GatewayDriver {
   Instant adoption_end_{};
   std::array<Ipv6Address, 2> gateway_locators_{};
   std::vector<IpRoute> fixed_prefix_routes_;
-  /// Without an edge, `uplink_table_` is not maintained.
+  /// The learned prefixes besides the default.
+  std::set<Ipv6Prefix> fixed_prefixes_;
   bool has_edge_ = false;
   bool needs_tables_ = true;
   bool needs_firewall_ = true;

@@ -214,6 +214,8 @@ void describe_gateways(Json& report, const ReportSources& sources) {
     const GatewaySelector& selector = sessions.get_selector(is_ipv4);
     report[is_ipv4 ? "ipv4_gateway" : "ipv6_gateway"] =
         selector.is_confirmed() ? Json(format_address(get_stable_address(selector.get_gateway()))) : Json();
+    const std::string_view state = sources.gateway_driver.get_internet_state(is_ipv4);
+    report[is_ipv4 ? "ipv4_internet" : "ipv6_internet"] = state.empty() ? Json() : Json(state);
   }
   const std::uint32_t address = sessions.get_selector(true).get_ipv4_address();
   report["ipv4_address"] =

@@ -9,6 +9,7 @@
 #include <boost/container_hash/hash.hpp>
 
 #include "gateway/carrier_address.hpp"
+#include "gateway/edge_filter.hpp"
 #include "gateway/internet_checksum.hpp"
 #include "gateway/ipv4_settings.hpp"
 #include "os/clock.hpp"
@@ -76,6 +77,11 @@ IpRoute make_slot_blackhole(std::uint32_t slot) {
 /// present one into the route.
 std::uint32_t query_ipv4_mtu(const Ipv6Address& locator) {
   return std::min(query_inner_mtu(locator), kTunnelMtu);
+}
+
+bool is_health_checked(const GatewaySelector& selector, bool is_ipv4) {
+  const std::optional<Ipv6Address>& host = selector.get_echo_address();
+  return host && is_ipv4_prefix({*host, 128}) == is_ipv4;
 }
 
 std::uint64_t draw_nonce() {
@@ -172,6 +178,9 @@ void SessionDriver::receive_messages() {
       Client& client = clients_.at(message->is_ipv4 ? 1 : 0);
       if (client.selector.handle_reply(now, *id, *message)) next_poll_ = now;
       update_sessions(now, client, {*id});
+      if (message->kind == SessionMessageKind::kAcceptance &&
+          message->nonce == client.selector.make_request(now).nonce)
+        send_trial_copies(now, client, {*id, message->ipv4_address});
     }
   }
 }
@@ -367,10 +376,12 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
   const bool is_enabled = tunnel_driver_.is_active() && policy.accepts_prefix(kDefaultPrefix) &&
                           (!client.is_ipv4 || (!config_.lan_interface.empty() && firewall != nullptr));
   if (!is_enabled) client.selector.forget_gateway();
+  client.has_offer = false;
   if (is_enabled) {
     client.selector.apply_policy(now, policy);
     GatewayView view = node_.find_gateways(client.is_ipv4);
     std::erase_if(view.candidates, [&](GatewayId id) { return !policy.accepts_gateway(id); });
+    client.has_offer = !view.candidates.empty();
     // The routes to other gateways may hide a listed one.
     std::vector<GatewayId> hidden_gateways;
     for (const GatewayId id : policy.gateway_ids) {
@@ -409,8 +420,81 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
     if (firewall == nullptr) client.selector.forget_gateway();
     for (const GatewayId id : client.selector.poll(now, input))
       send_message(id, client.selector.make_request(now));
+    poll_trial(now, client, input, has_increased(&TrafficCounts::received));
   }
   update_sessions(now, client);
+}
+
+void SessionDriver::poll_trial(Instant now, Client& client, const GatewaySelector::Input& input,
+                               bool has_received) {
+  const GatewaySelector& selector = client.selector;
+  GatewayTrial::Input trial_input{
+      .gateway = selector.is_confirmed() && !selector.is_bypassed() ? selector.get_gateway() : 0,
+      .alternatives = input.candidates,
+      .has_sent = input.has_sent,
+      .has_received = has_received,
+      .is_health_checked = is_health_checked(selector, client.is_ipv4)};
+  std::erase(trial_input.alternatives, trial_input.gateway);
+  // A return to the former gateway displaces no connections.
+  std::ranges::stable_partition(trial_input.alternatives,
+                                [&](GatewayId id) { return id == selector.get_former_gateway().id; });
+  if (const std::optional<GatewayId> id = client.trial.poll(now, trial_input))
+    send_message(*id, selector.make_request(now));
+  read_trial_packets(now, client);
+}
+
+void SessionDriver::read_trial_packets(Instant now, Client& client) {
+  const InterfaceIndex index = tunnel_driver_.get_table().get_tunnel_index();
+  client.sent_packets.close_idle_socket(now);
+  client.received_packets.close_idle_socket(now);
+  if (client.trial.needs_packets(now)) {
+    for (SampledPacket& packet : client.sent_packets.read_packets(now, index)) {
+      const auto contains_destination = [&](const Ipv6Prefix& prefix) {
+        return prefix.contains({packet.destination, 128});
+      };
+      if (client.is_ipv4 ? std::ranges::none_of(kPrivateIpv4Prefixes, contains_destination)
+                         : contains_destination(kGlobalSpace))
+        client.trial.handle_sent_packet(now, std::move(packet));
+    }
+  }
+  if (!client.trial.needs_replies()) return;
+  for (const SampledPacket& packet : client.received_packets.read_packets(now, index)) {
+    if (packet.destination != get_copy_source(client)) continue;
+    const auto winner = client.trial.handle_reply(now, packet.source);
+    if (!winner) continue;
+    logger_.log_warning(fmt::format("nothing returns from the IPv{} Internet through {}, unlike through {}",
+                                    get_ip_version(client.is_ipv4),
+                                    format_address(get_stable_address(client.selector.get_gateway())),
+                                    format_address(get_stable_address(winner->id))));
+    client.selector.replace_gateway(now, winner->id, winner->ipv4_address);
+  }
+}
+
+Ipv6Address SessionDriver::get_copy_source(const Client& client) const {
+  return client.is_ipv4
+             ? make_ipv4_host_prefix(client.trial.get_alternative().ipv4_address).address
+             : get_trial_source(get_stable_prefix(tunnel_driver_.get_directory().get_id())).address;
+}
+
+void SessionDriver::send_trial_copies(Instant now, Client& client,
+                                      const GatewayTrial::Alternative& alternative) {
+  for (const SampledPacket& packet : client.trial.handle_acceptance(now, alternative)) {
+    const Resolution resolution = tunnel_driver_.get_directory().resolve_id(now, alternative.id);
+    if (resolution.state != Resolution::State::kResolved) return;
+    socket_.send_datagram({.destination = resolution.locator,
+                           .payload = add_vxlan_header(replace_source(packet, get_copy_source(client)))},
+                          kTunnelPort);
+  }
+}
+
+std::string_view SessionDriver::get_internet_state(Instant now, bool is_ipv4) const {
+  const Client& client = clients_.at(is_ipv4 ? 1 : 0);
+  if (client.selector.has_failed(now)) return "gateway_failed";
+  if (!client.has_offer && !client.selector.is_confirmed()) return "no_gateway";
+  const GatewayTrial::Verdict verdict = client.trial.get_verdict(now);
+  if (verdict == GatewayTrial::Verdict::kUnanswered)
+    return is_health_checked(client.selector, is_ipv4) ? "destination_unanswered" : "unanswered";
+  return verdict == GatewayTrial::Verdict::kAnswered ? "answered" : "untested";
 }
 
 NoRouteNotifier::GatewayRoutes SessionDriver::list_gateway_routes() const {

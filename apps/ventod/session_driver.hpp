@@ -6,8 +6,10 @@
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/gateway_selector.hpp"
+#include "gateway/gateway_trial.hpp"
 #include "gateway/icmp_socket.hpp"
 #include "gateway/ipv4_lease_table.hpp"
+#include "gateway/tunnel_sampler.hpp"
 #include "node/node.hpp"
 #include "tunnel/no_route_notifier.hpp"
 #include "tunnel_driver.hpp"
@@ -47,6 +49,9 @@ class SessionDriver {
   [[nodiscard]] const GatewaySelector& get_selector(bool is_ipv4) const {
     return clients_.at(is_ipv4 ? 1 : 0).selector;
   }
+  /// Returns "no_gateway", "gateway_failed", "unanswered", "destination_unanswered", "answered" or
+  /// "untested".
+  [[nodiscard]] std::string_view get_internet_state(Instant now, bool is_ipv4) const;
   /// Returns those of the IPv6 and the IPv4 session, or all zero.
   [[nodiscard]] std::array<Ipv6Address, 2> get_gateway_locators() const {
     return {clients_[0].session.locator, clients_[1].session.locator};
@@ -90,6 +95,11 @@ class SessionDriver {
     Instant route_deadline = kNever;
     EchoState echo;
     bool is_bypassed = false;
+    /// An accepted gateway is known.
+    bool has_offer = false;
+    GatewayTrial trial;
+    TunnelSampler sent_packets{is_ipv4, true};
+    TunnelSampler received_packets{is_ipv4, false};
   };
 
   void receive_messages();
@@ -108,6 +118,11 @@ class SessionDriver {
   void send_message(StableId id, const SessionMessage& message);
   void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
   void poll_client(Instant now, Client& client, EdgeFirewall* firewall);
+  /// Unlike that of `input`, `has_received` does not wait for the firewall to learn the gateway's locator.
+  void poll_trial(Instant now, Client& client, const GatewaySelector::Input& input, bool has_received);
+  void read_trial_packets(Instant now, Client& client);
+  void send_trial_copies(Instant now, Client& client, const GatewayTrial::Alternative& alternative);
+  [[nodiscard]] Ipv6Address get_copy_source(const Client& client) const;
   /// Asks the directory only for new gateways and for `contacted_ids`, so that an idle session causes no
   /// lookup.
   void update_sessions(Instant now, Client& client, const std::vector<StableId>& contacted_ids = {});

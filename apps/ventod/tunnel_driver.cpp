@@ -104,12 +104,41 @@ void TunnelDriver::update_small_packet_rules() {
   }
 }
 
-void TunnelDriver::configure_kernel() {
-  // The filter precedes the tunnel device, which accepts packets as soon as it is up.
+void TunnelDriver::install_filter() {
   filter_.reset();
   filter_ =
-      std::make_unique<IngressFilter>(list_mesh_interfaces(), is_lan_protected_ && config_.forwards_ipv4(),
-                                      read_clock(), kernel_.get_locator_table().get_preferred_deadline());
+      std::make_unique<IngressFilter>(ingress_policy_, list_mesh_interfaces(),
+                                      list_neighbor_keys(kernel_.get_neighbor_cache(), kernel_.get_links()),
+                                      is_lan_protected_ && config_.forwards_ipv4(), read_clock(),
+                                      kernel_.get_locator_table().get_preferred_deadline());
+}
+
+void TunnelDriver::set_ingress_policy(IngressPolicy policy) {
+  if (policy == ingress_policy_) return;
+  ingress_policy_ = std::move(policy);
+  try {
+    if (filter_) install_filter();
+  } catch (const std::system_error& error) {
+    logger_.log_warning(error.what());
+    needs_setup_ = true;
+  }
+}
+
+void TunnelDriver::admit_neighbors() {
+  const KernelNeighborCache& cache = kernel_.get_neighbor_cache();
+  const std::uint64_t version = cache.get_version() + kernel_.get_counters().link_change_count;
+  if (!filter_ || std::exchange(neighbor_version_, version) == version) return;
+  try {
+    filter_->set_neighbors(list_neighbor_keys(cache, kernel_.get_links()));
+  } catch (const std::system_error&) {
+    // Another program has changed the table.
+    needs_setup_ = true;
+  }
+}
+
+void TunnelDriver::configure_kernel() {
+  // The filter precedes the tunnel device, which accepts packets as soon as it is up.
+  install_filter();
   if (!config_.has_stable_address) {
     has_failed_ = false;
     disable_tunnel("");

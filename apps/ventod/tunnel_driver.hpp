@@ -35,6 +35,10 @@ class TunnelDriver {
   void set_lan_protected(bool is_protected) {
     needs_setup_ |= std::exchange(is_lan_protected_, is_protected) != is_protected;
   }
+  /// Takes effect at once if the filter is installed.
+  void set_ingress_policy(IngressPolicy policy);
+  /// Call after a change of the neighbor cache, and before a new neighbor can get routes from this node.
+  void admit_neighbors();
   /// Call before Node::poll.
   void poll(Instant now);
   /// Schedules the repair of a route that another program has removed.
@@ -66,6 +70,7 @@ class TunnelDriver {
 
  private:
   void configure_kernel();
+  void install_filter();
   void update_small_packet_rules();
   [[nodiscard]] std::set<std::string> list_mesh_interfaces() const;
   void update_address();
@@ -93,6 +98,8 @@ class TunnelDriver {
   SmallPacketRules small_packet_rules_;
   /// It also exists without the tunnel, for the directory and for the tunnels of other nodes.
   std::unique_ptr<IngressFilter> filter_;
+  IngressPolicy ingress_policy_;
+  std::uint64_t neighbor_version_ = 0;
   LanTable lan_table_{event_loop_, client_, config_.state_directory};
   /// The values at the last poll.
   KernelCounters kernel_counters_;

@@ -66,7 +66,7 @@ def test_failover_through_a_gateway_that_keeps_its_own_default_route(chain, near
 def test_default_route_captures_no_mesh_address(chain, near_upstream):
     for host in chain:
         assert host.run_command("ip -6 route get fd76:1::1", check=False).returncode != 0
-        assert "via" not in host.run_command("ip -6 route get fc01::1", check=False).stdout
+        assert "dev mesh" not in host.run_command("ip -6 route get fc01::1", check=False).stdout
     wait_until_settled(chain)
 
 

@@ -142,14 +142,14 @@ def pin_connections(network, router, near_gateway, far_gateway):
 
 
 @pytest.mark.parametrize("is_transit", [False, True], ids=["own", "transit"])
-def test_pinned_node_keeps_related_and_transit_errors_valid(network, is_transit):
+def test_pinned_node_keeps_own_and_transit_errors_valid(network, is_transit):
     near_gateway, router, relay, client, far_gateway = hosts = network.add_chain(5)
     set_link_mtu(relay, client, 1420)
     disable_segmentation_offload(hosts)
     start_mesh(hosts, *EQUAL_COST_FLAGS)
     pin_connections(network, router, near_gateway, far_gateway)
     router.add_firewall_rule("forward", "ct state invalid drop")
-    router.add_firewall_rule("input", "icmpv6 type packet-too-big ct state != related drop")
+    router.add_firewall_rule("input", "ct state invalid drop")
     server = near_gateway if is_transit else router
     assert count_downloaded_bytes(client, server, get_stable_address(server)) == TRANSFER_SIZE
 
@@ -299,9 +299,9 @@ def test_errors_about_untracked_fragments_pass_a_firewall_that_drops_invalid_pac
     wait_until(lambda: send_datagram(sender, locator, size=3000), 10)
 
 
-def test_errors_about_tracked_datagrams_stay_related_on_a_bridged_home(network):
+def test_errors_about_transit_datagrams_stay_valid_on_a_bridged_home(network):
     sender, home, _, receiver = start_bridged_home(network)
-    home.add_firewall_rule("forward", "icmpv6 type packet-too-big ct state != related drop")
+    home.add_firewall_rule("forward", "ct state invalid drop")
     locator = receiver.get_locator()
     wait_until(lambda: send_datagram(sender, locator))
     send_datagram(sender, locator, size=1400)

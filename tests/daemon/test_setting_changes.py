@@ -40,10 +40,12 @@ STATE_COMMANDS = [
 # These parts differ between routers with the same configuration.
 VARIABLE_TEXT = re.compile(
     r"@if\d+|\bfc(?!00::)[0-9a-f]{2}:[0-9a-f:]+|(?<=fe80::7665)[0-9a-f:]+|(?<=fe80::)(?!7665)[0-9a-f:]+"
-    r"|timeout \d\w+|expires \w+"
+    r"|timeout \d\w+|expires \w+|(?<=\" \. )[0-9a-f:]{17}"
 )
 # They are installed when the first gateway appears, stay afterwards, and affect no packet.
-TRAFFIC_COUNTERS = re.compile(r"\t(chain count_|counter \w+ {).*?\n\t}\n", re.DOTALL)
+TRAFFIC_COUNTERS = re.compile(
+    r"\t(chain count_|counter \w+ {).*?\n\t}\n|\t\t[^\n]*jump count_\w+\n", re.DOTALL
+)
 
 
 def add_unused_interface(host, name):

@@ -62,7 +62,7 @@ def test_a_stable_address_is_usable_whenever_the_stable_space_is_routed(network)
     wait_for_tunnels([host])
     old_address = get_stable_address(host)
     # The kernel announces an address from a work queue, but its prefix route at once.
-    assert find_event(f"^{old_address} dev ") < find_event("^fc00::/8 dev vento")
+    assert find_event(f"^{old_address} dev ") < find_event(r"^fc00::/8 via \S+ dev vento")
     assert not re.search(f"{old_address}.*tentative", events_path.read_text())
 
     host.stop_daemon()
@@ -91,7 +91,7 @@ def test_path_mtu_is_discovered(chain, link_index):
     assert "mtu 1344" in chain[0].run_command(f"ip route get {address}").stdout
 
 
-def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pair):
+def test_encapsulated_packets_are_accepted_only_from_neighbors(network, pair):
     for host in pair:
         wait_until(lambda: host.send_ping(get_stable_address(host)))
     external_host = network.add_host()
@@ -102,9 +102,11 @@ def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pa
     external_host.run_command("ip link add name tunnel up type vxlan external gpe dstport 26903")
     wait_until(lambda: external_host.send_ping(pair[0].get_locator()))
 
+    addresses = {host: (get_stable_address(host), host.get_locator()) for host in pair}
+
     def count_accepted_packets(target):
-        address = get_stable_address(target)
-        encapsulation = f"encap ip6 id 1 dst {target.get_locator()} hoplimit 9"
+        address, locator = addresses[target]
+        encapsulation = f"encap ip6 id 1 dst {locator} hoplimit 9"
         external_host.run_command(f"ip route replace {address} {encapsulation} dev tunnel")
         external_host.send_ping(address)
         return target.query_ip("-s link show vento-stable")[0]["stats64"]["rx"]["packets"]
@@ -112,6 +114,10 @@ def test_encapsulated_packets_are_accepted_only_from_mesh_interfaces(network, pa
     assert [count_accepted_packets(host) for host in pair] == [0, 0]
     pair[0].stop_daemon()
     pair[0].start_daemon("wan*")
+    assert [count_accepted_packets(host) for host in pair] == [0, 0]
+    pair[0].stop_daemon()
+    mac_address = external_host.query_ip("link show wan-0")[0]["address"]
+    pair[0].run_command(["nft", f"add element inet vento neighbors {{ wan-2 . {mac_address} }}"])
     wait_until(lambda: all(count_accepted_packets(host) for host in pair))
 
 

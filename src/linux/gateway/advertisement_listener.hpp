@@ -16,12 +16,6 @@ namespace vento {
 /// Has a source-specific default route for each other mesh router on the LAN.
 inline constexpr std::uint8_t kLanRouterTable = 124;
 
-/// Returns the host prefix of the router that owns `stable_prefix`.
-inline Ipv6Prefix get_router_address(Ipv6Prefix stable_prefix) {
-  stable_prefix.address.back() = 1;
-  return {stable_prefix.address, 128};
-}
-
 class AdvertisementListener {
  public:
   /// The IPv6 subnets of each interface, which identify its network.

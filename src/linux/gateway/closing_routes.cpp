@@ -49,17 +49,16 @@ void append_lan_routes(const EdgePolicy& policy, InterfaceIndex index, const Upl
 
 }  // namespace
 
-void queue_firewall_mark_chains(NftablesTable& table, const EdgePolicy& policy) {
-  if (!needs_closing(policy)) return;
-  table.queue_base_chain("mark_filtered", NF_INET_PRE_ROUTING, kLastChainPriority);
-  table.queue_rule("mark_filtered")
-      .match_metadata(NFT_META_MARK, std::uint32_t{0})
-      .set_packet_mark_bits(kFirewallMark);
-  for (const auto& [chain, hook] :
-       {std::pair{"unmark_forward", NF_INET_FORWARD}, {"unmark_input", NF_INET_LOCAL_IN}}) {
-    table.queue_base_chain(chain, hook, -kLastChainPriority);
+void queue_firewall_mark(NftablesTable& table, const char* chain, const EdgePolicy& policy) {
+  if (needs_closing(policy))
+    table.queue_rule(chain)
+        .match_metadata(NFT_META_MARK, std::uint32_t{0})
+        .set_packet_mark_bits(kFirewallMark);
+}
+
+void queue_firewall_mark_removal(NftablesTable& table, const char* chain, const EdgePolicy& policy) {
+  if (needs_closing(policy))
     table.queue_rule(chain).match_metadata(NFT_META_MARK, kFirewallMark).set_packet_mark(kFirewallMark, 0);
-  }
 }
 
 void append_closing_routes(const EdgePolicy& policy, const LinkMap& links, const UplinkTable& uplink_table,

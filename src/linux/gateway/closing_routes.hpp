@@ -12,7 +12,10 @@
 
 namespace vento {
 
-void queue_firewall_mark_chains(NftablesTable& table, const EdgePolicy& policy);
+/// For the last prerouting chain.
+void queue_firewall_mark(NftablesTable& table, const char* chain, const EdgePolicy& policy);
+/// For the first forward and input chains.
+void queue_firewall_mark_removal(NftablesTable& table, const char* chain, const EdgePolicy& policy);
 
 /// The kernel must have the firewall of `policy`.
 void append_closing_routes(const EdgePolicy& policy, const LinkMap& links, const UplinkTable& uplink_table,

@@ -25,6 +25,11 @@ constexpr int kPinnedTranslationPriority = 109;
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
 
+/// Returns whether some connections take another route than the session's.
+bool has_second_route(const ConnectionPinner::State& state) {
+  return state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway;
+}
+
 /// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
 void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
   for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
@@ -66,7 +71,7 @@ void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_pr
     stable_prefix_.reset();
     mesh_bridges_ = mesh_bridges;
     replace_table(state, stable_prefix);
-    if (state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway) {
+    if (has_second_route(state)) {
       guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
     } else {
       guard_table_.remove_table();
@@ -96,13 +101,21 @@ void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stabl
 
 void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
                                     const Ipv6Prefix& stable_prefix) {
-  // On a node without an edge, this table is what enables connection tracking.
-  table.queue_base_chain("raw", NF_INET_PRE_ROUTING, kRawPriority);
-  queue_tunnel_exemption(table, "raw");
   table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
-  queue_tunnel_error_exemption(table, "prerouting");
   table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
-  table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
+  const bool marks_packets = has_second_route(state);
+  if (marks_packets) table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
+  for (const char* chain : {"prerouting", "output"}) {
+    if (!state[0].is_bypassed)
+      table.queue_rule(chain)
+          .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}, NFT_CMP_NEQ)
+          .accept_packet();
+    if (!marks_packets)
+      table.queue_rule(chain)
+          .match_tcp_syn(NFT_CMP_NEQ)
+          .match_connection_mark(kHandshakeBit, 0)
+          .accept_packet();
+  }
   for (const bool is_ipv4 : {false, true}) {
     const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
     if (slots == GatewaySlots{}) continue;

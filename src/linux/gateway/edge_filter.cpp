@@ -2,7 +2,6 @@
 
 #include <netinet/tcp.h>
 
-#include "gateway/advertisement_listener.hpp"
 #include "gateway/closing_routes.hpp"
 #include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
@@ -11,7 +10,8 @@
 namespace vento {
 namespace {
 
-constexpr const char* kForwardChain = "forward";
+constexpr const char* kClientChain = "from_known_client";
+constexpr const char* kClampChain = "clamp_mss";
 constexpr const char* kEstablishedChain = "from_known_connection";
 constexpr const char* kOutsideChain = "from_outside";
 constexpr const char* kAdmittedSourceChain = "from_admitted_source";
@@ -81,23 +81,44 @@ void queue_internet_chain(NftablesTable& table, const EdgePolicy& policy) {
 /// Matches the first packet of a connection from a mesh interface. The LAN interface is trusted, even if
 /// `interfaces` matches it too.
 RuleWriter match_mesh_origin(RuleWriter rule, const EdgePolicy& policy) {
+  rule.match_connection_status(IPS_CONFIRMED, 0);
   if (!policy.lan_interface.empty())
     rule.match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface), NFT_CMP_NEQ);
-  return match_mesh_interface(rule.match_connection_status(IPS_CONFIRMED, 0), NFT_META_IIFNAME);
+  return match_mesh_interface(rule, NFT_META_IIFNAME);
 }
 
-void queue_connection_chains(NftablesTable& table, const EdgePolicy& policy) {
-  // The packets of the lookup device have passed this chain before.
-  table.queue_base_chain("mark_origin", NF_INET_PRE_ROUTING, kMarkingPriority);
-  match_mesh_origin(table.queue_rule("mark_origin"), policy)
+void mark_mesh_origin(const RuleWriter& rule, const EdgePolicy& policy) {
+  // The packets of the lookup device have passed the firewall before.
+  match_mesh_origin(rule, policy)
       .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName), NFT_CMP_NEQ)
       .set_connection_mark(kMeshOriginBit, kMeshOriginBit);
+}
 
-  // Any other packet from the mesh is checked like the first of its connection, which may have had a forged
-  // source or another route.
+/// Accepts the later packets of a client's connection to the Internet. This table has translated it, so its
+/// addresses have passed the checks that do not depend on `policy`. The chain repeats the others.
+void queue_client_chain(NftablesTable& table, const EdgePolicy& policy) {
+  const auto add_rule = [&] { return table.queue_rule(kClientChain); };
+  table.queue_chain(kClientChain);
+  add_rule().match_prefix(AddressField::kDestination, kGlobalSpace, NFT_CMP_NEQ).set_verdict(NFT_RETURN);
+  std::set<Ipv6Prefix> prefixes = policy.site_prefixes;
+  prefixes.insert(policy.local_prefixes.begin(), policy.local_prefixes.end());
+  // In ascending order, a prefix directly precedes those inside it.
+  std::optional<Ipv6Prefix> enclosing;
+  for (const Ipv6Prefix& prefix : prefixes) {
+    if (enclosing && covers_prefix(*enclosing, prefix)) continue;
+    enclosing = prefix;
+    add_rule().match_prefix(AddressField::kDestination, prefix).set_verdict(NFT_RETURN);
+  }
+  for (const auto& [name, next_hops] : policy.uplink_routers)
+    add_rule().match_next_hop(next_hops).match_metadata(NFT_META_OIFNAME, pad_name(name)).accept_packet();
+}
+
+/// A packet from the mesh that is no reply is checked like the first of its connection, which may have had a
+/// forged source or another route.
+void queue_established_chain(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kEstablishedChain); };
+  if (!policy.uplink_routers.empty()) queue_client_chain(table, policy);
   table.queue_chain(kEstablishedChain);
-  match_mesh_interface(add_rule(), NFT_META_IIFNAME, NFT_CMP_NEQ).accept_packet();
   add_rule()
       .match_connection_direction(IP_CT_DIR_REPLY)
       .match_connection_mark(kMeshOriginBit, 0)
@@ -107,6 +128,15 @@ void queue_connection_chains(NftablesTable& table, const EdgePolicy& policy) {
       .match_connection_direction(IP_CT_DIR_REPLY)
       .match_connection_status(IPS_SRC_NAT, IPS_SRC_NAT)
       .accept_packet();
+  if (!policy.uplink_routers.empty()) {
+    add_rule()
+        .match_connection_mark(kMeshOriginBit | kTranslatedBit, kMeshOriginBit | kTranslatedBit)
+        .match_connection_direction(IP_CT_DIR_ORIGINAL)
+        .match_connection_states(kEstablishedState)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
+        .set_verdict(NFT_JUMP, kClientChain);
+  }
+  match_mesh_interface(add_rule(), NFT_META_IIFNAME, NFT_CMP_NEQ).accept_packet();
   add_rule().match_connection_status(IPS_EXPECTED, IPS_EXPECTED).accept_packet();
 }
 
@@ -134,6 +164,17 @@ void queue_mesh_chain(NftablesTable& table, const EdgePolicy& policy) {
         .match_prefix(AddressField::kDestination, space)
         .accept_packet();
   match_mesh_next_hop(add_rule(), policy).accept_packet();
+  // `inet vento` has taken this packet for a transit packet, and it would leave without translation.
+  for (const Ipv6Prefix& space : kMeshSpaces) {
+    add_rule()
+        .match_connection_states(NF_CT_STATE_UNTRACKED_BIT)
+        .match_prefix(AddressField::kSource, space)
+        .match_prefix(AddressField::kDestination, kStableSpace, NFT_CMP_NEQ)
+        .match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName), NFT_CMP_NEQ)
+        .load_metadata(NFT_META_OIFNAME)
+        .compare_set(NFT_CMP_NEQ, kMeshSet)
+        .drop_packet();
+  }
   // kLanChain has returned these packets.
   if (!policy.lan_interface.empty()) match_lan_host(add_rule(), policy).accept_packet();
   for (const auto* prefixes : {&policy.exposed_prefixes, &policy.announced_prefixes}) {
@@ -240,8 +281,23 @@ void queue_outside_chain(NftablesTable& table, const EdgePolicy& policy) {
   match_mesh_next_hop(add_rule(), policy).drop_packet();
 }
 
+void queue_clamp_chain(NftablesTable& table) {
+  table.queue_chain(kClampChain);
+  for (const auto& [key, field] :
+       {std::pair{NFT_META_IIFNAME, AddressField::kDestination}, {NFT_META_OIFNAME, AddressField::kSource}}) {
+    // Between mesh addresses, path MTU discovery works.
+    match_external_address(match_mesh_interface(table.queue_rule(kClampChain), key), field)
+        .clamp_mss(kMaxSegmentSize);
+    match_ipv4_interface(table.queue_rule(kClampChain), key, kTunnelDeviceName).clamp_mss(kMaxSegmentSize);
+  }
+}
+
 void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kForwardChain); };
+  match_mesh_interface(match_mesh_interface(match_untracked_locator_packet(add_rule()), NFT_META_IIFNAME),
+                       NFT_META_OIFNAME)
+      .accept_packet();
+  mark_mesh_origin(add_rule(), policy);
   for (const std::string& name : policy.mesh_bridges) match_bridged_frame(add_rule(), name).accept_packet();
   for (const std::string& name : policy.outside_bridges) {
     match_both_interfaces(add_rule(), name)
@@ -249,13 +305,12 @@ void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
         .set_connection_mark(kUncheckedOriginBit, kUncheckedOriginBit);
     match_both_interfaces(add_rule(), name).accept_packet();
   }
-  for (const auto& [key, field] :
-       {std::pair{NFT_META_IIFNAME, AddressField::kDestination}, {NFT_META_OIFNAME, AddressField::kSource}}) {
-    if (!policy.is_gateway) break;
-    // Between mesh addresses, path MTU discovery works.
-    match_external_address(match_mesh_interface(add_rule(), key), field).clamp_mss(kMaxSegmentSize);
-    match_ipv4_interface(add_rule(), key, kTunnelDeviceName).clamp_mss(kMaxSegmentSize);
+  if (policy.is_gateway) {
+    queue_clamp_chain(table);
+    add_rule().match_tcp_syn().set_verdict(NFT_JUMP, kClampChain);
   }
+  if (!policy.lan_interface.empty())
+    add_rule().match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface)).accept_packet();
   add_rule()
       .match_connection_states(kReplyStates)
       .match_connection_mark(kUncheckedOriginBit, 0)
@@ -272,7 +327,6 @@ void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
       .drop_packet();
   if (!policy.lan_interface.empty()) {
     queue_lan_chain(table, policy);
-    add_rule().match_metadata(NFT_META_IIFNAME, pad_name(policy.lan_interface)).accept_packet();
     match_lan_host(add_rule(), policy).set_verdict(NFT_JUMP, kLanChain);
   }
   // Only the LAN uses the node's IPv4 lease, and an uplink forwards only replies.
@@ -299,15 +353,29 @@ void queue_lan_router_chain(NftablesTable& table, const EdgePolicy& policy) {
 }  // namespace
 
 void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope) {
+  const bool is_guard = scope == FilterScope::kFirstPackets;
   if (!policy.lan_router_prefixes.empty()) queue_lan_router_chain(table, policy);
-  queue_firewall_mark_chains(table, policy);
-  queue_connection_chains(table, policy);
+  if (policy.serves_networks()) {
+    table.queue_base_chain(kPreroutingChain, NF_INET_PRE_ROUTING, kLastChainPriority + (is_guard ? 1 : 0));
+    match_untracked_locator_packet(table.queue_rule(kPreroutingChain)).accept_packet();
+    queue_firewall_mark(table, kPreroutingChain, policy);
+  }
+  queue_established_chain(table, policy);
   queue_mesh_chain(table, policy);
   queue_outside_chain(table, policy);
-  table.queue_base_chain(kForwardChain, NF_INET_FORWARD);
-  if (scope == FilterScope::kFirstPackets) {
+  for (const auto& [chain, hook] :
+       {std::pair{kForwardChain, NF_INET_FORWARD}, {kInputChain, NF_INET_LOCAL_IN}}) {
+    table.queue_base_chain(chain, hook, kFirstChainPriority + (is_guard ? 1 : 0));
+    queue_firewall_mark_removal(table, chain, policy);
+  }
+  mark_mesh_origin(table.queue_rule(kInputChain), policy);
+  if (is_guard) {
+    match_untracked_locator_packet(table.queue_rule(kForwardChain)).accept_packet();
     table.queue_rule(kForwardChain).match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED).accept_packet();
-    table.queue_rule(kForwardChain).match_connection_states(NF_CT_STATE_UNTRACKED_BIT).accept_packet();
+  } else {
+    match_ipv4_interface(table.queue_rule(kInputChain), NFT_META_IIFNAME, kTunnelDeviceName)
+        .match_connection_states(~kReplyStates)
+        .drop_packet();
   }
   queue_forward_rules(table, policy);
 }

@@ -14,6 +14,8 @@ inline constexpr std::array kPrivateIpv4Prefixes{
 
 enum class FilterScope : std::uint8_t { kAllPackets, kFirstPackets };
 
+/// Creates kForwardChain, kInputChain and, if the node serves its networks, kPreroutingChain. Rules can be
+/// appended to all but kForwardChain.
 void queue_filter_chains(NftablesTable& table, const EdgePolicy& policy, FilterScope scope);
 
 }  // namespace vento

@@ -2,10 +2,12 @@
 
 #include <netinet/icmp6.h>
 #include <netinet/tcp.h>
+#include <netinet/udp.h>
 
 #include "gateway/connection_pinner.hpp"
 #include "gateway/edge_filter.hpp"
 #include "gateway/ipv4_lease_table.hpp"
+#include "gateway/resolution_limit.hpp"
 #include "gateway/source_translation.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
@@ -23,8 +25,7 @@ constexpr std::array kReceivedCounters{"received_ipv6", "received_ipv4"};
 constexpr std::array kGatewayCounters{"from_ipv6_gateway", "from_ipv4_gateway"};
 constexpr const char* kFormerGatewayCounter = "former_gateway";
 constexpr std::array kProbeCounters{"probes_ipv6", "probes_ipv4"};
-/// How nft(8) displays the keys of the sets. It could not load an interface index whose interface is absent.
-constexpr std::uint32_t kMacAddressType = 9;
+/// How nft(8) displays the keys of the sets.
 constexpr std::uint32_t kMarkType = 19;
 
 /// This set has an element if EdgePolicy::has_locator_translations, for the next daemon.
@@ -39,6 +40,10 @@ std::vector<Ipv6Prefix> list_acknowledged_prefixes(const EdgePolicy& policy) {
   return prefixes;
 }
 
+bool forwards_own_traffic(const EdgePolicy& policy) { return policy.has_edge && policy.serves_networks(); }
+
+std::string get_counting_chain(const char* counter) { return std::string("count_") + counter; }
+
 std::string get_acknowledgment_counter(std::size_t index) {
   return "acknowledgments_" + std::to_string(index);
 }
@@ -48,10 +53,7 @@ void queue_shared_sets(NftablesTable& table, const EdgePolicy& policy) {
   std::set<std::string> names = policy.mesh_interfaces;
   names.insert({kTunnelDeviceName, kLookupDeviceName});
   for (const std::string& name : names) table.queue_element(NFT_MSG_NEWSETELEM, kMeshSet, pad_name(name));
-  if (!policy.mesh_bridges.empty())
-    table.queue_set(kBridgeAddressSet, kMacAddressType, sizeof(MacAddress), false);
-  for (const MacAddress& address : policy.bridge_addresses)
-    table.queue_element(NFT_MSG_NEWSETELEM, kBridgeAddressSet, address);
+  queue_bridge_address_set(table, policy.bridge_addresses);
 }
 
 }  // namespace
@@ -121,9 +123,21 @@ bool EdgeFirewall::check_table() {
 void EdgeFirewall::queue_table(const EdgePolicy& policy) {
   table_.queue_creation();
   queue_shared_sets(table_, policy);
+  if (policy.has_edge || policy.has_translations()) queue_fragment_exemption(table_, policy.mesh_bridges);
+  if (forwards_own_traffic(policy) || policy.has_translations()) {
+    table_.queue_base_chain(kPostroutingChain, NF_INET_POST_ROUTING, kTranslationPriority + 1);
+    table_.queue_rule(kPostroutingChain).match_prefix(kDestination, kLocatorSpace).accept_packet();
+  }
+  if (policy.has_edge) {
+    table_.queue_set(kForwardingSet, kMarkType, sizeof(InterfaceIndex), true);
+    for (const InterfaceIndex index : policy.ipv4.forwarding_interfaces)
+      table_.queue_element(NFT_MSG_NEWSETELEM, kForwardingSet, index);
+    queue_filter_chains(table_, policy, FilterScope::kAllPackets);
+  }
+  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
+  if (forwards_own_traffic(policy)) queue_resolution_limit(table_, policy);
   if (policy.has_counters) queue_counter_chains(policy);
-  if (!policy.has_edge && !policy.has_translations()) return;
-  queue_tracking_chains(policy);
+  if (policy.is_gateway) queue_acknowledgment_chain(policy);
   if (policy.has_translations()) {
     queue_translation_chain(table_, policy);
     queue_translation_checks(table_, policy);
@@ -132,17 +146,6 @@ void EdgeFirewall::queue_table(const EdgePolicy& policy) {
     table_.queue_set(kLocatorTranslationSet, kMarkType, sizeof(std::uint32_t), true);
     table_.queue_element(NFT_MSG_NEWSETELEM, kLocatorTranslationSet, std::uint32_t{1});
   }
-  if (!policy.has_edge) return;
-  table_.queue_set(kForwardingSet, kMarkType, sizeof(InterfaceIndex), true);
-  for (const InterfaceIndex index : policy.ipv4.forwarding_interfaces)
-    table_.queue_element(NFT_MSG_NEWSETELEM, kForwardingSet, index);
-  if (policy.is_default_gateway || policy.ipv4.is_gateway) queue_probe_chain(policy);
-  if (policy.is_gateway) queue_acknowledgment_chain(policy);
-  queue_filter_chains(table_, policy, FilterScope::kAllPackets);
-  table_.queue_base_chain("input", NF_INET_LOCAL_IN);
-  match_ipv4_interface(table_.queue_rule("input"), NFT_META_IIFNAME, kTunnelDeviceName)
-      .match_connection_states(~kReplyStates)
-      .drop_packet();
 }
 
 std::set<InterfaceIndex> EdgeFirewall::read_forwarding_interfaces() {
@@ -196,14 +199,14 @@ void EdgeFirewall::queue_acknowledgment_chain(const EdgePolicy& policy) {
   constexpr std::uint32_t kMaxSize = 100;
   const auto add_rule = [&] { return table_.queue_rule(kChain); };
   table_.queue_chain(kChain);
-  table_.queue_base_chain("count_acknowledgments", NF_INET_PRE_ROUTING);
-  RuleWriter rule = match_mesh_interface(table_.queue_rule("count_acknowledgments")
-                                             .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
-                                             .match_sizes(0, kMaxSize),
-                                         NFT_META_IIFNAME, NFT_CMP_NEQ);
-  rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(tcphdr, th_flags), 1)
+  RuleWriter rule = table_.queue_rule(kPreroutingChain);
+  rule.match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
+      .match_connection_direction(IP_CT_DIR_REPLY)
+      .match_sizes(0, kMaxSize)
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(tcphdr, th_flags), 1)
       .compare_value(NFT_CMP_EQ, std::uint8_t{TH_ACK})
-      .match_connection_direction(IP_CT_DIR_REPLY);
+      .load_metadata(NFT_META_IIFNAME)
+      .compare_set(NFT_CMP_NEQ, kMeshSet);
   // The site's own connections count only if they have the same path as those of clients.
   if (policy.uplinks.size() > 1 || policy.ipv4.uplinks.size() > 1 || !policy.admitted_uplinks.empty())
     rule.match_connection_mark(kMeshOriginBit, kMeshOriginBit);
@@ -214,10 +217,10 @@ void EdgeFirewall::queue_acknowledgment_chain(const EdgePolicy& policy) {
   const auto count_source = [&](const Ipv6Prefix& prefix, std::size_t index) {
     const std::string counter = get_acknowledgment_counter(index);
     table_.queue_counter(counter.c_str());
-    RuleWriter count_rule = add_rule();
-    count_rule.match_prefix(kSource, prefix == kDefaultPrefix ? kGlobalSpace : prefix)
-        .count_packet(counter.c_str());
-    count_rule.accept_packet();
+    add_rule()
+        .match_prefix(kSource, prefix == kDefaultPrefix ? kGlobalSpace : prefix)
+        .count_packet(counter.c_str())
+        .accept_packet();
   };
   const std::vector<Ipv6Prefix> prefixes = list_acknowledged_prefixes(policy);
   for (std::size_t index = 0; index < prefixes.size(); ++index) {
@@ -231,81 +234,94 @@ void EdgeFirewall::queue_acknowledgment_chain(const EdgePolicy& policy) {
 }
 
 void EdgeFirewall::queue_probe_chain(const EdgePolicy& policy) {
-  table_.queue_base_chain("probes", NF_INET_POST_ROUTING, kRawPriority);
+  constexpr const char* kChain = "probes";
+  table_.queue_chain(kChain);
   for (const bool is_ipv4 : {false, true}) {
     const char* counter = kProbeCounters.at(is_ipv4 ? 1 : 0);
+    const Ipv6Prefix source = get_probe_source(is_ipv4, policy.stable_prefix);
     table_.queue_counter(counter);
-    RuleWriter rule = table_.queue_rule("probes");
-    rule.match_prefix(kSource, get_probe_source(is_ipv4, policy.stable_prefix)).count_packet(counter);
-    rule.drop_packet();
+    table_.queue_rule(kChain).match_prefix(kSource, source).count_packet(counter).drop_packet();
+    table_.queue_rule(kChain).match_original_source(source.address).count_packet(counter).drop_packet();
   }
+  // A probe is an empty datagram.
+  table_.queue_rule(kPostroutingChain)
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(udphdr, uh_ulen), sizeof(udphdr::uh_ulen))
+      .compare_value(NFT_CMP_EQ, htons(sizeof(udphdr)))
+      .set_verdict(NFT_JUMP, kChain);
 }
 
+void EdgeFirewall::queue_counting_chain(const EdgePolicy& policy, const char* counter, bool is_ipv4,
+                                        AddressField remote) {
+  const std::string chain = get_counting_chain(counter);
+  const auto add_rule = [&] { return table_.queue_rule(chain.c_str()); };
+  table_.queue_counter(counter);
+  table_.queue_chain(chain.c_str());
+  add_rule()
+      .load_metadata(NFT_META_MARK)
+      .match_any_bit(kFormerGatewayMark)
+      .count_packet(kFormerGatewayCounter)
+      .set_verdict(NFT_RETURN);
+  add_rule()
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(icmp6_hdr, icmp6_dataun), kUncountedEchoId.size())
+      .compare_value(NFT_CMP_EQ, kUncountedEchoId)
+      .set_verdict(NFT_RETURN);
+  // The modem of a dead line answers with errors.
+  if (remote == kSource && !is_ipv4) add_rule().match_icmpv6_error().set_verdict(NFT_RETURN);
+  for (const Ipv6Prefix& prefix : is_ipv4 ? std::vector{kIpv4LeaseSpace} : policy.uncounted_prefixes)
+    add_rule().match_prefix(remote, prefix).set_verdict(NFT_RETURN);
+  add_rule().count_packet(counter);
+}
+
+// Where all counted packets are the node's own, transit packets pass none of these chains.
 void EdgeFirewall::queue_counter_chains(const EdgePolicy& policy) {
+  const char* sent_chain = forwards_own_traffic(policy) ? kPostroutingChain : "count_output";
+  const char* input_chain = policy.has_edge ? kInputChain : "count_input";
+  const char* received_chain = forwards_own_traffic(policy) ? kPreroutingChain : input_chain;
+  if (!forwards_own_traffic(policy)) {
+    table_.queue_base_chain(sent_chain, NF_INET_LOCAL_OUT);
+  }
+  if (!policy.has_edge) table_.queue_base_chain(input_chain, NF_INET_LOCAL_IN, kFirstChainPriority);
   table_.queue_counter(kFormerGatewayCounter);
-  for (const bool is_sent : {true, false}) {
-    const char* chain = is_sent ? "count_sent" : "count_received";
-    const auto& counters = is_sent ? kSentCounters : kReceivedCounters;
-    const std::uint32_t key = is_sent ? NFT_META_OIFNAME : NFT_META_IIFNAME;
-    const AddressField remote = is_sent ? kDestination : kSource;
-    for (const char* counter : counters) table_.queue_counter(counter);
-    table_.queue_base_chain(chain, is_sent ? NF_INET_POST_ROUTING : NF_INET_PRE_ROUTING);
-    for (std::size_t index = 0; !is_sent && index < kGatewayCounters.size(); ++index) {
-      table_.queue_counter(kGatewayCounters.at(index));
-      if (const Ipv6Address& locator = policy.gateway_locators.at(index); locator != Ipv6Address{})
-        table_.queue_rule(chain)
-            .match_prefix(kSource, {locator, 128})
-            .count_packet(kGatewayCounters.at(index));
-    }
-    RuleWriter former_rule = table_.queue_rule(chain);
-    former_rule.load_metadata(NFT_META_MARK)
-        .match_any_bit(kFormerGatewayMark)
-        .count_packet(kFormerGatewayCounter);
-    former_rule.accept_packet();
-    table_.queue_rule(chain)
-        .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, offsetof(icmp6_hdr, icmp6_dataun),
-                      kUncountedEchoId.size())
-        .compare_value(NFT_CMP_EQ, kUncountedEchoId)
-        .accept_packet();
-    match_ipv4_interface(table_.queue_rule(chain), key, kTunnelDeviceName)
-        .match_prefix(remote, kIpv4LeaseSpace, NFT_CMP_NEQ)
-        .match_prefix(remote, kIpv4ErrorSource, NFT_CMP_NEQ)
-        .count_packet(counters[1]);
-    table_.queue_rule(chain).match_prefix(remote, kGlobalSpace, NFT_CMP_NEQ).accept_packet();
-    for (const Ipv6Prefix& prefix : policy.uncounted_prefixes)
-      table_.queue_rule(chain).match_prefix(remote, prefix).accept_packet();
-    match_mesh_interface(table_.queue_rule(chain), key)
-        .match_prefix(is_sent ? kSource : kDestination, policy.stable_prefix)
-        .count_packet(counters[0]);
-    // A locator is the source only if an application binds to it.
-    if (is_sent)
-      table_.queue_rule(chain)
-          .match_family(NFPROTO_IPV6)
-          .match_metadata(key, pad_name(kTunnelDeviceName))
-          .count_packet(counters[0]);
+  for (std::size_t family = 0; family < kGatewayCounters.size(); ++family) {
+    queue_counting_chain(policy, kSentCounters.at(family), family == 1, kDestination);
+    queue_counting_chain(policy, kReceivedCounters.at(family), family == 1, kSource);
+    table_.queue_counter(kGatewayCounters.at(family));
+    if (const Ipv6Address& locator = policy.gateway_locators.at(family); locator != Ipv6Address{})
+      table_.queue_rule(input_chain)
+          .match_prefix(kSource, {locator, 128})
+          .count_packet(kGatewayCounters.at(family));
   }
-}
-
-void EdgeFirewall::queue_tracking_chains(const EdgePolicy& policy) {
-  queue_fragment_exemption(table_, policy.mesh_bridges);
-  for (const auto& [chain, hook] :
-       {std::pair{"raw_prerouting", NF_INET_PRE_ROUTING}, {"raw_output", NF_INET_LOCAL_OUT}}) {
-    table_.queue_base_chain(chain, hook, kRawPriority);
-    queue_tunnel_exemption(table_, chain);
-    queue_tunnel_error_exemption(table_, chain);
-  }
-  const auto add_lookup_rule = [&] {
-    return table_.queue_rule("raw_prerouting").match_metadata(NFT_META_IIFNAME, pad_name(kLookupDeviceName));
+  const auto count_packets = [](RuleWriter rule, const char* counter, int verdict = NFT_JUMP) {
+    rule.set_verdict(verdict, get_counting_chain(counter).c_str());
   };
-  // The daemon's own ICMPv6 errors must be related to their connections.
-  add_lookup_rule()
-      .match_prefix(kSource, policy.stable_prefix)
-      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
-      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK})
-      .accept_packet();
-  // A reply that the daemon has buffered would count as a new connection, and get another source port.
-  add_lookup_rule().skip_tracking();
+
+  constexpr const char* kInternetChain = "count_to_internet";
+  const auto add_rule = [&] { return table_.queue_rule(kInternetChain); };
+  table_.queue_chain(kInternetChain);
+  count_packets(add_rule().match_metadata(NFT_META_OIFNAME, pad_name(kTunnelDeviceName)), kSentCounters[0],
+                NFT_GOTO);
+  count_packets(
+      match_mesh_interface(add_rule().match_prefix(kSource, policy.stable_prefix), NFT_META_OIFNAME),
+      kSentCounters[0], NFT_GOTO);
+  if (forwards_own_traffic(policy) && policy.has_locator_translations)
+    count_packets(
+        match_mesh_next_hop(add_rule().match_connection_mark(kTranslatedBit, kTranslatedBit), policy),
+        kSentCounters[0], NFT_GOTO);
+  table_.queue_rule(sent_chain)
+      .match_prefix(kDestination, kGlobalSpace)
+      .set_verdict(NFT_JUMP, kInternetChain);
+  count_packets(match_mesh_interface(table_.queue_rule(received_chain)
+                                         .match_prefix(kDestination, policy.stable_prefix)
+                                         .match_prefix(kSource, kGlobalSpace),
+                                     NFT_META_IIFNAME),
+                kReceivedCounters[0]);
+  if (policy.lan_interface.empty()) return;
+  count_packets(match_ipv4_interface(table_.queue_rule(sent_chain), NFT_META_OIFNAME, kTunnelDeviceName),
+                kSentCounters[1]);
+  count_packets(match_ipv4_interface(table_.queue_rule(received_chain), NFT_META_IIFNAME, kTunnelDeviceName)
+                    .match_connection_states(kEstablishedState),
+                kReceivedCounters[1]);
 }
 
 }  // namespace vento

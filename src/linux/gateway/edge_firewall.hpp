@@ -12,6 +12,7 @@ namespace vento {
 
 struct TrafficCounts {
   std::uint64_t sent = 0;
+  /// Without ICMP errors.
   std::uint64_t received = 0;
   /// All packets from the locator of the gateway. `received` includes those through other gateways.
   std::uint64_t received_from_gateway = 0;
@@ -57,9 +58,11 @@ class EdgeFirewall {
  private:
   void queue_table(const EdgePolicy& policy);
   void queue_counter_chains(const EdgePolicy& policy);
+  /// Creates the chain that counts a packet in `counter`, unless it belongs to a former gateway or a fixed
+  /// prefix.
+  void queue_counting_chain(const EdgePolicy& policy, const char* counter, bool is_ipv4, AddressField remote);
   void queue_probe_chain(const EdgePolicy& policy);
   void queue_acknowledgment_chain(const EdgePolicy& policy);
-  void queue_tracking_chains(const EdgePolicy& policy);
   void replace_guard_table(const std::optional<EdgePolicy>& policy);
 
   NftablesTable table_;

@@ -2,13 +2,10 @@
 #pragma once
 
 #include <linux/netfilter/nf_conntrack_common.h>
-#include <net/if_arp.h>
-#include <netinet/icmp6.h>
-#include <netinet/ip6.h>
 
 #include "gateway/edge_policy.hpp"
-#include "os/nftables.hpp"
 #include "tunnel/devices.hpp"
+#include "tunnel/packet_matches.hpp"
 
 // It needs the socket headers first.
 #include <linux/netfilter/nf_conntrack_tuple_common.h>
@@ -17,7 +14,13 @@ namespace vento {
 
 /// The names of the mesh interfaces and the tunnel devices.
 inline constexpr const char* kMeshSet = "mesh";
-inline constexpr const char* kBridgeAddressSet = "bridge_addresses";
+
+/// A base chain costs a packet as much as three rules, so the table has one for each hook.
+inline constexpr const char* kPreroutingChain = "prerouting";
+inline constexpr const char* kForwardChain = "forward";
+inline constexpr const char* kInputChain = "input";
+/// It follows the source translation.
+inline constexpr const char* kPostroutingChain = "postrouting";
 
 /// The bits of a connection's mark. ConnectionPinner has bits 24 to 26.
 /// The first packet came from the mesh, so its source address proves nothing.
@@ -61,34 +64,14 @@ inline RuleWriter match_both_interfaces(RuleWriter rule, std::string_view name) 
       .match_metadata(NFT_META_OIFNAME, pad_name(name));
 }
 
-/// Unlike a routed packet, a frame that the mesh interface `name` bridges is not addressed to this node.
 inline RuleWriter match_bridged_frame(const RuleWriter& rule, std::string_view name) {
-  return match_both_interfaces(rule, name)
-      .match_metadata(NFT_META_IIFTYPE, std::uint16_t{ARPHRD_ETHER})
-      .load_payload(NFT_PAYLOAD_LL_HEADER, 0, sizeof(MacAddress))
-      .compare_set(NFT_CMP_NEQ, kBridgeAddressSet);
+  return match_foreign_frame(match_both_interfaces(rule, name));
 }
 
-/// Exempts the tunnel's packets from connection tracking, where every encapsulated flow of the mesh would
-/// take an entry.
-inline void queue_tunnel_exemption(NftablesTable& table, const char* chain) {
-  table.queue_rule(chain)
-      .match_udp_ports(kTunnelPort, kTunnelPort)
-      .match_prefix(AddressField::kDestination, kLocatorSpace)
-      .skip_tracking();
-}
-
-inline constexpr std::uint32_t kQuotedPayloadOffset = sizeof(icmp6_hdr) + sizeof(ip6_hdr);
-
-/// Starts a rule for the ICMPv6 errors to a locator whose quoted packet has `next_header`.
-inline RuleWriter queue_error_rule(NftablesTable& table, const char* chain, std::uint8_t next_header) {
-  return table.queue_rule(chain)
-      .match_prefix(AddressField::kDestination, kLocatorSpace)
-      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
-      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK})
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_nxt), 1)
-      .compare_value(NFT_CMP_EQ, next_header);
+/// Matches what `inet vento` exempts from connection tracking for its destination.
+inline RuleWriter match_untracked_locator_packet(RuleWriter rule) {
+  return rule.match_prefix(AddressField::kDestination, kLocatorSpace)
+      .match_connection_states(NF_CT_STATE_UNTRACKED_BIT);
 }
 
 /// Connection tracking reassembles fragments. With br_netfilter it does so in the bridge, whose delivery to
@@ -107,16 +90,15 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
     table.queue_base_chain(chain, hook, kErrorPriority);
     // A later router that has reassembled the fragments quotes plain UDP.
     for (const bool is_fragment : {false, true}) {
-      RuleWriter rule = queue_error_rule(
-          table, chain, is_fragment ? std::uint8_t{IPPROTO_FRAGMENT} : std::uint8_t{IPPROTO_UDP});
+      RuleWriter rule = match_error_to_locator(
+          table.queue_rule(chain), is_fragment ? std::uint8_t{IPPROTO_FRAGMENT} : std::uint8_t{IPPROTO_UDP});
       if (is_fragment)
         rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + offsetof(ip6_frag, ip6f_nxt),
                           1)
             .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP});
       rule.load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, sizeof(icmp6_hdr) + offsetof(ip6_hdr, ip6_dst), 2)
           .compare_value(NFT_CMP_EQ, std::array{kLocatorSpace.address[0], kLocatorSpace.address[1]})
-          .load_address_type(AddressField::kDestination)
-          .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
+          .match_local_address(AddressField::kDestination, NFT_CMP_NEQ)
           .skip_tracking();
     }
   }
@@ -130,20 +112,9 @@ inline void queue_fragment_exemption(NftablesTable& table, const std::set<std::s
         .compare_value(NFT_CMP_EQ, std::uint8_t{IPPROTO_UDP})
         .match_prefix(AddressField::kSource, kLocatorSpace)
         .match_metadata(NFT_META_IIFNAME, pad_name(name))
-        .load_address_type(AddressField::kDestination)
-        .compare_value(NFT_CMP_NEQ, std::uint32_t{RTN_LOCAL})
+        .match_local_address(AddressField::kDestination, NFT_CMP_NEQ)
         .skip_tracking();
   }
-}
-
-/// An error that quotes an untracked packet would be invalid, and other firewalls drop those. In a chain that
-/// follows connection tracking, an error about a tracked packet stays related.
-inline void queue_tunnel_error_exemption(NftablesTable& table, const char* chain) {
-  queue_error_rule(table, chain, IPPROTO_UDP)
-      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kQuotedPayloadOffset + sizeof(kTunnelPort),
-                    sizeof(kTunnelPort))
-      .compare_value(NFT_CMP_EQ, htons(kTunnelPort))
-      .skip_tracking();
 }
 
 }  // namespace vento

@@ -197,4 +197,31 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
   return policy;
 }
 
+IngressPolicy make_ingress_policy(const EdgePolicy& policy, const KernelInterfaceTable& interface_table,
+                                  const UplinkTable& uplink_table,
+                                  const std::set<Ipv6Prefix>& learned_prefixes) {
+  // Each takes a rule.
+  constexpr std::size_t kMaxLearnedPrefixCount = 256;
+  IngressPolicy ingress{.stable_prefix = policy.stable_prefix,
+                        .lan_interface = policy.lan_interface,
+                        .mesh_bridges = policy.mesh_bridges,
+                        .bridge_addresses = policy.bridge_addresses,
+                        .is_default_transit = !policy.is_default_gateway};
+  for (const Ipv6Prefix& prefix : learned_prefixes) {
+    if (ingress.transit_prefixes.size() < kMaxLearnedPrefixCount) ingress.transit_prefixes[prefix] = true;
+  }
+  for (const auto* prefixes : {&policy.exposed_prefixes, &policy.announced_prefixes}) {
+    for (const Ipv6Prefix& prefix : *prefixes) {
+      if (is_external_prefix(prefix)) ingress.transit_prefixes[prefix] = false;
+    }
+  }
+  for (const Ipv6Prefix& prefix : policy.local_prefixes) {
+    if (!is_ipv4_prefix(prefix)) ingress.transit_prefixes.emplace(prefix, false);
+  }
+  for (const auto& [index, interface] : interface_table.get_interfaces()) {
+    if (uplink_table.has_ipv6_routes(index)) ingress.shared_interfaces.insert(interface.link.name);
+  }
+  return ingress;
+}
+
 }  // namespace vento

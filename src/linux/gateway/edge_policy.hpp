@@ -5,6 +5,7 @@
 #include "gateway/advertisement_listener.hpp"
 #include "gateway/uplink_table.hpp"
 #include "kernel/interface_table.hpp"
+#include "tunnel/ingress_filter.hpp"
 
 namespace vento {
 
@@ -100,6 +101,11 @@ struct EdgePolicy {
   bool is_gateway = false;
   bool is_default_gateway = false;
 
+  /// Returns whether the node opens its networks to the mesh in any way. Otherwise it only closes them, and a
+  /// forwarded packet passes one chain of each table.
+  [[nodiscard]] bool serves_networks() const {
+    return is_gateway || !lan_interface.empty() || !exposed_prefixes.empty();
+  }
   [[nodiscard]] bool has_translations() const {
     return is_gateway || !lan_interface.empty() || has_locator_translations;
   }
@@ -121,5 +127,10 @@ void close_unconfirmed_site(EdgePolicy& policy, const LinkMap& links, const Upli
 EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
                             const KernelInterfaceTable& interface_table, const UplinkTable& uplink_table,
                             const Ipv6Prefix& stable_prefix, bool is_ipv4_router);
+
+/// `learned_prefixes` are the fixed prefixes of other nodes.
+IngressPolicy make_ingress_policy(const EdgePolicy& policy, const KernelInterfaceTable& interface_table,
+                                  const UplinkTable& uplink_table,
+                                  const std::set<Ipv6Prefix>& learned_prefixes);
 
 }  // namespace vento

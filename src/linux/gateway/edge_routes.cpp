@@ -7,6 +7,8 @@ namespace vento {
 namespace {
 
 constexpr std::uint32_t kEdgeRouteMetric = 1024;
+/// Just below that of a learned route, so that any route of another program wins.
+constexpr std::uint32_t kSiteOverrideMetric = 1'999'999'998;
 /// Identifies the `throw` routes of announced prefixes.
 constexpr std::uint32_t kAnnouncementMetric = 1;
 /// Identifies the `throw` route of a withdrawn default prefix.
@@ -75,6 +77,26 @@ void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const Upl
                       .mtu = uplink->mtu,
                       .flags = uplink->flags});
   }
+}
+
+std::vector<IpRoute> list_site_overrides(const std::vector<IpRoute>& fixed_prefix_routes,
+                                         const UplinkTable& uplink_table) {
+  std::vector<IpRoute> overrides;
+  std::vector<IpRoute> site_routes = uplink_table.list_site_routes();
+  std::ranges::sort(site_routes, {},
+                    [](const IpRoute& route) { return std::pair(-route.prefix.length, route.metric); });
+  for (const IpRoute& learned : fixed_prefix_routes) {
+    const auto own = std::ranges::find_if(
+        site_routes, [&](const IpRoute& route) { return covers_prefix(route.prefix, learned.prefix); });
+    if (own == site_routes.end() || own->prefix == learned.prefix) continue;
+    overrides.push_back({.prefix = learned.prefix,
+                         .metric = kSiteOverrideMetric,
+                         .interface_index = own->interface_index,
+                         .next_hop = own->next_hop,
+                         .mtu = own->mtu,
+                         .flags = own->flags});
+  }
+  return overrides;
 }
 
 void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, const Config& config,

@@ -18,6 +18,10 @@ std::vector<IpRoute> list_fixed_prefix_routes(const KernelRouteTable& route_tabl
 /// sources, if one of `fixed_prefix_routes` would take their packets to `prefix`.
 void append_uplink_routes(const Ipv6Prefix& prefix, bool is_announced, const UplinkTable& uplink_table,
                           const std::vector<IpRoute>& fixed_prefix_routes, std::vector<IpRoute>& routes);
+/// Returns an own route to each prefix of `fixed_prefix_routes` that lies inside one of the node's own
+/// networks, whose packets the learned route would take as the longer match.
+std::vector<IpRoute> list_site_overrides(const std::vector<IpRoute>& fixed_prefix_routes,
+                                         const UplinkTable& uplink_table);
 /// Appends `fixed_prefix_routes`, without the mesh spaces and the exposed prefixes inside them.
 void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, const Config& config,
                            std::vector<IpRoute>& routes);

@@ -33,7 +33,7 @@ void append_header(Bytes& packet, const Header& header) {
 /// Returns an empty UDP datagram inside a VXLAN-GPE header.
 Bytes make_probe_packet(const Ipv6Address& source, const Ipv6Address& destination, std::uint16_t port) {
   const bool is_ipv4 = is_ipv4_prefix({source, 128});
-  Bytes packet{0x0c, 0, 0, static_cast<std::uint8_t>(is_ipv4 ? 1 : 2), 0, 0, kVxlanNetworkId, 0};
+  Bytes packet;
   if (is_ipv4) {
     iphdr header{};
     header.version = 4;
@@ -56,7 +56,7 @@ Bytes make_probe_packet(const Ipv6Address& source, const Ipv6Address& destinatio
   }
   append_header(packet,
                 std::array<std::uint16_t, 4>{htons(kSessionPort), htons(port), htons(sizeof(udphdr)), 0});
-  return packet;
+  return add_vxlan_header(packet);
 }
 
 }  // namespace

@@ -91,6 +91,11 @@ void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
   clear_suspicion();
 }
 
+void GatewaySelector::replace_gateway(Instant now, GatewayId id, std::uint32_t ipv4_address) {
+  select_gateway(now, id, State::kConfirmed);
+  ipv4_address_ = ipv4_address;
+}
+
 void GatewaySelector::clear_suspicion() {
   failure_time_ = silence_start_ = kNever;
   next_probe_ = {};
@@ -188,8 +193,7 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
     const std::uint32_t ipv4_address = found->second.ipv4_address;
     // The routed gateway has IPv6 connections before its first answer, so it becomes the former one.
     if (!is_ipv4_ && !has_refused_ && input.routed_gateway == gateway_) state_ = State::kConfirmed;
-    select_gateway(now, id, State::kConfirmed);
-    ipv4_address_ = ipv4_address;
+    replace_gateway(now, id, ipv4_address);
     return;
   }
   const bool is_retained = now < failure_time_ + kRouteRetentionTime;
@@ -254,8 +258,7 @@ bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
     end_session(now);
     if (is_confirmed()) return true;
   } else if (const FormerGateway former = former_gateway_; is_former_gateway_usable(now)) {
-    select_gateway(now, former.id, State::kConfirmed);
-    ipv4_address_ = former.ipv4_address;
+    replace_gateway(now, former.id, former.ipv4_address);
     return true;
   }
   failure_time_ = std::min(failure_time_, now);

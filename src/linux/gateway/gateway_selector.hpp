@@ -67,6 +67,8 @@ class GatewaySelector {
   /// Continues without a session, with the slot that marks the connections of a previous daemon.
   void adopt_slot(std::uint32_t slot) { slot_ = slot; }
   void forget_gateway();
+  /// Changes to `id`, which has accepted a request. The present gateway becomes the former one.
+  void replace_gateway(Instant now, GatewayId id, std::uint32_t ipv4_address);
   /// Leaves the gateways that `policy` does not accept.
   void apply_policy(Instant now, const GatewayPolicy& policy);
   /// Returns the gateways to send make_request to.
@@ -83,6 +85,8 @@ class GatewaySelector {
   /// Returns 0 if the selector is idle.
   [[nodiscard]] GatewayId get_gateway() const { return gateway_; }
   [[nodiscard]] bool is_confirmed() const { return state_ == State::kConfirmed; }
+  /// Returns whether the gateway refuses or is silent, and no other one has answered.
+  [[nodiscard]] bool has_failed(Instant now) const { return now >= failure_time_ && !is_bypassed_; }
   [[nodiscard]] bool is_bypassed() const { return is_bypassed_; }
   /// Returns 0 until the confirmed gateway has sent the address, unless it was adopted.
   [[nodiscard]] std::uint32_t get_ipv4_address() const { return is_confirmed() ? ipv4_address_ : 0; }

@@ -7,11 +7,8 @@ namespace vento {
 namespace {
 
 constexpr const char* kTranslationChain = "translate";
-constexpr const char* kTranslatedChain = "after_translation";
 constexpr const char* kCheckChain = "check_translation";
 constexpr const char* kStaleChain = "mark_stale";
-/// After the source translation of other tables, so that an operator's own takes precedence.
-constexpr int kTranslationPriority = 110;
 
 /// The first case that matches a packet applies.
 struct TranslationCase {
@@ -108,7 +105,7 @@ void queue_stale_chain(NftablesTable& table) {
   add_rule()
       .match_connection_mark(kTranslatedBit, kTranslatedBit)
       .match_prefix(AddressField::kSource, kLocatorSpace)
-      .match_local_source()
+      .match_local_address(AddressField::kSource)
       .match_next_hop(kDaemonLinkLocalSpace)
       .accept_packet();
   // Another source would reset the connection, whose address may be only deprecated, or may return.
@@ -143,10 +140,37 @@ void queue_check_rules(NftablesTable& table, const TranslationCase& entry) {
   } else {
     // The kernel ends a masquerading with its address only if that was on the output interface.
     entry.match_packet(add_rule().match_connection_mark(kTranslatedBit, kTranslatedBit))
-        .match_local_source(NFT_CMP_NEQ)
+        .match_local_address(AddressField::kSource, NFT_CMP_NEQ)
         .set_verdict(NFT_GOTO, kStaleChain);
   }
   entry.match_packet(add_rule()).accept_packet();
+}
+
+/// Accepts the most frequent packets, for which no case can find a stale translation.
+void queue_valid_source_rules(NftablesTable& table, const EdgePolicy& policy) {
+  const auto accept_source = [&](const Ipv6Prefix& source, const std::string& interface_name) {
+    table.queue_rule(kCheckChain)
+        .match_prefix(AddressField::kSource, source)
+        .match_metadata(NFT_META_OIFNAME, pad_name(interface_name))
+        .accept_packet();
+  };
+  for (const auto* translations : {&policy.translations, &policy.ipv4.translations}) {
+    for (const Translation& translation : *translations) {
+      const auto has_other_sources = [&](const Translation& other) {
+        return other.interface_name == translation.interface_name && other.address;
+      };
+      const bool is_default = translation.prefix == kDefaultPrefix || translation.prefix == kIpv4Space;
+      if (!is_default || policy.mesh_interfaces.contains(translation.interface_name) ||
+          std::ranges::any_of(*translations, has_other_sources) ||
+          &*std::ranges::find(*translations, translation) != &translation)
+        continue;
+      for (const Ipv6Address& address : translation.preferred_addresses)
+        accept_source({address, 128}, translation.interface_name);
+    }
+  }
+  accept_source(policy.stable_prefix, kTunnelDeviceName);
+  // A gateway accepts only a lease, whichever table has translated the packet.
+  accept_source(kIpv4LeaseSpace, kTunnelDeviceName);
 }
 
 std::vector<TranslationCase> list_translation_cases(const EdgePolicy& policy) {
@@ -181,12 +205,9 @@ void queue_translation_checks(NftablesTable& table, const EdgePolicy& policy) {
   const auto add_rule = [&] { return table.queue_rule(kCheckChain); };
   queue_stale_chain(table);
   table.queue_chain(kCheckChain);
+  queue_valid_source_rules(table, policy);
   queue_exemptions(table, kCheckChain, policy);
-  // A gateway accepts only a lease, whichever table has translated the packet.
-  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName)
-      .match_prefix(kSource, kIpv4LeaseSpace, NFT_CMP_NEQ)
-      .set_verdict(NFT_GOTO, kStaleChain);
-  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).accept_packet();
+  match_ipv4_interface(add_rule(), NFT_META_OIFNAME, kTunnelDeviceName).set_verdict(NFT_GOTO, kStaleChain);
   // An uplink may have an address in the stable space, which another table's masquerading leaves unchanged.
   add_rule()
       .match_metadata(NFT_META_IIF, InterfaceIndex{0})
@@ -195,8 +216,7 @@ void queue_translation_checks(NftablesTable& table, const EdgePolicy& policy) {
       .accept_packet();
   for (const TranslationCase& entry : list_translation_cases(policy)) queue_check_rules(table, entry);
 
-  table.queue_base_chain(kTranslatedChain, NF_INET_POST_ROUTING, kTranslationPriority + 1);
-  table.queue_rule(kTranslatedChain)
+  table.queue_rule(kPostroutingChain)
       .match_connection_direction(IP_CT_DIR_ORIGINAL)
       .match_connection_states(kNewState | kEstablishedState)
       .match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED)

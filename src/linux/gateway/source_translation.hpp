@@ -12,7 +12,11 @@ namespace vento {
 /// Counts the packets of connections that have kStaleTranslationBit.
 inline constexpr const char* kStalePacketCounter = "stale_packets";
 
+/// After the source translation of other tables, so that an operator's own takes precedence.
+inline constexpr int kTranslationPriority = 110;
+
 void queue_translation_chain(NftablesTable& table, const EdgePolicy& policy);
+/// Appends to kPostroutingChain.
 void queue_translation_checks(NftablesTable& table, const EdgePolicy& policy);
 
 }  // namespace vento

@@ -94,12 +94,6 @@ void UplinkTable::clear_routes() {
   used_next_hop_ids_.clear();
 }
 
-void UplinkTable::clear_tables() {
-  clear_routes();
-  addresses_.clear();
-  is_stale_ = false;
-}
-
 void UplinkTable::apply_notification(const nlmsghdr& message) {
   const std::uint16_t type = message.nlmsg_type;
   if (type == RTM_NEWROUTE || type == RTM_DELROUTE) apply_route_message(message);
@@ -199,6 +193,34 @@ std::vector<Ipv6Prefix> UplinkTable::list_shared_prefixes(InterfaceIndex index) 
     }
   }
   return prefixes;
+}
+
+bool UplinkTable::has_ipv6_routes(InterfaceIndex index) const {
+  const auto uses_interface = [&](const IpRoute& route) {
+    return route.interface_index == index && !is_ipv4_prefix(route.prefix);
+  };
+  const auto shared = shared_routes_.find({index, false});
+  return (shared != shared_routes_.end() && !shared->second.routes.empty()) ||
+         std::ranges::any_of(
+             std::array{&uplink_routes_, &automatic_local_routes_, &static_local_routes_},
+             [&](const auto* routes) { return std::ranges::any_of(*routes, uses_interface); });
+}
+
+std::vector<IpRoute> UplinkTable::list_site_routes() const {
+  std::vector<IpRoute> routes;
+  const auto is_announced = [&](const IpRoute& route) {
+    return std::ranges::any_of(announced_prefixes_,
+                               [&](const Ipv6Prefix& prefix) { return prefix == route.prefix; });
+  };
+  for (const auto* candidates : {&automatic_local_routes_, &static_local_routes_, &subnet_routes_}) {
+    for (const IpRoute& route : *candidates) {
+      const bool is_site =
+          route.protocol == RTPROT_KERNEL || (route.prefix.length >= kMinSiteLength &&
+                                              (route.next_hop == Ipv6Address{} || !is_announced(route)));
+      if (is_site && route.table == RT_TABLE_MAIN && route.source.length == 0) routes.push_back(route);
+    }
+  }
+  return routes;
 }
 
 void UplinkTable::add_route(const IpRoute& route) {

@@ -27,7 +27,6 @@ class UplinkTable {
   /// Dumps the addresses if a default gateway has got a new IPv6 default route. The kernel can report that
   /// route before an address that was added earlier, and is already in use. Throws std::system_error.
   void refresh_addresses(NetlinkClient& client);
-  void clear_tables();
   void apply_notification(const nlmsghdr& message);
   /// Sets the site prefixes that only router advertisements name.
   void set_advertised_prefixes(std::set<Ipv6Prefix> prefixes) { advertised_prefixes_ = std::move(prefixes); }
@@ -67,6 +66,13 @@ class UplinkTable {
   /// Returns the prefixes that static routes lead to through the mesh interface `index`. For the routes of
   /// a routing daemon, it returns the default prefix of their IP version.
   [[nodiscard]] std::vector<Ipv6Prefix> list_shared_prefixes(InterfaceIndex index) const;
+  /// Returns the routes of the main table to connected subnets, and the static, DHCP and advertised ones to
+  /// a prefix of at most the size of a site. A route through a router does not count if the node announces
+  /// its prefix, since other gateways may serve parts of that.
+  [[nodiscard]] std::vector<IpRoute> list_site_routes() const;
+  /// Returns whether another program or the kernel routes an external IPv6 prefix through the mesh interface
+  /// `index`.
+  [[nodiscard]] bool has_ipv6_routes(InterfaceIndex index) const;
   [[nodiscard]] const std::set<IpRoute>& get_uplink_routes() const { return uplink_routes_; }
 
  private:

@@ -49,6 +49,7 @@ InheritedState Kernel::adopt_state(std::vector<std::string> interface_globs,
   }
   InheritedState state{locator_table_.adopt_locators(started_at_, snapshot->addresses),
                        route_table_.adopt_routes(snapshot->routes)};
+  if (!state.routes.empty()) neighbor_cache_.adopt_entries(started_at_ + kInheritedNeighborLifetime);
   reconcile_tables(started_at_, *snapshot);
   if (rtnetlink_.get_failure_code() == EPERM) {
     throw std::system_error(EPERM, std::generic_category(),

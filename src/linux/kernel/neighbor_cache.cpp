@@ -14,15 +14,35 @@ constexpr std::size_t kMaxDelayedRemovals = 4096;
 
 }  // namespace
 
+void KernelNeighborCache::adopt_entries(Instant removal_time) {
+  for (const NeighborEntry& entry :
+       rtnetlink_.dump_entries<NeighborEntry>().value_or(std::vector<NeighborEntry>{})) {
+    if (entry.mac_address && kDaemonLinkLocalSpace.contains({entry.address, 128}))
+      former_entries_[{entry.interface_index, entry.address}] = {*entry.mac_address, removal_time};
+  }
+  if (!former_entries_.empty()) next_removal_time_ = removal_time;
+  ++version_;
+}
+
+std::vector<std::pair<InterfaceIndex, MacAddress>> KernelNeighborCache::list_mac_addresses() const {
+  std::vector<std::pair<InterfaceIndex, MacAddress>> addresses;
+  addresses.reserve(entries_.size() + former_entries_.size());
+  for (const auto& [key, mac_address] : entries_) addresses.emplace_back(key.first, mac_address);
+  for (const auto& [key, entry] : former_entries_) addresses.emplace_back(key.first, entry.mac_address);
+  return addresses;
+}
+
 void KernelNeighborCache::apply_changes(Instant now, const std::vector<NeighborEntryChange>& changes) {
+  version_ += changes.size();
   for (const auto& [index, address, mac_address] : changes) {
     if (mac_address) {
       entries_[{index, address}] = *mac_address;
-      removal_times_.erase({index, address});
+      former_entries_.erase({index, address});
     } else {
-      entries_.erase({index, address});
-      if (removal_times_.size() < kMaxDelayedRemovals) {
-        removal_times_[{index, address}] = now + kEntryRemovalDelay;
+      const auto entry = entries_.extract({index, address});
+      if (!entry) continue;
+      if (former_entries_.size() < kMaxDelayedRemovals) {
+        former_entries_[{index, address}] = {entry.mapped(), now + kEntryRemovalDelay};
         next_removal_time_ = std::min(next_removal_time_, now + kEntryRemovalDelay);
         continue;
       }
@@ -36,14 +56,15 @@ void KernelNeighborCache::apply_changes(Instant now, const std::vector<NeighborE
 void KernelNeighborCache::poll(Instant now) {
   if (now < next_removal_time_) return;
   next_removal_time_ = kNever;
-  for (const auto& [key, removal_time] : removal_times_) {
-    if (removal_time <= now) {
+  for (const auto& [key, entry] : former_entries_) {
+    if (entry.removal_time <= now) {
       rtnetlink_.queue_change(Change::kRemove, NeighborEntry{key.first, key.second, std::nullopt});
     } else {
-      next_removal_time_ = std::min(next_removal_time_, removal_time);
+      next_removal_time_ = std::min(next_removal_time_, entry.removal_time);
     }
   }
-  std::erase_if(removal_times_, [&](const auto& entry) { return entry.second <= now; });
+  version_ +=
+      std::erase_if(former_entries_, [&](const auto& item) { return item.second.removal_time <= now; });
   rtnetlink_.commit_changes();
 }
 
@@ -54,7 +75,7 @@ void KernelNeighborCache::reconcile_entries(bool removes_unknown) {
   if (!installed) return;
   auto missing = entries_;
   for (const NeighborEntry& entry : *installed) {
-    if (!entry.mac_address || removal_times_.contains({entry.interface_index, entry.address})) continue;
+    if (!entry.mac_address || former_entries_.contains({entry.interface_index, entry.address})) continue;
     const auto expected = missing.find({entry.interface_index, entry.address});
     if (expected != missing.end()) {
       if (expected->second == entry.mac_address) missing.erase(expected);

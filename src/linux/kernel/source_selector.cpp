@@ -29,8 +29,10 @@ PreferredSources KernelSourceSelector::select_sources(const Ipv6Address& locator
     if (tunnel_monitor_.has_device(index) && kStableSpace.contains({address, 128})) stable_address = address;
   }
   // Without another address the kernel chooses the locator itself, and a move need not rewrite every route.
-  const bool has_other_address =
-      std::ranges::any_of(addresses_, [&](const auto& entry) { return entry.second != stable_address; });
+  // That choice costs each packet from a LAN 6,000 instructions, so the LAN's address counts as another.
+  const bool has_other_address = std::ranges::any_of(addresses_, [&](const auto& entry) {
+    return entry.second != stable_address || !tunnel_monitor_.has_device(entry.first);
+  });
   const Ipv6Address locator_source = has_other_address ? locator : Ipv6Address{};
   return {.to_locators = locator_source, .to_external_prefixes = stable_address.value_or(locator_source)};
 }

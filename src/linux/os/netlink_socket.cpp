@@ -26,18 +26,21 @@ FileDescriptor open_netlink_socket(int protocol, std::uint32_t groups) {
 }
 
 /// Reads until the queue is empty; each read also continues a dump. Returns false after an overrun.
-bool receive_messages(const FileDescriptor& socket, const NetlinkHandler& handler) {
+bool receive_messages(const FileDescriptor& socket, const NetlinkHandler& handler,
+                      std::size_t max_count = SIZE_MAX) {
   alignas(nlmsghdr) std::array<char, kReceiveSize> buffer;
   bool is_complete = true;
-  while (true) {
+  for (std::size_t count = 0; count < max_count;) {
     auto size = static_cast<int>(recv(socket.get(), buffer.data(), buffer.size(), 0));
     if (size < 0 && errno != ENOBUFS) return is_complete;
     if (size < 0) is_complete = false;
     for (const auto* message = reinterpret_cast<const nlmsghdr*>(buffer.data()); mnl_nlmsg_ok(message, size);
          message = mnl_nlmsg_next(message, &size)) {
       handler(*message);
+      ++count;
     }
   }
+  return is_complete;
 }
 
 }  // namespace
@@ -100,7 +103,7 @@ void NetlinkClient::finish_message() {
   open_message_ = nullptr;
 }
 
-void NetlinkClient::send_batch(const NetlinkHandler& handler) {
+void NetlinkClient::send_batch(const NetlinkHandler& handler, std::size_t max_reply_count) {
   finish_message();
   if (batch_.empty()) return;
   const auto handle_reply = [&](const nlmsghdr& reply) {
@@ -116,7 +119,7 @@ void NetlinkClient::send_batch(const NetlinkHandler& handler) {
   // Without its reply the outcome of a request is unknown, so a transport error fails every request.
   if (send(socket_.get(), batch_.data(), batch_.size(), 0) < 0) {
     std::fill(errors_.begin(), errors_.end(), errno);
-  } else if (!receive_messages(socket_, handle_reply)) {
+  } else if (!receive_messages(socket_, handle_reply, max_reply_count)) {
     std::fill(errors_.begin(), errors_.end(), ENOBUFS);
   }
   batch_.clear();
@@ -127,8 +130,8 @@ std::vector<int> NetlinkClient::send_requests() {
   return std::exchange(errors_, {});
 }
 
-int NetlinkClient::send_query(const NetlinkHandler& handler) {
-  send_batch(handler);
+int NetlinkClient::send_query(const NetlinkHandler& handler, std::size_t max_reply_count) {
+  send_batch(handler, max_reply_count);
   return std::exchange(errors_, {}).back();
 }
 

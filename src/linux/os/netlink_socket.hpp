@@ -70,12 +70,13 @@ class NetlinkClient {
   std::vector<int> send_requests();
   /// Executes the one queued request and passes each reply to `handler`, which must not use this client.
   /// Returns 0 or an errno value. EINTR means that the table changed during a dump.
-  int send_query(const NetlinkHandler& handler);
+  /// A dump stops with the datagram that reaches `max_reply_count`, and the client is then unusable.
+  int send_query(const NetlinkHandler& handler, std::size_t max_reply_count = SIZE_MAX);
 
  private:
   nlmsghdr& start_message(std::uint16_t type, std::uint16_t flags);
   void finish_message();
-  void send_batch(const NetlinkHandler& handler);
+  void send_batch(const NetlinkHandler& handler, std::size_t max_reply_count = SIZE_MAX);
 
   FileDescriptor socket_;
   std::size_t max_batch_size_;

@@ -1,8 +1,12 @@
 #include "os/nftables.hpp"
 
 #include <endian.h>
+#include <linux/netfilter/nf_conntrack_tuple_common.h>
 #include <linux/netfilter/nfnetlink.h>
 #include <linux/rtnetlink.h>
+#include <netinet/icmp6.h>
+#include <netinet/ip.h>
+#include <netinet/ip6.h>
 #include <netinet/tcp.h>
 
 #include <boost/container_hash/hash.hpp>
@@ -49,11 +53,12 @@ RuleWriter& RuleWriter::load_metadata(std::uint32_t key) {
   return start_expression("meta", {{NFTA_META_KEY, key}, {NFTA_META_DREG, NFT_REG_1}});
 }
 
-RuleWriter& RuleWriter::load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size) {
+RuleWriter& RuleWriter::load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size,
+                                     std::uint32_t destination_register) {
   return start_expression("payload", {{NFTA_PAYLOAD_BASE, header},
                                       {NFTA_PAYLOAD_OFFSET, offset},
                                       {NFTA_PAYLOAD_LEN, size},
-                                      {NFTA_PAYLOAD_DREG, NFT_REG_1}});
+                                      {NFTA_PAYLOAD_DREG, destination_register}});
 }
 
 RuleWriter& RuleWriter::load_route_interface(AddressField field, std::uint32_t lookup_flags) {
@@ -79,12 +84,14 @@ RuleWriter& RuleWriter::match_prefix(AddressField field, const Ipv6Prefix& prefi
   const std::uint32_t start = 16 - size;
   if (prefix.length == 8 * start) return *this;
   const bool is_aligned = prefix.length % 8 == 0;
-  const std::uint32_t compared_size = is_aligned ? prefix.length / 8 - start : size;
+  // The kernel evaluates a load, mask and comparison of up to four bytes without function calls.
+  const std::uint32_t compared_size =
+      is_aligned ? prefix.length / 8 - start : (prefix.length < 32 ? 4 : size);
   load_payload(NFT_PAYLOAD_NETWORK_HEADER, source_offset + (field == AddressField::kSource ? 0 : size),
                compared_size);
   Ipv6Address all_bits{};
   all_bits.fill(0xff);
-  if (!is_aligned) apply_mask(&make_prefix(all_bits, prefix.length).address.at(start), size);
+  if (!is_aligned) apply_mask(&make_prefix(all_bits, prefix.length).address.at(start), compared_size);
   start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), compared_size);
 }
@@ -93,7 +100,7 @@ RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix, std::uint32_t o
   const bool is_ipv4 = is_ipv4_prefix(prefix);
   match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
   const std::uint32_t start = is_ipv4 ? kIpv4Space.length / 8 : 0;
-  if (prefix.length == 8 * start) return *this;
+  if (prefix.length / 8 == start) return *this;
   start_expression("rt",
                    {{NFTA_RT_KEY, is_ipv4 ? NFT_RT_NEXTHOP4 : NFT_RT_NEXTHOP6}, {NFTA_RT_DREG, NFT_REG_1}});
   start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, operation}});
@@ -113,6 +120,7 @@ RuleWriter& RuleWriter::match_sizes(std::uint32_t min_size, std::uint32_t max_si
 RuleWriter& RuleWriter::match_udp_ports(std::uint16_t first_port, std::uint16_t last_port) {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP});
   load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2);
+  if (first_port == last_port) return compare_value(NFT_CMP_EQ, htons(first_port));
   return compare_value(NFT_CMP_GTE, htons(first_port)).compare_value(NFT_CMP_LTE, htons(last_port));
 }
 
@@ -137,6 +145,17 @@ RuleWriter& RuleWriter::match_connection_status(std::uint32_t mask, std::uint32_
   return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
 }
 
+RuleWriter& RuleWriter::match_original_source(const Ipv6Address& address) {
+  const bool is_ipv4 = is_ipv4_prefix({address, 128});
+  const ByteSpan bytes = ByteSpan(address).last(is_ipv4 ? 4 : 16);
+  match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
+  start_expression("ct",
+                   {{NFTA_CT_KEY, is_ipv4 ? NFT_CT_SRC_IP : NFT_CT_SRC_IP6}, {NFTA_CT_DREG, NFT_REG_1}});
+  put_attribute(message_, NFTA_CT_DIRECTION, std::uint8_t{IP_CT_DIR_ORIGINAL});
+  start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}});
+  return put_data(NFTA_CMP_DATA, bytes.data(), bytes.size());
+}
+
 RuleWriter& RuleWriter::match_connection_direction(std::uint8_t direction) {
   return start_expression("ct", {{NFTA_CT_KEY, NFT_CT_DIRECTION}, {NFTA_CT_DREG, NFT_REG_1}})
       .compare_value(NFT_CMP_EQ, direction);
@@ -156,9 +175,17 @@ RuleWriter& RuleWriter::load_address_type(AddressField field) {
               {NFTA_FIB_FLAGS, field == AddressField::kSource ? NFTA_FIB_F_SADDR : NFTA_FIB_F_DADDR}});
 }
 
-RuleWriter& RuleWriter::match_tcp_syn() {
+RuleWriter& RuleWriter::match_tcp_syn(std::uint32_t operation) {
+  constexpr std::uint8_t kMask = TH_SYN;
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP});
-  return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).match_any_bit(std::uint8_t{TH_SYN});
+  load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kTcpFlagsOffset, 1).apply_mask(&kMask, sizeof(kMask));
+  return compare_value(operation == NFT_CMP_EQ ? NFT_CMP_NEQ : NFT_CMP_EQ, std::uint8_t{0});
+}
+
+RuleWriter& RuleWriter::match_icmpv6_error() {
+  match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6});
+  return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_LT, std::uint8_t{ICMP6_INFOMSG_MASK});
 }
 
 RuleWriter& RuleWriter::set_connection_mark(std::uint32_t mask, std::uint32_t value) {
@@ -172,6 +199,16 @@ RuleWriter& RuleWriter::set_packet_mark(std::uint32_t mask, std::uint32_t value)
   const std::uint32_t kept_bits = ~mask;
   load_metadata(NFT_META_MARK).apply_mask(&kept_bits, sizeof(kept_bits), &value);
   return start_expression("meta", {{NFTA_META_KEY, NFT_META_MARK}, {NFTA_META_SREG, NFT_REG_1}});
+}
+
+RuleWriter& RuleWriter::record_destination(bool is_ipv4, const char* set, Duration lifetime) {
+  match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
+  load_payload(NFT_PAYLOAD_NETWORK_HEADER, is_ipv4 ? offsetof(iphdr, daddr) : offsetof(ip6_hdr, ip6_dst),
+               is_ipv4 ? 4 : 16);
+  start_expression("dynset", {{NFTA_DYNSET_OP, NFT_DYNSET_OP_UPDATE}, {NFTA_DYNSET_SREG_KEY, NFT_REG_1}});
+  mnl_attr_put_strz(&message_, NFTA_DYNSET_SET_NAME, set);
+  put_attribute(message_, NFTA_DYNSET_TIMEOUT, htobe64(lifetime / 1ms));
+  return update_lengths();
 }
 
 RuleWriter& RuleWriter::clamp_mss(std::uint16_t size) {
@@ -188,10 +225,10 @@ RuleWriter& RuleWriter::clamp_mss(std::uint16_t size) {
   return update_lengths();
 }
 
-void RuleWriter::count_packet(const char* counter) {
+RuleWriter& RuleWriter::count_packet(const char* counter) {
   start_expression("objref", {{NFTA_OBJREF_IMM_TYPE, NFT_OBJECT_COUNTER}});
   mnl_attr_put_strz(&message_, NFTA_OBJREF_IMM_NAME, counter);
-  update_lengths();
+  return update_lengths();
 }
 
 void RuleWriter::translate_source(const Ipv6Address& address) {
@@ -296,6 +333,16 @@ nlmsghdr& NftablesTable::queue_set(const char* name, std::uint32_t key_type, std
   put_attribute(set, NFTA_SET_KEY_LEN, htonl(key_size));
   if (is_host_order) put_attribute(set, NFTA_SET_USERDATA, HostByteOrderData{});
   return set;
+}
+
+void NftablesTable::queue_destination_set(const char* name, bool is_ipv4, std::uint32_t max_size) {
+  constexpr std::uint32_t kIpv4AddressType = 7;
+  constexpr std::uint32_t kIpv6AddressType = 8;
+  nlmsghdr& set = queue_set(name, is_ipv4 ? kIpv4AddressType : kIpv6AddressType, is_ipv4 ? 4 : 16, false);
+  put_attribute(set, NFTA_SET_FLAGS, htonl(NFT_SET_TIMEOUT | NFT_SET_EVAL));
+  nlattr* description = mnl_attr_nest_start(&set, NFTA_SET_DESC);
+  put_attribute(set, NFTA_SET_DESC_SIZE, htonl(max_size));
+  mnl_attr_nest_end(&set, description);
 }
 
 void NftablesTable::queue_set_flush(const char* set) {

@@ -6,11 +6,15 @@
 #include <linux/netfilter/nf_tables.h>
 #include <linux/rtnetlink.h>
 
+#include <utility>
+
 #include "address/ipv6.hpp"
 #include "os/netlink_socket.hpp"
 
 namespace vento {
 
+/// The priority of a chain that precedes those of other programs.
+inline constexpr int kFirstChainPriority = -1000;
 /// The priority of a chain that precedes connection tracking.
 inline constexpr int kRawPriority = -300;
 /// The priority of a chain that follows it, and precedes the destination translation.
@@ -23,17 +27,20 @@ enum class AddressField : std::uint8_t { kSource, kDestination };
 /// An interface name as nftables compares it: padded with zeros.
 using PaddedName = std::array<char, 16>;
 PaddedName pad_name(std::string_view name);
-/// The key type of a set of such names.
+/// How nft(8) displays the keys of a set. It could not load an interface index whose interface is absent.
+inline constexpr std::uint32_t kMacAddressType = 9;
 inline constexpr std::uint32_t kInterfaceNameType = 41;
 
-/// Appends the expressions of one rule, which all use the first register. The message is complete after every
+/// Appends the expressions of one rule, which use the first register. The message is complete after every
 /// call. The `operation` of a match is NFT_CMP_EQ or NFT_CMP_NEQ.
 class RuleWriter {
  public:
   RuleWriter(nlmsghdr& message, const char* chain);
 
   RuleWriter& load_metadata(std::uint32_t key);
-  RuleWriter& load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size);
+  /// NFT_REG_2 appends the value to an interface name, for compare_set.
+  RuleWriter& load_payload(std::uint32_t header, std::uint32_t offset, std::uint32_t size,
+                           std::uint32_t destination_register = NFT_REG_1);
   /// Loads the name of the interface that leads to the address. The routing rules see a mark of 0, unless
   /// `lookup_flags` is NFTA_FIB_F_MARK.
   RuleWriter& load_route_interface(AddressField field, std::uint32_t lookup_flags = 0);
@@ -52,12 +59,14 @@ class RuleWriter {
   RuleWriter& match_metadata(std::uint32_t key, const Value& value, std::uint32_t operation = NFT_CMP_EQ) {
     return load_metadata(key).compare_value(operation, value);
   }
-  RuleWriter& match_family(std::uint8_t family) { return match_metadata(NFT_META_NFPROTO, family); }
+  RuleWriter& match_family(std::uint8_t family) {
+    return std::exchange(family_, family) == family ? *this : match_metadata(NFT_META_NFPROTO, family);
+  }
   /// Also matches the IP version of `prefix`, which is IPv4 inside kIpv4Space.
   RuleWriter& match_prefix(AddressField field, const Ipv6Prefix& prefix,
                            std::uint32_t operation = NFT_CMP_EQ);
-  /// Matches the next hop of the packet's route, which is its destination if that is on the link. The length
-  /// of `prefix` must be a multiple of 8.
+  /// Matches the next hop of the packet's route, which is its destination if that is on the link. Only the
+  /// whole bytes of `prefix` are compared.
   RuleWriter& match_next_hop(const Ipv6Prefix& prefix, std::uint32_t operation = NFT_CMP_EQ);
   RuleWriter& match_sizes(std::uint32_t min_size, std::uint32_t max_size);
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
@@ -66,27 +75,31 @@ class RuleWriter {
   RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
   /// `mask` and `value` are unions of IPS_ values.
   RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
+  /// Matches the source address of the connection's first packet, before any translation.
+  RuleWriter& match_original_source(const Ipv6Address& address);
   /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
   RuleWriter& match_connection_direction(std::uint8_t direction);
   /// Matches if a route to the source address leads through the input interface. `lookup_flags` is as in
   /// load_route_interface.
   RuleWriter& match_reverse_path(std::uint32_t lookup_flags = 0);
-  /// Matches if the source address is one of this host.
-  RuleWriter& match_local_source(std::uint32_t operation = NFT_CMP_EQ) {
-    return load_address_type(AddressField::kSource).compare_value(operation, std::uint32_t{RTN_LOCAL});
+  /// Matches if the address is one of this host.
+  RuleWriter& match_local_address(AddressField field, std::uint32_t operation = NFT_CMP_EQ) {
+    return load_address_type(field).compare_value(operation, std::uint32_t{RTN_LOCAL});
   }
-  /// Loads the route type of the address, such as RTN_LOCAL.
-  RuleWriter& load_address_type(AddressField field);
-  RuleWriter& match_tcp_syn();
+  RuleWriter& match_tcp_syn(std::uint32_t operation = NFT_CMP_EQ);
+  RuleWriter& match_icmpv6_error();
 
   /// These three keep the other bits of the mark.
   RuleWriter& set_connection_mark(std::uint32_t mask, std::uint32_t value);
   RuleWriter& set_packet_mark(std::uint32_t mask, std::uint32_t value);
   void set_packet_mark_bits(std::uint32_t bits) { set_packet_mark(bits, bits); }
+  /// Adds the destination address to `set`, or renews it there. A packet for which the set has no space ends
+  /// the rule.
+  RuleWriter& record_destination(bool is_ipv4, const char* set, Duration lifetime);
   /// Lowers the maximum segment size of a TCP SYN. Other packets end the rule.
   RuleWriter& clamp_mss(std::uint16_t size);
-  void count_packet(const char* counter);
-  void skip_tracking() { start_expression("notrack", {}); }
+  RuleWriter& count_packet(const char* counter);
+  RuleWriter& skip_tracking() { return start_expression("notrack", {}); }
   void masquerade_source() { start_expression("masq", {}); }
   void translate_source(const Ipv6Address& address);
   /// `chain` is the target of NFT_GOTO and NFT_JUMP.
@@ -95,6 +108,8 @@ class RuleWriter {
   void drop_packet() { set_verdict(NF_DROP); }
 
  private:
+  /// Loads the route type of the address, such as RTN_LOCAL.
+  RuleWriter& load_address_type(AddressField field);
   RuleWriter& start_expression(const char* name,
                                std::initializer_list<std::pair<std::uint16_t, std::uint32_t>> fields);
   RuleWriter& put_data(std::uint16_t type, const void* data, std::size_t size);
@@ -107,6 +122,8 @@ class RuleWriter {
 
   nlmsghdr& message_;
   std::vector<nlattr*> open_attributes_;
+  /// The IP version that the rule has already matched, or 0.
+  std::uint8_t family_ = 0;
 };
 
 /// Every member throws std::system_error.
@@ -132,6 +149,8 @@ class NftablesTable {
   }
   /// `key_type` only tells nft(8) how to display the keys.
   nlmsghdr& queue_set(const char* name, std::uint32_t key_type, std::uint32_t key_size, bool is_host_order);
+  /// Creates a set for RuleWriter::record_destination.
+  void queue_destination_set(const char* name, bool is_ipv4, std::uint32_t max_size);
   void queue_set_flush(const char* set);
   /// A `lifetime` of zero is unlimited.
   template <typename Key>
@@ -149,10 +168,11 @@ class NftablesTable {
   void record_content(std::vector<const char*> sets = {});
   /// Returns whether the content differs from the record. Without a transaction on the host, it is one query.
   bool has_changed();
+  /// Returns a value that changes with every transaction in the network namespace.
+  std::uint32_t read_generation();
 
  private:
   void queue_element_bytes(int type, const char* set, ByteSpan key, Duration lifetime);
-  std::uint32_t read_generation();
   std::size_t compute_content_hash();
 
   const char* name_;

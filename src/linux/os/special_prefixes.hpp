@@ -14,6 +14,12 @@ inline constexpr std::array kMeshSpaces{kStableSpace, kLocatorSpace};
 /// fc00::/7 encloses the locator space and the stable space.
 inline constexpr Ipv6Prefix kUniqueLocalSpace{{0xfc}, 7};
 
+/// Returns the address of the node that owns `stable_prefix`.
+inline Ipv6Prefix get_router_address(Ipv6Prefix stable_prefix) {
+  stable_prefix.address.back() = 1;
+  return {stable_prefix.address, 128};
+}
+
 /// IPv4 addresses and prefixes are represented inside ::ffff:0:0/96.
 constexpr Ipv6Prefix make_ipv4_prefix(std::array<std::uint8_t, 4> bytes, int length) {
   return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xff, 0xff, bytes[0], bytes[1], bytes[2], bytes[3]},

@@ -40,6 +40,21 @@ void enable_device_ipv6(const char* name) {
 
 }  // namespace
 
+Bytes add_vxlan_header(ByteSpan packet) {
+  const std::uint8_t next_protocol = packet[0] >> 4 == 4 ? 1 : 2;
+  const std::array<std::uint8_t, kVxlanHeaderSize> header{0x0c, 0, 0, next_protocol, 0, 0, kVxlanNetworkId,
+                                                          0};
+  Bytes payload(header.size() + packet.size());
+  std::ranges::copy(packet, std::ranges::copy(header, payload.begin()).out);
+  return payload;
+}
+
+Ipv6Prefix get_trial_source(const Ipv6Prefix& stable_prefix) {
+  Ipv6Prefix source{stable_prefix.address, 128};
+  std::fill(source.address.begin() + stable_prefix.length / 8, source.address.end() - 1, 0xff);
+  return source;
+}
+
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error) {
   for (const int error : client.send_requests()) {
     if (error != 0 && error != ignored_error)

@@ -17,12 +17,21 @@ inline constexpr std::uint32_t kForwardingProbeMark = 0x77;
 /// The mark of the packets to and from a former gateway, which say nothing about the present one.
 inline constexpr std::uint32_t kFormerGatewayMark = 1U << 26;
 inline constexpr std::uint8_t kVxlanNetworkId = 1;
+/// The next hop of the IPv6 routes through both devices. Without one, the kernel would create a neighbor
+/// entry for every destination.
+inline constexpr Ipv6Address kTunnelNextHop{0xfe, 0x80, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 2};
+inline constexpr std::size_t kVxlanHeaderSize = 8;
 /// The outer IPv6, UDP and VXLAN headers.
 inline constexpr std::uint32_t kTunnelOverhead = 56;
 /// Fits an Ethernet MTU. Path MTU discovery and the Fragmenter handle smaller links.
 inline constexpr std::uint32_t kTunnelMtu = 1500 - kTunnelOverhead;
 /// Holds the burst of a fast TCP connection while its route is restored.
 inline constexpr std::uint32_t kLookupQueueLength = 4096;
+
+/// Returns a VXLAN-GPE header with the flags I and P, followed by the IP `packet`.
+Bytes add_vxlan_header(ByteSpan packet);
+/// Returns the source of the packets that a client repeats through another gateway. No host has it.
+Ipv6Prefix get_trial_source(const Ipv6Prefix& stable_prefix);
 
 /// Executes the queued requests. Throws std::system_error with `context` on any error but `ignored_error`.
 void execute_requests(NetlinkClient& client, const std::string& context, int ignored_error = 0);

@@ -27,8 +27,6 @@ constexpr std::size_t kMaxSentPacketCount = 256;
 /// Holds an error for each of those packets.
 constexpr int kErrorBufferSize = 512 << 10;
 constexpr Duration kInheritanceDuration = 30s;
-/// VXLAN-GPE: the flags I and P, the next protocol IPv6, and the network identifier.
-constexpr std::array<std::uint8_t, 8> kVxlanHeader{0x0c, 0, 0, 2, 0, 0, kVxlanNetworkId, 0};
 
 FileDescriptor open_data_socket() {
   FileDescriptor socket = open_socket(AF_INET6, SOCK_DGRAM | SOCK_NONBLOCK);
@@ -106,8 +104,7 @@ bool Fragmenter::send_buffered_packet(ByteSpan packet) {
 
 void Fragmenter::encapsulate_packet(ByteSpan packet, const Ipv6Address& locator) {
   if (packet_observer_) packet_observer_(packet);
-  Bytes payload(kVxlanHeader.size() + packet.size());
-  std::ranges::copy(packet, std::ranges::copy(kVxlanHeader, payload.begin()).out);
+  Bytes payload = add_vxlan_header(packet);
   // A failed send is a lost packet.
   data_socket_.send_datagram({.destination = locator, .payload = payload}, kTunnelPort);
   if (packet.size() <= kMaxUnfragmentedSize) return;
@@ -127,7 +124,7 @@ void Fragmenter::repeat_packet(ByteSpan quote, const Ipv6Address& locator) {
   remove_expired_packets(read_clock());
   static_assert(kMaxQuoteSize <= kMaxUnfragmentedSize);
   const auto packet = std::ranges::find_if(sent_packets_, [&](const SentPacket& candidate) {
-    return std::ranges::equal(quote, ByteSpan(candidate.payload).subspan(kVxlanHeader.size(), quote.size()));
+    return std::ranges::equal(quote, ByteSpan(candidate.payload).subspan(kVxlanHeaderSize, quote.size()));
   });
   if (packet == sent_packets_.end()) return;
   data_socket_.send_datagram({.destination = locator, .payload = packet->payload}, kTunnelPort);

@@ -33,7 +33,8 @@ void TunnelTable::check_tunnel_device() {
 }
 
 void TunnelTable::capture_stable_space() {
-  queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName));
+  put_attribute(queue_route(RTM_NEWROUTE, kStableSpace, find_device(client_, kLookupDeviceName)), RTA_GATEWAY,
+                kTunnelNextHop);
   queue_label(RTM_NEWADDRLABEL);
   execute_requests(client_, "cannot route the stable space", EEXIST);
 }
@@ -131,6 +132,7 @@ void TunnelTable::change_routes(const std::map<Ipv6Prefix, std::optional<Ipv6Add
     nlmsghdr& message =
         queue_route(locator ? RTM_NEWROUTE : RTM_DELROUTE, prefix, locator ? index : 0, table);
     if (!locator) continue;
+    put_attribute(message, RTA_GATEWAY, kTunnelNextHop);
     // The lookup device ignores the encapsulation, which stores the locator for the next daemon.
     put_attribute(message, RTA_ENCAP_TYPE, std::uint16_t{LWTUNNEL_ENCAP_IP6});
     nlattr* encapsulation = mnl_attr_nest_start(&message, RTA_ENCAP);

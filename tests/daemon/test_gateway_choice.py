@@ -1,0 +1,92 @@
+"""A home judges its gateway by the replies that return."""
+
+import socket
+import time
+
+import pytest
+from daemon_network import EQUAL_COST_FLAGS, wait_until
+from edge_network import get_stable_address, list_sources, transfer_bytes
+from edge_traffic import SERVERS, UdpFlow, Uplink, open_socket, start_announcing
+from test_daemon_sessions import get_gateways
+from test_gateway_delivery import add_home
+
+UNCHECKED_GATEWAY = 'announce = "default"'
+
+
+def get_internet_result(router):
+    return {row["result"] for row in router.get_report("doctor") if row["check"] == "internet"}
+
+
+@pytest.fixture
+def town(network):
+    """A home with a session at the nearer of two gateways without a health check."""
+    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near, UNCHECKED_GATEWAY)
+    host = add_home(network, router)
+    near_uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
+    wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
+    start_announcing(far, UNCHECKED_GATEWAY)
+    return router, host, near_uplink, far_uplink
+
+
+def cut_line(uplink, verdict="drop"):
+    uplink.upstream.add_firewall_rule("input", f"ip daddr {SERVERS[1]} {verdict}")
+    uplink.upstream.add_firewall_rule("input", f"ip6 daddr {SERVERS[0]} {verdict}")
+
+
+@pytest.mark.parametrize(
+    "traffic, verdict", [("tcp", "drop"), ("ping", "reject with icmpx type no-route"), ("udp", "drop")]
+)
+def test_home_leaves_a_gateway_on_a_dead_line(town, traffic, verdict):
+    router, host, near_uplink, far_uplink = town
+    flows = {server: UdpFlow(host, server) for server in SERVERS}
+    exchange = {
+        "tcp": lambda server: transfer_bytes(host, server, timeout_s=0.2),
+        "ping": host.send_ping,
+        "udp": lambda server: flows[server].query_source(),
+    }[traffic]
+    cut_line(near_uplink, verdict)
+    wait_until(lambda: all([exchange(server) for server in SERVERS]))
+    assert get_gateways(router) == {get_stable_address(far_uplink.router)}
+    wait_until(lambda: get_internet_result(router) == {"ok"}, 5)
+
+
+def test_one_way_and_unanswered_traffic_keeps_a_working_gateway(town):
+    router, host, near_uplink, far_uplink = town
+    for uplink in (near_uplink, far_uplink):
+        uplink.upstream.add_firewall_rule("output", "udp sport 7000 drop")
+    flows = [UdpFlow(host, server) for server in SERVERS]
+
+    def send_packets():
+        for flow, absent_host in zip(flows, ("2001:db8:9::2", "198.51.100.2")):
+            flow.query_source(0.01)
+            with open_socket(host, absent_host, socket.SOCK_STREAM) as connection:
+                connection.setblocking(False)
+                connection.connect_ex((absent_host, 80))
+
+    deadline = time.monotonic() + 12
+    while time.monotonic() < deadline:
+        send_packets()
+        assert get_gateways(router) == {get_stable_address(near_uplink.router)}
+        time.sleep(0.1)
+    assert list_sources(far_uplink.upstream) == []
+
+
+def test_doctor_fails_on_a_home_without_internet(network, pair):
+    router, gateway = pair
+    host = add_home(network, router)
+    assert get_internet_result(router) == {"failed"}
+    uplink = Uplink(gateway, 1)
+    start_announcing(gateway, UNCHECKED_GATEWAY)
+    uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
+    wait_until(lambda: router.run_ventoctl("doctor").returncode == 0, 10)
+
+    cut_line(uplink)
+    wait_until(lambda: not host.send_ping(SERVERS[1]) and get_internet_result(router) == {"failed"})
+    assert "returns no reply" in router.run_ventoctl("doctor").stdout
+    uplink.upstream.run_command("nft flush ruleset")
+    wait_until(lambda: host.send_ping(SERVERS[1]) and get_internet_result(router) == {"ok"})
+
+    assert gateway.reload_daemon() is None
+    wait_until(lambda: get_internet_result(router) == {"failed"})
