@@ -102,6 +102,7 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 
 void CommitteeSet::poll() {
   sibling_founder_.poll();
+  leaf_placer_.poll();
   for (auto& [id, entry] : entries_) {
     const Membership* group = services_.groups.find_group(id);
     if (services_.daemon.is_shutting_down || (entry.coordinator && !entry.coordinator->is_steady()))
@@ -219,12 +220,14 @@ SiblingProgress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
 
   const Ancestry ancestry = services_.groups.get_ancestry(group);
   if (!ancestry.is_complete()) return SiblingProgress::kPending;
-  if (ancestry.groups.empty()) {
-    if (Coordinator* root = find_coordinator(group)) root->add_parent_level();
+  if (Coordinator* root = ancestry.groups.empty() ? find_coordinator(group) : nullptr) {
+    root->add_parent_level();
     return SiblingProgress::kPending;
   }
+  // The coordinator of a root elsewhere adds the level when it gets the request.
   if (mover.is_idle() && coordinator->get_table().holder.bindings.empty()) {
-    mover.handle_order({MoveReason::kJoin, sibling, 0, ancestry.groups.front()->id}, {});
+    mover.handle_order(
+        {MoveReason::kJoin, sibling, 0, ancestry.groups.empty() ? group : ancestry.groups.front()->id}, {});
   }
   return SiblingProgress::kPending;
 }

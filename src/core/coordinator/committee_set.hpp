@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "coordinator/coordinator.hpp"
+#include "coordinator/leaf_placer.hpp"
 
 namespace vento {
 
@@ -53,6 +54,7 @@ class CommitteeSet final : public CoordinatorHost {
   Context& context_;
   std::map<GroupId, Entry> entries_;
   SiblingFounder sibling_founder_{services_, *this};
+  LeafPlacer leaf_placer_{services_, *this};
 };
 
 }  // namespace vento

@@ -66,9 +66,9 @@ void Coordinator::poll(bool is_shutting_down) {
 bool Coordinator::has_external_inputs() const {
   const auto is_moving = [](const Membership* group) { return group->view.holder.bindings.size() != 1; };
   return !mover_.is_idle() || table_.holder.bindings.size() != 1 || !planner_.is_idle() ||
-         coalescer_.is_surveying() || split_detector_.get_counts().lost > 0 ||
-         split_detector_.is_undecided() || table_.rank_limit != 0 || !redirected_requests_.empty() ||
-         !services_.groups.get_ancestry(group_.id).is_complete() ||
+         !allocator_.list_unserved_joiners().empty() || coalescer_.is_surveying() ||
+         split_detector_.get_counts().lost > 0 || split_detector_.is_undecided() || table_.rank_limit != 0 ||
+         !redirected_requests_.empty() || !services_.groups.get_ancestry(group_.id).is_complete() ||
          std::ranges::any_of(services_.groups.list_ancestors(group_), is_moving);
 }
 

@@ -48,8 +48,7 @@ void Gossip::inform_successors(const NeighborInfo& lost) {
         info.mac_address == lost.mac_address || state.former_memberships)
       continue;
     state.former_memberships = history_.find_by_node_id(info, context_.now);
-    state.needs_summary = true;
-    links_.request_transmission(neighbor);
+    request_summary(neighbor, state, Urgency::kImmediate);
   }
 }
 
@@ -136,10 +135,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   if (message->former_memberships && message->former_memberships->has_outdated_routes)
     groups_.add_outdated_next_hop(neighbor);
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
-  if (message->summary) {
-    groups_.set_summary(neighbor, std::move(*message->summary));
-    update_leaf_link(neighbor);
-  }
+  if (message->summary) handle_summary(neighbor, std::move(*message->summary));
   for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
   const SharedGroups shared_groups = groups_.list_shared_groups(neighbor);
@@ -157,6 +153,45 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
     links_.abort_adjacency(neighbor);
   waves_.handle_batch(neighbor, std::move(message->waves));
   return true;
+}
+
+void Gossip::handle_summary(NeighborId neighbor, NodeSummary summary) {
+  const auto previous = groups_.get_summaries().find(neighbor);
+  // The neighbor may now need a change that it has not needed so far.
+  const bool has_new_needs = previous == groups_.get_summaries().end() ||
+                             previous->second.network.id != summary.network.id ||
+                             previous->second.is_leaf != summary.is_leaf ||
+                             previous->second.has_join_backlog != summary.has_join_backlog ||
+                             std::ranges::any_of(summary.memberships, [&](const MembershipSummary& group) {
+                               return previous->second.find_membership(group.id) == nullptr &&
+                                      groups_.find_group(group.id) != nullptr;
+                             });
+  groups_.set_summary(neighbor, std::move(summary));
+  update_leaf_link(neighbor);
+  NeighborState& state = neighbors_.at(neighbor);
+  if (find_offer(neighbor)) return;
+  const NodeSummary& other = groups_.get_summaries().at(neighbor);
+  const bool can_wait = other.is_leaf && other.network.id != 0 && other.network.id == summary_.network.id;
+  if (std::exchange(state.has_offer, false) || (has_new_needs && state.summary_urgency))
+    request_summary(neighbor, state, can_wait ? Urgency::kDeferred : Urgency::kImmediate);
+}
+
+std::optional<GroupId> Gossip::find_offer(NeighborId neighbor) const {
+  const JoinBacklog& backlog = groups_.get_join_backlog();
+  if (!backlog.makes_offers()) return std::nullopt;
+  return groups_.get_summaries().contains(neighbor) ? backlog.find_offer(neighbor) : 0;
+}
+
+NodeSummary Gossip::make_summary(NeighborId neighbor) const {
+  NodeSummary summary = summary_;
+  const std::optional<GroupId> offer = find_offer(neighbor);
+  if (!offer) return summary;
+  const bool is_working =
+      summary.network.id != 0 && groups_.get_ancestry(*offer).network.id == summary.network.id;
+  for (MembershipSummary& group : summary.memberships) {
+    if (group.level == 1) group.is_joinable = is_working && group.id == *offer;
+  }
+  return summary;
 }
 
 void Gossip::update_leaf_link(NeighborId neighbor) {
@@ -187,7 +222,10 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   if (!standby_.is_active(neighbor)) return message.standby ? encode_message(message) : Bytes();
   NeighborState& state = neighbors_.at(neighbor);
   message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
-  if (std::exchange(state.needs_summary, false)) message.summary = summary_;
+  if (std::exchange(state.summary_urgency, std::nullopt)) {
+    message.summary = make_summary(neighbor);
+    state.has_offer = find_offer(neighbor).has_value();
+  }
   message.hints = hints_.take_hints(neighbor);
   collect_views(neighbor, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)), message.views);
 
@@ -255,6 +293,7 @@ void Gossip::update_summary(const BootState& boot) {
   // A joiner would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(
       context_.self, std::min(kLastRepairMargin + kLastRepairLevelMargin, context_.lease_duration / 2));
+  summary.has_join_backlog = groups_.get_join_backlog().is_active();
   summary.memberships.reserve(groups_.get_memberships().size());
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);
@@ -272,12 +311,34 @@ void Gossip::update_summary(const BootState& boot) {
                                    is_joinable ? group.view.free_slot_count : std::uint16_t{0},
                                    group.is_detour, is_behind_saturated_link});
   }
-  if (summary == summary_) return;
-  const bool was_leaf = std::exchange(summary_, std::move(summary)).is_leaf;
-  for (auto& [neighbor, state] : neighbors_) {
-    if (was_leaf != summary_.is_leaf) update_leaf_link(neighbor);
-    if (!std::exchange(state.needs_summary, true)) links_.request_transmission(neighbor);
+  if (summary != summary_) publish_summary(std::move(summary));
+  for (const NeighborId neighbor : groups_.get_join_backlog().take_changed_offers()) {
+    if (const auto state = neighbors_.find(neighbor); state != neighbors_.end())
+      request_summary(neighbor, state->second, Urgency::kImmediate);
   }
+}
+
+void Gossip::publish_summary(NodeSummary summary) {
+  const NodeSummary previous = std::exchange(summary_, std::move(summary));
+  const SummaryChange change(previous, summary_);
+  for (auto& [neighbor, state] : neighbors_) {
+    if (previous.is_leaf != summary_.is_leaf) update_leaf_link(neighbor);
+    const auto other = groups_.get_summaries().find(neighbor);
+    const std::optional<GroupId> offer = find_offer(neighbor);
+    // handle_summary answers the first summary of a neighbor.
+    const Urgency default_urgency = offer ? Urgency::kDeferred : Urgency::kImmediate;
+    request_summary(
+        neighbor, state,
+        other != groups_.get_summaries().end() ? change.get_urgency(other->second, offer) : default_urgency);
+  }
+}
+
+void Gossip::request_summary(NeighborId neighbor, NeighborState& state, Urgency urgency) {
+  if (std::exchange(state.summary_urgency, std::max(state.summary_urgency, std::optional(urgency))) >=
+      urgency)
+    return;
+  if (urgency == Urgency::kDeferred) links_.request_deferred_transmission(neighbor);
+  if (urgency == Urgency::kImmediate) links_.request_transmission(neighbor);
 }
 
 }  // namespace vento

@@ -7,6 +7,7 @@
 #include "group/failure_hints.hpp"
 #include "group/link_standby.hpp"
 #include "group/neighbor_history.hpp"
+#include "group/summary_change.hpp"
 #include "group/waves.hpp"
 
 namespace vento {
@@ -55,7 +56,10 @@ class Gossip {
     /// Still to be sent.
     std::optional<FormerMemberships> former_memberships;
     Instant start_time{};
-    bool needs_summary = true;
+    /// No value if the neighbor has the current summary.
+    std::optional<Urgency> summary_urgency = Urgency::kImmediate;
+    /// The last summary had the group of find_offer as the only joinable one.
+    bool has_offer = false;
     bool needs_clock = false;
     int partial_message_count = 0;
     Instant last_send_time{};
@@ -74,6 +78,14 @@ class Gossip {
   /// Lists the groups of `lost` for a neighbor that has replaced it under another MAC address.
   void inform_successors(const NeighborInfo& lost);
   void update_leaf_link(NeighborId neighbor);
+  void handle_summary(NeighborId neighbor, NodeSummary summary);
+  /// Returns the group that JoinBacklog offers to `neighbor`, which may be a leaf while its summary is
+  /// unknown.
+  [[nodiscard]] std::optional<GroupId> find_offer(NeighborId neighbor) const;
+  [[nodiscard]] NodeSummary make_summary(NeighborId neighbor) const;
+  void request_summary(NeighborId neighbor, NeighborState& state, Urgency urgency);
+  /// Replaces `summary_`, and tells the neighbors.
+  void publish_summary(NodeSummary summary);
   [[nodiscard]] bool lacks_view(NeighborId neighbor) const;
   /// Returns the sum of RouteScope::Peer::route_size over all scopes.
   [[nodiscard]] std::size_t get_route_size(NeighborId neighbor) const;

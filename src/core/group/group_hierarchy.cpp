@@ -38,6 +38,8 @@ Ancestry GroupHierarchy::get_ancestry(HolderId holder) const {
       const GroupView& view = group->view;
       ancestry.network = {view.rank_limit != 0 ? std::min(view.node_count, view.rank_limit) : view.node_count,
                           binding->network_id};
+      if (is_waiting_for_hub_ && group->is_lone_root()) ancestry.network.node_count = 0;
+      if (!is_waiting_for_hub_) ancestry.network.node_count = std::max(ancestry.network.node_count, 1U);
       return ancestry;
     }
     group = find_parent(*binding, group != nullptr ? group->level : 0);

@@ -34,6 +34,8 @@ class GroupHierarchy {
   HolderState& get_own_state() { return own_state_; }
   [[nodiscard]] const HolderState& get_own_state() const { return own_state_; }
 
+  /// Returns whether the only neighbor has a JoinBacklog, so that the timeouts of this node do not apply.
+  [[nodiscard]] bool is_waiting_for_hub() const { return is_waiting_for_hub_; }
   /// `holder` is this node's incarnation or one of its groups.
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;
   /// Returns `group` and the groups above it along all bindings that are not dropped.
@@ -55,6 +57,7 @@ class GroupHierarchy {
   Context& context_;
   std::map<GroupId, Membership> memberships_;
   HolderState own_state_;
+  bool is_waiting_for_hub_ = false;
 
  private:
   std::vector<GrantId> revoked_grants_;

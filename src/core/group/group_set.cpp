@@ -82,6 +82,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
     group->removed_root = binding;
   }
   attach_parents(group->view.holder, group->level, MemberRole::kIdentity);
+  const bool has_same_leases = group->view.has_same_leases(previous);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     // On a shared segment, a flood grows with the pairs of nodes. A neighbor whose path to the coordinator
     // avoids this node gets a renewal along that path, and from here only together with another message.
@@ -89,7 +90,12 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
     const bool can_wait = links_.has_beacons(neighbor) &&
                           std::ranges::find(anchors, neighbor, &Route::next_hop) != anchors.end() &&
                           group->view.is_routine_renewal(previous, context_.now + kMinUnfloodedLease);
-    if (neighbor != source && !can_wait) links_.request_transmission(neighbor);
+    if (neighbor == source || can_wait) continue;
+    if (has_same_leases && group->routes.is_stub(neighbor)) {
+      links_.request_deferred_transmission(neighbor);
+    } else {
+      links_.request_transmission(neighbor);
+    }
   }
   context_.request_pass();
 }
@@ -104,6 +110,14 @@ void GroupSet::select_deputy() {
   if (network == 0 || nearest->second.network.id != network) return;
   deputy_ = links_.get_neighbor(nearest->first).incarnation;
   context_.request_pass();
+}
+
+void GroupSet::keep_voter(Membership& group, Duration duration) const {
+  if (group.deputy_until <= context_.now) {
+    group.gate.open();
+    context_.request_pass();
+  }
+  group.deputy_until = std::max(group.deputy_until, context_.now + duration);
 }
 
 void GroupSet::end_synchronization() {
@@ -124,10 +138,8 @@ void GroupSet::end_retention(NeighborId neighbor) {
 void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
   for (const MembershipSummary& other : summary.memberships) {
     if (summary.deputy != context_.self || !other.is_preferred) continue;
-    if (Membership* group = attach_group(other.id, other.level, kRepairHoldTime)) {
-      group->deputy_until = context_.now + kRepairHoldTime;
-      group->gate.open();
-    }
+    if (Membership* group = attach_group(other.id, other.level, kRepairHoldTime))
+      keep_voter(*group, kRepairHoldTime);
   }
   const bool is_restarted = summary.is_restarted;
   if (is_restarted && retention_ends_.contains(neighbor) &&
@@ -160,6 +172,7 @@ void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
     ++shared_version_;
   }
   summary_index_.add_summary(summary);
+  join_backlog_.update_neighbor(neighbor, summary);
   changed_summaries_.insert(neighbor);
   attach_new_roots(*this, summaries_[neighbor] = std::move(summary));
   ++summary_version_;
@@ -197,6 +210,7 @@ void GroupSet::remove_neighbor(NeighborId neighbor) {
   } else if (summaries_.contains(neighbor)) {
     summary_index_.remove_summary(summaries_.at(neighbor));
     summaries_.erase(neighbor);
+    join_backlog_.remove_neighbor(neighbor);
     changed_summaries_.erase(neighbor);
     retention_ends_.erase(neighbor);
     ++shared_version_;
@@ -236,6 +250,10 @@ void GroupSet::poll() {
     if (context_.has_reached(end)) end_retention(neighbor);
   }
   global_routes_.poll();
+  const std::size_t neighbor_count = global_routes_.get_peers().size();
+  const bool is_waiting =
+      neighbor_count == 1 && summaries_.size() == 1 && summaries_.begin()->second.has_join_backlog;
+  if (std::exchange(is_waiting_for_hub_, is_waiting) != is_waiting) ++shared_version_;
   if (update_revoked_grants()) ++shared_version_;
   for (auto& [id, group] : memberships_) {
     group.routes.poll();
@@ -257,6 +275,9 @@ void GroupSet::poll() {
   own_addresses_.poll();
   admit_exports(memberships_, global_routes_);
   originate_routes();
+  join_backlog_.poll(neighbor_count - std::min(neighbor_count, summaries_.size()) +
+                         summary_index_.count_foreign_leaves(get_ancestry(context_.self).network.id),
+                     !own_state_.bindings.empty());
 }
 
 void GroupSet::derive_state(Membership& group) {
@@ -347,7 +368,7 @@ bool GroupSet::is_address_expiring(HolderId holder, Duration interval) const {
 
 bool GroupSet::is_repair_held(HolderId holder, const Membership* group) const {
   return group != nullptr && group->is_ready && group->is_failed() && !group->view.is_closed &&
-         !context_.has_reached(group->hold.get_end_time()) &&
+         (is_waiting_for_hub() || !context_.has_reached(group->hold.get_end_time())) &&
          !is_address_expiring(holder, kRepairLeaseMargin) && !has_export_overflow() &&
          !has_fault_age(*group, kMaxRepairHoldTime);
 }
@@ -356,6 +377,12 @@ bool GroupSet::has_fault_age(const Membership& group, Duration age) const {
   return std::ranges::any_of(list_ancestors(group), [&](const Membership* ancestor) {
     return ancestor->hold.has_fault_age(context_, age);
   });
+}
+
+bool GroupSet::is_alone() const {
+  const Ancestry ancestry = get_ancestry(context_.self);
+  return summaries_.size() == 1 && ancestry.is_complete() && ancestry.groups.front()->is_lone_root() &&
+         get_own_addresses().size() == 1 && !network_routes_.is_admitted(ancestry.network.id);
 }
 
 bool GroupSet::has_route_to_working_network() const {

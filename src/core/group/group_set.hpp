@@ -8,10 +8,10 @@
 #include <boost/container/small_vector.hpp>
 #include <set>
 
+#include "group/join_backlog.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/network_routes.hpp"
 #include "group/own_addresses.hpp"
-#include "group/summary_index.hpp"
 
 namespace vento {
 
@@ -21,7 +21,6 @@ inline bool is_saturated_slow_link(const LinkLayer& links, NeighborId neighbor) 
   return links.is_saturated(neighbor) && links.get_neighbor(neighbor).round_trip_time >= kSlowRoundTrip;
 }
 
-using NeighborSet = boost::container::flat_set<NeighborId>;
 using SharedGroups = boost::container::small_vector<Membership*, 2 * kTopLevel>;
 
 class GroupSet : public GroupHierarchy {
@@ -83,6 +82,9 @@ class GroupSet : public GroupHierarchy {
   /// Asks a neighbor to attach to the groups of this node, and to keep the slot tables that would end with
   /// this daemon. Only the first call has an effect.
   void select_deputy();
+  /// Lets this node serve on the committee of `group` for at least `duration`, even as a connectivity
+  /// identity.
+  void keep_voter(Membership& group, Duration duration) const;
   /// Returns 0 if there is none.
   [[nodiscard]] Incarnation get_deputy() const { return deputy_; }
   /// Recomputes everything that is derived from bindings, views and routes.
@@ -98,6 +100,7 @@ class GroupSet : public GroupHierarchy {
   }
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
   [[nodiscard]] const SummaryIndex& get_summary_index() const { return summary_index_; }
+  JoinBacklog& get_join_backlog() { return join_backlog_; }
   /// Returns the neighbors whose summary has arrived since the last call.
   NeighborSet take_changed_summaries() { return std::exchange(changed_summaries_, {}); }
   /// Returns the groups in which `neighbor` is a peer. The time is that of the side with fewer memberships.
@@ -122,6 +125,8 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool is_repair_held(HolderId holder, const Membership* group) const;
   /// Returns whether `group` or a group above it has failed through a fault that may be `age` old.
   [[nodiscard]] bool has_fault_age(const Membership& group, Duration age) const;
+  /// Returns whether this node is a leaf with a network of its own, which no node routes.
+  [[nodiscard]] bool is_alone() const;
   /// Returns whether this node has a route to a network whose root has not failed.
   [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.
@@ -148,6 +153,7 @@ class GroupSet : public GroupHierarchy {
   NetworkRoutes network_routes_{context_, global_routes_};
   NeighborMap<NodeSummary> summaries_;
   SummaryIndex summary_index_;
+  JoinBacklog join_backlog_{context_};
   NeighborSet changed_summaries_;
   /// Grows with each change that concerns all memberships.
   std::uint64_t shared_version_ = 0;

@@ -57,6 +57,13 @@ GroupId derive_group_id(NetworkId network_id, int level) {
   return level == kTopLevel ? network_id : derive_group_id(network_id, level + 1) * kMultiplier;
 }
 
+bool GroupView::has_same_leases(const GroupView& other) const {
+  return id == other.id && is_closed == other.is_closed && lease_duration == other.lease_duration &&
+         holder == other.holder &&
+         std::ranges::equal(holder.bindings, other.holder.bindings, {}, &Binding::deadline,
+                            &Binding::deadline);
+}
+
 bool GroupView::is_routine_renewal(const GroupView& previous, Instant min_deadline) const {
   if (holder != previous.holder) return false;
   GroupView renewed = previous;

@@ -100,6 +100,9 @@ struct GroupView {
   /// remote join. Otherwise a stalled crowd could outgrow and absorb the network that it is waiting for.
   std::uint32_t rank_limit = 0;
 
+  /// Returns whether `other` has the same bindings and deadlines, and the same consequences for a member that
+  /// neither coordinates a group nor borders another network.
+  [[nodiscard]] bool has_same_leases(const GroupView& other) const;
   /// Returns whether this view differs from `previous` only in its version counter and its deadlines, and no
   /// lease of `previous` ends before `min_deadline`.
   [[nodiscard]] bool is_routine_renewal(const GroupView& previous, Instant min_deadline) const;
@@ -133,6 +136,7 @@ struct MembershipSummary {
 
 /// Of two networks that meet, the lesser moves into the greater.
 struct NetworkRank {
+  /// 0 for a leaf that is alone and waits for its hub, which may be alone too.
   std::uint32_t node_count = 0;
   /// 0 for a holder that has no address, or a failed group above it.
   NetworkId id = 0;
@@ -167,12 +171,19 @@ struct NodeSummary {
   bool accepts_network_lists = false;
   /// The sender handles a LookupBatch, which version 0.3.0 ignores.
   bool accepts_lookup_batches = false;
+  /// See JoinBacklog.
+  bool has_join_backlog = false;
 
+  /// Returns whether the sender is a leaf that has no group, or only a network of its own.
+  [[nodiscard]] bool is_unplaced_leaf() const {
+    return is_leaf && !is_restarted &&
+           (memberships.empty() || (memberships.size() == 1 && network.id != 0 && network.node_count <= 1));
+  }
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
   [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
   VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter,
-               is_restarted, deputy, accepts_network_lists, accepts_lookup_batches)
+               is_restarted, deputy, accepts_network_lists, accepts_lookup_batches, has_join_backlog)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

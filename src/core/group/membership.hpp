@@ -104,7 +104,7 @@ struct Membership {
   /// The identity is about to retire, so it prefers any other origin of the group.
   bool is_rerouting = false;
   Instant pinned_until{};
-  /// Until then, an identity serves on the committee. See GroupSet::select_deputy.
+  /// Until then, an identity serves on the committee. See GroupSet::keep_voter.
   Instant deputy_until{};
   ConditionTimer failure_timer;
   ConditionTimer election_timer;
@@ -125,6 +125,10 @@ struct Membership {
   /// slot.
   [[nodiscard]] bool may_await_reclaim() const {
     return view.node_count == 2 && !routes.has_quorum() && routes.find_highest_voter() != nullptr;
+  }
+  /// Returns whether the group is a whole network, which has no other node.
+  [[nodiscard]] bool is_lone_root() const {
+    return level == 1 && view.node_count <= 1 && view.holder.is_root() && routes.get_peers().empty();
   }
   [[nodiscard]] bool is_forwarding() const { return is_ready && health != GroupHealth::kAbandoned; }
   /// The node belongs to a part of any split from this time on. The parts of an earlier one, it only

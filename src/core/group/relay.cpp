@@ -142,6 +142,8 @@ void Relay::forward_envelope(Envelope envelope) {
   if (envelope.options.attach_group != 0 && attachments_.size() < kMaxQueueLength) {
     attachments_[{envelope.options.attach_group, *neighbor}] =
         context_.now + 2 * kRequestTimeout + kQueueDelayMargin * queue_delay;
+    // A leaf may lack the summary that lists the group.
+    links_.request_transmission(*neighbor);
   }
   envelope.forward_path.erase(envelope.forward_path.begin());
   const bool is_directory = envelope.type >= MessageType::kDirectorySearch;

@@ -7,6 +7,8 @@
 
 namespace vento {
 
+using NeighborSet = boost::container::flat_set<NeighborId>;
+
 class SummaryIndex {
  public:
   void add_summary(const NodeSummary& summary) { count_summary(summary, 1); }
@@ -17,6 +19,8 @@ class SummaryIndex {
   [[nodiscard]] bool has_foreign_neighbor(NetworkId id) const;
   /// Returns the greatest rank that a neighbor reports for a network other than `excluded_id`, or zero.
   [[nodiscard]] NetworkRank get_greatest_network(NetworkId excluded_id = 0) const;
+  /// Returns the number of leaves that have no address in the network `id`.
+  [[nodiscard]] std::size_t count_foreign_leaves(NetworkId id) const;
   /// Returns the lowest founder rank and the highest silence proximity. Both are 0 if no neighbor is booting.
   [[nodiscard]] BootState get_boot_state() const;
 
@@ -25,8 +29,10 @@ class SummaryIndex {
 
   /// Each with its number of neighbors.
   std::map<NetworkRank, int> networks_;
+  std::map<NetworkId, int> leaf_networks_;
   std::map<std::uint64_t, int> founder_ranks_;
   std::map<std::uint8_t, int> silence_proximities_;
+  int leaf_count_ = 0;
 };
 
 }  // namespace vento

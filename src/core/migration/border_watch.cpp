@@ -61,7 +61,9 @@ void BorderWatch::poll() {
   if (daemon_.is_shutting_down) return;
 
   const NetworkRank greatest = groups_.get_summary_index().get_greatest_network(ancestry.network.id);
-  if (greatest.id == 0 || (ancestry.is_complete() && greatest < ancestry.network)) {
+  const bool awaits_leaves = greatest.node_count <= 1 && groups_.get_join_backlog().is_active() &&
+                             (ancestry.failed_group == nullptr || !ancestry.failed_group->is_failed());
+  if (greatest.id == 0 || awaits_leaves || (ancestry.is_complete() && greatest < ancestry.network)) {
     last_order_ = {};
     return;
   }
@@ -192,7 +194,7 @@ void BorderWatch::publish_unmerged_network() {
   const NetworkId network_id = addresses.empty() ? 0 : addresses.front().prefix.network_id;
   border_timer_.update(context_,
                        network_id != 0 && groups_.get_summary_index().has_foreign_neighbor(network_id));
-  if (border_timer_.has_lasted(context_, kPublicationDelay))
+  if (border_timer_.has_lasted(context_, kPublicationDelay) && !groups_.is_waiting_for_hub())
     groups_.get_network_routes().publish_network(network_id);
 }
 

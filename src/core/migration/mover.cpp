@@ -175,9 +175,12 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
   const bool is_first = holder_.level == 0 && holder_.state.find_binding(BindingState::kActive) == nullptr;
   // A delayed node is admitted long after the last topology change, when every locator has to be routed.
   // A restarted node that gets another slot keeps its inherited locator until the new one is routed.
-  const bool is_late_join = had_refusal || context_.now - groups_.get_new_neighbor_time() > kMoveTimeout ||
+  const bool is_late_join = had_refusal ||
+                            context_.now - groups_.get_new_neighbor_time() >
+                                (groups_.is_waiting_for_hub() ? kMaxJoinTime : kMoveTimeout) ||
                             (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
+  skips_confirmation_ = holder_.level == 0 && !is_late_join && !reply.is_group_moving && groups_.is_alone();
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
@@ -244,10 +247,12 @@ void Mover::poll_announcement() {
   if (state_ == State::kAnnounce && run_wave(holder_.id, binding->parent)) enter_state(State::kConfirm);
   // In a merge, the round trip over the new link overlaps the members' kernel updates.
   const bool confirms_early = state_ == State::kAnnounce && is_merging();
-  if (confirms_early && early_confirm_wave_ == 0) early_confirm_wave_ = start_confirm_wave();
+  if (confirms_early && !skips_confirmation_ && early_confirm_wave_ == 0)
+    early_confirm_wave_ = start_confirm_wave();
   const bool is_notified =
       (confirms_early || state_ >= State::kConfirm) && notifier_.poll(holder_.state, holder_.level);
-  if (state_ == State::kConfirm && run_wave(binding->parent, binding->parent)) enter_state(State::kNotify);
+  if (state_ == State::kConfirm && (skips_confirmation_ || run_wave(binding->parent, binding->parent)))
+    enter_state(State::kNotify);
   const bool can_switch = state_ == State::kNotify && !has_failed &&
                           ((is_notified && (can_prefer(destination) || context_.has_reached(deadline_))) ||
                            is_notification_overdue() || is_drain_due());

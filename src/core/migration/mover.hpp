@@ -129,6 +129,8 @@ class Mover {
   Instant deadline_{};
   /// The timeout of each later step. It grows with the round-trip time of the grant.
   Duration move_timeout_ = kMoveTimeout;
+  /// The holder was alone, so that no packet can reach its old locator. It joins as a starting node does.
+  bool skips_confirmation_ = false;
   DrainState drain_state_ = DrainState::kNone;
   Instant drain_start_{};
   Duration drain_time_{};

@@ -34,13 +34,16 @@ void SlotAcquirer::poll(std::uint32_t node_count, const std::function<NetworkRan
   const Duration transit_time =
       std::min(kRequestRoundTrips * relay_.estimate_round_trip(path_, request_.group), 2 * kRequestTimeout) +
       kSaturatedLinkRoundTrips * relay_.get_saturated_round_trip();
+  // A hub with a backlog has the request, and a copy or a withdrawal would only delay its answer.
+  const bool is_queued = groups_.is_waiting_for_hub();
+  const Duration queue_time = is_queued && request_.replaced_grant == 0 ? kRequestTimeout : Duration{};
   if (!relay_.can_send(path_)) {
     withdraw_request();
     next_request_ = context_.now + kRetryInterval / 4;
-  } else if (context_.has_reached(deadline_ + transit_time)) {
+  } else if (context_.has_reached(deadline_ + transit_time + (is_queued ? kMoveTimeout : Duration{}))) {
     withdraw_request();
     timeout_.increase();
-  } else if (context_.has_reached(request_.send_time + request_.retry_delay) &&
+  } else if (context_.has_reached(request_.send_time + std::max(request_.retry_delay, queue_time)) &&
              retry_timer_.take_attempt(context_)) {
     request_.send_time = context_.now;
     request_.retry_delay = std::exchange(retry_delay_, {});

@@ -20,7 +20,7 @@ class SlotAcquirer {
   enum class State : std::uint8_t { kIdle, kPending };
 
   explicit SlotAcquirer(const Services& services)
-      : context_(services.context), relay_(services.relay), sender_(services) {}
+      : context_(services.context), groups_(services.groups), relay_(services.relay), sender_(services) {}
 
   /// Applies to the next request only.
   void set_previous_locator(const PreviousLocator& locator) { next_previous_locator_ = locator; }
@@ -50,6 +50,7 @@ class SlotAcquirer {
   [[nodiscard]] bool is_position_acceptable(Position position) const;
 
   Context& context_;
+  const GroupSet& groups_;
   const Relay& relay_;
   SlotRequestSender sender_;
   State state_ = State::kIdle;

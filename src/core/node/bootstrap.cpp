@@ -106,6 +106,18 @@ void Bootstrap::poll() {
   }
   election_.restart_timer();
   if (target->is_unproven && !context_.has_reached(contact_time_ + kLinkProofTimeout)) return;
+  // A leaf would coordinate the joins of all the others over its one link. Their summaries may still be
+  // unread.
+  if (target->summary->is_unplaced_leaf()) {
+    const bool has_backlog = groups_.get_join_backlog().is_active();
+    const bool may_be_hub =
+        groups_.get_global_routes().get_peers().size() > 1 || links_.has_silent_interface();
+    if (may_be_hub && !context_.has_reached(contact_time_ + kLinkProofTimeout)) return;
+    if (has_backlog) {
+      found_network();
+      return;
+    }
+  }
   // The nodes behind a slow link form a network of their own, which crosses the link as one request.
   if (target->is_saturated || is_bottleneck(groups_, links_, *target)) {
     found_network();
@@ -126,7 +138,7 @@ void Bootstrap::poll_stalled_join() {
   if (has_timed_out) {
     mover_.abandon_move();
     found_network();
-    is_join_stalled_ = true;
+    is_join_stalled_ = !groups_.is_waiting_for_hub();
   } else if (const Route* network = join_timer_.take_alternative_network()) {
     mover_.abandon_move();
     const NetworkId id = network->destination.id;

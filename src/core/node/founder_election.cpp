@@ -58,7 +58,9 @@ bool FounderElection::poll_election() {
   const Incarnation own_rank = context_.self >> 1 | Incarnation{neighbor_count <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  const BootState adjacent = groups_.get_summary_index().get_boot_state();
+  // The hub would only get its own state back.
+  const BootState adjacent =
+      groups_.is_waiting_for_hub() ? BootState{} : groups_.get_summary_index().get_boot_state();
   if (adjacent.founder_rank != 0) founder = std::min(founder, adjacent.founder_rank);
   const int silence_proximity =
       std::max(links_.has_silent_interface() ? kSilenceRadius : 0, adjacent.silence_proximity - 1);
@@ -72,7 +74,7 @@ bool FounderElection::poll_election() {
   }
   quiet_timer_.update(context_, !groups_.has_route_to_working_network());
   if (poll_distant_networks(networks)) return true;
-  if (!quiet_timer_.has_lasted(context_, kFounderDelay)) return false;
+  if (!quiet_timer_.has_lasted(context_, kFounderDelay) || groups_.is_waiting_for_hub()) return false;
 
   // The lowest node may have died, so every node has a timeout, spread by its ID.
   Duration delay = kFounderTimeout / 2 + Duration(context_.self % kFounderTimeout.count());

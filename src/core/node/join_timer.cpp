@@ -25,9 +25,9 @@ bool JoinTimer::poll(bool is_waiting) {
   if (is_at_edge_ && arrival_timer_.get_duration(context_) < kRouteExchangeTime)
     initial_network_count_ = count_networks();
   edge_timer_.update(context_, is_at_edge_);
-  const bool has_timed_out =
-      wait_timer_.has_lasted(context_, kMaxJoinTime) ||
-      (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()) && !is_awaiting_partner());
+  const bool has_timed_out = wait_timer_.has_lasted(context_, kMaxJoinTime) ||
+                             (is_at_edge_ && edge_timer_.has_lasted(context_, get_edge_timeout()) &&
+                              !is_awaiting_partner() && !groups_.is_waiting_for_hub());
   if (has_timed_out) {
     wait_timer_.reset();
     edge_timer_.reset();
@@ -36,7 +36,8 @@ bool JoinTimer::poll(bool is_waiting) {
 }
 
 const Route* JoinTimer::take_alternative_network() {
-  if (!edge_timer_.has_lasted(context_, get_base_timeout()) || !context_.has_reached(next_alternative_time_))
+  if (!edge_timer_.has_lasted(context_, get_base_timeout()) ||
+      !context_.has_reached(next_alternative_time_) || groups_.is_waiting_for_hub())
     return nullptr;
   next_alternative_time_ = context_.schedule_pass(kRequestTimeout);
   auto routes = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);

@@ -249,6 +249,7 @@ TopologyCollector& Node::get_topology_collector() { return *components_->topolog
 Output Node::poll(Instant now) {
   Context& context = components_->context;
   context.now = now;
+  if (now - kLatePollDelay > components_->expected_poll_time) context.late_poll_time = now;
   if (now - kMinStallTime > components_->expected_poll_time) {
     components_->daemon.stall_recovery_end = now + kStallRecoveryTime;
     if (components_->directory) components_->directory->handle_stall();

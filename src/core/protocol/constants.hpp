@@ -181,6 +181,8 @@ inline constexpr Duration kCoalesceEventDelay = 25s;
 
 // Start, merge and split.
 inline constexpr Duration kStartupPeriod = 5s;
+/// A host that polls this long after a deadline lacks CPU time.
+inline constexpr Duration kLatePollDelay = 50ms;
 /// The lowest booting node founds a network once no new neighbor or lower ID has appeared for this long.
 inline constexpr Duration kFounderDelay = 700ms;
 inline constexpr Duration kLoneFounderDelay = 3s;

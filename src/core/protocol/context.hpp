@@ -66,6 +66,8 @@ class Context {
   const Duration lease_duration;
   const Instant start_time;
   Instant now;
+  /// The latest poll that was kLatePollDelay after its deadline, so that the host lacks CPU time.
+  Instant late_poll_time = Instant::min();
   /// See PollGate::poll.
   bool verifies_skipped_polls = false;
 

@@ -133,6 +133,7 @@ void RouteScope::set_export_filter(NeighborId neighbor, ExportFilter filter) {
   Peer& peer = found->second;
   const Peer previous{.incarnation = peer.incarnation,
                       .export_filter = std::exchange(peer.export_filter, filter)};
+  if (!peer.dirty.empty() && std::exchange(peer.is_deferred, false)) links_.request_transmission(neighbor);
   for (const Route* route : list_routes(DestinationKind::kExport)) {
     const bool was_advertised = can_advertise(*route, previous);
     if (was_advertised != can_advertise(*route, peer))
@@ -200,7 +201,7 @@ void RouteScope::set_penalties(std::uint32_t anchor_penalty, std::uint32_t trans
   for (const auto& [destination, entry] : entries_) {
     if (!(destination == kAnchorDestination ? anchor_changed : transit_changed)) continue;
     for (auto& [neighbor, peer] : peers_) {
-      if (can_advertise(entry->best, peer)) mark_dirty(neighbor, peer, destination, true);
+      if (can_advertise(entry->best, peer)) mark_dirty(neighbor, peer, destination, true, true);
     }
   }
 }
@@ -626,10 +627,11 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
       best->detail == entry.best->detail && best->is_overlapping == entry.best->is_overlapping &&
       (best->next_hop == 0 || best->origination == entry.best->origination))
     return;
+  const bool can_defer = is_deferrable(destination, entry, best, metric);
   for (auto& [neighbor, peer] : peers_) {
     const bool was_advertised = can_advertise(entry.best, peer);
     if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
-      mark_dirty(neighbor, peer, destination, was_advertised);
+      mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
   }
   if (destination.kind == DestinationKind::kExport) update_drain(entry.best, best);
   const bool has_same_forwarding = has_same_hop &&
@@ -697,9 +699,30 @@ void RouteScope::select_coordinator() {
   changed_children_ |= last_resort_children_;
 }
 
-void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised) {
+bool RouteScope::is_stub(NeighborId neighbor, const Peer& peer) const {
+  return peer.export_filter == ExportFilter::kNone && peer.is_complete &&
+         !has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
+}
+
+bool RouteScope::is_deferrable(Destination destination, const Entry& entry, const Route* best,
+                               Metric metric) const {
+  if (coordinator_ == nullptr) return false;
+  if (destination.kind != DestinationKind::kVoter)
+    return destination.kind == DestinationKind::kChild || destination == kAnchorDestination;
+  // A stub keeps the previous committee together with the routes to its voters.
+  return best != nullptr && metric < kFallbackCost &&
+         (!entry.best || (!entry.best->is_last_resort() &&
+                          (coordinator_ != &*entry.best || VoterState::from_value(best->value).has_quorum)));
+}
+
+void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised,
+                            bool is_deferrable) {
   if (!is_advertising_) return;
-  if (peer.dirty.empty()) links_.request_batched_transmission(neighbor);
+  if (peer.dirty.empty() || peer.is_deferred) {
+    peer.is_deferred = is_deferrable && is_stub(neighbor, peer);
+    if (!peer.is_deferred) links_.request_batched_transmission(neighbor);
+    if (peer.is_deferred && peer.dirty.empty()) links_.request_deferred_transmission(neighbor);
+  }
   peer.dirty.try_emplace(destination, was_advertised);
 }
 

@@ -140,6 +140,8 @@ class RouteScope {
     /// After a route of the peer was refused, the number of destinations below which it fits. Otherwise 0.
     std::uint16_t refresh_threshold = 0;
     bool is_refresh_due = false;
+    /// No change in `dirty` is urgent.
+    bool is_deferred = false;
     /// The peer has been sent all routes, and has sent all of its own.
     bool is_complete = false;
     bool is_synchronized = false;
@@ -255,6 +257,9 @@ class RouteScope {
     const auto peer = peers_.find(neighbor);
     return peer != peers_.end() && peer->second.handle != kRetainedHandle;
   }
+  /// Returns whether the peer `neighbor` is a leaf that forwards the whole group to this node, and is no
+  /// voter. It needs at once only the changes that bear on the quorum.
+  [[nodiscard]] bool is_stub(NeighborId neighbor) const { return is_stub(neighbor, peers_.at(neighbor)); }
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Returns whether `neighbor` is a peer that has sent all its routes.
   [[nodiscard]] bool is_synchronized(NeighborId neighbor) const {
@@ -340,7 +345,12 @@ class RouteScope {
   /// Tells `neighbor`, which may be 0, that this node does not use it for the export `id`, if it has
   /// withdrawn that.
   void acknowledge_withdrawal(NeighborId neighbor, std::uint64_t id);
-  void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised);
+  [[nodiscard]] bool is_stub(NeighborId neighbor, const Peer& peer) const;
+  /// Returns whether a stub can do without the change of `entry` to `best` for a while.
+  [[nodiscard]] bool is_deferrable(Destination destination, const Entry& entry, const Route* best,
+                                   Metric metric) const;
+  void mark_dirty(NeighborId neighbor, Peer& peer, Destination destination, bool was_advertised,
+                  bool is_deferrable = false);
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;
   void remove_entry(Destination destination);
