@@ -152,6 +152,8 @@ void check_peers(Findings& findings, const Json& status, const Json& neighbors) 
 }
 
 void check_tunnel(Findings& findings, const Json& status) {
+  for (const Json& overload : status.value("lookup_overloads", Json::array()))
+    findings.add_warning("lookups", overload.get<std::string>());
   if (!status.at("stable_address_error").is_null())
     findings.add_warning("tunnel", "no stable address: " + get_text(status, "stable_address_error"));
   if (status.at("stable_address").is_null()) return;

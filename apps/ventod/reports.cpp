@@ -263,8 +263,12 @@ Json describe_status(const ReportSources& sources) {
   report["lan_error"] = describe_optional_text(get_lan_error(sources));
   report["neighbor_count"] = sources.link_layer.get_neighbors().size();
   report["route_count"] = sources.node.get_routes().size();
-  report["correspondent_count"] = directory.get_status().correspondent_count;
-  report["stored_record_count"] = directory.get_status().stored_record_count;
+  const DirectoryStatus directory_status = directory.get_status();
+  report["correspondent_count"] = directory_status.correspondent_count;
+  report["stored_record_count"] = directory_status.stored_record_count;
+  report["lookup_overloads"] = directory_status.overloads;
+  for (const std::string& overload : sources.names.describe_overloads())
+    report["lookup_overloads"].push_back(overload);
   report["state_error"] = describe_optional_text(sources.state_store.verify_storage());
   report["dns_error"] = describe_optional_text(sources.dns_error);
   report["reload_error"] = describe_optional_text(sources.reload_error);

@@ -9,7 +9,7 @@
 namespace vento {
 namespace {
 
-/// A datagram may cost a signature, so a flood must not delay the link layer for long.
+/// A datagram may cost a key agreement, so a flood must not delay the link layer for long.
 constexpr int kMaxReadsPerDispatch = 64;
 constexpr int kSocketBufferSize = 1 << 20;
 constexpr Duration kFilterCheckInterval = 1s;
@@ -247,7 +247,7 @@ void TunnelDriver::receive_user_packets() {
 
 void TunnelDriver::receive_datagrams() {
   std::array<std::uint8_t, kTunnelMtu> buffer{};
-  for (int count = 0; count < kMaxReadsPerDispatch; ++count) {
+  for (int count = 0; count < kMaxReadsPerDispatch && !event_loop_.is_time_slice_over(); ++count) {
     const std::optional<Datagram> datagram = receive_datagram(socket_.get_descriptor(), buffer);
     if (!datagram) return;
     directory_.receive_datagram(read_clock(), datagram->payload);

@@ -56,6 +56,24 @@ class NamedMesh : public NameTest {
                   {.group_sizes = {8, 4, 4, 4, 4, 4}}}) {}
 };
 
+TEST_F(NamedMesh, ManyNamesOfOneClientDoNotDelayAnother) {
+  run_for(30s);
+  Host& host = mesh.get_host(0);
+  for (int index = 0; index < 600; ++index) {
+    host.run_command([&](Node& daemon) {
+      daemon.get_name_service().resolve_name(host.get_local_time(), fmt::format("absent{}", index),
+                                             {0xfc, 1});
+    });
+    run_for(10ms);
+  }
+  const Duration start_time = mesh.get_time();
+  EXPECT_EQ(resolve_name(0, get_host_name(kNodeCount - 1)).state, State::kResolved);
+  EXPECT_LT(mesh.get_time() - start_time, 1s);
+  EXPECT_EQ(host.get_node()->get_name_service().describe_overloads(),
+            (std::vector<std::string>{"name searches wait for their rate limit, mostly for fc01::",
+                                      "the table of name lookups is full, mostly for fc01::"}));
+}
+
 TEST_F(NamedMesh, EveryNameResolvesToItsOwners) {
   run_for(30s);
   for (NodeIndex node = 0; node < kNodeCount; ++node) {

@@ -108,7 +108,7 @@ def test_flows_recover_from_a_stall_that_outlasts_the_lease(list_violations):
         assert violations == []
 
 
-@mark_known_issue("a cold start takes over 30 s if every link is slow")
+@mark_known_issue("a cold start takes over 30 s if every link is slow", is_intermittent=True)
 def test_cold_start_on_slow_links_converges_in_time(list_violations):
     for seed in range(1, 5):
         scenario = generate_cold_start(seed, "--nodes 400 --flow-count 0 --duration-s 1", **SLOW_LINK)

@@ -73,3 +73,23 @@ def test_time_in_the_kernel_counts_towards_the_age_of_a_first_packet(pair):
     peer.run_command("nft delete table inet test")
     wait_until(lambda: router.send_ping(destination[0]))
     assert not select.select([receiver], [], [], 0)[0]
+
+
+def test_scan_from_one_address_does_not_delay_the_lookup_of_another(pair):
+    router, peer = pair
+    scanner, sender, receiver = open_udp_socket(router), open_udp_socket(router), open_udp_socket(peer)
+    scanner_address = get_stable_address(router) + "00"
+    router.run_command(f"ip address add {scanner_address}/128 dev lo nodad")
+    scanner.bind((scanner_address, 0))
+    sender.bind((get_stable_address(router), 0))
+    destination = (get_stable_address(peer), PORT)
+    receiver.bind(destination)
+    # The searches for these addresses would take 50 s.
+    for index in range(2500):
+        scanner.sendto(bytes(200), (f"fc00:0:1:{index:x}::1", PORT))
+        if index % 50 == 49:
+            wait_until(lambda: router.get_counter("captured_packets") > index, 10)
+    sender.sendto(b"first", destination)
+    assert select.select([receiver], [], [], 3)[0] and receiver.recv(5) == b"first"
+    warnings = [line for line in router.run_ventoctl("doctor").stdout.splitlines() if "lookups" in line]
+    assert warnings and all(f"mostly for {scanner_address}" in line for line in warnings)

@@ -312,6 +312,10 @@ DirectoryOutput Directory::poll() {
   publisher_.poll();
   recovery_.poll();
   move_notifier_.poll();
+  for (const auto& [prefix, locator] : endpoint_.output.correspondents) {
+    if (const std::optional<StableId> id = parse_stable_id(prefix.address); id && locator)
+      locator_monitor_.handle_new_locator(*id);
+  }
   locator_monitor_.poll();
   resolver_.poll();
   endpoint_.counters.search_count += endpoint_.searches.size();
@@ -333,7 +337,8 @@ Instant Directory::get_next_deadline() const {
 }
 
 DirectoryStatus Directory::get_status() const {
-  return {store_.get_record_count(), resolver_.list_correspondents().size(), endpoint_.counters};
+  return {store_.get_record_count(), resolver_.list_correspondents().size(), endpoint_.counters,
+          endpoint_.overloads.describe_overloads(context_.now)};
 }
 
 }  // namespace vento

@@ -17,6 +17,7 @@ struct DirectoryStatus {
   std::size_t stored_record_count = 0;
   std::size_t correspondent_count = 0;
   DirectoryCounters counters;
+  std::vector<std::string> overloads;
 };
 
 class Directory {

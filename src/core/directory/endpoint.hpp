@@ -4,6 +4,7 @@
 #include "directory/limits.hpp"
 #include "directory/messages.hpp"
 #include "directory/output.hpp"
+#include "directory/overload_log.hpp"
 
 namespace vento {
 
@@ -20,6 +21,7 @@ struct DirectoryEndpoint {
   PairwiseKeys keys{signer};
   DirectoryOutput output;
   DirectoryCounters counters;
+  OverloadLog overloads;
   /// Queries to send to the replicas.
   std::vector<Query> searches;
   /// For the LookupForwarder.

@@ -1,9 +1,8 @@
-// A queue that serves its clients in turn, and the items of each client in order of arrival.
+// A queue that serves its clients in turn, and the items of each client by rank and then in order of arrival.
 #pragma once
 
 #include <algorithm>
 #include <cstdint>
-#include <list>
 #include <map>
 #include <variant>
 
@@ -18,30 +17,30 @@ class FairQueue {
     Value value;
   };
 
-  /// Appends `value`, unless `key` is queued. Returns the queued value.
-  Value& try_push(const Client& client, const Key& key, Value value = {}) {
+  /// Adds `value`, unless `key` is queued. Returns the queued value. A lower `rank` is served first.
+  Value& try_push(const Client& client, const Key& key, Value value = {}, int rank = 0) {
     const auto [position, is_new] = positions_.try_emplace(key);
     if (is_new) {
       const auto queue = queues_.try_emplace(client).first;
-      position->second = {queue, queue->second.insert(queue->second.end(), {key, std::move(value)})};
+      position->second = {queue, queue->second.emplace(rank, Item{key, std::move(value)})};
     }
-    return position->second.item->value;
+    return position->second.item->second.value;
   }
 
   void erase(const Key& key) {
     if (positions_.contains(key)) extract(key);
   }
 
-  /// Removes the oldest item of the next client. The queue must not be empty.
+  /// Removes the first item of the next client. The queue must not be empty.
   Item pop_next() {
     auto queue = queues_.upper_bound(last_client_);
     if (queue == queues_.end()) queue = queues_.begin();
     last_client_ = queue->first;
-    return extract(queue->second.front().key);
+    return extract(queue->second.begin()->second.key);
   }
 
-  /// Removes the oldest item of the client that has the most. The queue must not be empty.
-  Item pop_excess() { return extract(queues_.at(find_largest_client()).front().key); }
+  /// Removes the first item of the client that has the most. The queue must not be empty.
+  Item pop_excess() { return extract(queues_.at(find_largest_client()).begin()->second.key); }
 
   /// The queue must not be empty.
   [[nodiscard]] const Client& find_largest_client() const {
@@ -57,16 +56,16 @@ class FairQueue {
   [[nodiscard]] bool empty() const { return positions_.empty(); }
 
  private:
-  using Queues = std::map<Client, std::list<Item>>;
+  using Queues = std::map<Client, std::multimap<int, Item>>;
 
   struct Position {
     typename Queues::iterator queue;
-    typename std::list<Item>::iterator item;
+    typename std::multimap<int, Item>::iterator item;
   };
 
   Item extract(const Key& key) {
     const Position position = positions_.extract(key).mapped();
-    Item item = std::move(*position.item);
+    Item item = std::move(position.item->second);
     position.queue->second.erase(position.item);
     if (position.queue->second.empty()) queues_.erase(position.queue);
     return item;

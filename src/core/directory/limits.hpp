@@ -72,11 +72,15 @@ inline constexpr Duration kLocatorCheckInterval = 1s;
 inline constexpr Duration kCorrespondentLifetime = 120s;
 /// A kernel route is removed after this time. If it is still in use, the next packet restores it.
 inline constexpr Duration kTunnelRouteLifetime = 120s;
-inline constexpr std::size_t kMaxCorrespondents = 4096;
+inline constexpr std::size_t kMaxCorrespondents = 8192;
+/// Of those, the addresses that have never answered. A further one replaces the oldest of the largest client.
+inline constexpr std::size_t kMaxUnresolvedAddresses = 2048;
+/// A client with more of those, or with more searches that wait for kSearchRate, overloads the directory.
+inline constexpr std::size_t kMaxOrdinaryLookupCount = 64;
 /// An older user packet is not delivered, whether it has waited for a lookup or for a stalled daemon.
 inline constexpr Duration kMaxPacketAge = kLookupTimeout;
 inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;
-inline constexpr std::size_t kMaxBufferedBytes = 256 << 10;
+inline constexpr std::size_t kMaxBufferedBytes = 320 << 10;
 /// A full buffer drops packets of this age before a new one. A burst thus keeps its start, and a flow resumes
 /// without a gap.
 inline constexpr Duration kMinBufferTime = 500ms;

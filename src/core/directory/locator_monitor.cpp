@@ -1,6 +1,11 @@
 #include "directory/locator_monitor.hpp"
 
 namespace vento {
+namespace {
+
+bool is_withdrawn(const ForwardingEntry& entry) { return entry.expiry != kNever && !entry.is_inherited; }
+
+}  // namespace
 
 // The entries are sorted by prefix, so the longest match is the last one that does not follow `locator`.
 const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv6Address& locator) {
@@ -10,7 +15,7 @@ const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv
                                             [](const ForwardingEntry& entry) { return entry.route.prefix; });
   const auto match =
       std::find_if(std::reverse_iterator(end), entries.rend(), [&](const ForwardingEntry& entry) {
-        return entry.route.prefix.contains(prefix) && (entry.expiry == kNever || entry.is_inherited);
+        return entry.route.prefix.contains(prefix) && !is_withdrawn(entry);
       });
   const bool has_next_hop = match != entries.rend() && kLocatorSpace.contains(match->route.prefix) &&
                             match->route.interface_index != 0;
@@ -21,6 +26,11 @@ void LocatorMonitor::handle_route_change() {
   if (!resolver_.is_empty()) next_check_ = std::min(next_check_, context_.now + kLocatorCheckInterval);
 }
 
+void LocatorMonitor::handle_new_locator(StableId id) {
+  unchecked_ids_.insert(id);
+  handle_route_change();
+}
+
 bool LocatorMonitor::is_premature(const LocatorRecord& record) const {
   const std::optional<Ipv6Address> locator = resolver_.find_locator(record.get_owner());
   return locator && has_next_hop(*locator) && !has_next_hop(record.locator);
@@ -29,13 +39,23 @@ bool LocatorMonitor::is_premature(const LocatorRecord& record) const {
 void LocatorMonitor::poll() {
   if (context_.now < next_check_) return;
   next_check_ = kNever;
-  for (const StableId id : resolver_.list_correspondents()) {
-    if (has_next_hop(*resolver_.find_locator(id))) {
+  std::vector<std::pair<Ipv6Prefix, bool>> routes;
+  for (const ForwardingEntry& entry : kernel_table_.get_entries()) {
+    if (!is_withdrawn(entry)) routes.emplace_back(entry.route.prefix, entry.route.interface_index != 0);
+  }
+  std::vector<StableId> ids(unchecked_ids_.begin(), unchecked_ids_.end());
+  if (routes != checked_routes_) ids = resolver_.list_correspondents();
+  checked_routes_ = std::move(routes);
+  unchecked_ids_.clear();
+  for (const StableId id : ids) {
+    const std::optional<Ipv6Address> locator = resolver_.find_locator(id);
+    if (!locator) continue;
+    if (has_next_hop(*locator)) {
       resolver_.handle_routed_locator(id);
       continue;
     }
     resolver_.handle_unreachable_locator(id);
-    next_check_ = context_.now + kLocatorCheckInterval;
+    handle_new_locator(id);
   }
 }
 

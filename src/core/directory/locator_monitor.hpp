@@ -17,6 +17,8 @@ class LocatorMonitor {
 
   /// Call whenever the routes may have changed.
   void handle_route_change();
+  /// Call when the correspondent `id` has a new locator.
+  void handle_new_locator(StableId id);
   void poll();
 
   /// Returns whether `record` would replace a locator that has a route with one that has none yet.
@@ -32,6 +34,10 @@ class LocatorMonitor {
   const KernelTable& kernel_table_;
   Resolver& resolver_;
   Instant next_check_ = kNever;
+  /// The prefixes of the kernel table at the last check, and whether each had a next hop.
+  std::vector<std::pair<Ipv6Prefix, bool>> checked_routes_;
+  /// While those stay the same, only these correspondents need a check. Includes those without a route.
+  std::set<StableId> unchecked_ids_;
 };
 
 }  // namespace vento

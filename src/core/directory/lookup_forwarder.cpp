@@ -127,10 +127,13 @@ void LookupForwarder::limit_queue(LinkQueue& queue) {
   std::size_t total_count = 0;
   for (const auto& [neighbor, other] : queues_) total_count += other.get_item_count();
   if (queue.get_item_count() <= kMaxItemsPerLink && total_count <= kMaxItemCount) return;
+  constexpr std::string_view kDescription = "the queue of lookups for a link is full";
   if (queue.searches.size() >= queue.datagrams.size()) {
-    queue.searches.pop_excess();
+    const StableId requester = queue.searches.pop_excess().value.search.query.requester;
+    endpoint_.overloads.record_overload(context_.now, kDescription, get_stable_address(requester));
   } else {
-    queue.datagrams.pop_excess();
+    endpoint_.overloads.record_overload(context_.now, kDescription,
+                                        queue.datagrams.pop_excess().value.locator);
   }
 }
 

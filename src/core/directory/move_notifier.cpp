@@ -14,9 +14,10 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
   max_hold_ = has_changed_network ? kMaxMergeDrainHold : kMaxDrainHold;
   move_uptime_ = endpoint_.signer.get_uptime(context_.now);
   pending_.clear();
+  send_times_.clear();
+  flight_ends_.clear();
   for (const StableId id : resolver_.list_correspondents()) add_correspondent(id, context_.now);
   pacer_ = {context_.now, mover_count, std::ssize(pending_)};
-  next_id_ = 0;
   expiry_ = kNever;
   window_size_ = kInitialUpdateWindow;
   update_drain_hold();
@@ -25,7 +26,17 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
 void MoveNotifier::add_correspondent(StableId id, Instant start_time) {
   if (is_full()) return;
   next_batch_ = std::min(get_next_deadline(), start_time);
-  pending_.try_emplace(id, PendingUpdate{start_time});
+  if (pending_
+          .try_emplace(id,
+                       PendingUpdate{.send_time = start_time, .is_responsive = resolver_.is_responsive(id)})
+          .second)
+    send_times_.emplace(start_time, id);
+}
+
+MoveNotifier::Updates::iterator MoveNotifier::erase_update(Updates::iterator update) {
+  send_times_.erase({update->second.send_time, update->first});
+  flight_ends_.erase({update->second.flight_end, update->first});
+  return pending_.erase(update);
 }
 
 void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
@@ -36,16 +47,18 @@ void MoveNotifier::handle_answer(StableId id, Duration timestamp) {
 void MoveNotifier::handle_acknowledgment(const UpdateAcknowledgment& acknowledgment) {
   const LocatorRecord& record = endpoint_.signer.get_record();
   if (acknowledgment.incarnation != record.incarnation || acknowledgment.sequence != record.sequence) return;
-  const auto update = pending_.extract(acknowledgment.sender);
-  if (!update) return;
-  const Instant unqueued_start = context_.now - resolver_.get_round_trip(update.key());
-  if (update.mapped().sent_count > 0) {
-    pacer_.record_acknowledgment(context_.now, unqueued_start - update.mapped().last_send_time,
-                                 unqueued_start - update.mapped().start_time);
+  const auto found = pending_.find(acknowledgment.sender);
+  if (found == pending_.end()) return;
+  const PendingUpdate update = found->second;
+  erase_update(found);
+  const Instant unqueued_start = context_.now - resolver_.get_round_trip(acknowledgment.sender);
+  if (update.sent_count > 0) {
+    pacer_.record_acknowledgment(context_.now, unqueued_start - update.last_send_time,
+                                 unqueued_start - update.start_time);
   }
   const Instant earliest_start = unqueued_start - kMaxUpdateQueueDelay;
-  window_size_ = update.mapped().start_time >= earliest_start ? window_size_ + 1
-                                                              : std::max(window_size_ - 1, kMinUpdateWindow);
+  window_size_ =
+      update.start_time >= earliest_start ? window_size_ + 1 : std::max(window_size_ - 1, kMinUpdateWindow);
   next_batch_ = std::min(next_batch_, context_.now + kBatchInterval);
   if (pending_.empty()) update_drain_hold();
 }
@@ -69,14 +82,24 @@ Instant MoveNotifier::get_hold_end(StableId id, const PendingUpdate& update) con
 
 void MoveNotifier::update_drain_hold() {
   const Instant previous_end = std::exchange(drain_hold_end_, {});
-  for (auto& [id, update] : pending_) {
+  const Instant limit = context_.start_time + move_uptime_ + kMaxTotalDrainHold;
+  // Usually the first update already holds the drain until the limit.
+  for (auto entry = pending_.begin();
+       entry != pending_.end() && context_.now < limit && drain_hold_end_ < limit;) {
+    auto& [id, update] = *entry;
+    if (!resolver_.find_locator(id)) {
+      entry = erase_update(entry);
+      continue;
+    }
     update.is_responsive |= resolver_.is_responsive(id);
     drain_hold_end_ = std::max(drain_hold_end_, get_hold_end(id, update));
+    ++entry;
   }
   if (previous_end > std::max(drain_hold_end_, context_.now)) context_.request_pass();
 }
 
 void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update) {
+  update.is_responsive |= resolver_.is_responsive(id);
   DirectMessage message;
   // The receiver may have lost the pairwise key in a restart, so repetitions are signed.
   if (update.sent_count == 0 && endpoint_.keys.has_key(id)) {
@@ -124,26 +147,27 @@ void MoveNotifier::send_update(StableId id, const Ipv6Address& locator, PendingU
 }
 
 void MoveNotifier::send_batch() {
-  const auto is_in_flight = [this](const auto& entry) { return context_.now < entry.second.flight_end; };
-  auto flight_count = static_cast<std::size_t>(std::ranges::count_if(pending_, is_in_flight));
-  auto entry = pending_.lower_bound(next_id_);
-  int sent_count = 0;
-  for (std::size_t index = 0; index < pending_.size() && sent_count < kBatchSize; ++index, ++entry) {
-    if (entry == pending_.end()) entry = pending_.begin();
+  flight_ends_.erase(flight_ends_.begin(), flight_ends_.upper_bound({context_.now, ~StableId{}}));
+  const auto get_send_time = [this] {
+    const bool can_send = !send_times_.empty() && flight_ends_.size() < window_size_;
+    return can_send ? std::max(send_times_.begin()->first, pacer_.get_release_time()) : kNever;
+  };
+  for (int count = 0; count < kBatchSize && get_send_time() <= context_.now; ++count) {
+    const auto entry = pending_.find(send_times_.begin()->second);
     auto& [id, update] = *entry;
-    if (context_.now < update.send_time) continue;
-    if (flight_count >= window_size_ || context_.now < pacer_.get_release_time()) break;
-    if (!is_in_flight(*entry)) ++flight_count;
-    ++sent_count;
-    next_id_ = id + 1;
-    send_update(id, *resolver_.find_locator(id), update);
+    const std::optional<Ipv6Address> locator = resolver_.find_locator(id);
+    if (!locator) {
+      erase_update(entry);
+      continue;
+    }
+    send_times_.erase(send_times_.begin());
+    flight_ends_.erase({update.flight_end, id});
+    send_update(id, *locator, update);
+    send_times_.emplace(update.send_time, id);
+    flight_ends_.emplace(update.flight_end, id);
   }
-  Instant due_time = kNever;
-  for (const auto& item : pending_) {
-    if (flight_count < window_size_)
-      due_time = std::min(due_time, std::max(item.second.send_time, pacer_.get_release_time()));
-    if (is_in_flight(item)) due_time = std::min(due_time, item.second.flight_end);
-  }
+  const Instant due_time =
+      std::min(get_send_time(), flight_ends_.empty() ? kNever : flight_ends_.begin()->first);
   next_batch_ = std::max(due_time, context_.now + kBatchInterval);
 }
 
@@ -152,13 +176,14 @@ void MoveNotifier::handle_relocation(StableId id) {
   const auto found = pending_.find(id);
   if (found == pending_.end() || found->second.sent_count <= 1) return;
   found->second.relocation_end = context_.now + kMaxDrainHold;
+  send_times_.erase({found->second.send_time, id});
   next_batch_ = found->second.send_time = context_.now;
+  send_times_.emplace(context_.now, id);
 }
 
 void MoveNotifier::poll() {
   for (const StableId id : std::exchange(endpoint_.relocated_ids, {})) handle_relocation(id);
   if (context_.now < get_next_deadline()) return;
-  std::erase_if(pending_, [this](const auto& entry) { return !resolver_.find_locator(entry.first); });
   send_batch();
   update_drain_hold();
 }

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "directory/resolver.hpp"
 #include "directory/update_pacer.hpp"
@@ -48,6 +49,9 @@ class MoveNotifier {
     int sent_count = 0;
   };
 
+  using Updates = std::map<StableId, PendingUpdate>;
+
+  Updates::iterator erase_update(Updates::iterator update);
   void handle_relocation(StableId id);
   void send_update(StableId id, const Ipv6Address& locator, PendingUpdate& update);
   void send_batch();
@@ -57,9 +61,10 @@ class MoveNotifier {
   DirectoryEndpoint& endpoint_;
   Context& context_;
   Resolver& resolver_;
-  std::map<StableId, PendingUpdate> pending_;
-  /// The next batch starts at this ID.
-  StableId next_id_ = 0;
+  Updates pending_;
+  /// The `send_time` of each pending update, and the `flight_end` of those in flight.
+  std::set<std::pair<Instant, StableId>> send_times_;
+  std::set<std::pair<Instant, StableId>> flight_ends_;
   Instant next_batch_{};
   Instant drain_hold_end_{};
   /// The deadline of a locator that expires within kUnspacedUpdatePeriod, if there is one.

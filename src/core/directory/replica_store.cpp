@@ -56,7 +56,10 @@ void ReplicaStore::store_record(Publication publication, const std::vector<const
     }
   }
   if (entries_.count(owner) >= kMaxRecordsPerOwner) entries_.erase(entries_.lower_bound(owner));
-  if (entries_.size() >= kMaxStoredRecords) return;
+  if (entries_.size() >= kMaxStoredRecords) {
+    endpoint_.overloads.record_overload(endpoint_.context.now, "the table of other routers' records is full");
+    return;
+  }
 
   // A node outside the group may fail to return the record to it.
   if (const std::uint64_t token = std::exchange(publication.token, 0); token != 0 && !replicas.empty())

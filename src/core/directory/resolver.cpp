@@ -1,5 +1,6 @@
 #include "directory/resolver.hpp"
 
+#include "base/fair_share.hpp"
 #include "directory/user_packet.hpp"
 
 namespace vento {
@@ -36,12 +37,13 @@ bool Resolver::adopt_correspondent(StableId id, const Ipv6Address& locator) {
   if (std::exchange(entry->is_stored, true) || find_locator(id)) return true;
   entry->claimed_locator = locator;
   entry->expiry = entry->claim_expiry = context_.now + kCorrespondentLifetime;
-  has_reached(entry->expiry);
+  schedule_poll(*entry, entry->expiry);
   return true;
 }
 
 void Resolver::store_correspondent(StableId id) {
   entries_.at(id).is_stored = true;
+  unresolved_ids_.erase(id);
   endpoint_.output.correspondents[get_stable_prefix(id)] = find_locator(id);
 }
 
@@ -49,7 +51,7 @@ void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
   const std::optional<StableId> id = parse_destination(packet);
   if (!id) return;
   ++endpoint_.counters.captured_packet_count;
-  Entry* entry = request_entry(*id);
+  Entry* entry = request_entry(*id, parse_source(packet));
   if (entry == nullptr || (!entry->locator && !entry->lookup)) {
     reject_packet(packet);
   } else if (entry->locator) {
@@ -61,13 +63,20 @@ void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
 }
 
 void Resolver::buffer_packet(Entry& entry, ByteSpan packet, Duration age) {
-  const auto is_full = [&] {
-    return entry.packets.size() >= kMaxBufferedPacketsPerLookup ||
-           buffered_size_ + packet.size() > kMaxBufferedBytes;
+  const Ipv6Address source = parse_source(packet);
+  const auto exceeds_share = [&] {
+    const auto share = buffered_sizes_.find(source);
+    return !is_within_fair_share(share == buffered_sizes_.end() ? 0 : share->second,
+                                 buffered_size_ + packet.size(), kMaxBufferedBytes);
   };
+  const auto is_full = [&] {
+    return entry.packets.size() >= kMaxBufferedPacketsPerLookup || exceeds_share();
+  };
+  if (exceeds_share())
+    endpoint_.overloads.record_overload(context_.now, "the buffer of first packets is full", source);
   while (is_full() && !entry.packets.empty() &&
          entry.packets.front().expiry - kMaxPacketAge + kMinBufferTime <= context_.now) {
-    buffered_size_ -= entry.packets.front().content.size();
+    release_buffer(entry.packets.front().content);
     entry.packets.erase(entry.packets.begin());
     ++endpoint_.counters.dropped_packet_count;
   }
@@ -77,6 +86,14 @@ void Resolver::buffer_packet(Entry& entry, ByteSpan packet, Duration age) {
   }
   entry.packets.push_back({{packet.begin(), packet.end()}, context_.now - age + kMaxPacketAge});
   buffered_size_ += packet.size();
+  buffered_sizes_[source] += packet.size();
+}
+
+void Resolver::release_buffer(ByteSpan packet) {
+  buffered_size_ -= packet.size();
+  const auto share = buffered_sizes_.find(parse_source(packet));
+  share->second -= packet.size();
+  if (share->second == 0) buffered_sizes_.erase(share);
 }
 
 bool Resolver::is_answered(const Entry& entry, const Query& query) const {
@@ -102,6 +119,9 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
   if (!entry.is_stored) store_correspondent(query.requester);
   if (entry.incarnation == query.requester_incarnation && entry.locator == query.requester_locator) {
     entry.expiry = context_.now + kCorrespondentLifetime;
+    // One end's confirmations serve both.
+    if (query.is_confirmation && query.attempt == 0)
+      entry.next_confirmation = context_.now + get_confirm_interval(entry, false) * 3 / 2;
     return std::nullopt;
   }
   // The round trip was that of another incarnation, at another locator.
@@ -237,7 +257,7 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
     entry.lookup->successor = std::make_unique<Answer>(verified);
     const bool is_clone = verified.start_time < entry.proof_time;
     entry.lookup->succession_time = query_time + (is_clone ? kLookupTimeout : entry.succession_delay);
-    next_deadline_ = std::min(next_deadline_, entry.lookup->succession_time);
+    schedule_poll(entry, entry.lookup->succession_time);
   }
 }
 
@@ -258,7 +278,8 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
         context_.now +
         std::min(kTentativeAnswerDelay + kTentativeRoundTripCount * round_trip, kMaxTentativeAnswerDelay);
     // The first attempt may have gone only to the sender of `answer`.
-    next_deadline_ = lookup.next_attempt = context_.now;
+    lookup.next_attempt = context_.now;
+    schedule_poll(entry, context_.now);
   } else if (waiting->record.incarnation == answer.record.incarnation &&
              waiting->record.sequence > answer.record.sequence) {
     return;
@@ -266,18 +287,21 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
   lookup.successor = std::make_unique<Answer>(answer);
 }
 
+Duration Resolver::get_confirm_interval(const Entry& entry, bool is_first) {
+  const Duration min_interval = entry.is_behind_slow_link ? kMaxConfirmInterval : kConfirmInterval;
+  return std::clamp(kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
+                    is_first ? kFirstConfirmInterval : min_interval, kMaxConfirmInterval);
+}
+
 void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
-  entry.lookup.reset();
+  end_lookup(entry);
   entry.failure_backoff.reset();
   entry.round_trip = answer.round_trip.value_or(entry.round_trip);
   entry.incarnation_start_time = answer.start_time;
   entry.proof_time = answer.query_time;
   entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
-  Duration min_interval = entry.is_behind_slow_link ? kMaxConfirmInterval : kConfirmInterval;
-  if (answer.record.incarnation != entry.incarnation) min_interval = kFirstConfirmInterval;
-  entry.next_confirmation = context_.now + context_.random.add_jitter(std::clamp(
-                                               kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
-                                               min_interval, kMaxConfirmInterval));
+  entry.next_confirmation = context_.now + context_.random.add_jitter(get_confirm_interval(
+                                               entry, answer.record.incarnation != entry.incarnation));
   entry.expiry = context_.now + kCorrespondentLifetime;
   accept_record(id, entry, answer.record);
 }
@@ -313,7 +337,7 @@ void Resolver::handle_yield(Entry& entry) {
   } else {
     Instant& succession_time = entry.lookup->succession_time;
     succession_time = std::min(succession_time, context_.now + entry.succession_delay);
-    next_deadline_ = std::min(next_deadline_, succession_time);
+    schedule_poll(entry, succession_time);
   }
 }
 
@@ -346,14 +370,14 @@ void Resolver::install_route(StableId id, Entry& entry) {
   endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
   if (entry.route_expiry != kNever) return;
   entry.route_expiry = context_.now + kTunnelRouteLifetime;
-  next_deadline_ = std::min(next_deadline_, entry.next_confirmation);
+  schedule_poll(entry, entry.next_confirmation);
 }
 
 Resolution Resolver::resolve_id(StableId id) {
   using State = Resolution::State;
   if (id == endpoint_.signer.get_id() && endpoint_.signer.has_locator())
     return {State::kResolved, endpoint_.signer.get_record().locator};
-  const Entry* entry = request_entry(id);
+  const Entry* entry = request_entry(id, {});
   if (entry != nullptr && entry->locator) return {State::kResolved, *entry->locator};
   return {entry != nullptr && entry->lookup ? State::kPending : State::kUnknown};
 }
@@ -374,7 +398,7 @@ void Resolver::handle_unreachable_locator(StableId id) {
   Instant& due_time = entry.lookup ? entry.lookup->next_attempt : entry.next_confirmation;
   due_time = std::min(
       due_time, entry.query_time + std::max(kUnreachableQueryInterval, to_retry_timeout(entry.round_trip)));
-  next_deadline_ = std::min(next_deadline_, due_time);
+  schedule_poll(entry, due_time);
 }
 
 bool Resolver::contact_correspondent(const Correspondent& correspondent, Instant start_time) {
@@ -402,7 +426,8 @@ bool Resolver::restart_lookups() {
     // Attempt 0 would go only to the hint.
     entry.query_count = std::max<std::uint8_t>(entry.query_count, 1);
     entry.lookup->attempt_count = 0;
-    entry.lookup->next_attempt = next_deadline_ = context_.now;
+    entry.lookup->next_attempt = context_.now;
+    schedule_poll(entry, context_.now);
     has_restarted = true;
   }
   return has_restarted;
@@ -417,33 +442,47 @@ Resolver::Entry* Resolver::find_or_add_entry(StableId id) {
   if (id == endpoint_.signer.get_id()) return nullptr;
   if (const auto found = entries_.find(id); found != entries_.end()) return &found->second;
   if (entries_.size() >= kMaxCorrespondents) {
+    endpoint_.overloads.record_overload(context_.now, "the table of correspondents is full");
     // Unproven entries go first, so that a scan of the stable space cannot displace correspondents.
     const auto victim = std::ranges::min_element(entries_, {}, [](const auto& item) {
       return std::tuple(item.second.route_expiry != kNever, item.second.locator.has_value(),
                         item.second.expiry);
     });
     if (victim->second.route_expiry != kNever) return nullptr;
-    endpoint_.counters.dropped_packet_count += take_packets(victim->second).size();
-    erase_entry(victim);
+    erase_entry(victim->second);
   }
   endpoint_.keys.retain_key(id);
   Entry& entry = entries_[id];
+  entry.id = id;
   entry.expiry = context_.now;
   return &entry;
 }
 
-std::map<StableId, Resolver::Entry>::iterator Resolver::erase_entry(
-    std::map<StableId, Entry>::iterator entry) {
-  if (entry->second.is_stored)
-    endpoint_.output.correspondents[get_stable_prefix(entry->first)] = std::nullopt;
-  endpoint_.keys.release_key(entry->first);
-  return entries_.erase(entry);
+void Resolver::erase_entry(Entry& entry) {
+  const StableId id = entry.id;
+  endpoint_.counters.dropped_packet_count += take_packets(entry).size();
+  if (entry.is_stored) endpoint_.output.correspondents[get_stable_prefix(id)] = std::nullopt;
+  endpoint_.keys.release_key(id);
+  timers_.erase({entry.poll_time, id});
+  unresolved_ids_.erase(id);
+  pending_searches_.erase(id);
+  entries_.erase(id);
 }
 
-Resolver::Entry* Resolver::request_entry(StableId id) {
+Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client) {
+  const bool is_new = !entries_.contains(id);
+  if (is_new && unresolved_ids_.size() >= kMaxUnresolvedAddresses) {
+    Entry& victim = entries_.at(unresolved_ids_.pop_excess().key);
+    endpoint_.overloads.record_overload(context_.now, "the table of unresolved addresses is full",
+                                        victim.client);
+    erase_entry(victim);
+  }
   Entry* entry = find_or_add_entry(id);
-  if (entry != nullptr && !entry->locator && (entry->lookup || context_.now >= entry->next_confirmation))
-    start_lookup(*entry, entry->lookup ? entry->lookup->hint : std::nullopt);
+  if (entry == nullptr || entry->locator || (!entry->lookup && context_.now < entry->next_confirmation))
+    return entry;
+  if (is_new) unresolved_ids_.try_push(client, id);
+  if (!entry->lookup) entry->client = client;
+  start_lookup(*entry, entry->lookup ? entry->lookup->hint : std::nullopt);
   return entry;
 }
 
@@ -471,7 +510,7 @@ void Resolver::start_lookup(Entry& entry, std::optional<Ipv6Address> hint, Urgen
     lookup.next_attempt =
         has_new_hint ? context_.now : std::min(lookup.next_attempt, context_.now + retry_interval);
   }
-  next_deadline_ = std::min(next_deadline_, lookup.next_attempt);
+  schedule_poll(entry, lookup.next_attempt);
 }
 
 std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
@@ -484,12 +523,15 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
     if (entry.locator && entry.locator != lookup.hint) endpoint_.send_query(*entry.locator, *query);
     // A requester that has left its hint reports its new locator itself.
     const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
-    if (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) pending_searches_[id] = *query;
+    if (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) {
+      entry.postponed_search = std::make_unique<Query>(*query);
+      queue_search(entry);
+    }
   }
   lookup.next_attempt =
       context_.now + lookup.retry_interval *
                          std::max(lookup.attempt_count - (lookup.urgency == Urgency::kUrgent ? 1 : 0), 1);
-  has_reached(lookup.next_attempt);
+  schedule_poll(entry, lookup.next_attempt);
   return query;
 }
 
@@ -498,43 +540,51 @@ void Resolver::send_query(StableId id, Entry& entry) {
   if (query && entry.lookup->hint) endpoint_.send_query(*entry.lookup->hint, *query);
 }
 
-// Owners that are known to be silent share the tokens that the other lookups leave.
+// Owners that are known to be silent share the tokens that the other lookups of their client leave.
+void Resolver::queue_search(Entry& entry) {
+  if (entry.postponed_search->attempt > 1 && !pending_searches_.contains(entry.id) &&
+      !has_reached(entry, entry.search_time + search_interval_))
+    return;
+  pending_searches_.try_push(entry.client, entry.id, {}, entry.is_silent ? 1 : 0) =
+      *std::exchange(entry.postponed_search, nullptr);
+}
+
 void Resolver::send_searches() {
-  if (pending_searches_.empty() || !has_reached(search_limiter_.get_next_token_time())) return;
-  std::vector<std::tuple<bool, Instant, StableId>> ranks;
-  std::erase_if(pending_searches_, [&](const auto& search) {
-    const auto found = entries_.find(search.first);
-    if (found == entries_.end() || !found->second.lookup) return true;
-    if (search.second.attempt <= 1 || has_reached(found->second.search_time + search_interval_))
-      ranks.emplace_back(found->second.is_silent, found->second.search_time, search.first);
-    return false;
-  });
-  std::ranges::sort(ranks);
-  for (const auto& [is_silent, search_time, id] : ranks) {
-    if (!has_reached(search_limiter_.get_next_token_time())) return;
+  while (!pending_searches_.empty() && context_.now >= search_limiter_.get_next_token_time()) {
+    auto [id, query] = pending_searches_.pop_next();
+    Entry& entry = entries_.at(id);
     search_limiter_.take_token(context_.now);
-    entries_.at(id).search_time = context_.now;
-    endpoint_.searches.push_back(pending_searches_.extract(id).mapped());
+    entry.search_time = context_.now;
+    endpoint_.searches.push_back(query);
+    if (pending_searches_.count_items(entry.client) > kMaxOrdinaryLookupCount &&
+        context_.now < search_limiter_.get_next_token_time())
+      endpoint_.overloads.record_overload(context_.now, "searches wait for their rate limit", entry.client);
   }
+}
+
+void Resolver::end_lookup(Entry& entry) {
+  entry.lookup.reset();
+  entry.postponed_search.reset();
+  pending_searches_.erase(entry.id);
 }
 
 void Resolver::send_final_confirmation(StableId id, Entry& entry) {
   const Duration interval = std::max(kLookupRetryInterval, to_retry_timeout(entry.round_trip));
   const Instant due_time = std::max({entry.expiry - kFinalConfirmPeriod, entry.query_time + interval,
                                      confirmation_limiter_.get_next_token_time()});
-  if (!entry.locator || !is_routed(id) || !has_reached(due_time)) return;
+  if (!entry.locator || !is_routed(id) || !has_reached(entry, due_time)) return;
   confirmation_limiter_.take_token(context_.now);
   if (!entry.lookup) start_lookup(entry, entry.locator, Urgency::kBackground);
   entry.query_time = context_.now;
   endpoint_.send_query(*entry.locator, make_query(id, entry, entry.query_count++));
-  has_reached(context_.now + interval);
+  schedule_poll(entry, context_.now + interval);
 }
 
 // A proven locator outlives a failed confirmation: the kernel of a stopped daemon still delivers packets.
 void Resolver::fail_lookup(Entry& entry) {
   ++endpoint_.counters.failed_lookup_count;
   entry.is_silent = true;
-  entry.lookup.reset();
+  end_lookup(entry);
   entry.next_confirmation = context_.now + entry.failure_backoff.take_interval();
   if (!entry.locator) {
     entry.next_confirmation = context_.now + kNegativeCacheLifetime;
@@ -544,46 +594,62 @@ void Resolver::fail_lookup(Entry& entry) {
 }
 
 std::vector<Resolver::BufferedPacket> Resolver::take_packets(Entry& entry) {
-  for (const BufferedPacket& packet : entry.packets) buffered_size_ -= packet.content.size();
+  for (const BufferedPacket& packet : entry.packets) release_buffer(packet.content);
   return std::exchange(entry.packets, {});
 }
 
 void Resolver::reject_packet(ByteSpan packet) {
   ++endpoint_.counters.dropped_packet_count;
-  if (!error_limiter_.take_token(context_.now)) return;
+  const bool is_overloading = unresolved_ids_.count_items(parse_source(packet)) > kMaxOrdinaryLookupCount;
+  if (!(is_overloading ? overload_error_limiter_ : error_limiter_).take_token(context_.now)) return;
   Bytes error = make_unreachable_error(get_stable_address(endpoint_.signer.get_id()), packet);
   if (!error.empty()) endpoint_.output.packets.push_back(std::move(error));
 }
 
 void Resolver::poll() {
-  if (context_.now >= next_deadline_) {
-    next_deadline_ = kNever;
-    for (auto entry = entries_.begin(); entry != entries_.end();)
-      entry = poll_entry(entry->first, entry->second) ? std::next(entry) : erase_entry(entry);
+  std::vector<StableId> due_ids;
+  while (!timers_.empty() && timers_.begin()->first <= context_.now)
+    due_ids.push_back(timers_.extract(timers_.begin()).value().second);
+  for (const StableId id : due_ids) {
+    Entry& entry = entries_.at(id);
+    entry.poll_time = kNever;
+    if (!poll_entry(id, entry)) erase_entry(entry);
   }
   send_searches();
 }
 
 bool Resolver::poll_entry(StableId id, Entry& entry) {
   if (entry.lookup && entry.lookup->successor &&
-      has_reached(std::min(entry.lookup->succession_time, entry.lookup->deadline)))
+      has_reached(entry, std::min(entry.lookup->succession_time, entry.lookup->deadline)))
     accept_answer(id, entry, *std::exchange(entry.lookup->successor, nullptr));
-  if (entry.lookup && has_reached(entry.lookup->deadline)) fail_lookup(entry);
-  const bool has_expired = !entry.lookup && has_reached(entry.expiry);
-  if (entry.route_expiry != kNever && (has_expired || has_reached(entry.route_expiry))) {
+  if (entry.lookup && has_reached(entry, entry.lookup->deadline)) fail_lookup(entry);
+  const bool has_expired = !entry.lookup && has_reached(entry, entry.expiry);
+  if (entry.route_expiry != kNever && (has_expired || has_reached(entry, entry.route_expiry))) {
     entry.route_expiry = kNever;
     endpoint_.output.routes[get_stable_prefix(id)] = std::nullopt;
   }
-  if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry.next_confirmation))
+  if (entry.route_expiry != kNever && !entry.lookup && has_reached(entry, entry.next_confirmation))
     start_lookup(entry, entry.locator, Urgency::kBackground);
-  if (entry.lookup && has_reached(entry.lookup->next_attempt)) send_query(id, entry);
+  if (entry.lookup && has_reached(entry, entry.lookup->next_attempt)) send_query(id, entry);
+  if (entry.postponed_search) queue_search(entry);
   if (entry.route_expiry != kNever && endpoint_.signer.has_locator()) send_final_confirmation(id, entry);
   return !has_expired;
 }
 
-bool Resolver::has_reached(Instant deadline) {
-  if (deadline > context_.now) next_deadline_ = std::min(next_deadline_, deadline);
+void Resolver::schedule_poll(Entry& entry, Instant time) {
+  if (time >= entry.poll_time) return;
+  timers_.erase({std::exchange(entry.poll_time, time), entry.id});
+  timers_.emplace(time, entry.id);
+}
+
+bool Resolver::has_reached(Entry& entry, Instant deadline) {
+  if (deadline > context_.now) schedule_poll(entry, deadline);
   return deadline <= context_.now;
+}
+
+Instant Resolver::get_next_deadline() const {
+  return std::min(timers_.empty() ? kNever : timers_.begin()->first,
+                  pending_searches_.empty() ? kNever : search_limiter_.get_next_token_time());
 }
 
 std::optional<Ipv6Address> Resolver::find_locator(StableId id) const {

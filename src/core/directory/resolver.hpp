@@ -7,11 +7,16 @@
 //
 // Of two incarnations that answer, the one that started first is used, because the other will replace its
 // key.
+//
+// The source of a packet is the client of its lookup. Clients share the searches, the buffer and the entries
+// without a locator, so a host that tries many absent addresses delays only its own lookups.
 #pragma once
 
 #include <memory>
+#include <set>
 
 #include "directory/endpoint.hpp"
+#include "directory/fair_queue.hpp"
 
 namespace vento {
 
@@ -60,7 +65,7 @@ class Resolver {
   void set_network_count(std::int64_t count);
   void poll();
 
-  [[nodiscard]] Instant get_next_deadline() const { return next_deadline_; }
+  [[nodiscard]] Instant get_next_deadline() const;
   /// Returns the proven locator of `id`, or else the one that it claims.
   [[nodiscard]] std::optional<Ipv6Address> find_locator(StableId id) const;
   /// Returns the locator from which the proven incarnation of `id` has queried, if that is not the proven
@@ -118,6 +123,11 @@ class Resolver {
 
   /// An entry with neither `locator` nor `lookup` caches a failure until `next_confirmation`.
   struct Entry {
+    StableId id = 0;
+    /// The time of its element in `timers_`, or kNever.
+    Instant poll_time = kNever;
+    /// The source of the packet that has started the latest lookup. Zero for the daemon itself.
+    Ipv6Address client{};
     std::optional<Ipv6Address> locator;
     /// 0 until an answer arrives.
     Incarnation incarnation = 0;
@@ -152,6 +162,8 @@ class Resolver {
     Instant expiry{};
     /// Of the latest search that was sent.
     Instant search_time{};
+    /// The latest attempt, until `search_interval_` has passed.
+    std::unique_ptr<Query> postponed_search;
     bool is_silent = false;
     bool is_stored = false;
     /// A query of this correspondent had Query::has_crossed_slow_link set.
@@ -163,9 +175,9 @@ class Resolver {
 
   /// Returns null if the cache is full of entries that are in use.
   Entry* find_or_add_entry(StableId id);
-  std::map<StableId, Entry>::iterator erase_entry(std::map<StableId, Entry>::iterator entry);
+  void erase_entry(Entry& entry);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
-  Entry* request_entry(StableId id);
+  Entry* request_entry(StableId id, const Ipv6Address& client);
   [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
   /// Stores what the requester claims, and returns the query for its proof if one is due.
@@ -177,36 +189,48 @@ class Resolver {
   /// Sends the next attempt to the replicas and the proven locator as needed, and returns it for the hint.
   std::optional<Query> start_attempt(StableId id, Entry& entry);
   void send_query(StableId id, Entry& entry);
+  void queue_search(Entry& entry);
   void send_searches();
   void send_final_confirmation(StableId id, Entry& entry);
   void buffer_packet(Entry& entry, ByteSpan packet, Duration age);
+  void end_lookup(Entry& entry);
   void fail_lookup(Entry& entry);
   /// Handles `answer` while no incarnation is proven.
   void handle_first_answer(StableId id, Entry& entry, const Answer& answer, bool is_tentative);
+  [[nodiscard]] static Duration get_confirm_interval(const Entry& entry, bool is_first);
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
   /// Call when a node has sent the record of the incarnation to which it has yielded the key.
   void handle_yield(Entry& entry);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
+  void release_buffer(ByteSpan packet);
   std::vector<BufferedPacket> take_packets(Entry& entry);
   void reject_packet(ByteSpan packet);
   /// Returns false if the entry has expired.
   bool poll_entry(StableId id, Entry& entry);
-  /// Returns whether `deadline` has passed. If it has not, poll runs when it does.
-  bool has_reached(Instant deadline);
+  /// Makes poll visit `entry` at `time` or earlier.
+  void schedule_poll(Entry& entry, Instant time);
+  /// Returns whether `deadline` has passed. If it has not, poll visits `entry` when it does.
+  bool has_reached(Entry& entry, Instant deadline);
 
   DirectoryEndpoint& endpoint_;
   Context& context_;
   std::map<StableId, Entry> entries_;
+  std::set<std::pair<Instant, StableId>> timers_;
+  /// The entries that a client has added, and whose owner has never sent a message.
+  FairQueue<Ipv6Address, StableId> unresolved_ids_;
+  /// In total, and by the source of the packets.
   std::size_t buffered_size_ = 0;
+  std::map<Ipv6Address, std::size_t> buffered_sizes_;
   RateLimiter search_limiter_ = kSearchRate;
   /// The latest attempt of each lookup that waits for `search_limiter_`.
-  std::map<StableId, Query> pending_searches_;
+  FairQueue<Ipv6Address, StableId, Query> pending_searches_;
   /// The least time between two searches for one owner.
   Duration search_interval_{};
   RateLimiter confirmation_limiter_ = kFinalConfirmRate;
   RateLimiter error_limiter_ = kErrorRate;
-  Instant next_deadline_ = kNever;
+  /// For the clients with over kMaxOrdinaryLookupCount unresolved addresses.
+  RateLimiter overload_error_limiter_ = kErrorRate;
 };
 
 }  // namespace vento

@@ -116,8 +116,58 @@ TEST_F(ResolverTest, ScanIsBoundedAndDisplacesNoCorrespondent) {
   EXPECT_LE(client.endpoint.searches.size(), 256U);
   EXPECT_GE(client.endpoint.counters.dropped_packet_count, scan_size - kMaxBufferedBytes / 1024);
   client.poll(kLookupTimeout);
-  EXPECT_EQ(client.endpoint.counters.failed_lookup_count, kMaxCorrespondents - 1);
+  EXPECT_EQ(client.endpoint.counters.failed_lookup_count, kMaxUnresolvedAddresses);
   EXPECT_EQ(client.resolver.resolve_id(server.id).state, State::kResolved);
+}
+
+TEST_F(ResolverTest, ScanOfOneHostTakesNothingFromAnother) {
+  const auto send_packet = [&](std::uint8_t host, StableId destination) {
+    Bytes packet = make_packet(destination, 1280);
+    packet[8] = host;
+    client.resolver.handle_user_packet(packet);
+  };
+  StableId scanned_id = 1000;
+  // Returns the packets for the kernel that are, or quote, one of the second host.
+  const auto scan_for = [&](Duration duration) {
+    std::ptrdiff_t packet_count = 0;
+    for (; duration > 0s; duration -= 2ms) {
+      send_packet(0xfc, ++scanned_id);
+      packet_count += std::ranges::count_if(client.poll(2ms).packets, [](const Bytes& packet) {
+        return packet[8] == 0xfd || packet[56] == 0xfd;
+      });
+    }
+    return packet_count;
+  };
+  scan_for(10s);
+  send_packet(0xfd, server.id);
+  send_packet(0xfd, 7);
+  scan_for(100ms);
+  const auto search = std::ranges::find(client.endpoint.searches, server.id, &Query::target);
+  ASSERT_NE(search, client.endpoint.searches.end());
+  const LocatorRecord answer = server.endpoint.signer.sign_answer(server.context.now, search->nonce);
+  scan_for(2s);
+  client.resolver.handle_answer(answer);
+  EXPECT_EQ(scan_for(10ms), 1);
+  // The error for the absent address.
+  EXPECT_EQ(scan_for(1s), 1);
+
+  const std::vector<std::string> overloads = client.endpoint.overloads.describe_overloads(client.context.now);
+  EXPECT_EQ(overloads.size(), 3U);
+  for (const std::string& overload : overloads)
+    EXPECT_NE(overload.find("mostly for fc60:"), std::string::npos);
+  EXPECT_TRUE(client.endpoint.overloads.describe_overloads(client.context.now + 1min).empty());
+}
+
+TEST_F(ResolverTest, ConfirmationsOfTheOtherEndReplaceTheOwn) {
+  client.resolver.handle_answer(client.request_answer(server));
+  Query confirmation = server.endpoint.make_query(client.id, 1, 0);
+  confirmation.is_confirmation = true;
+  for (; confirmation.nonce <= 3; ++confirmation.nonce) {
+    client.resolver.handle_query(confirmation);
+    // Only the answer.
+    EXPECT_EQ(client.count_datagrams(kConfirmInterval), 1U);
+  }
+  EXPECT_GT(client.count_datagrams(kConfirmInterval - 1s), 0U);
 }
 
 TEST_F(ResolverTest, IdleEntryExpiresAlthoughItsOwnerAnswers) {

@@ -34,6 +34,8 @@ std::optional<StableId> parse_destination(ByteSpan packet) {
   return parse_stable_id(read_address(packet, kDestinationOffset));
 }
 
+Ipv6Address parse_source(ByteSpan packet) { return read_address(packet, kSourceOffset); }
+
 bool is_tcp_data_segment(ByteSpan packet) {
   constexpr std::uint8_t kTcpProtocol = 6;
   constexpr std::size_t kIpv4HeaderSize = 20;

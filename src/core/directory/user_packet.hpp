@@ -12,6 +12,9 @@ inline constexpr std::uint8_t kIpv4VersionAndLength = 0x45;
 /// Returns no value unless `packet` is an IPv6 packet to the stable space.
 std::optional<StableId> parse_destination(ByteSpan packet);
 
+/// parse_destination must have accepted `packet`.
+Ipv6Address parse_source(ByteSpan packet);
+
 /// Returns whether the IP `packet`, which may be truncated, has TCP data and no SYN flag.
 bool is_tcp_data_segment(ByteSpan packet);
 

@@ -1,5 +1,7 @@
 #include "names/name_resolver.hpp"
 
+#include "base/fair_share.hpp"
+
 namespace vento {
 namespace {
 
@@ -16,21 +18,39 @@ constexpr std::size_t kMaxCachedNames = 256;
 
 }  // namespace
 
-NameResolution NameResolver::resolve_query(const NameQuery& query) {
-  if (entries_.size() >= kMaxCachedNames && !entries_.contains(query)) {
-    const auto oldest =
-        std::ranges::min_element(entries_, {}, [](const auto& item) { return item.second.deadline; });
-    if (oldest->second.resolution.state == State::kPending) return {State::kIncomplete};
+bool NameResolver::admit_lookup(const Ipv6Address& client) {
+  std::size_t client_count = 0;
+  std::size_t total_count = 0;
+  for (const auto& [query, entry] : entries_) {
+    if (entry.resolution.state != State::kPending) continue;
+    ++total_count;
+    if (entry.client == client) ++client_count;
+  }
+  if (is_within_fair_share(client_count, total_count, kMaxCachedNames)) return true;
+  overloads_.record_overload(context_.now, "the table of name lookups is full", client);
+  return false;
+}
+
+NameResolution NameResolver::resolve_query(const NameQuery& query, const Ipv6Address& client) {
+  const auto known = entries_.find(query);
+  if (known != entries_.end() &&
+      (known->second.resolution.state == State::kPending || context_.now < known->second.deadline))
+    return known->second.resolution;
+  if (!admit_lookup(client)) return {State::kIncomplete};
+  if (known == entries_.end() && entries_.size() >= kMaxCachedNames) {
+    const auto oldest = std::ranges::min_element(entries_, {}, [](const auto& item) {
+      return std::pair(item.second.resolution.state == State::kPending, item.second.deadline);
+    });
+    due_queries_.erase(oldest->first);
     entries_.erase(oldest);
   }
-  const auto [item, is_new] = entries_.try_emplace(query);
-  Entry& entry = item->second;
-  if (is_new || (entry.resolution.state != State::kPending && context_.now >= entry.deadline)) {
-    entry = {.start_time = context_.now,
-             .deadline = context_.now + kNameLookupTimeout,
-             .unique_node = entry.unique_node};
-    context_.request_pass();
-  }
+  due_queries_.erase(query);
+  Entry& entry = entries_[query];
+  entry = {.client = client,
+           .start_time = context_.now,
+           .deadline = context_.now + kNameLookupTimeout,
+           .unique_node = entry.unique_node};
+  context_.request_pass();
   return entry.resolution;
 }
 
@@ -91,7 +111,19 @@ void NameResolver::poll_lookup(const NameQuery& query, Entry& entry) {
     entry.resolution = {State::kIncomplete};
     entry.deadline = context_.now + kFailureLifetime;
     if (entry.unique_node && entry.has_match) finish_lookup(entry, {*entry.unique_node});
-  } else if (context_.has_reached(std::max(entry.next_attempt, search_limiter_.get_next_token_time()))) {
+  } else if (context_.has_reached(entry.next_attempt)) {
+    // A lookup that has begun precedes the new ones of its client.
+    due_queries_.try_push(entry.client, query, {}, entry.attempt_count > 0 ? 0 : 1);
+  }
+}
+
+void NameResolver::start_searches() {
+  while (!due_queries_.empty() && context_.has_reached(search_limiter_.get_next_token_time())) {
+    const NameQuery query = due_queries_.pop_next().key;
+    Entry& entry = entries_.at(query);
+    if (entry.resolution.state != State::kPending) continue;
+    if (entry.attempt_count == 0 && context_.now >= entry.start_time + kNameRetryInterval)
+      overloads_.record_overload(context_.now, "name searches wait for their rate limit", entry.client);
     search_limiter_.take_token(context_.now);
     entry.next_attempt = context_.schedule_pass(kNameRetryInterval);
     searcher_.start_search(
@@ -114,6 +146,7 @@ void NameResolver::poll() {
   for (auto& [query, entry] : entries_) {
     if (entry.resolution.state == State::kPending) poll_lookup(query, entry);
   }
+  start_searches();
 }
 
 }  // namespace vento

@@ -5,6 +5,7 @@
 // name is unknown only if each node that packets may reach was covered by one of the lookup's searches.
 #pragma once
 
+#include "directory/fair_queue.hpp"
 #include "names/name_searcher.hpp"
 
 namespace vento {
@@ -35,15 +36,18 @@ class NameResolver {
  public:
   static constexpr Duration kCacheLifetime = 10s;
 
-  NameResolver(Context& context, NameSearcher& searcher) : context_(context), searcher_(searcher) {}
+  NameResolver(Context& context, NameSearcher& searcher, OverloadLog& overloads)
+      : context_(context), searcher_(searcher), overloads_(overloads) {}
 
   /// Starts a lookup unless one is running or its result is cached. No lookup is pending for more than 4.5 s.
-  NameResolution resolve_query(const NameQuery& query);
+  /// The clients of the lookups share the cache and the searches.
+  NameResolution resolve_query(const NameQuery& query, const Ipv6Address& client);
   void poll();
 
  private:
   struct Entry {
     NameResolution resolution;
+    Ipv6Address client{};
     /// Of the lookup. Its matches may be this old, so their lifetime counts from here.
     Instant start_time{};
     /// The end of the lookup while it is pending, and afterwards that of the result's lifetime.
@@ -65,11 +69,17 @@ class NameResolver {
   void apply_result(const NameSearch& search, Entry& entry, const NameReply& reply);
   void apply_owner_result(Entry& entry, const NameRecord& match, const NameReply& reply);
   void finish_lookup(Entry& entry, std::vector<NamedNode> nodes) const;
+  /// Returns false if `client` has its share of the pending lookups.
+  bool admit_lookup(const Ipv6Address& client);
   void poll_lookup(const NameQuery& query, Entry& entry);
+  void start_searches();
 
   Context& context_;
   NameSearcher& searcher_;
+  OverloadLog& overloads_;
   std::map<NameQuery, Entry> entries_;
+  /// The pending lookups whose next attempt waits for `search_limiter_`.
+  FairQueue<Ipv6Address, NameQuery> due_queries_;
   RateLimiter search_limiter_{200ms, 32};
 };
 

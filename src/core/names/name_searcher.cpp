@@ -1,5 +1,6 @@
 #include "names/name_searcher.hpp"
 
+#include "base/fair_share.hpp"
 #include "directory/rendezvous.hpp"
 #include "group/export_route.hpp"
 
@@ -13,13 +14,15 @@ constexpr std::size_t kMaxStepCount = 256;
 }  // namespace
 
 NameSearcher::NameSearcher(Context& context, const LinkLayer& links, const GroupSet& groups,
-                           const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher)
+                           const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher,
+                           OverloadLog& overloads)
     : context_(context),
       links_(links),
       groups_(groups),
       kernel_table_(kernel_table),
       relay_(relay),
-      publisher_(publisher) {
+      publisher_(publisher),
+      overloads_(overloads) {
   relay.set_handler<NameSearch>([this](const NameSearch& search, const Path&) { start_step(search); });
   relay.set_handler<NameReply>([this](const NameReply& reply, const Path&) { handle_reply(reply); });
 }
@@ -109,8 +112,13 @@ std::vector<NameSearcher::Part> NameSearcher::list_parts(const NameSearch& searc
 }
 
 void NameSearcher::start_step(const NameSearch& search) {
-  // The sender times out, and reports an incomplete search.
-  if (steps_.size() >= kMaxStepCount) return;
+  const auto sender_count = std::ranges::count_if(
+      steps_, [&](const auto& entry) { return entry.second.search.return_path == search.return_path; });
+  if (!is_within_fair_share(static_cast<std::size_t>(sender_count), steps_.size(), kMaxStepCount)) {
+    // The sender times out, and reports an incomplete search.
+    overloads_.record_overload(context_.now, "the table of running name searches is full");
+    return;
+  }
   const Duration timeout = std::min(search.timeout, kNameSearchTimeout);
   const std::uint64_t token = context_.random.draw_id();
   Step& step = steps_[token] = {search, {.token = search.token}, context_.now, context_.now + timeout};
@@ -137,13 +145,9 @@ void NameSearcher::start_step(const NameSearch& search) {
 
 void NameSearcher::add_unlisted_prefixes(Step& step) const {
   PrefixList& prefixes = step.reply.unlisted_prefixes;
-  // The kernel table learns of a withdrawal only after the pass.
-  const std::vector<KernelTable::Entry> routes = kernel_table_.compute_routes();
   for (const ForwardingEntry& entry : kernel_table_.get_entries()) {
-    if (entry.route.interface_index == 0 || !kLocatorSpace.contains(entry.route.prefix)) continue;
-    if (entry.expiry != kNever ||
-        !std::ranges::binary_search(routes, entry.route.prefix, {},
-                                    [](const KernelTable::Entry& current) { return current.route.prefix; }))
+    if (entry.expiry != kNever && entry.route.interface_index != 0 &&
+        kLocatorSpace.contains(entry.route.prefix))
       insert_prefix(prefixes, entry.route.prefix);
   }
   // The hold of a route can outlast its stale entry, while the other nodes already use the new path.
@@ -214,6 +218,7 @@ void NameSearcher::poll() {
     } else {
       relay_.send_message(step.search.return_path, step.reply, {.is_urgent = true});
     }
+    if (step.search.level == NameSearch::kAllNetworks) context_.request_pass();
     entry = steps_.erase(entry);
   }
 }

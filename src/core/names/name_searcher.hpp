@@ -3,6 +3,7 @@
 // that a name is unique. The exported parts of a split group are searched over their exports.
 #pragma once
 
+#include "directory/overload_log.hpp"
 #include "group/kernel_table.hpp"
 #include "names/name_publisher.hpp"
 #include "names/name_store.hpp"
@@ -14,12 +15,14 @@ inline constexpr Duration kNameSearchTimeout = 4s;
 class NameSearcher {
  public:
   NameSearcher(Context& context, const LinkLayer& links, const GroupSet& groups,
-               const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher);
+               const KernelTable& kernel_table, Relay& relay, NamePublisher& publisher,
+               OverloadLog& overloads);
 
   void start_search(const NameQuery& query, std::uint8_t replica_rank, bool confirms_owners);
   /// Starts a search that carries `notice`. Its result is not among those of take_results.
   void send_notice(const ConflictNotice& notice);
   void handle_stall() { store_.handle_stall(); }
+  /// Call after the kernel table has taken the changes of the passes.
   void poll();
   /// Returns the ended searches of this node. Their signatures are not verified yet.
   std::vector<std::pair<NameSearch, NameReply>> take_results() { return std::exchange(results_, {}); }
@@ -54,7 +57,7 @@ class NameSearcher {
   /// Returns the children of `group` and the exports inside them, or the replica of a level 1 group.
   [[nodiscard]] std::vector<Part> list_parts(const NameSearch& search, const Membership& group) const;
   [[nodiscard]] const Membership* find_searched_group(const NameSearch& search) const;
-  /// See NameReply::unlisted_prefixes. Call it in the first pass after the routes were read.
+  /// See NameReply::unlisted_prefixes. Call it in the first poll after the routes were read.
   void add_unlisted_prefixes(Step& step) const;
   void handle_reply(const NameReply& reply);
   /// Returns true if `step` can reply.
@@ -66,6 +69,7 @@ class NameSearcher {
   const KernelTable& kernel_table_;
   Relay& relay_;
   NamePublisher& publisher_;
+  OverloadLog& overloads_;
   NameStore store_{context_, groups_, relay_};
   /// By token.
   std::map<std::uint64_t, Step> steps_;

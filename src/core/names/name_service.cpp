@@ -8,7 +8,7 @@ NameService::NameService(Context& context, const LinkLayer& links, const GroupSe
       links_(links),
       relay_(relay),
       publisher_(context, groups, relay, signer),
-      searcher_(context, links, groups, kernel_table, relay, publisher_),
+      searcher_(context, links, groups, kernel_table, relay, publisher_, overloads_),
       conflict_detector_(context, groups, publisher_, searcher_) {
   relay.set_handler<NeighborName>([this](const NeighborName& message, const Path&) {
     publisher_.observe_name(message.owner, message.host_name);
@@ -27,18 +27,18 @@ void NameService::set_host_name(const std::string& host_name) {
   context_.request_pass();
 }
 
-NameResolution NameService::resolve_name(Instant now, std::string_view name) {
+NameResolution NameService::resolve_name(Instant now, std::string_view name, const Ipv6Address& client) {
   using State = NameResolution::State;
   if (!is_node_name(name)) return {State::kUnknown};
   if (const std::optional<StableId> owner = parse_unique_name(name))
     return {State::kResolved, {{*owner, std::string()}}};
   context_.now = now;
-  return resolver_.resolve_query({std::string(name)});
+  return resolver_.resolve_query({std::string(name)}, client);
 }
 
-NameResolution NameService::resolve_owner(Instant now, StableId owner) {
+NameResolution NameService::resolve_owner(Instant now, StableId owner, const Ipv6Address& client) {
   context_.now = now;
-  return resolver_.resolve_query({.owner = owner});
+  return resolver_.resolve_query({.owner = owner}, client);
 }
 
 void NameService::add_neighbor(NeighborId neighbor) {
@@ -77,7 +77,6 @@ void NameService::poll() {
     return true;
   });
   publisher_.poll();
-  searcher_.poll();
   resolver_.poll();
   conflict_detector_.poll();
 }

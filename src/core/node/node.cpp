@@ -164,6 +164,7 @@ class Node::Components final : public LinkListener {
   void collect_state(Output& output) {
     gossip.update_summary(bootstrap.get_boot_state());
     kernel_table.collect_changes(output.replaced_routes, output.removed_routes);
+    if (names) names->poll_searches();
     auto identities = list_identity_groups(groups);
     output.identities_changed = identities != identity_groups;
     identity_groups = std::move(identities);

@@ -58,7 +58,7 @@ void DnsServer::poll(Instant now) {
     }
   }
   pending_queries_.remove_if(
-      [&](const auto& entry) { return answer_query(now, entry.query, entry.send_response); });
+      [&](const auto& entry) { return answer_query(now, entry.client, entry.query, entry.send_response); });
   forwarder_.poll(now);
 }
 
@@ -128,7 +128,7 @@ void DnsServer::handle_query(const Ipv6Address& client, ByteSpan message,
   } else if (is_within_fair_share(std::ranges::count(pending_queries_, client, &PendingQuery::client),
                                   pending_queries_.size(), kMaxPendingQueries)) {
     pending_queries_.push_back({client, *query, send_response});
-  } else if (!answer_query(now, *query, send_response)) {
+  } else if (!answer_query(now, client, *query, send_response)) {
     send_error(ns_r_servfail);
     record_overload(now, client);
   }
@@ -139,8 +139,9 @@ void DnsServer::record_overload(Instant now, const Ipv6Address& client) {
   overload_report_end_ = now + kOverloadReportDuration;
 }
 
-bool DnsServer::answer_query(Instant now, const DnsQuery& query, const DnsResponseHandler& send_response) {
-  const std::optional<DnsAnswer> answer = answer_mesh_query(now, query, names_);
+bool DnsServer::answer_query(Instant now, const Ipv6Address& client, const DnsQuery& query,
+                             const DnsResponseHandler& send_response) {
+  const std::optional<DnsAnswer> answer = answer_mesh_query(now, query, names_, client);
   if (answer) send_response(encode_dns_response(query, *answer, NameResolver::kCacheLifetime));
   return answer.has_value();
 }

@@ -42,7 +42,8 @@ class DnsServer {
                     bool is_from_lan);
   void record_overload(Instant now, const Ipv6Address& client);
   /// Returns false while the lookup is pending.
-  bool answer_query(Instant now, const DnsQuery& query, const DnsResponseHandler& send_response);
+  bool answer_query(Instant now, const Ipv6Address& client, const DnsQuery& query,
+                    const DnsResponseHandler& send_response);
 
   EventLoop& event_loop_;
   NameService& names_;

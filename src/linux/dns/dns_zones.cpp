@@ -63,12 +63,13 @@ std::optional<Ipv6Address> parse_reverse_name(std::string_view name) {
   return address;
 }
 
-std::optional<DnsAnswer> answer_mesh_query(Instant now, const DnsQuery& query, NameService& names) {
+std::optional<DnsAnswer> answer_mesh_query(Instant now, const DnsQuery& query, NameService& names,
+                                           const Ipv6Address& client) {
   // These names have no record, but NXDOMAIN would deny the names below them.
   const bool is_reverse = is_in_zone(query.name, kReverseZone);
   if (is_reverse ? query.name.size() < kReverseNameSize : query.name == kMeshZone) return DnsAnswer{};
   if (!is_reverse) {
-    return make_answer(query, names.resolve_name(now, to_node_label(query.name)), ns_t_aaaa,
+    return make_answer(query, names.resolve_name(now, to_node_label(query.name), client), ns_t_aaaa,
                        [](const NamedNode& node) {
                          const Ipv6Address address = get_stable_address(node.id);
                          return node.lacks_address ? Bytes() : Bytes(address.begin(), address.end());
@@ -77,7 +78,7 @@ std::optional<DnsAnswer> answer_mesh_query(Instant now, const DnsQuery& query, N
   const Ipv6Address address = parse_reverse_name(query.name).value_or(Ipv6Address{});
   const std::optional<StableId> id = parse_stable_id(address);
   if (!id || get_stable_address(*id) != address) return DnsAnswer{ns_r_nxdomain};
-  return make_answer(query, names.resolve_owner(now, *id), ns_t_ptr, [](const NamedNode& node) {
+  return make_answer(query, names.resolve_owner(now, *id, client), ns_t_ptr, [](const NamedNode& node) {
     return encode_dns_name(fmt::format("{}.{}", format_unique_name(node.host_name, node.id), kMeshZone));
   });
 }

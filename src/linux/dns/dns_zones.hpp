@@ -14,6 +14,7 @@ std::string to_node_label(std::string_view name);
 /// Returns the address of a complete name under ip6.arpa.
 std::optional<Ipv6Address> parse_reverse_name(std::string_view name);
 /// Requires is_mesh_dns_name. Returns no value while the lookup is pending.
-std::optional<DnsAnswer> answer_mesh_query(Instant now, const DnsQuery& query, NameService& names);
+std::optional<DnsAnswer> answer_mesh_query(Instant now, const DnsQuery& query, NameService& names,
+                                           const Ipv6Address& client = {});
 
 }  // namespace vento
