@@ -50,5 +50,6 @@ Wrong guesses:
 - The rates were fitted to these same runs. Busy hubs are up to 35% too cheap, nearly idle daemons up to twice too expensive, and a return too cheap by an unknown share of kernel work.
 - A tight loop that runs at the host's full speed is too cheap by up to three times (estimated).
 - The netlink costs are estimates. Flash writes cost only the CPU time of a write to memory.
-- The costs are those of the router build of 0.3.0. A faster Ed25519 on routers needs new constants in `function_traps.cpp`.
+- The calibration used the router build of 0.3.0, with 1.55 million instructions per signature and 4.84 million per verification. `function_traps.cpp` has those of
+  today's build, so it undercharges a `ventod` of 0.3.0. The key conversion in a key agreement is taken to cost as much as its X25519.
 - The wait for a host core after a wakeup is not seen, so `stolen_s` is a lower bound.

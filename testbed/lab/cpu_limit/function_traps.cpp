@@ -30,11 +30,10 @@ struct Trap {
   std::uint8_t* code = nullptr;
 };
 
-constinit std::array traps{Trap{"crypto_sign_detached", 1'550'000},
-                           Trap{"crypto_sign_seed_keypair", 1'550'000},
-                           Trap{"crypto_sign_verify_detached", 4'840'000},
+constinit std::array traps{Trap{"crypto_sign_detached", 600'000}, Trap{"crypto_sign_seed_keypair", 600'000},
+                           Trap{"crypto_sign_verify_detached", 1'370'000},
                            // With the conversion of the Ed25519 key that precedes it.
-                           Trap{"crypto_box_beforenm", 8'580'000}};
+                           Trap{"crypto_box_beforenm", 2'480'000}};
 
 void handle_trap(int /*signal_number*/, siginfo_t* /*info*/, void* context) {
   greg_t& instruction_pointer = static_cast<ucontext_t*>(context)->uc_mcontext.gregs[REG_RIP];

@@ -4,6 +4,7 @@ import contextlib
 import random
 import socket
 import struct
+import threading
 from ipaddress import IPv6Address
 from itertools import islice
 
@@ -14,8 +15,8 @@ from .stable_probe import StableProber, list_connected_nodes, read_stable_addres
 # The daemon buffers a packet during its lookup, so this interval matters only after a failed one.
 _SEND_INTERVAL_S = 0.1
 _ANNOUNCEMENT_INTERVAL_S = 0.25
-# A target node, its stable address and whether a packet has arrived. Its host sends that to the source's.
-_ANNOUNCEMENT = struct.Struct("!q16s?")
+# From the target's host to the source's: the pair, the target's address, and whether a packet has arrived.
+_ANNOUNCEMENT = struct.Struct("!qq16s?")
 
 
 def _sample_nodes(mesh: Mesh, nodes: list[int]) -> list[int]:
@@ -40,40 +41,52 @@ def _sample_pairs(mesh: Mesh, operation: Operation) -> list[NodePair]:
 
 
 class MergeProbe:
-    """Records `stable_probe` lines if `operation`, which is the next one, joins two islands."""
+    """Records `stable_probe` lines. exchange_packets runs in a thread of its own."""
 
-    def __init__(self, mesh: Mesh, operation: Operation) -> None:
-        self._record, self._remote_hosts = mesh.record, mesh.network.remote_hosts
-        pairs = _sample_pairs(mesh, operation)
-        self._local_nodes = {node for pair in pairs for node in mesh.network.get_local_ends(pair)}
-        self._prober = StableProber(mesh, self._local_nodes)
-        # By target, for the pairs that have an end on this host.
-        self._sources = {pair[1]: pair[0] for pair in pairs if mesh.network.get_local_ends(pair)}
-        # The time of the next packet, for each of those pairs that has no arrival yet.
-        self._send_times = {(source, target): 0.0 for target, source in self._sources.items()}
-        self._is_started = False
+    def __init__(self, mesh: Mesh) -> None:
+        self._mesh, self._record, self._remote_hosts = mesh, mesh.record, mesh.network.remote_hosts
+        self._prober = StableProber(mesh, set())
+        self._lock = threading.Lock()
+        # Those that have an end on this host.
+        self._pairs: list[NodePair] = []
+        self._started_pair_count = 0
+        # The time of the next packet, for each started pair that has no arrival yet.
+        self._send_times: dict[NodePair, float] = {}
+        self._arrived_pairs: set[NodePair] = set()
         self._next_announcement_s = 0.0
         self._socket = None
         if mesh.shard:
             self._socket = socket.socket(socket.AF_INET, socket.SOCK_DGRAM | socket.SOCK_NONBLOCK)
             self._socket.bind((mesh.shard.host_addresses[mesh.shard.host_index], mesh.shard.port + 2))
 
+    def add_pairs(self, operation: Operation) -> None:
+        """Draws pairs across `operation`, which is the next one, if it joins two islands."""
+        pairs = _sample_pairs(self._mesh, operation)
+        with self._lock:
+            self._pairs += filter(self._mesh.network.get_local_ends, pairs)
+            self._open_sockets()
+            self._next_announcement_s = 0
+
     def start_sending(self) -> None:
-        for source, target in self._send_times:
-            self._record.write_line("stable_probe", source=source, target=target, arrived=False)
-        self._is_started = True
+        with self._lock:
+            for source, target in self._pairs[self._started_pair_count :]:
+                self._record.write_line("stable_probe", source=source, target=target, arrived=False)
+                self._send_times[source, target] = 0
+            self._started_pair_count = len(self._pairs)
 
     def exchange_packets(self) -> None:
-        if self._socket:
-            self._exchange_addresses(self._socket)
-        if not self._is_started:
-            return
-        for (source, target), send_time_s in list(self._send_times.items()):
-            if self._has_socket(target) and self._prober.receive_packets(target):
-                self._record.write_line("stable_probe", source=source, target=target, arrived=True)
-                del self._send_times[source, target]
-            elif self._has_socket(source) and target in self._prober.addresses:
-                if (now_s := self._record.get_time()) >= send_time_s:
+        with self._lock:
+            if self._socket:
+                self._receive_announcements(self._socket)
+                self._send_announcements(self._socket)
+            for target in filter(self._has_socket, {target for _, target in self._send_times}):
+                for source, _ in self._prober.receive_packets(target):
+                    if self._send_times.pop((source, target), None) is not None:
+                        self._record.write_line("stable_probe", source=source, target=target, arrived=True)
+                        self._arrived_pairs.add((source, target))
+            for (source, target), send_time_s in self._send_times.items():
+                now_s = self._record.get_time()
+                if now_s >= send_time_s and self._has_socket(source) and target in self._prober.addresses:
                     self._send_times[source, target] = now_s + _SEND_INTERVAL_S
                     self._prober.send_packet(source, target)
 
@@ -85,22 +98,31 @@ class MergeProbe:
     def _has_socket(self, node: int) -> bool:
         return node in self._prober.addresses and node not in self._remote_hosts
 
-    def _exchange_addresses(self, endpoint: socket.socket) -> None:
+    def _open_sockets(self) -> None:
+        self._prober.add_nodes(
+            {node for pair in self._pairs for node in pair if node not in self._remote_hosts}
+        )
+
+    def _receive_announcements(self, endpoint: socket.socket) -> None:
         with contextlib.suppress(BlockingIOError, struct.error):
             while True:
-                node, address, has_arrived = _ANNOUNCEMENT.unpack(endpoint.recv(_ANNOUNCEMENT.size))
-                if node in self._remote_hosts and node in self._sources:
-                    self._prober.addresses[node] = str(IPv6Address(address))
+                source, target, address, has_arrived = _ANNOUNCEMENT.unpack(endpoint.recv(_ANNOUNCEMENT.size))
+                if target in self._remote_hosts:
+                    self._prober.addresses[target] = str(IPv6Address(address))
                     if has_arrived:
-                        self._send_times.pop((self._sources[node], node), None)
+                        self._send_times.pop((source, target), None)
+
+    def _send_announcements(self, endpoint: socket.socket) -> None:
         if self._record.get_time() < self._next_announcement_s:
             return
         self._next_announcement_s = self._record.get_time() + _ANNOUNCEMENT_INTERVAL_S
         # A daemon on a busy host installs its stable address late.
-        self._prober.add_nodes(self._local_nodes)
-        for target, source in self._sources.items():
+        self._open_sockets()
+        for source, target in self._pairs:
             if source in self._remote_hosts and self._has_socket(target):
                 address = IPv6Address(self._prober.addresses[target]).packed
-                announcement = _ANNOUNCEMENT.pack(target, address, (source, target) not in self._send_times)
+                announcement = _ANNOUNCEMENT.pack(
+                    source, target, address, (source, target) in self._arrived_pairs
+                )
                 with contextlib.suppress(OSError):
                     endpoint.sendto(announcement, (self._remote_hosts[source], endpoint.getsockname()[1]))

@@ -19,7 +19,7 @@ from .verdict import check_records, mark_report_failed
 
 _DISPLAY_INTERVAL_S = 0.25
 _MERGE_PROBE_POLL_INTERVAL_S = 0.01
-# Shards exchange stable addresses for this long before the last event.
+# Shards exchange stable addresses for this long before an event.
 _ADDRESS_EXCHANGE_DURATION_S = 3
 # Only the initial network namespace has this file. Its limit applies to all namespaces together.
 _NEIGHBOR_LIMIT_PATH = Path("/proc/sys/net/ipv6/neigh/default/gc_thresh3")
@@ -73,13 +73,15 @@ def _play_events(mesh: Mesh, options: RunOptions, display: ProgressDisplay, reso
     mesh.mark_time_zero()
     display.print_line(f"time 0; the scenario lasts {mesh.scenario.duration_s:g} s")
     max_delay_s = 0.0
+    probe = resources.enter_context(closing(MergeProbe(mesh)))
+    loop = BackgroundLoop(probe.exchange_packets, _MERGE_PROBE_POLL_INTERVAL_S)
+    resources.callback(loop.check_health)
+    resources.callback(loop.close)
+    has_peak_load = bool(mesh.scenario.media) or any(flow.is_internet for flow in mesh.scenario.flows)
     for event in mesh.scenario.events:
-        if event is mesh.scenario.events[-1]:
+        if has_peak_load or event is mesh.scenario.events[-1]:
             wait_for_offset(event.at_s - (_ADDRESS_EXCHANGE_DURATION_S if options.shard else 0))
-            probe = resources.enter_context(closing(MergeProbe(mesh, event.operation)))
-            loop = BackgroundLoop(probe.exchange_packets, _MERGE_PROBE_POLL_INTERVAL_S)
-            resources.callback(loop.check_health)
-            resources.callback(loop.close)
+            probe.add_pairs(event.operation)
             wait_for_offset(event.at_s)
             probe.start_sending()
         wait_for_offset(event.at_s)
