@@ -234,7 +234,7 @@ def format_time_table(timeline: Timeline) -> str:
     end_s = min(_get_percentile(last_times_s.values(), 90), timeline.end_s)
     phase_header = ("Phase", "Nodes", "50%, s", "90%, s", "Last, s", "The last tenth: why, by node count")
     cpu_header = ("Computing", "Sending", "Netlink", "Disk", "Stolen", "Waiting")
-    wait_header = ("From, s", "Step", "Waits for", "Time, %", "Bridge load, %", "Busy CPUs")
+    wait_header = ("From, s", "Step", "Waits for", "Time, %", "Offered to the bridge, %", "Busy CPUs")
     tables = [
         _format_limits(timeline),
         _format_table(phase_header, _list_phase_rows(timeline)),
