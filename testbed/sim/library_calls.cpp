@@ -13,10 +13,11 @@ namespace vento::sim {
 namespace {
 
 /// Measured with the libsodium of the router build.
-constexpr Instructions kSignatureCost = 1'550'000;
-constexpr Instructions kVerificationCost = 4'840'000;
-constexpr Instructions kKeyConversionCost = 4'380'000;
-constexpr Instructions kKeyAgreementCost = 4'200'000;
+constexpr Instructions kSignatureCost = 600'000;
+constexpr Instructions kVerificationCost = 1'370'000;
+constexpr Instructions kKeyAgreementCost = 1'240'000;
+/// An estimate: its check of the point is one scalar multiplication too.
+constexpr Instructions kKeyConversionCost = kKeyAgreementCost;
 /// For each BLAKE2b block. A key takes one.
 constexpr Instructions kHashBlockCost = 7'700;
 /// Estimates, for a message of a few hundred bytes and a full dictionary.
