@@ -145,9 +145,10 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   const bool is_pinned = !context_.has_reached(group.pinned_until);
   // The levels of a split part empty one after another, but wait for their lost holders only once.
   const bool is_abandoned = group.view.is_closed || group.failure_timer.has_lasted(context_, kRepairHoldTime);
-  if (!is_pinned &&
-      identity.empty_timer.has_lasted(context_, is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime))
-    return true;
+  Duration empty_timeout = is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime;
+  // If the founder died before it sent any routes, no holder advertises itself until its repair has moved it.
+  if (!group.is_ready) empty_timeout = kMaxRepairTime + kRepairHoldTime;
+  if (!is_pinned && identity.empty_timer.has_lasted(context_, empty_timeout)) return true;
 
   const bool must_stay = is_pinned || is_committee_member_(group.id);
   if (identity.state != State::kNeeded) {

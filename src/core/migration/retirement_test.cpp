@@ -59,6 +59,23 @@ TEST(Retirement, WaitsUntilTheNeighborsHaveStoppedUsingAnOwnExport) {
   EXPECT_EQ(node.groups.find_group(kGroup), nullptr);
 }
 
+TEST(Retirement, StaysBetweenPeersThatHaveSentNoRoutesUntilTheirRepairHasEnded) {
+  TestLayers node(2);
+  node.groups.attach_group(kGroup, 2);
+  for (const NeighborStatus& peer : node.links.get_neighbors())
+    node.groups.set_summary(peer.id, {{{kGroup, 2, 1}}});
+  Retirement retirement(node.services, [](GroupId) { return false; });
+  const auto is_member_after = [&](Duration duration) {
+    for (const Instant end = node.context.now + duration; node.context.now < end; node.context.now += 100ms) {
+      node.groups.poll();
+      retirement.poll();
+    }
+    return node.groups.find_group(kGroup) != nullptr;
+  };
+  EXPECT_TRUE(is_member_after(kMaxRepairTime));
+  EXPECT_FALSE(is_member_after(2 * kRepairHoldTime));
+}
+
 /// The parameter is whether the node is a holder of the group, or has only an identity in it.
 class StallPenaltyTest : public testing::TestWithParam<bool>, public TestLayers {
  public:
