@@ -118,8 +118,11 @@ void update_failure(Context& context, const GroupSet& groups, Membership& group)
   update_loss_time(context.now, group, has_failed || had_failed);
   using enum RepairHold::State;
   const RepairHold::State failed_state = groups.get_summaries().empty() ? kIsolated : kFailed;
+  const Instant suspicion_time =
+      group.ownership.is_owner() ? context.now : group.ownership.get_export_start();
   group.hold.set_state(has_failed && group.is_ready ? failed_state : kConnected, context.now,
-                       group.recent_loss.get_time(context.now).value_or(context.now));
+                       group.recent_loss.get_time(context.now).value_or(context.now),
+                       context.now - suspicion_time);
 }
 
 }  // namespace vento

@@ -2,7 +2,7 @@
 
 namespace vento {
 
-void RepairHold::set_state(State state, Instant now, Instant loss_time) {
+void RepairHold::set_state(State state, Instant now, Instant loss_time, Duration suspected_time) {
   if (state == state_) return;
   // A connection ended when its links fell silent. An older `loss_time` is that of another fault.
   failed_time_ =
@@ -14,6 +14,8 @@ void RepairHold::set_state(State state, Instant now, Instant loss_time) {
   // The lost neighbors can no longer report a split that preceded their loss.
   if (state == State::kIsolated)
     detection_delay_ = std::max(detection_delay_, loss_age + kMaxUnreportedSplitAge - failed_time_);
+  if (state_ == State::kConnected) suspected_time_ = std::max(suspected_time - kFailureDelay, Duration{});
+  if (state == State::kConnected) suspected_time_ = {};
   state_ = state;
   state_time_ = now;
 }
@@ -24,7 +26,7 @@ Duration RepairHold::get_failed_time(Instant now) const {
 }
 
 Duration RepairHold::get_remaining_time(Instant now) const {
-  return std::max(kRepairHoldTime - get_failed_time(now), kMinRepairHoldTime);
+  return std::max(kRepairHoldTime - get_failed_time(now) - suspected_time_, kMinRepairHoldTime);
 }
 
 Instant RepairHold::get_end_time() const {

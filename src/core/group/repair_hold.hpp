@@ -21,7 +21,8 @@ class RepairHold {
   };
 
   /// `loss_time` is when the links that this node has recently lost fell silent, or else `now`.
-  void set_state(State state, Instant now, Instant loss_time);
+  /// `suspected_time` is for how long the part has reached its quorum only over suspect links, if at all.
+  void set_state(State state, Instant now, Instant loss_time, Duration suspected_time = {});
   /// Returns from when the part may renumber, which is kNever in State::kConnected.
   [[nodiscard]] Instant get_end_time() const;
   /// Returns how much of kRepairHoldTime the latest failures have left.
@@ -39,6 +40,8 @@ class RepairHold {
   Instant state_time_{};
   /// As of `state_time_`.
   Duration failed_time_{};
+  /// The suspicion before the latest failure, which counts towards the hold but never starts one.
+  Duration suspected_time_{};
   /// The time from the fault until the first of these failures, at most.
   Duration detection_delay_{};
 };

@@ -34,6 +34,14 @@ TEST_F(RepairHoldTest, FailuresAddUpUntilTheConnectionHasLasted) {
   EXPECT_EQ(get_hold_time(kFailed), kRepairHoldTime);
 }
 
+TEST_F(RepairHoldTest, CountsFromTheSuspicionButOutlastsTheFailure) {
+  hold.set_state(kFailed, now, now, kFailureDelay + 4s);
+  EXPECT_EQ(hold.get_end_time() - now, kRepairHoldTime - 4s);
+  stay_in_state(kConnected, kRepairHoldTime);
+  hold.set_state(kFailed, now, now, kMaxDetectionDelay);
+  EXPECT_EQ(hold.get_end_time() - now, kMinRepairHoldTime);
+}
+
 TEST_F(RepairHoldTest, TheSilenceBeforeAFailureIsNoConnection) {
   silence = 9s;
   stay_in_state(kFailed, 4s);
