@@ -171,6 +171,23 @@ bool run_topology(const Invocation& invocation) {
   return true;
 }
 
+bool run_drain(const Invocation& invocation) {
+  const auto format_state = [](const Json& report) -> std::string {
+    if (report.at("state") == "serving") return "The gateway accepts new clients.\n";
+    if (report.at("state") == "drained") return "No client is left. It is safe to disconnect the uplink.\n";
+    return fmt::format("Waiting for {} active clients, and for the connections of {} more.\n",
+                       report.at("active_count").dump(), report.at("leaving_count").dump());
+  };
+  Json report = fetch_report(invocation, invocation.cancels_drain ? "cancel-drain" : "drain");
+  if (report.at("state") == "no_gateway") throw std::runtime_error("this node does not announce 'default'");
+  for (Json printed; report.at("state") == "draining"; report = fetch_report(invocation, "drain-status")) {
+    if (!invocation.prints_json && std::exchange(printed, report) != report) print_text(format_state(report));
+    std::this_thread::sleep_for(500ms);
+  }
+  print_report(invocation, report, format_state);
+  return invocation.cancels_drain || report.at("state") == "drained";
+}
+
 constexpr auto kCommands = std::to_array<Command>({
     {"keygen", "Print a new mesh key", run_keygen},
     {"status", "Show the node's addresses, and why a join waits or a peer is rejected",
@@ -200,6 +217,15 @@ constexpr auto kCommands = std::to_array<Command>({
      [](const Invocation& invocation) {
        return print_table(invocation, fetch_report(invocation, "status").at("migrations"), "No migrations.");
      }},
+    {"gateways", "List the default gateways, and why one was chosen",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "gateways"), "No gateways.");
+     }},
+    {"clients", "List the clients of this gateway and their IPv4 leases",
+     [](const Invocation& invocation) {
+       return print_table(invocation, fetch_report(invocation, "clients"), "No clients.");
+     }},
+    {"drain", "Send this gateway's clients to others, and wait until none is left", run_drain},
     {"resolve", "Look up the locator of ADDRESS, a stable address or the name of a node", run_resolve},
     {"trace", "Show each hop to ADDRESS or to a name, with its link cost and loss", run_trace},
     {"watch", "Print the recent events, then new ones as they happen", run_watch},

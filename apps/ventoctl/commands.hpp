@@ -9,6 +9,7 @@ namespace vento {
 struct Invocation {
   std::string socket_path;
   bool prints_json = false;
+  bool cancels_drain = false;
   /// The argument of "resolve" and "trace".
   std::string address;
   /// The --html option of "topology".

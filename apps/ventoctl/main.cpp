@@ -28,6 +28,7 @@ int run_program(int argument_count, char** arguments) {
   parser.get_subcommand("trace")
       ->add_option("ADDRESS", invocation.address, "IPv6 destination or name")
       ->required();
+  parser.get_subcommand("drain")->add_flag("--cancel", invocation.cancels_drain, "Accept clients again");
   parser.get_subcommand("topology")
       ->add_option("--html", invocation.html_path, "Write a page to FILE instead")
       ->type_name("FILE");

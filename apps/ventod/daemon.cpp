@@ -10,6 +10,7 @@
 
 #include "config/loader.hpp"
 #include "control/json.hpp"
+#include "gateway_reports.hpp"
 #include "mesh_reports.hpp"
 #include "node/bootstrap.hpp"
 #include "os/clock.hpp"
@@ -169,6 +170,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
   }
   if (command == "host") link_driver_.probe_firewall();
   if (auto report = build_mesh_report(command, node_)) return report;
+  if (auto report = handle_gateway_request(command, gateway_driver_)) return report;
   return build_report(command, {.config = config_,
                                 .node = node_,
                                 .link_layer = node_.get_link_layer(),

@@ -47,7 +47,15 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
 void GatewayDriver::apply_config(Instant now, const Config& next_config) {
   monitor_.set_targets(now, next_config);
   node_.set_gateway_policy(next_config.gateway_policy);
+  session_driver_.remove_leases(next_config.denied_client_ids);
   needs_tables_ = needs_firewall_ = true;
+}
+
+void GatewayDriver::set_draining(Instant now, bool is_draining) {
+  if (!is_default_gateway() || is_draining == session_driver_.is_draining()) return;
+  session_driver_.set_draining(now, is_draining);
+  logger_.log_event({"gateway", is_draining ? "draining" : "no longer draining"});
+  needs_announcement_ = true;
 }
 
 Ipv6Address GatewayDriver::get_mesh_address() const {
@@ -375,6 +383,11 @@ void GatewayDriver::update_availability(Instant now) {
     if (found != announcements.end() && found->lacks_probe_result() && monitor_.is_starting(now))
       availability = Availability::kUnknown;
     session_driver_.set_availability(is_ipv4, availability);
+    if (const IpRoute* route =
+            availability == Availability::kAvailable ? uplink_table_.find_route(found->prefix) : nullptr)
+      session_driver_.set_uplink_rate(
+          is_ipv4, find_interface_setting(config_.interface_rates_kbit,
+                                          kernel_.get_links().at(route->interface_index).name));
     const std::vector<Ipv6Address> targets = monitor_.list_answering_targets(now, is_ipv4);
     const auto target = std::ranges::find_if(targets, [this](const Ipv6Address& address) {
       return firewall_ && firewall_->is_on_internet(address);
@@ -395,7 +408,9 @@ void GatewayDriver::update_announcements(Instant now) {
     logger_.log_event(
         {"gateway", fmt::format("{} {}", is_ipv4 ? "0.0.0.0/0" : format_prefix(announcement.prefix),
                                 announcement.state)});
-    if (!announcement.is_announced()) continue;
+    if (!announcement.is_announced() ||
+        (session_driver_.is_draining() && (is_ipv4 || announcement.prefix == kDefaultPrefix)))
+      continue;
     if (!is_ipv4) announcements.prefixes.push_back(announcement.prefix);
     announcements.offers_ipv4 |= is_ipv4;
     announcements.offers_ipv6 |= announcement.prefix == kDefaultPrefix && has_tunnel_;

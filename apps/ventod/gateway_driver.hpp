@@ -23,6 +23,12 @@ class GatewayDriver {
 
   /// Call before `next_config` takes effect. Throws std::system_error, and then changes nothing.
   void apply_config(Instant now, const Config& next_config);
+  /// A draining gateway withdraws its offers and its default route, and still serves its sessions. It has no
+  /// effect on other nodes.
+  void set_draining(Instant now, bool is_draining);
+  [[nodiscard]] bool is_default_gateway() const {
+    return contains(config_.announced_prefixes, kDefaultPrefix) || config_.is_ipv4_gateway();
+  }
   /// Call before TunnelDriver::poll, which makes the LAN reachable.
   void poll_firewall(Instant now);
   /// Call after TunnelDriver::poll and before Node::poll.

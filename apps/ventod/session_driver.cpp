@@ -34,6 +34,9 @@ constexpr Duration kEchoVerificationTime = 3s;
 /// A hop-by-hop default route that is absent for this long is not just converging.
 constexpr Duration kDefaultRouteTimeout = 5s;
 
+/// The withdrawal of an offer crosses the mesh, and makes every client renew, within this time.
+constexpr Duration kDrainNoticeTime = 10s;
+
 std::uint32_t get_ip_version(bool is_ipv4) { return is_ipv4 ? 4 : 6; }
 Ipv6Prefix get_default_prefix(bool is_ipv4) { return is_ipv4 ? kIpv4Space : kDefaultPrefix; }
 
@@ -96,6 +99,7 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
                              TunnelDriver& tunnel_driver, GatewayRouteTable& route_table,
                              EventLoop& event_loop, Logger& logger)
     : node_(node),
+      event_loop_(event_loop),
       config_(config),
       tunnel_driver_(tunnel_driver),
       route_table_(route_table),
@@ -105,7 +109,8 @@ SessionDriver::SessionDriver(Node& node, const Config& config, const NodeKey& no
       mtu_socket_(event_loop, ICMP6_PACKET_TOO_BIG,
                   [this](const Datagram& error) { handle_mtu_error(error); }),
       socket_([] { return open_priority_socket(kSessionBufferSize); }, kSessionPort),
-      clients_{Client{false, {false, draw_nonce()}}, Client{true, {true, draw_nonce()}}},
+      clients_{Client{false, {false, draw_nonce()}, GatewayReview(draw_nonce())},
+               Client{true, {true, draw_nonce()}, GatewayReview(draw_nonce())}},
       node_key_(node_key),
       lease_table_(node_key),
       epoch_seed_(draw_nonce()) {
@@ -162,7 +167,7 @@ void SessionDriver::adopt_route(Instant now, Client& client, const IpRoute& rout
 
 void SessionDriver::receive_messages() {
   std::array<std::uint8_t, 256> buffer{};
-  for (int count = 0; count < kMaxMessagesPerDispatch; ++count) {
+  for (int count = 0; count < kMaxMessagesPerDispatch && !event_loop_.is_time_slice_over(); ++count) {
     const std::optional<Datagram> datagram = receive_datagram(socket_.get_descriptor(), buffer);
     if (!datagram) return;
     const std::optional<StableId> id = parse_stable_id(datagram->source);
@@ -175,35 +180,81 @@ void SessionDriver::receive_messages() {
       answer_request(now, *id, *message);
     } else if (!message->is_ipv4 || message->kind == SessionMessageKind::kRefusal ||
                kIpv4LeaseSpace.contains(make_ipv4_host_prefix(message->ipv4_address))) {
-      Client& client = clients_.at(message->is_ipv4 ? 1 : 0);
-      if (client.selector.handle_reply(now, *id, *message)) next_poll_ = now;
-      update_sessions(now, client, {*id});
-      if (message->kind == SessionMessageKind::kAcceptance &&
-          message->nonce == client.selector.make_request(now).nonce)
-        send_trial_copies(now, client, {*id, message->ipv4_address});
+      handle_reply(now, *id, *message);
     }
   }
 }
 
+void SessionDriver::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
+  Client& client = clients_.at(reply.is_ipv4 ? 1 : 0);
+  if (client.selector.handle_reply(now, sender, reply)) next_poll_ = now;
+  if (reply.kind == SessionMessageKind::kAcceptance &&
+      reply.nonce == client.selector.make_request(now).nonce) {
+    if (client.review.handle_acceptance(now, sender, reply) && client.selector.is_confirmed() &&
+        client.selector.get_gateway() != sender)
+      change_gateway(now, client, sender, reply.ipv4_address);
+    send_trial_copies(now, client, {sender, reply.ipv4_address});
+  }
+  update_sessions(now, client, {sender});
+}
+
+void SessionDriver::change_gateway(Instant now, Client& client, GatewayId id, std::uint32_t ipv4_address) {
+  client.selector.replace_gateway(now, id, ipv4_address);
+  send_request(now, client, id);
+  send_request(now, client, client.selector.get_former_gateway().id);
+}
+
+void SessionDriver::send_request(Instant now, const Client& client, GatewayId id) {
+  SessionMessage request = client.selector.make_request(now);
+  if (id != client.selector.get_gateway()) {
+    const bool has_connections =
+        id == client.selector.get_former_gateway().id && client.review.uses_former_gateway(now);
+    request.use = has_connections ? SessionUse::kConnections : SessionUse::kProbe;
+  }
+  send_message(id, request);
+}
+
+bool SessionDriver::is_drained(Instant now) const {
+  return is_draining() && now >= drain_start_ + kDrainNoticeTime && client_table_.get_clients().empty();
+}
+
 void SessionDriver::answer_request(Instant now, StableId client_id, SessionMessage message) {
-  const Availability availability = availability_.at(message.is_ipv4 ? 1 : 0);
+  const Availability availability = contains(config_.denied_client_ids, client_id)
+                                        ? Availability::kUnavailable
+                                        : availability_.at(message.is_ipv4 ? 1 : 0);
   if (availability == Availability::kUnknown) return;
   bool is_accepted = availability == Availability::kAvailable;
   if (is_accepted && message.is_ipv4) {
     // The route leads only to a locator that the client has signed. Until then, the client repeats.
     const Resolution resolution = tunnel_driver_.get_directory().resolve_id(now, client_id);
     if (resolution.state != Resolution::State::kResolved) return;
+    const bool is_new = lease_table_.find_lease(client_id) == nullptr;
     Ipv4Lease* lease = lease_table_.renew_lease(now, client_id);
     is_accepted = lease != nullptr;
     if (is_accepted) {
       install_lease(*lease, resolution.locator);
       message.ipv4_address = lease->address;
     }
+    if (is_accepted && is_new) {
+      logger_.log_event(
+          {"ipv4_lease",
+           fmt::format("{} to {}", format_ip_address(make_ipv4_host_prefix(lease->address).address),
+                       format_address(get_stable_address(client_id)))});
+    }
+  }
+  if (is_accepted) {
+    client_table_.record_request(now, client_id, message);
+    message.report = {uplink_rates_kbit_.at(message.is_ipv4 ? 1 : 0), client_table_.get_load(),
+                      is_draining()};
   }
   message.echo_address = echo_addresses_.at(message.is_ipv4 ? 1 : 0);
   message.is_temporary = availability == Availability::kFailingHealthCheck;
   message.kind = is_accepted ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
   send_message(client_id, message);
+}
+
+void SessionDriver::remove_leases(const std::vector<StableId>& client_ids) {
+  for (const StableId id : client_ids) has_changed_ |= lease_table_.remove_lease(id);
 }
 
 void SessionDriver::send_message(StableId id, const SessionMessage& message) {
@@ -277,6 +328,7 @@ void SessionDriver::poll(Instant now, EdgeFirewall* firewall) {
     has_changed_ = true;
   }
   mtu_socket_.set_open(clients_[1].selector.is_confirmed() || get_lease_count() != 0);
+  client_table_.remove_expired_sessions(now);
   if (now >= next_maintenance_) {
     next_maintenance_ = now + kMaintenanceInterval;
     has_changed_ |= lease_table_.remove_expired_leases(now) || clients_[0].selector.is_confirmed();
@@ -382,6 +434,7 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
     GatewayView view = node_.find_gateways(client.is_ipv4);
     std::erase_if(view.candidates, [&](GatewayId id) { return !policy.accepts_gateway(id); });
     client.has_offer = !view.candidates.empty();
+    std::erase_if(view.costs, [&](const auto& entry) { return !policy.accepts_gateway(entry.first); });
     // The routes to other gateways may hide a listed one.
     std::vector<GatewayId> hidden_gateways;
     for (const GatewayId id : policy.gateway_ids) {
@@ -418,8 +471,16 @@ void SessionDriver::poll_client(Instant now, Client& client, EdgeFirewall* firew
                  view.epochs[client.selector.get_former_gateway().id]};
     // Without the counters, a client could not notice a failure, and keeps the hop-by-hop route.
     if (firewall == nullptr) client.selector.forget_gateway();
-    for (const GatewayId id : client.selector.poll(now, input))
-      send_message(id, client.selector.make_request(now));
+    for (const GatewayId id : client.selector.poll(now, input)) send_request(now, client, id);
+    const GatewayReview::Input review_input{
+        .gateway = client.selector.is_confirmed() ? client.selector.get_gateway() : 0,
+        .former_gateway = client.selector.get_former_gateway().id,
+        .costs = std::move(view.costs),
+        .has_sent = input.has_sent,
+        .has_received = input.has_received,
+        .has_former_traffic = input.has_former_traffic};
+    if (const std::optional<GatewayId> id = client.review.poll(now, review_input))
+      send_request(now, client, *id);
     poll_trial(now, client, input, has_increased(&TrafficCounts::received));
   }
   update_sessions(now, client);
@@ -438,8 +499,7 @@ void SessionDriver::poll_trial(Instant now, Client& client, const GatewaySelecto
   // A return to the former gateway displaces no connections.
   std::ranges::stable_partition(trial_input.alternatives,
                                 [&](GatewayId id) { return id == selector.get_former_gateway().id; });
-  if (const std::optional<GatewayId> id = client.trial.poll(now, trial_input))
-    send_message(*id, selector.make_request(now));
+  if (const std::optional<GatewayId> id = client.trial.poll(now, trial_input)) send_request(now, client, *id);
   read_trial_packets(now, client);
 }
 
@@ -466,7 +526,8 @@ void SessionDriver::read_trial_packets(Instant now, Client& client) {
                                     get_ip_version(client.is_ipv4),
                                     format_address(get_stable_address(client.selector.get_gateway())),
                                     format_address(get_stable_address(winner->id))));
-    client.selector.replace_gateway(now, winner->id, winner->ipv4_address);
+    client.review.record_dead_line(now, client.selector.get_gateway());
+    change_gateway(now, client, winner->id, winner->ipv4_address);
   }
 }
 

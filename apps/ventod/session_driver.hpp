@@ -2,8 +2,10 @@
 // for each IP version, the IPv4 leases, and the tunnel routes that follow from them.
 #pragma once
 
+#include "gateway/client_table.hpp"
 #include "gateway/connection_pinner.hpp"
 #include "gateway/edge_firewall.hpp"
+#include "gateway/gateway_review.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/gateway_selector.hpp"
 #include "gateway/gateway_trial.hpp"
@@ -34,6 +36,17 @@ class SessionDriver {
   void set_echo_address(bool is_ipv4, const std::optional<Ipv6Address>& address) {
     echo_addresses_.at(is_ipv4 ? 1 : 0) = address;
   }
+  /// `rate_kbit` is that of the uplink, or 0 if it is unknown.
+  void set_uplink_rate(bool is_ipv4, std::uint32_t rate_kbit) {
+    uplink_rates_kbit_.at(is_ipv4 ? 1 : 0) = rate_kbit;
+  }
+  void remove_leases(const std::vector<StableId>& client_ids);
+  void set_draining(Instant now, bool is_draining) {
+    drain_start_ = is_draining ? std::min(drain_start_, now) : kNever;
+  }
+  [[nodiscard]] bool is_draining() const { return drain_start_ != kNever; }
+  /// Returns whether the clients have had time to notice the drain, and none is left.
+  [[nodiscard]] bool is_drained(Instant now) const;
   /// Call before the directory's datagrams are sent, which acknowledge the moves.
   void apply_moves(const std::vector<StableId>& moved_ids);
   /// `firewall` has the traffic counters, and is null if it is not installed.
@@ -59,6 +72,13 @@ class SessionDriver {
   [[nodiscard]] NoRouteNotifier::GatewayRoutes list_gateway_routes() const;
   /// Returns a value that changes when this node moves or restarts.
   std::uint32_t compute_epoch(Instant now);
+  [[nodiscard]] const GatewayReview& get_review(bool is_ipv4) const {
+    return clients_.at(is_ipv4 ? 1 : 0).review;
+  }
+  [[nodiscard]] const ClientTable& get_client_table() const { return client_table_; }
+  [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const {
+    return lease_table_.get_leases();
+  }
   [[nodiscard]] std::size_t get_lease_count() const { return lease_table_.get_leases().size(); }
   /// Returns no value while the address of an adopted IPv4 session is unknown.
   [[nodiscard]] std::optional<ConnectionPinner::State> get_slots() const;
@@ -88,6 +108,7 @@ class SessionDriver {
   struct Client {
     bool is_ipv4;
     GatewaySelector selector;
+    GatewayReview review;
     TrafficCounts traffic_counts;
     Session session;
     Session former_session;
@@ -115,6 +136,10 @@ class SessionDriver {
   void handle_echo_reply(const Ipv6Address& source);
   void handle_mtu_error(const Datagram& error);
   void answer_request(Instant now, StableId client_id, SessionMessage message);
+  void handle_reply(Instant now, GatewayId sender, const SessionMessage& reply);
+  void send_request(Instant now, const Client& client, GatewayId id);
+  /// Tells both gateways at once, so that the next client sees their new loads.
+  void change_gateway(Instant now, Client& client, GatewayId id, std::uint32_t ipv4_address);
   void send_message(StableId id, const SessionMessage& message);
   void install_lease(Ipv4Lease& lease, const Ipv6Address& locator);
   void poll_client(Instant now, Client& client, EdgeFirewall* firewall);
@@ -134,6 +159,7 @@ class SessionDriver {
   [[nodiscard]] IpRoute make_lease_route(const Ipv4Lease& lease) const;
 
   Node& node_;
+  EventLoop& event_loop_;
   const Config& config_;
   TunnelDriver& tunnel_driver_;
   GatewayRouteTable& route_table_;
@@ -150,6 +176,9 @@ class SessionDriver {
   std::array<std::optional<Ipv6Address>, 2> echo_addresses_;
   const NodeKey& node_key_;
   Ipv4LeaseTable lease_table_;
+  ClientTable client_table_;
+  std::array<std::uint32_t, 2> uplink_rates_kbit_{};
+  Instant drain_start_ = kNever;
   const std::uint64_t epoch_seed_;
   /// The lease routes of a previous daemon, which stay until their clients have had time to renew them.
   std::vector<IpRoute> inherited_routes_;

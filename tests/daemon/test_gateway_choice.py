@@ -1,4 +1,4 @@
-"""A home judges its gateway by the replies that return."""
+"""A home judges its gateway by the replies that return, and by the rate that it can expect."""
 
 import socket
 import time
@@ -6,8 +6,8 @@ import time
 import pytest
 from daemon_network import EQUAL_COST_FLAGS, wait_until
 from edge_network import get_stable_address, list_sources, transfer_bytes
-from edge_traffic import SERVERS, UdpFlow, Uplink, open_socket, start_announcing
-from test_daemon_sessions import get_gateways
+from edge_traffic import CHECKED_GATEWAY, SERVERS, UdpFlow, Uplink, open_socket, start_announcing
+from test_daemon_sessions import finish_downloads, get_gateways, start_downloads
 from test_gateway_delivery import add_home
 
 UNCHECKED_GATEWAY = 'announce = "default"'
@@ -90,3 +90,61 @@ def test_doctor_fails_on_a_home_without_internet(network, pair):
 
     assert gateway.reload_daemon() is None
     wait_until(lambda: get_internet_result(router) == {"failed"})
+
+
+def list_choices(router):
+    return {
+        (row["address"], row["reason"]) for row in router.get_report("gateways") if row["state"] == "selected"
+    }
+
+
+def test_new_connections_move_to_a_faster_gateway_and_established_ones_stay(town):
+    router, host, near_uplink, far_uplink = town
+    start_announcing(near_uplink.router, f'{UNCHECKED_GATEWAY}\ninterface-rate = "wan1=10000"')
+    start_announcing(far_uplink.router, f'{CHECKED_GATEWAY}interface-rate = "wan2=1000000"')
+    assert list_choices(router) == {(get_stable_address(near_uplink.router), "nearest")}
+    downloads = start_downloads(host)
+    wait_until(lambda: list_choices(router) == {(get_stable_address(far_uplink.router), "better_rate")}, 90)
+    far_uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS], 5)
+    finish_downloads(downloads)
+
+
+def test_drain_ends_when_the_last_connection_has_left(town):
+    router, host, near_uplink, far_uplink = town
+    near = near_uplink.router
+    lease = router.get_report("status")["ipv4_address"]
+    client = {"address": get_stable_address(router), "ipv4_address": lease, "state": "active"}
+    assert near.get_report("clients") == [client]
+    assert near.get_events("ipv4_lease") == [f"{lease} to {client['address']}"]
+    assert "does not announce" in router.run_ventoctl("drain").stderr
+
+    downloads = start_downloads(host)
+    drain = near.start_process([*near.files.get_ventoctl_command(), "drain"])
+    wait_until(lambda: list_choices(router) == {(get_stable_address(far_uplink.router), "drained")})
+    far_uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS], 5)
+    wait_until(lambda: near.get_report("clients") == [client | {"state": "leaving"}])
+    finish_downloads(downloads)
+    assert drain.poll() is None
+    assert drain.wait(70) == 0
+
+    assert near.get_report("drain", "--cancel")["state"] == "serving"
+    wait_until(lambda: all(row["cost"] for row in router.get_report("gateways")))
+
+
+def test_denied_home_gets_nothing_through_its_gateway_and_takes_another(town):
+    router, host, near_uplink, far_uplink = town
+    near, far = near_uplink.router, far_uplink.router
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    near_uplink.wait_for_flows(flows)
+    setting = f'{UNCHECKED_GATEWAY}\ndeny-clients = "{get_stable_address(router)}"'
+    start_announcing(near, setting)
+    far_uplink.wait_for_flows(flows)
+    assert near.get_report("status")["ipv4_lease_count"] == 0
+
+    start_announcing(far, setting)
+    wait_until(lambda: not any([flow.query_source() for flow in flows]) and get_gateways(router) == {None})
+    assert [UdpFlow(host, server).query_source(1) for server in SERVERS] == [None, None]
+    ruleset = near.run_command("nft list table inet vento_edge").stdout
+    near.network.add_host().run_command("nft -f -", stdin_text=ruleset)
+    start_announcing(near, UNCHECKED_GATEWAY)
+    near_uplink.wait_for_flows(flows)

@@ -102,6 +102,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
     } else if ((route->destination.id >= kOfferDestinationCount) == is_ipv4 &&
                !view.epochs.contains(route->value)) {
       view.candidates.push_back(route->value);
+      view.costs[route->value] = route->cost;
       view.epochs[route->value] = boost::endian::load_big_u32(route->detail.data());
     }
   }

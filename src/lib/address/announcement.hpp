@@ -58,6 +58,7 @@ struct GatewayView {
   std::optional<GatewayId> routed_gateway;
   /// Of the candidates.
   std::map<GatewayId, std::uint32_t> epochs;
+  std::map<GatewayId, std::uint32_t> costs;
   /// For IPv6, the learned prefixes that need a locator, and the others inside those. An inner one precedes.
   std::vector<GatewayPrefix> prefixes;
 };

@@ -46,6 +46,7 @@ struct Config {
   std::vector<Ipv6Address> health_check_addresses;
   bool is_masquerading = true;
   GatewayPolicy gateway_policy;
+  std::vector<GatewayId> denied_client_ids;
   bool has_stable_address = true;
   std::string lan_interface;
   /// A prefix inside ::/64 is relative to the stable /64.

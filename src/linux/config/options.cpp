@@ -75,7 +75,7 @@ Ipv6Prefix parse_exposed_prefix(const std::string& text) {
 GatewayId parse_gateway_id(const std::string& text) {
   const auto address = parse_address(text);
   if (!address || !kStableSpace.contains({*address, 128}))
-    throw ConfigError(fmt::format("expected the stable address of a gateway, got '{}'", text));
+    throw ConfigError(fmt::format("expected the stable address of a router, got '{}'", text));
   return boost::endian::load_big_u56(&address->at(1));
 }
 
@@ -188,6 +188,12 @@ constexpr auto kOptions = std::to_array<Option>({
     {"accept-gateways", Kind::kList, "ADDRESS", "Accept only the gateways with these stable addresses",
      [](Config& config, const OptionValues& values) {
        config.gateway_policy.gateway_ids = parse_list<parse_gateway_id>(values);
+     }},
+    {"deny-clients", Kind::kList, "ADDRESS",
+     "Give the routers with these stable addresses no access to the uplink",
+     [](Config& config, const OptionValues& values) {
+       check_value_count(values, kMaxExposeCount);
+       config.denied_client_ids = parse_list<parse_gateway_id>(values);
      }},
     {"lan-interface", Kind::kScalar, "NAME", "Interface whose hosts get addresses in this node's stable /64",
      [](Config& config, const OptionValues& values) {

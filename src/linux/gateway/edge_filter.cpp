@@ -298,6 +298,16 @@ void queue_forward_rules(NftablesTable& table, const EdgePolicy& policy) {
                        NFT_META_OIFNAME)
       .accept_packet();
   mark_mesh_origin(add_rule(), policy);
+  if (!policy.denied_subnets.empty()) {
+    table.queue_set(kDeniedSet, kIpv6AddressType, sizeof(Ipv6Address), false);
+    for (const Ipv6Address& subnet : policy.denied_subnets)
+      table.queue_element(NFT_MSG_NEWSETELEM, kDeniedSet, subnet);
+    match_mesh_interface(
+        match_external_address(add_rule().match_source_subnet(kDeniedSet), AddressField::kDestination),
+        NFT_META_IIFNAME)
+        .match_next_hop(kDaemonLinkLocalSpace, NFT_CMP_NEQ)
+        .drop_packet();
+  }
   for (const std::string& name : policy.mesh_bridges) match_bridged_frame(add_rule(), name).accept_packet();
   for (const std::string& name : policy.outside_bridges) {
     match_both_interfaces(add_rule(), name)

@@ -83,7 +83,7 @@ void EdgeFirewall::set_policy(const std::optional<EdgePolicy>& policy) {
     if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
     if (policy) queue_table(*policy);
     table_.commit_transaction();
-    table_.record_content({kMeshSet, kBridgeAddressSet, kForwardingSet, kLocatorTranslationSet});
+    table_.record_content({kMeshSet, kDeniedSet, kBridgeAddressSet, kForwardingSet, kLocatorTranslationSet});
     stale_packet_count_ = 0;
     kernel_counts_ = {};
   }

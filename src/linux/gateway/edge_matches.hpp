@@ -14,6 +14,8 @@ namespace vento {
 
 /// The names of the mesh interfaces and the tunnel devices.
 inline constexpr const char* kMeshSet = "mesh";
+/// See EdgePolicy::denied_subnets.
+inline constexpr const char* kDeniedSet = "denied_clients";
 
 /// A base chain costs a packet as much as three rules, so the table has one for each hook.
 inline constexpr const char* kPreroutingChain = "prerouting";

@@ -1,5 +1,6 @@
 #include "gateway/edge_policy.hpp"
 
+#include "directory/record.hpp"
 #include "gateway/edge_filter.hpp"
 
 namespace vento {
@@ -166,6 +167,8 @@ EdgePolicy make_edge_policy(const Config& config, const LinkMap& links,
       policy.neighbor_routers.insert(route.next_hop);
   }
   add_bridges(policy, links);
+  for (const GatewayId id : config.denied_client_ids)
+    policy.denied_subnets.insert(get_stable_prefix(id).address);
   for (const Ipv6Prefix& prefix : config.announced_prefixes) {
     if (prefix == kDefaultPrefix) {
       policy.is_default_gateway = true;

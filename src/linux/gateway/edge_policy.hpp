@@ -88,6 +88,8 @@ struct EdgePolicy {
   std::set<std::string> admitted_uplinks;
   /// The interfaces outside the mesh. Empty without `admitted_prefixes`.
   std::set<std::string> site_interfaces;
+  /// The stable prefixes of the nodes whose packets do not leave the mesh here.
+  std::set<Ipv6Address> denied_subnets;
   std::vector<Translation> translations;
   /// The learned prefixes that an own route overrides. The LAN is masqueraded to them.
   std::vector<Ipv6Prefix> fixed_prefixes;

@@ -1,6 +1,7 @@
 // A client's choice of its default gateway for one IP version. It does no I/O.
 //
-// A change of the gateway changes the public address, so the choice changes only after a failure.
+// A change of the gateway changes the public address, so this class changes it only after a failure.
+// GatewayTrial and GatewayReview decide on the other changes.
 //
 //   kIdle --------traffic--------> kProvisional --acceptance--> kConfirmed
 //     ^                             |      ^                       |

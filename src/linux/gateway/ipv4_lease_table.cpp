@@ -44,10 +44,12 @@ Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
 bool Ipv4LeaseTable::remove_idle_lease(Instant now) {
   const auto oldest =
       std::ranges::min_element(leases_, {}, [](const auto& entry) { return entry.second.expiry; });
-  if (now < oldest->second.expiry - kIpv4LeaseLifetime + kMinLeaseIdleTime) return false;
-  addresses_.erase(oldest->second.address);
-  leases_.erase(oldest);
-  return true;
+  return now >= oldest->second.expiry - kIpv4LeaseLifetime + kMinLeaseIdleTime && remove_lease(oldest->first);
+}
+
+bool Ipv4LeaseTable::remove_lease(std::uint64_t client_id) {
+  const auto lease = leases_.extract(client_id);
+  return lease && addresses_.erase(lease.mapped().address) != 0;
 }
 
 Ipv4Lease* Ipv4LeaseTable::find_lease(std::uint64_t client_id) {

@@ -40,6 +40,8 @@ class Ipv4LeaseTable {
   Ipv4Lease* renew_lease(Instant now, std::uint64_t client_id);
   /// Returns null if `client_id` has no lease.
   Ipv4Lease* find_lease(std::uint64_t client_id);
+  /// Returns false if `client_id` has no lease.
+  bool remove_lease(std::uint64_t client_id);
   /// Returns true if it removed any.
   bool remove_expired_leases(Instant now);
   [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const { return leases_; }

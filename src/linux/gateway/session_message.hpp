@@ -14,6 +14,23 @@ inline constexpr Duration kIpv4LeaseLifetime = 13h;
 
 enum class SessionMessageKind : std::uint8_t { kRequest, kAcceptance, kRefusal };
 
+/// What a client uses the gateway for. Version 0.3.0 does not say, and so counts as kSelected.
+enum class SessionUse : std::uint8_t { kSelected, kProbe, kConnections };
+
+/// For an uplink without `interface-rate`.
+inline constexpr std::uint32_t kDefaultUplinkRateKbit = 100'000;
+
+struct GatewayReport {
+  /// Of the uplink, or 0 if it is unknown.
+  std::uint32_t rate_kbit = 0;
+  /// The clients that have selected the gateway and have traffic.
+  std::uint32_t client_count = 0;
+  /// Clients must open their new connections through another gateway.
+  bool is_draining = false;
+
+  VENTO_FIELDS(rate_kbit, client_count, is_draining)
+};
+
 /// A reply repeats the other fields of its request.
 struct SessionMessage {
   SessionMessageKind kind{};
@@ -28,9 +45,12 @@ struct SessionMessage {
   /// In a refusal: only the health check fails, as it does on an overloaded uplink. The gateway still
   /// forwards.
   bool is_temporary = false;
+  SessionUse use{};
+  /// In an acceptance.
+  std::optional<GatewayReport> report;
 
   [[nodiscard]] bool is_valid() const { return kind <= SessionMessageKind::kRefusal; }
-  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address, is_temporary)
+  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address, is_temporary, use, report)
 };
 
 }  // namespace vento

@@ -107,6 +107,14 @@ RuleWriter& RuleWriter::match_next_hop(const Ipv6Prefix& prefix, std::uint32_t o
   return put_data(NFTA_CMP_DATA, &prefix.address.at(start), prefix.length / 8 - start);
 }
 
+RuleWriter& RuleWriter::match_source_subnet(const char* set) {
+  Ipv6Address mask{};
+  std::fill_n(mask.begin(), mask.size() / 2, 0xff);
+  match_family(NFPROTO_IPV6)
+      .load_payload(NFT_PAYLOAD_NETWORK_HEADER, offsetof(ip6_hdr, ip6_src), mask.size());
+  return apply_mask(mask.data(), mask.size()).compare_set(NFT_CMP_EQ, set);
+}
+
 RuleWriter& RuleWriter::match_sizes(std::uint32_t min_size, std::uint32_t max_size) {
   load_metadata(NFT_META_LEN);
   start_expression("byteorder", {{NFTA_BYTEORDER_SREG, NFT_REG_1},
@@ -336,8 +344,6 @@ nlmsghdr& NftablesTable::queue_set(const char* name, std::uint32_t key_type, std
 }
 
 void NftablesTable::queue_destination_set(const char* name, bool is_ipv4, std::uint32_t max_size) {
-  constexpr std::uint32_t kIpv4AddressType = 7;
-  constexpr std::uint32_t kIpv6AddressType = 8;
   nlmsghdr& set = queue_set(name, is_ipv4 ? kIpv4AddressType : kIpv6AddressType, is_ipv4 ? 4 : 16, false);
   put_attribute(set, NFTA_SET_FLAGS, htonl(NFT_SET_TIMEOUT | NFT_SET_EVAL));
   nlattr* description = mnl_attr_nest_start(&set, NFTA_SET_DESC);

@@ -28,6 +28,8 @@ enum class AddressField : std::uint8_t { kSource, kDestination };
 using PaddedName = std::array<char, 16>;
 PaddedName pad_name(std::string_view name);
 /// How nft(8) displays the keys of a set. It could not load an interface index whose interface is absent.
+inline constexpr std::uint32_t kIpv4AddressType = 7;
+inline constexpr std::uint32_t kIpv6AddressType = 8;
 inline constexpr std::uint32_t kMacAddressType = 9;
 inline constexpr std::uint32_t kInterfaceNameType = 41;
 
@@ -68,6 +70,8 @@ class RuleWriter {
   /// Matches the next hop of the packet's route, which is its destination if that is on the link. Only the
   /// whole bytes of `prefix` are compared.
   RuleWriter& match_next_hop(const Ipv6Prefix& prefix, std::uint32_t operation = NFT_CMP_EQ);
+  /// Matches if `set` has the /64 of the IPv6 source address.
+  RuleWriter& match_source_subnet(const char* set);
   RuleWriter& match_sizes(std::uint32_t min_size, std::uint32_t max_size);
   RuleWriter& match_udp_ports(std::uint16_t first_port, std::uint16_t last_port);
   /// `states` is a union of NF_CT_STATE_BIT values.

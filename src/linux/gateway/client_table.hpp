@@ -1,0 +1,36 @@
+// The clients that have recently used a gateway, by their own word. It does no I/O.
+#pragma once
+
+#include <map>
+
+#include "gateway/session_message.hpp"
+
+namespace vento {
+
+class ClientTable {
+ public:
+  struct Session {
+    SessionUse use = SessionUse::kProbe;
+    Instant request_time{};
+  };
+  /// For IPv6 and IPv4.
+  using Sessions = std::array<Session, 2>;
+
+  void record_request(Instant now, std::uint64_t client_id, const SessionMessage& request);
+  void remove_expired_sessions(Instant now);
+
+  /// Returns the number of clients that have selected this gateway for an IP version.
+  [[nodiscard]] std::uint32_t get_load() const { return load_; }
+  /// Also has the clients that only keep connections.
+  [[nodiscard]] const std::map<std::uint64_t, Sessions>& get_clients() const { return clients_; }
+
+ private:
+  std::map<std::uint64_t, Sessions> clients_;
+  std::uint32_t load_ = 0;
+  Instant next_expiry_check_{};
+};
+
+/// Returns whether a session in `sessions` has `use`.
+bool has_use(const ClientTable::Sessions& sessions, SessionUse use);
+
+}  // namespace vento
