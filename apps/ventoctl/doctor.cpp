@@ -119,6 +119,12 @@ void check_firewall(Findings& findings, const Json& host, const Json& interfaces
                          fmt::format("{} UDP port {} is blocked on {}", get_text(entry, "direction"),
                                      get_text(entry, "port"), get_text(entry, "interface")));
   }
+  for (const Json& name : host.value("blocked_error_interfaces", Json::array())) {
+    findings.add_failure(
+        "firewall",
+        fmt::format("ICMPv6 Packet Too Big is blocked on {}; accept it without a ct state condition",
+                    name.get<std::string>()));
+  }
   for (const Json& chain : host.at("dropping_forward_chains")) {
     findings.add_warning("firewall", fmt::format("nftables chain '{}' drops forwarded packets by default; it "
                                                  "must accept them between mesh interfaces",

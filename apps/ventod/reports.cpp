@@ -312,11 +312,21 @@ Json list_blocked_ports(const ReportSources& sources) {
   return blocked_ports;
 }
 
+Json list_blocked_error_interfaces(const ReportSources& sources) {
+  Json names = Json::array();
+  for (const auto& [index, interface] : sources.interface_table.get_interfaces()) {
+    if (interface.is_usable() && drops_packet_too_big(index, kLinkMulticastGroup))
+      names.push_back(interface.link.name);
+  }
+  return names;
+}
+
 Json describe_host(const ReportSources& sources) {
   try {
     return {{"is_forwarding", read_ipv6_setting("all", "forwarding") != 0},
             {"dropping_forward_chains", find_dropping_forward_chains(sources.config.forwards_ipv4())},
-            {"blocked_ports", list_blocked_ports(sources)}};
+            {"blocked_ports", list_blocked_ports(sources)},
+            {"blocked_error_interfaces", list_blocked_error_interfaces(sources)}};
   } catch (const std::system_error& error) {
     return {{"error", error.what()}};
   }

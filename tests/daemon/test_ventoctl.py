@@ -170,6 +170,14 @@ def test_doctor_finds_blocked_stable_address_ports(pair):
             assert get_problems(host, "firewall") == ""
 
 
+def test_doctor_finds_a_firewall_that_accepts_only_related_errors(pair):
+    host = pair[0]
+    host.add_firewall_rule("input", "ct state invalid drop")
+    assert get_problems(host, "firewall") == ""
+    host.add_firewall_rule("input", "icmpv6 type packet-too-big ct state != related drop")
+    assert "Packet Too Big is blocked on mesh-1" in get_problems(host, "firewall")
+
+
 @pytest.mark.parametrize(
     "flags, expected_result",
     [(["wlna0"], "failed"), (["wlna*"], "warning"), (["--lan-interface", "br-lna"], "failed")],

@@ -17,5 +17,7 @@ std::vector<std::string> find_dropping_forward_chains(bool includes_ipv4);
 /// joined. Returns "incoming" or "outgoing" if the firewall drops it. Returns no value without CAP_NET_RAW.
 std::optional<std::string_view> find_blocked_direction(InterfaceIndex index, const Ipv6Address& group,
                                                        std::uint16_t port);
+/// The same test for an ICMPv6 Packet Too Big error that is related to no connection.
+bool drops_packet_too_big(InterfaceIndex index, const Ipv6Address& group);
 
 }  // namespace vento

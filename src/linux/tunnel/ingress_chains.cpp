@@ -226,6 +226,8 @@ void queue_output_chain(NftablesTable& table, const IngressPolicy& policy) {
   accept_untracked(
       add_rule().match_prefix(kDestination, kStableSpace).match_udp_ports(kSessionPort, kSessionPort));
   queue_error_exemption(table, policy);
+  // The daemon's test of other firewalls.
+  add_rule().match_prefix(kDestination, kMulticastSpace).match_icmpv6_error().skip_tracking();
 }
 
 }  // namespace
