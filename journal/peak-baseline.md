@@ -62,4 +62,4 @@ Threads run shards in windows of 1 ms. To see what limits them, a temporary patc
 | | 845 | 815 | 43 | 62 | 19 | 9, and 20 for flows and probes |
 
 So the shards are even enough for 16 threads, although a hub and its sectors share one. The checker runs beside them. Under load, flows send at multiples of 4 ms, since each instant of the main queue ends a window.
-More speed has to come from a cheaper core and a shorter cold start, which was four fifths of the time.
+More speed has to come from a cheaper core and a shorter cold start, which was three quarters of the time.
