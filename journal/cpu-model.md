@@ -76,6 +76,9 @@ The model has the collapse, and is too pessimistic near its edge. One likely rea
 
 - **One queue for all inputs.** A gateway then read 2,048 datagrams with a verification each before it polled, lost its neighbors, and a merge of 450 nodes had 100 violations. `ventod` reads 64
   from that socket. With a queue and a limit for each socket, the same run had none. A change to the daemon's read limits must therefore also be made in `model_cpu.cpp`.
+- **The whole start between the core's construction and its first poll.** Beside a silent interface, the founder waits 100 times that delay. Three nodes at 250 MIPS then started in 13.2 s,
+  and real daemons in 5.7 and 6.0 s (3.4 s without a CPU limit). A fifth of the start's cost now comes after the construction. The baseline commit still has the first version; its
+  reference merges found their networks within 1.1 s, so they were not affected.
 - **Identities recorded after the packets.** With time between the outputs, a hub appeared to leave its group before it had its connectivity identity. `ventod` logs them with the address change.
 
 ## What the model lacks
@@ -88,4 +91,5 @@ The model has the collapse, and is too pessimistic near its edge. One likely rea
 ## Slow and unequal CPUs in the campaign
 
 `vento-sim campaign --kind slow-cpus` failed 10 of the seeds 1 to 100 with the protocol of 0.3.0, none with a duplicate address. In the two that were shrunk and read, the node that became unreachable had
-20 MIPS. It does not gate CI yet. That is the next step, once the seeds pass.
+20 MIPS. With pairwise keys and cheaper hubs, 2 seeds failed. Both lost one packet when the control frames of up to 12 nodes
+that all hear each other overflowed their segment. It does not gate CI yet. That is the next step, once the seeds pass.

@@ -177,8 +177,10 @@ void Host::start_daemon() {
   const auto seed = std::bit_cast<Random::Seed>(
       std::array{random_.draw_id(), random_.draw_id(), random_.draw_id(), random_.draw_id()});
   cpu_.add_work(Activity::kCompute, kStartCost);
+  const Instant start_time = clock_.to_local(cpu_.get_idle_time());
+  cpu_.add_work(Activity::kCompute, kFirewallSetupCost);
   call_core([&] {
-    node_ = std::make_unique<Node>(get_local_time(), std::move(config), seed);
+    node_ = std::make_unique<Node>(start_time, std::move(config), seed);
     tunnel_.attach_directory(node_->get_directory());
     if (!is_gateway_) return;
     node_->set_announcements({.gateway_id = node_->get_directory().get_id(),

@@ -7,8 +7,10 @@
 
 namespace vento::sim {
 
-/// Process start, firewall and tunnel devices.
-inline constexpr Instructions kStartCost = 30'000'000;
+/// The start of the process, until it constructs the core.
+inline constexpr Instructions kStartCost = 24'000'000;
+/// From there to the first poll. The core takes this delay as a sign of slow neighbors.
+inline constexpr Instructions kFirewallSetupCost = 6'000'000;
 /// One iteration of the event loop: ppoll, the clock, and the drivers that have nothing to do.
 inline constexpr Instructions kIterationCost = 30'000;
 /// Each includes the packet's way through the kernel and the firewall.

@@ -28,7 +28,7 @@ bool ModelCpu::is_full(InputQueue queue) const {
 void ModelCpu::add_work(Activity activity, Instructions instructions) {
   if (!is_limited() || instructions == 0) return;
   const Duration now = scheduler_.get_time();
-  const Duration start = std::max(now, busy_until_);
+  const Duration start = get_idle_time();
   busy_until_ = start + Duration(std::llround(static_cast<double>(instructions) / cpu_mips_));
   if (unrecorded_work_.empty() && record_timer_.get_deadline() == Duration::max())
     record_timer_.set_deadline((now / kRecordInterval + 1) * kRecordInterval);

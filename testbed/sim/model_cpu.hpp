@@ -32,6 +32,8 @@ class ModelCpu {
         poll_core_(std::move(poll_core)) {}
 
   [[nodiscard]] bool is_limited() const { return cpu_mips_ > 0; }
+  /// Returns when all work so far is done.
+  [[nodiscard]] Duration get_idle_time() const { return std::max(busy_until_, scheduler_.get_time()); }
   [[nodiscard]] bool is_full(InputQueue queue) const;
 
   /// Requires an unlimited CPU.
