@@ -302,6 +302,11 @@ DirectoryOutput Directory::poll() {
   for (LookupForwarder::Arrival& arrival : forwarder_.take_datagrams())
     handle_relayed_copy(std::move(arrival));
   handle_searches();
+  // A hub with a backlog would have to relay these messages before it has admitted its other leaves.
+  for (Instant* time : {&next_placement_, &next_republication_, &first_clone_search_}) {
+    if (groups_.is_waiting_for_hub() && *time <= context_.now)
+      *time = context_.now + context_.random.add_jitter(kPlacementDelay);
+  }
   if (context_.now >= std::min(next_placement_, next_republication_)) update_placement();
   if (std::exchange(is_publication_urgent_, false) && publisher_.publish_record() &&
       next_republication_ != kNever)

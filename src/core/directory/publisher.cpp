@@ -96,6 +96,8 @@ void Publisher::poll() {
   const bool has_increment = now >= next_increment_;
   const auto placements = list_placements();
   for (Delivery& delivery : deliveries_) {
+    if (groups_.is_waiting_for_hub() && delivery.retry_time <= now)
+      delivery.retry_time = now + kPublicationRetryInterval;
     if (!has_increment && now < delivery.retry_time) continue;
     const bool is_acknowledged = delivery.retry_time == kNever;
     if (has_increment) delivery.token = endpoint_.context.random.draw_id();

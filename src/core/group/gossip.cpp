@@ -172,7 +172,10 @@ void Gossip::handle_summary(NeighborId neighbor, NodeSummary summary) {
   if (find_offer(neighbor)) return;
   const NodeSummary& other = groups_.get_summaries().at(neighbor);
   const bool can_wait = other.is_leaf && other.network.id != 0 && other.network.id == summary_.network.id;
-  if (std::exchange(state.has_offer, false) || (has_new_needs && state.summary_urgency))
+  const bool had_offer = std::exchange(state.has_offer, false);
+  if (postpones_summary(neighbor)) {
+    request_summary(neighbor, state, Urgency::kDeferred);
+  } else if (had_offer || (has_new_needs && state.summary_urgency))
     request_summary(neighbor, state, can_wait ? Urgency::kDeferred : Urgency::kImmediate);
 }
 
@@ -180,6 +183,13 @@ std::optional<GroupId> Gossip::find_offer(NeighborId neighbor) const {
   const JoinBacklog& backlog = groups_.get_join_backlog();
   if (!backlog.makes_offers()) return std::nullopt;
   return groups_.get_summaries().contains(neighbor) ? backlog.find_offer(neighbor) : 0;
+}
+
+// A leaf with an offer already has a summary that lists its group.
+bool Gossip::postpones_summary(NeighborId neighbor) const {
+  const auto other = groups_.get_summaries().find(neighbor);
+  return groups_.get_join_backlog().makes_offers() && other != groups_.get_summaries().end() &&
+         other->second.is_leaf && neighbors_.at(neighbor).has_had_offer;
 }
 
 NodeSummary Gossip::make_summary(NeighborId neighbor) const {
@@ -222,9 +232,12 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   if (!standby_.is_active(neighbor)) return message.standby ? encode_message(message) : Bytes();
   NeighborState& state = neighbors_.at(neighbor);
   message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
-  if (std::exchange(state.summary_urgency, std::nullopt)) {
+  if (state.summary_urgency == Urgency::kImmediate ||
+      (state.summary_urgency && !postpones_summary(neighbor))) {
+    state.summary_urgency.reset();
     message.summary = make_summary(neighbor);
     state.has_offer = find_offer(neighbor).has_value();
+    state.has_had_offer |= find_offer(neighbor).value_or(0) != 0;
   }
   message.hints = hints_.take_hints(neighbor);
   collect_views(neighbor, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)), message.views);
@@ -288,7 +301,8 @@ void Gossip::update_summary(const BootState& boot) {
   export_filter_start_ =
       neighbors_.size() > 1 ? kNever : std::min(export_filter_start_, context_.now + kStaleRouteLifetime);
   if (summary.is_leaf && context_.has_reached(export_filter_start_))
-    summary.export_filter = select_export_filter(context_, links_, groups_);
+    summary.export_filter =
+        groups_.is_waiting_for_hub() ? ExportFilter::kNone : select_export_filter(context_, links_, groups_);
   const bool has_locator = !daemon_.is_activation_pending || groups_.get_own_addresses().size() > 1;
   // A joiner would have to found a network at once, and would soon hold kMaxBindings.
   const bool is_expiring = groups_.is_address_expiring(
@@ -337,7 +351,7 @@ void Gossip::request_summary(NeighborId neighbor, NeighborState& state, Urgency 
   if (std::exchange(state.summary_urgency, std::max(state.summary_urgency, std::optional(urgency))) >=
       urgency)
     return;
-  if (urgency == Urgency::kDeferred) links_.request_deferred_transmission(neighbor);
+  if (urgency == Urgency::kDeferred) defer_transmission(context_, links_, neighbor);
   if (urgency == Urgency::kImmediate) links_.request_transmission(neighbor);
 }
 

@@ -34,7 +34,8 @@ class GroupHierarchy {
   HolderState& get_own_state() { return own_state_; }
   [[nodiscard]] const HolderState& get_own_state() const { return own_state_; }
 
-  /// Returns whether the only neighbor has a JoinBacklog, so that the timeouts of this node do not apply.
+  /// Returns whether the only neighbor is new and has a JoinBacklog, so that the timeouts of this node do not
+  /// apply.
   [[nodiscard]] bool is_waiting_for_hub() const { return is_waiting_for_hub_; }
   /// `holder` is this node's incarnation or one of its groups.
   [[nodiscard]] Ancestry get_ancestry(HolderId holder) const;

@@ -92,7 +92,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
                           group->view.is_routine_renewal(previous, context_.now + kMinUnfloodedLease);
     if (neighbor == source || can_wait) continue;
     if (has_same_leases && group->routes.is_stub(neighbor)) {
-      links_.request_deferred_transmission(neighbor);
+      defer_transmission(context_, links_, neighbor);
     } else {
       links_.request_transmission(neighbor);
     }
@@ -149,20 +149,22 @@ void GroupSet::set_summary(NeighborId neighbor, NodeSummary summary) {
         summary.memberships.push_back(group);
     }
   }
-  store_summary(neighbor, std::move(summary));
+  // A rebooted neighbor would otherwise get a withdrawal for each route of its previous daemon.
   if (!is_restarted) end_retention(neighbor);
+  store_summary(neighbor, std::move(summary));
 }
 
 void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
-  for (auto& [id, group] : memberships_) {
-    // Links tend to return together, and the next may revive the group.
-    if (group.is_failed() && !summaries_.contains(neighbor)) attach_group(id, group.level, kGrantPinTime);
-    const MembershipSummary* peer = summary.find_membership(id);
-    if (peer != nullptr ? group.routes.set_peer(neighbor, peer->handle)
-                        : group.routes.remove_peer(neighbor)) {
-      group.peer_versions.erase(neighbor);
-    }
-    group.routes.set_export_filter(neighbor, summary.export_filter);
+  for (Membership* group : list_shared_groups(neighbor)) {
+    if (summary.find_membership(group->id) == nullptr && group->routes.remove_peer(neighbor))
+      group->peer_versions.erase(neighbor);
+  }
+  for (const MembershipSummary& other : summary.memberships) {
+    Membership* group = find_group(other.id);
+    // Of several entries for one group, the first counts.
+    if (group == nullptr || summary.find_membership(other.id) != &other) continue;
+    if (group->routes.set_peer(neighbor, other.handle)) group->peer_versions.erase(neighbor);
+    group->routes.set_export_filter(neighbor, summary.export_filter);
   }
   global_routes_.set_export_filter(neighbor, summary.export_filter);
   if (const auto previous = summaries_.find(neighbor); previous != summaries_.end()) {
@@ -170,6 +172,10 @@ void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
   } else {
     new_neighbor_time_ = context_.now;
     ++shared_version_;
+    // Links tend to return together, and the next may revive the group.
+    for (const auto& [id, group] : memberships_) {
+      if (group.is_failed()) attach_group(id, group.level, kGrantPinTime);
+    }
   }
   summary_index_.add_summary(summary);
   join_backlog_.update_neighbor(neighbor, summary);
@@ -251,8 +257,9 @@ void GroupSet::poll() {
   }
   global_routes_.poll();
   const std::size_t neighbor_count = global_routes_.get_peers().size();
-  const bool is_waiting =
-      neighbor_count == 1 && summaries_.size() == 1 && summaries_.begin()->second.has_join_backlog;
+  const bool is_waiting = neighbor_count == 1 && summaries_.size() == 1 &&
+                          summaries_.begin()->second.has_join_backlog &&
+                          !context_.has_reached(new_neighbor_time_ + 2 * kMaxJoinTime);
   if (std::exchange(is_waiting_for_hub_, is_waiting) != is_waiting) ++shared_version_;
   if (update_revoked_grants()) ++shared_version_;
   for (auto& [id, group] : memberships_) {
@@ -275,9 +282,7 @@ void GroupSet::poll() {
   own_addresses_.poll();
   admit_exports(memberships_, global_routes_);
   originate_routes();
-  join_backlog_.poll(neighbor_count - std::min(neighbor_count, summaries_.size()) +
-                         summary_index_.count_foreign_leaves(get_ancestry(context_.self).network.id),
-                     !own_state_.bindings.empty());
+  join_backlog_.poll(neighbor_count, get_ancestry(context_.self).network.id, !own_state_.bindings.empty());
 }
 
 void GroupSet::derive_state(Membership& group) {

@@ -101,6 +101,7 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] const NeighborMap<NodeSummary>& get_summaries() const { return summaries_; }
   [[nodiscard]] const SummaryIndex& get_summary_index() const { return summary_index_; }
   JoinBacklog& get_join_backlog() { return join_backlog_; }
+  [[nodiscard]] const JoinBacklog& get_join_backlog() const { return join_backlog_; }
   /// Returns the neighbors whose summary has arrived since the last call.
   NeighborSet take_changed_summaries() { return std::exchange(changed_summaries_, {}); }
   /// Returns the groups in which `neighbor` is a peer. The time is that of the side with fewer memberships.
@@ -153,7 +154,7 @@ class GroupSet : public GroupHierarchy {
   NetworkRoutes network_routes_{context_, global_routes_};
   NeighborMap<NodeSummary> summaries_;
   SummaryIndex summary_index_;
-  JoinBacklog join_backlog_{context_};
+  JoinBacklog join_backlog_{context_, summaries_};
   NeighborSet changed_summaries_;
   /// Grows with each change that concerns all memberships.
   std::uint64_t shared_version_ = 0;

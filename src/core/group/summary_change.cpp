@@ -6,12 +6,10 @@ SummaryChange::SummaryChange(const NodeSummary& previous, const NodeSummary& cur
     : current_(current),
       has_new_network_(previous.network.id != current.network.id),
       has_new_boot_state_(previous.boot != current.boot),
-      has_new_backlog_state_(previous.has_join_backlog != current.has_join_backlog),
       has_changed_memberships_(previous.memberships != current.memberships) {
   NodeSummary remainder = previous;
   remainder.memberships = current.memberships;
   remainder.network = current.network;
-  remainder.has_join_backlog = current.has_join_backlog;
   remainder.boot = current.boot;
   has_common_change_ = remainder != current;
 
@@ -33,21 +31,19 @@ SummaryChange::SummaryChange(const NodeSummary& previous, const NodeSummary& cur
 Urgency SummaryChange::get_urgency(const NodeSummary& neighbor, std::optional<GroupId> offer) const {
   const auto is_shared = [&](GroupId id) { return neighbor.find_membership(id) != nullptr; };
   // An offer brings the current summary.
-  if (offer)
-    return has_new_backlog_state_ || (*offer != 0 && has_new_network_) ? Urgency::kImmediate : Urgency::kNone;
+  if (offer) return *offer != 0 && has_new_network_ ? Urgency::kImmediate : Urgency::kNone;
   if (has_common_change_ || std::ranges::any_of(changed_groups_, is_shared)) return Urgency::kImmediate;
   // The leaves of a hub with a backlog have left the election to it.
   if (has_new_boot_state_ && !(neighbor.is_leaf && current_.has_join_backlog)) return Urgency::kImmediate;
   // A member of a root attaches to a new root above it once a neighbor has.
   if (has_new_network_ || (has_new_upper_group_ && !current_.is_leaf)) return Urgency::kImmediate;
   if (neighbor.network.id == 0 || neighbor.network.id != current_.network.id) {
-    const bool can_wait = current_.is_leaf
-                              ? neighbor.has_join_backlog
-                              : neighbor.is_leaf && !has_changed_joinable_group_ && !has_new_backlog_state_;
+    const bool can_wait =
+        current_.is_leaf ? neighbor.has_join_backlog : neighbor.is_leaf && !has_changed_joinable_group_;
     return can_wait ? Urgency::kDeferred : Urgency::kImmediate;
   }
   // The neighbor has the node count from the view of the root.
-  if (!has_changed_memberships_ && !has_new_backlog_state_) return Urgency::kNone;
+  if (!has_changed_memberships_) return Urgency::kNone;
   return current_.is_leaf || neighbor.is_leaf ? Urgency::kDeferred : Urgency::kImmediate;
 }
 

@@ -30,7 +30,6 @@ class SummaryChange {
   bool has_common_change_ = false;
   bool has_new_network_ = false;
   bool has_new_boot_state_ = false;
-  bool has_new_backlog_state_ = false;
   bool has_new_upper_group_ = false;
   bool has_changed_memberships_;
   bool has_changed_joinable_group_ = false;

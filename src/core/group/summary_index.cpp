@@ -7,8 +7,6 @@ void SummaryIndex::count_summary(const NodeSummary& summary, int count) {
     if ((counts[key] += count) == 0) counts.erase(key);
   };
   count_key(networks_, summary.network);
-  if (summary.is_leaf) leaf_count_ += count;
-  if (summary.is_leaf && summary.network.id != 0) count_key(leaf_networks_, summary.network.id);
   if (summary.boot.founder_rank != 0) count_key(founder_ranks_, summary.boot.founder_rank);
   if (summary.boot.silence_proximity != 0) count_key(silence_proximities_, summary.boot.silence_proximity);
 }
@@ -22,11 +20,6 @@ NetworkRank SummaryIndex::get_greatest_network(NetworkId excluded_id) const {
     return entry.first.id != 0 && entry.first.id != excluded_id;
   });
   return greatest != networks_.rend() ? greatest->first : NetworkRank{};
-}
-
-std::size_t SummaryIndex::count_foreign_leaves(NetworkId id) const {
-  const auto own = leaf_networks_.find(id);
-  return static_cast<std::size_t>(leaf_count_ - (own != leaf_networks_.end() ? own->second : 0));
 }
 
 BootState SummaryIndex::get_boot_state() const {

@@ -19,8 +19,6 @@ class SummaryIndex {
   [[nodiscard]] bool has_foreign_neighbor(NetworkId id) const;
   /// Returns the greatest rank that a neighbor reports for a network other than `excluded_id`, or zero.
   [[nodiscard]] NetworkRank get_greatest_network(NetworkId excluded_id = 0) const;
-  /// Returns the number of leaves that have no address in the network `id`.
-  [[nodiscard]] std::size_t count_foreign_leaves(NetworkId id) const;
   /// Returns the lowest founder rank and the highest silence proximity. Both are 0 if no neighbor is booting.
   [[nodiscard]] BootState get_boot_state() const;
 
@@ -29,10 +27,8 @@ class SummaryIndex {
 
   /// Each with its number of neighbors.
   std::map<NetworkRank, int> networks_;
-  std::map<NetworkId, int> leaf_networks_;
   std::map<std::uint64_t, int> founder_ranks_;
   std::map<std::uint8_t, int> silence_proximities_;
-  int leaf_count_ = 0;
 };
 
 }  // namespace vento

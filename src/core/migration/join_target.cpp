@@ -53,6 +53,8 @@ std::optional<JoinTarget> select_join_target(const GroupSet& groups, const LinkL
 }
 
 bool is_bottleneck(const GroupSet& groups, const LinkLayer& links, const JoinTarget& target) {
+  // No further node can be behind a leaf, and the backlog of a hub makes its link look slow.
+  if (target.summary->is_leaf && groups.get_join_backlog().is_active()) return false;
   return target.round_trip_time >= kSlowRoundTrip &&
          std::ranges::any_of(groups.get_summaries(), [&](const auto& neighbor) {
            const NeighborInfo& info = links.get_neighbor(neighbor.first);

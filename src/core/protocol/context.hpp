@@ -68,6 +68,8 @@ class Context {
   Instant now;
   /// The latest poll that was kLatePollDelay after its deadline, so that the host lacks CPU time.
   Instant late_poll_time = Instant::min();
+  /// Set by JoinBacklog.
+  bool has_join_backlog = false;
   /// See PollGate::poll.
   bool verifies_skipped_polls = false;
 

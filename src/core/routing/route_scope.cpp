@@ -721,7 +721,7 @@ void RouteScope::mark_dirty(NeighborId neighbor, Peer& peer, Destination destina
   if (peer.dirty.empty() || peer.is_deferred) {
     peer.is_deferred = is_deferrable && is_stub(neighbor, peer);
     if (!peer.is_deferred) links_.request_batched_transmission(neighbor);
-    if (peer.is_deferred && peer.dirty.empty()) links_.request_deferred_transmission(neighbor);
+    if (peer.is_deferred && peer.dirty.empty()) defer_transmission(context_, links_, neighbor);
   }
   peer.dirty.try_emplace(destination, was_advertised);
 }

@@ -123,6 +123,11 @@ template <typename Value>
 using NeighborMap = boost::container::flat_map<NeighborId, Value>;
 using PositionSet = std::bitset<1U << 8 * sizeof(Position)>;
 
+/// The end of a join backlog sends a message to every neighbor anyway.
+inline void defer_transmission(const Context& context, LinkLayer& links, NeighborId neighbor) {
+  if (!context.has_join_backlog) links.request_deferred_transmission(neighbor);
+}
+
 class RouteScope {
  public:
   struct Peer {
