@@ -1,7 +1,8 @@
 // How long forwarding loops last.
 //
-// A loop forms when one of its nodes changes a route. So each changed route is walked to one locator in its
-// prefix, and a walk that loops is repeated whenever one of its nodes changes.
+// A loop forms when one of its nodes changes a route. So each changed route is walked to every locator in
+// its prefix (in a mesh of over 1,000 nodes, to one), and the first walk that loops is repeated whenever one
+// of its nodes changes.
 #pragma once
 
 #include "check/check_context.hpp"
@@ -35,12 +36,15 @@ class LoopMetrics {
 
   /// Returns false if the walk of `loop` no longer loops, or its ends are gone.
   bool repeat_walk(Loop& loop) const;
+  /// Returns whether the walk from `source` to `target` loops, and tracks it unless that loop is known.
+  bool open_loop(NodeIndex source, const Reachability::Target& target);
   void close_loop(const Loop& loop);
 
   CheckContext context_;
   const Reachability& reachability_;
   std::vector<std::pair<NodeIndex, PrefixKey>> step_samples_;
   std::vector<Loop> loops_;
+  std::size_t loop_count_ = 0;
   Duration max_duration_{};
   Duration max_faultless_duration_{};
   Report longest_loop_;
