@@ -63,31 +63,22 @@ def build_stalling_ring():
     }
 
 
-def test_stalled_links_cause_no_lasting_loop(list_violations, tmp_path):
-    loop_times_s = []
+def count_loops(list_violations, tmp_path, scenario, seed):
+    list_violations(scenario, seed)
+    return json.loads((tmp_path / f"report-{seed}.json").read_text())["loop_count"]
+
+
+def test_stalled_links_cause_no_loop(list_violations, tmp_path):
     for seed in range(1, 9):
-        list_violations(build_stalling_ring(), seed)
-        loop_times_s.append(json.loads((tmp_path / f"report-{seed}.json").read_text())["max_loop_s"])
-    assert max(loop_times_s) < 0.05
+        assert count_loops(list_violations, tmp_path, build_stalling_ring(), seed) == 0
 
 
-@mark_known_issue("stalls that end adjacencies cause forwarding loops", is_intermittent=True)
-def test_long_stalls_of_links_cause_no_loop(list_violations):
+def test_long_stalls_of_links_cause_no_loop(list_violations, tmp_path):
     scenario = generate_cold_start(1, "--nodes 50 --flow-count 0 --duration-s 100")
     scenario["flows"] = [{"source": node, "target": (node + 25) % 50} for node in range(50)]
     scenario["simulator"] = {"group_sizes": 6 * [6], "link_stall_s": 2}
     for seed in range(1, 5):
-        violations = list_violations(scenario, seed, "group_connectivity", "route_convergence")
-        with expect_known_issue():
-            assert [message for message in violations if "loops" in message] == []
-
-
-@mark_known_issue("false suspicions of stalled links cause brief forwarding loops", is_intermittent=True)
-def test_stalled_links_cause_no_loop(list_violations):
-    for seed in range(1, 9):
-        violations = list_violations(build_stalling_ring(), seed, "group_connectivity", "route_convergence")
-        with expect_known_issue():
-            assert [message for message in violations if "loops" in message] == []
+        assert count_loops(list_violations, tmp_path, scenario, seed) == 0
 
 
 @mark_known_issue("flows lose packets in the merges after a mesh-wide stall", is_intermittent=True)

@@ -121,9 +121,6 @@ def test_repair_renumbers_only_the_failed_part(tmp_path, group_sizes):
             assert {words[2] for words in requests} == repaired_nodes
 
 
-@mark_known_issue(
-    "packets to a removed locator loop until a delayed withdrawal arrives", is_intermittent=True
-)
 def test_routes_to_removed_locators_do_not_loop(tmp_path):
     options = "--nodes=100 --churn-rate=1000 --churn-duration-s=150 --duration-s=170".split()
     for seed in range(1, 4):
@@ -131,19 +128,15 @@ def test_routes_to_removed_locators_do_not_loop(tmp_path):
         subprocess.run(
             [SIMULATOR, "generate", "radio-churn", f"--seed={seed}", *options, "--output", path], check=True
         )
-        loops = list_lasting_loops(run_simulator(path, "--trace-routes"))
-        with expect_known_issue():
-            assert not loops
+        assert not list_lasting_loops(run_simulator(path, "--trace-routes"))
 
 
-@mark_known_issue("the inherited routes of neighbors that restart together loop", is_intermittent=True)
 def test_simultaneous_restarts_cause_no_lasting_loop(tmp_path):
     scenario_path = Path(__file__).parent / "scenarios/identities-retire-together.json"
     for seed in range(1, 13):
         run_simulator(scenario_path, f"--seed={seed}", "--report", tmp_path / "report.json")
         loop_time_s = json.loads((tmp_path / "report.json").read_text())["max_loop_s"]
-        with expect_known_issue():
-            assert loop_time_s < 1
+        assert loop_time_s < 1
 
 
 def run_stars(tmp_path, leaves_by_hub, events, extra_links=(), **fields):

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "group/export_filter.hpp"
+#include "routing/permit_table.hpp"
 
 namespace vento {
 namespace {
@@ -87,6 +88,7 @@ void Gossip::begin_exchange(NeighborId neighbor) {
   // The neighbor's first summary replaces this filter.
   groups_.get_global_routes().set_export_filter(neighbor, ExportFilter::kNone);
 
+  groups_.get_permits().add_neighbor(neighbor);
   waves_.add_neighbor(neighbor);
   links_.request_transmission(neighbor);
 }
@@ -101,6 +103,7 @@ void Gossip::end_exchange(NeighborId neighbor) {
   inform_successors(links_.get_neighbor(neighbor));
 
   groups_.remove_neighbor(neighbor);
+  groups_.get_permits().remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);
 }
 
@@ -135,6 +138,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   if (message->former_memberships && message->former_memberships->has_outdated_routes)
     groups_.add_outdated_next_hop(neighbor);
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
+  if (message->summary || message->permits) groups_.get_permits().handle_batch(neighbor, message->permits);
   if (message->summary) handle_summary(neighbor, std::move(*message->summary));
   for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
   for (GroupView& view : message->views) groups_.accept_view(std::move(view), neighbor);
@@ -240,6 +244,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
     state.has_had_offer |= find_offer(neighbor).value_or(0) != 0;
   }
   message.hints = hints_.take_hints(neighbor);
+  message.permits = groups_.get_permits().take_batch(neighbor);
   collect_views(neighbor, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)), message.views);
 
   // Routes can change faster than a slow link sends them, and waves would then wait indefinitely.
@@ -252,7 +257,7 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
 
   if (!std::exchange(state.needs_clock, false) && !message.standby && !message.summary &&
       message.views.empty() && message.updates.empty() && message.waves.requests.empty() &&
-      message.hints.empty() && message.waves.results.empty()) {
+      message.hints.empty() && !message.permits && message.waves.results.empty()) {
     return {};
   }
   state.last_send_time = context_.now;

@@ -9,6 +9,7 @@
 #include "group/neighbor_history.hpp"
 #include "group/summary_change.hpp"
 #include "group/waves.hpp"
+#include "routing/permit_batch.hpp"
 
 namespace vento {
 
@@ -22,9 +23,10 @@ struct GossipMessage {
   std::optional<FormerMemberships> former_memberships;
   std::optional<StandbyReport> standby;
   std::vector<FailureHint> hints;
+  std::optional<PermitBatch> permits;
 
   VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby,
-               hints)
+               hints, permits)
 };
 
 class Gossip {

@@ -4,6 +4,7 @@
 #include "group/group_health.hpp"
 #include "group/new_roots.hpp"
 #include "group/route_origins.hpp"
+#include "routing/permit_table.hpp"
 
 namespace vento {
 namespace {
@@ -15,6 +16,22 @@ void set_previous_self(Context& context, GroupSet& groups, Incarnation incarnati
 }
 
 }  // namespace
+
+GroupSet::GroupSet(Context& context, LinkLayer& links)
+    : GroupHierarchy(context),
+      links_(links),
+      global_routes_(context, links),
+      permits_(std::make_unique<PermitTable>(context, links, [this](NeighborId neighbor, GroupId scope) {
+        const auto summary = summaries_.find(neighbor);
+        if (summary == summaries_.end()) return scope == 0;
+        // A leaf needs no permit from its hub.
+        return (!summary->second.is_leaf || summaries_.size() == 1) &&
+               (scope == 0 || summary->second.find_membership(scope) != nullptr);
+      })) {
+  global_routes_.enable_advertising();
+}
+
+GroupSet::~GroupSet() = default;
 
 Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
   Membership* group = find_group(id);
@@ -393,16 +410,6 @@ bool GroupSet::is_alone() const {
 bool GroupSet::has_route_to_working_network() const {
   return std::ranges::any_of(global_routes_.list_routes(DestinationKind::kNetwork),
                              [](const Route* route) { return route->cost < kFailedGroupCost; });
-}
-
-bool GroupSet::has_draining_export() const {
-  const auto has_own_drain = [](const RouteScope& scope) {
-    return std::ranges::any_of(scope.get_export_drains().get_drains(),
-                               [](const auto& drain) { return drain.second.next_hop == 0; });
-  };
-  return has_own_drain(global_routes_) || std::ranges::any_of(memberships_, [&](const auto& entry) {
-           return has_own_drain(entry.second.routes);
-         });
 }
 
 bool GroupSet::has_export_overflow() const {

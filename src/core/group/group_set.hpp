@@ -23,12 +23,12 @@ inline bool is_saturated_slow_link(const LinkLayer& links, NeighborId neighbor) 
 
 using SharedGroups = boost::container::small_vector<Membership*, 2 * kTopLevel>;
 
+class PermitTable;
+
 class GroupSet : public GroupHierarchy {
  public:
-  GroupSet(Context& context, LinkLayer& links)
-      : GroupHierarchy(context), links_(links), global_routes_(context, links) {
-    global_routes_.enable_advertising();
-  }
+  GroupSet(Context& context, LinkLayer& links);
+  ~GroupSet();
 
   /// Makes this node a member for at least `pin_time`. Returns null at the limit or if the level contradicts.
   Membership* attach_group(GroupId id, int level, Duration pin_time = {});
@@ -94,6 +94,7 @@ class GroupSet : public GroupHierarchy {
   RouteScope& get_global_routes() { return global_routes_; }
   [[nodiscard]] const RouteScope& get_global_routes() const { return global_routes_; }
   NetworkRoutes& get_network_routes() { return network_routes_; }
+  PermitTable& get_permits() { return *permits_; }
 
   [[nodiscard]] const std::vector<GroupAddress>& get_own_addresses() const {
     return own_addresses_.get_addresses();
@@ -132,8 +133,6 @@ class GroupSet : public GroupHierarchy {
   [[nodiscard]] bool has_route_to_working_network() const;
   /// Returns whether a scope of this node is too full for further exports, so that some may be unreachable.
   [[nodiscard]] bool has_export_overflow() const;
-  /// Returns whether neighbors may still forward to this node by an export that it has withdrawn.
-  [[nodiscard]] bool has_draining_export() const;
   /// Returns whether a neighbor with no other link has its preferred locator in `group`.
   [[nodiscard]] bool has_dependent_leaf(const Membership& group) const;
 
@@ -152,6 +151,7 @@ class GroupSet : public GroupHierarchy {
   LinkLayer& links_;
   RouteScope global_routes_;
   NetworkRoutes network_routes_{context_, global_routes_};
+  std::unique_ptr<PermitTable> permits_;
   NeighborMap<NodeSummary> summaries_;
   SummaryIndex summary_index_;
   JoinBacklog join_backlog_{context_, summaries_};

@@ -14,8 +14,6 @@ class KernelTable {
     std::uint32_t cost = 0;
     bool is_suspect = false;
     NeighborId next_hop = 0;
-    /// The scope of a last-resort route to a child, or null.
-    const RouteScope* last_resort_scope = nullptr;
 
     /// Of several entries for one prefix, that with the lowest rank is installed. The aggregator may omit a
     /// last-resort child but no export, so a neighbor's suspect export must not meet such a child here.
@@ -49,32 +47,25 @@ class KernelTable {
     GroupId group = 0;
     std::uint32_t handle = 0;
     bool is_owner = false;
-    bool is_removing = false;
     std::uint64_t export_version = 0;
 
     bool operator==(const Input&) const = default;
   };
 
-  [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route) const;
-  [[nodiscard]] Entry make_child_entry(const Membership& group, const Prefix& parent,
-                                       const Route& route) const;
+  [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route, GroupId scope) const;
+  /// Returns whether the entries or the default hops may have changed.
+  bool update_entries();
+  /// Returns whether the locators of this node have changed.
+  bool update_locators();
   /// Returns the entry for exactly `prefix`, or null.
   [[nodiscard]] const ForwardingEntry* find_entry(const Prefix& prefix) const;
   /// Returns whether the packets for `group` that match no longer prefix go to the owner of a split group.
   [[nodiscard]] bool is_yielding(const Membership& group) const;
-  /// Tells the scopes which of their routes the kernel does not need.
-  void report_bypasses();
   /// Returns whether the longest route that encloses `prefix` is current, and may lead to a group that has
   /// taken that prefix since the previous daemon ran.
   [[nodiscard]] bool is_in_remote_group(const Prefix& prefix) const;
   /// Returns whether the route to `locator` was lost just now because its node has given it up.
   [[nodiscard]] bool is_released(const Prefix& locator) const;
-  /// Returns `entry`, with the settled next hop that follows from `previous`. A new entry has none.
-  [[nodiscard]] ForwardingEntry replace_entry(const ForwardingEntry& previous, ForwardingEntry entry) const;
-  /// Clears the origin of the stale `entry`. Returns whether that was a neighbor that is still present.
-  bool take_live_origin(ForwardingEntry& entry) const;
-  /// Gives the stale `entry` a next hop that cannot loop.
-  void settle_entry(ForwardingEntry& entry) const;
   /// Returns whether the next hop of `route` is a neighbor whose first routes have yet to arrive.
   [[nodiscard]] bool awaits_routes(const KernelRoute& route) const;
   /// Makes a withdrawn `entry` stale. Returns false if it has to be removed instead.
@@ -84,11 +75,6 @@ class KernelTable {
   /// Ends the inherited routes through the neighbors that lost the previous daemon long ago. Returns whether
   /// there was such a neighbor.
   bool expire_outdated_routes();
-  /// Returns whether `neighbor`, the next hop of the stale `entry` for `prefix`, may still have such a route.
-  [[nodiscard]] bool may_have_route(NeighborId neighbor, const ForwardingEntry& entry,
-                                    const Prefix& prefix) const;
-  /// Ends the stale routes whose next hop has none. Returns whether there was one.
-  bool end_returning_routes(bool has_changed_entries);
   /// Returns the best entry for the child `position` of `parent` in any group that has this prefix.
   [[nodiscard]] std::optional<Entry> find_child_entry(const Prefix& parent, Position position) const;
   void update_child(const Prefix& parent, Position position);
@@ -103,8 +89,8 @@ class KernelTable {
   /// Sorted by prefix.
   std::vector<ForwardingEntry> entries_;
   std::vector<Input> inputs_;
+  std::vector<SelectedRoute> locators_;
   std::uint64_t global_version_ = 0;
-  std::uint64_t summary_version_ = 0;
   /// An export may have the prefix of a child, so the table is then updated only as a whole.
   bool has_exports_ = false;
   Instant next_expiry_{};

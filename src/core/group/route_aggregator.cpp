@@ -10,6 +10,18 @@ bool has_same_next_hop(const KernelRoute& first, const KernelRoute& second) {
   return first.interface_index == second.interface_index && first.gateway == second.gateway;
 }
 
+/// Omits each of the sorted `routes` that has the next hop of the route that encloses it.
+std::vector<KernelRoute> aggregate_routes(std::span<const KernelRoute> routes) {
+  std::vector<KernelRoute> aggregate;
+  std::vector<const KernelRoute*> enclosures;
+  for (const KernelRoute& route : routes) {
+    while (!enclosures.empty() && !enclosures.back()->prefix.contains(route.prefix)) enclosures.pop_back();
+    if (enclosures.empty() || !has_same_next_hop(route, *enclosures.back())) aggregate.push_back(route);
+    if (route.prefix.length < 128 && kLocatorSpace.contains(route.prefix)) enclosures.push_back(&route);
+  }
+  return aggregate;
+}
+
 /// Returns whether `neighbor` is closer to `voter` than this node, and so cannot forward back to it.
 bool is_downstream(const RouteScope& routes, const Route& voter, NeighborId neighbor) {
   return std::ranges::any_of(routes.get_candidates(voter.destination), [&](const Route& candidate) {
@@ -126,62 +138,38 @@ bool RouteAggregator::leads_to_other_part(const ForwardingEntry& entry) const {
          !group->routes.get_peers().contains(entry.origin);
 }
 
-bool RouteAggregator::may_peer_keep(const ForwardingEntry& entry, const ForwardingEntry& enclosing) const {
-  const Prefix child = Prefix::from_ipv6(entry.route.prefix).value_or(Prefix{});
-  const Membership* group =
-      child.level < kTopLevel ? find_group(child.get_ancestor(child.level + 1).to_ipv6()) : nullptr;
-  return group != nullptr && std::ranges::any_of(group->routes.get_peers(), [&](const auto& peer) {
-           return has_same_next_hop(make_kernel_route(links_, {}, peer.first), enclosing.route) &&
-                  !contains(peer.second.unused_children, child.get_position(child.level));
-         });
-}
-
 bool RouteAggregator::can_bypass(const ForwardingEntry& entry, const ForwardingEntry& enclosing) const {
-  if (entry.is_inherited || entry.is_export) return false;
-  if (entry.expiry != kNever) return leads_to_other_part(enclosing);
-  // A peer next to the owner keeps a working fallback route, and would send its packets back.
-  return entry.is_last_resort && !entry.has_dependents && leads_to_other_part(enclosing) &&
-         !(entry.is_working_fallback && may_peer_keep(entry, enclosing));
+  return !entry.is_inherited && !entry.is_export && (entry.expiry != kNever || entry.is_last_resort) &&
+         leads_to_other_part(enclosing);
 }
 
-std::vector<KernelRoute> RouteAggregator::aggregate_routes(std::span<const ForwardingEntry> entries) {
-  struct Enclosure {
-    KernelRoute route;
-    bool is_originated = false;
-    const ForwardingEntry* entry = nullptr;
-  };
-  std::vector<KernelRoute> routes;
-  std::vector<Enclosure> enclosures;
+std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const ForwardingEntry> entries) {
+  std::vector<SelectedRoute> routes;
+  routes.reserve(entries.size());
+  std::vector<const ForwardingEntry*> enclosures;
   bypassed_prefixes_.clear();
   const bool has_override =
       std::ranges::any_of(default_hops_, [](const auto& item) { return item.second.overrides_route; });
   for (const ForwardingEntry& entry : entries) {
     const Ipv6Prefix& prefix = entry.route.prefix;
-    while (!enclosures.empty() && !enclosures.back().route.prefix.contains(prefix)) enclosures.pop_back();
-    const bool is_current = entry.expiry == kNever;
-    const bool is_originated =
-        entry.route.interface_index == 0 || (has_override && is_current && is_overridden(prefix));
-    if (!enclosures.empty() && can_bypass(entry, *enclosures.back().entry)) {
+    while (!enclosures.empty() && !enclosures.back()->route.prefix.contains(prefix)) enclosures.pop_back();
+    if (!enclosures.empty() && can_bypass(entry, *enclosures.back())) {
       bypassed_prefixes_.push_back(prefix);
       continue;
     }
-    // A former origin stays `unreachable` only to keep the stale routes of others from meeting a default hop.
-    if (is_originated && !is_current && !entry.is_inherited &&
-        (enclosures.empty() || !enclosures.back().is_originated))
-      continue;
-    const KernelRoute route = is_originated && is_current ? get_default_route(prefix) : entry.route;
-    if (enclosures.empty() || !has_same_next_hop(route, enclosures.back().route)) routes.push_back(route);
-    if (prefix.length < 128 && kLocatorSpace.contains(prefix))
-      enclosures.push_back({route, is_originated, &entry});
+    const bool is_originated = entry.expiry == kNever &&
+                               (entry.route.interface_index == 0 || (has_override && is_overridden(prefix)));
+    routes.push_back({is_originated ? get_default_route(prefix) : entry.route, false, entry.scope,
+                      is_originated || (entry.expiry != kNever && !entry.is_inherited)});
+    if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back(&entry);
   }
   return routes;
 }
 
-void RouteAggregator::collect_changes(std::span<const ForwardingEntry> entries,
+void RouteAggregator::collect_changes(std::span<const KernelRoute> routes,
                                       std::vector<KernelRoute>& replaced_routes,
                                       std::vector<Ipv6Prefix>& removed_routes) {
-  const std::vector<KernelRoute> previous_routes =
-      std::exchange(installed_routes_, aggregate_routes(entries));
+  const std::vector<KernelRoute> previous_routes = std::exchange(installed_routes_, aggregate_routes(routes));
   auto previous = previous_routes.begin();
   for (const KernelRoute& route : installed_routes_) {
     for (; previous != previous_routes.end() && previous->prefix < route.prefix; ++previous)

@@ -7,6 +7,7 @@
 
 #include "address/kernel_state.hpp"
 #include "group/group_set.hpp"
+#include "routing/selected_route.hpp"
 
 namespace vento {
 
@@ -26,19 +27,8 @@ struct ForwardingEntry {
   /// The route is suspect, or leads to a part that does not own the prefix.
   bool is_last_resort = false;
   bool is_export = false;
-  /// `route` and `origin` before the changes that end at `settling_end`. See KernelTable::replace_entry.
-  InterfaceIndex settled_interface_index = 0;
-  Ipv6Address settled_gateway{};
-  NeighborId settled_origin = 0;
-  Instant settling_end{};
-  /// The route is a last resort, but no link of its path is suspect.
-  bool is_working_fallback = false;
-  /// The route is a last resort, but other members may still forward to this node by it.
-  bool has_dependents = false;
-  /// The route is an export, and a route to a child has the same prefix and next hop.
-  bool is_also_child = false;
-  /// The route is stale, and its next hop was its origin until their adjacency ended.
-  bool has_lost_origin = false;
+  /// See SelectedRoute.
+  GroupId scope = 0;
 };
 
 class RouteAggregator {
@@ -48,13 +38,11 @@ class RouteAggregator {
 
   /// Returns whether the next hop towards the coordinator of a group has changed.
   bool update_default_hops();
-  /// Appends the changes that make the kernel forward as `entries`, which are sorted by prefix.
-  void collect_changes(std::span<const ForwardingEntry> entries, std::vector<KernelRoute>& replaced_routes,
+  /// Applies the default hops and the bypasses to `entries`, which are sorted by prefix.
+  std::vector<SelectedRoute> select_routes(std::span<const ForwardingEntry> entries);
+  /// Appends the changes that make the kernel forward as `routes`, which are sorted by prefix.
+  void collect_changes(std::span<const KernelRoute> routes, std::vector<KernelRoute>& replaced_routes,
                        std::vector<Ipv6Prefix>& removed_routes);
-  /// Returns whether the kernel has a route for exactly `prefix`.
-  [[nodiscard]] bool is_installed(const Ipv6Prefix& prefix) const {
-    return std::ranges::binary_search(installed_routes_, prefix, {}, &KernelRoute::prefix);
-  }
   /// Returns whether the entry for `prefix` has yielded to a route to the owner of an enclosing group.
   [[nodiscard]] bool is_bypassed(const Ipv6Prefix& prefix) const {
     return std::ranges::binary_search(bypassed_prefixes_, prefix);
@@ -73,15 +61,12 @@ class RouteAggregator {
 
   /// Returns the ready group that has `prefix`, or null. A root stands for its whole network.
   [[nodiscard]] const Membership* find_group(const Ipv6Prefix& prefix) const;
-  /// Returns whether the next hop of `enclosing` is a peer that has not reported the child `entry` as unused.
-  [[nodiscard]] bool may_peer_keep(const ForwardingEntry& entry, const ForwardingEntry& enclosing) const;
   /// Returns whether `prefix` is that of a group whose default hop overrides the selected route.
   [[nodiscard]] bool is_overridden(const Ipv6Prefix& prefix) const;
   /// Returns the route for the unassigned addresses in `prefix`, which this node originates.
   [[nodiscard]] KernelRoute get_default_route(const Ipv6Prefix& prefix) const;
   /// Returns whether `entry` yields to `enclosing`, which longest prefix match would not prefer.
   [[nodiscard]] bool can_bypass(const ForwardingEntry& entry, const ForwardingEntry& enclosing) const;
-  std::vector<KernelRoute> aggregate_routes(std::span<const ForwardingEntry> entries);
 
   Context& context_;
   const LinkLayer& links_;

@@ -21,7 +21,9 @@ class RouteAggregatorTest : public testing::Test, public TestLayers {
     std::vector<KernelRoute> replaced_routes;
     std::vector<Ipv6Prefix> removed_routes;
     aggregator.update_default_hops();
-    aggregator.collect_changes(entries, replaced_routes, removed_routes);
+    std::vector<KernelRoute> routes;
+    for (const SelectedRoute& selected : aggregator.select_routes(entries)) routes.push_back(selected.route);
+    aggregator.collect_changes(routes, replaced_routes, removed_routes);
     for (const KernelRoute& route : replaced_routes) kernel_routes[route.prefix] = route;
     for (const Ipv6Prefix& prefix : removed_routes) EXPECT_EQ(kernel_routes.erase(prefix), 1U);
   }
@@ -84,13 +86,6 @@ TEST_F(RouteAggregatorTest, ASuspectChildYieldsOnlyToAnOwnerOutsideThePart) {
   EXPECT_EQ(find_interface(child.route.prefix), owner.route.interface_index);
   owner.origin = neighbor;
   apply_entries({owner, child});
-  EXPECT_EQ(find_interface(child.route.prefix), 7U);
-}
-
-TEST_F(RouteAggregatorTest, AWorkingFallbackDoesNotYieldToAnOwnerBehindAPeer) {
-  const ForwardingEntry child{
-      .route = {root.get_child(1).to_ipv6(), 7}, .is_last_resort = true, .is_working_fallback = true};
-  apply_entries({make_neighbor_entry(root), child});
   EXPECT_EQ(find_interface(child.route.prefix), 7U);
 }
 

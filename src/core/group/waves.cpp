@@ -1,5 +1,7 @@
 #include "group/waves.hpp"
 
+#include "routing/permit_table.hpp"
+
 namespace vento {
 namespace {
 
@@ -126,10 +128,12 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
     batch.requests.push_back(requests.back());
   std::size_t taken_size = batch.requests.size() * sizeof(WaveRequest);
   std::size_t encoded_size = 0;
+  // A result confirms that the routes are installed.
+  const bool is_delayed = !results.empty() && groups_.get_permits().delays_confirmation(neighbor);
   // Surveys can fill a link for longer than a move may wait. The newest of them is the likeliest to be of
   // use.
   std::ranges::stable_partition(results, [](const WaveResult& result) { return !result.contacts.empty(); });
-  for (record_count = 0; !results.empty() && record_count < kMaxContacts; results.pop_back()) {
+  for (record_count = 0; !is_delayed && !results.empty() && record_count < kMaxContacts; results.pop_back()) {
     encoded_size += get_encoded_size(results.back());
     if (encoded_size > kMaxEncodedResultSize) break;
     taken_size += sizeof(WaveResult) + get_heap_size(results.back());

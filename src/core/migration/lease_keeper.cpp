@@ -96,8 +96,7 @@ bool LeaseKeeper::update_revocations() {
 
 bool LeaseKeeper::is_unused(GrantId grant) const {
   if (held_locators_.is_grant_in_use(grant)) return false;
-  // A draining export would lead the packets for the next holder of the slot to this node.
-  return holder_.level == 0 ? !groups_.has_draining_export() : have_children_confirmed_(grant);
+  return holder_.level == 0 || have_children_confirmed_(grant);
 }
 
 bool LeaseKeeper::is_revocation_complete(GrantId grant) const {

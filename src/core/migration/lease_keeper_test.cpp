@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "group/export_route.hpp"
 #include "group/export_rule.hpp"
 #include "group/test_layers.hpp"
 
@@ -122,43 +121,5 @@ TEST_F(LeaseKeeperTest, AGroupThatHasSwitchedCountsOnlyInItsNewParent) {
 }
 
 /// A node that has removed an exported locator, and whose neighbor has not acknowledged the withdrawal.
-class ExportedSlotTest : public testing::Test, public TestLayers {
- public:
-  ExportedSlotTest() {
-    add_working_group(7, 1, {.network_id = 9, .grant = 1});
-    groups.get_own_state().add_binding(
-        {.parent = 7, .grant = 2, .state = BindingState::kDropped, .deadline = context.now + kLease});
-    relay.set_handler<SlotRequest>([this](const SlotRequest& sent, const Path&) { request = sent; });
-    scope.set_export_filter(neighbor, ExportFilter::kAll);
-    scope.set_origin(route, true);
-    scope.set_origin(route, false);
-  }
-
-  SlotRequest::Operation get_operation_after(Duration duration) {
-    context.now += duration;
-    scope.poll();
-    keeper.poll({1});
-    relay.poll();
-    return request.operation;
-  }
-
-  RouteScope& scope = groups.get_global_routes();
-  const Route route = make_export_route(Prefix{9}.get_ancestor(0), kGlobalLevel);
-  LeaseKeeper keeper{services, {context.self, 0, groups.get_own_state()}};
-  SlotRequest request;
-};
-
-TEST_F(ExportedSlotTest, IsReleasedOnlyAfterTheNeighborsHaveStoppedUsingTheExport) {
-  EXPECT_EQ(get_operation_after(1ms), kLeave);
-  EXPECT_EQ(get_operation_after(1s), kLeave);
-  scope.apply_update(neighbor, {.drained_exports = {route.destination.id}});
-  EXPECT_EQ(get_operation_after(1ms), kRelease);
-}
-
-TEST_F(ExportedSlotTest, IsReleasedAfterTheDrainOfASilentNeighborHasTimedOut) {
-  EXPECT_EQ(get_operation_after(1975ms), kLeave);
-  EXPECT_EQ(get_operation_after(25ms), kRelease);
-}
-
 }  // namespace
 }  // namespace vento

@@ -118,8 +118,7 @@ void Retirement::poll() {
       identity.solicit_time =
           context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
     }
-    if (poll_identity(group, identity) && !has_unready_peer(groups_, group) &&
-        !groups_.has_draining_export()) {
+    if (poll_identity(group, identity) && !has_unready_peer(groups_, group)) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {

@@ -2,7 +2,6 @@
 
 #include <gtest/gtest.h>
 
-#include "group/export_route.hpp"
 #include "group/test_layers.hpp"
 
 namespace vento {
@@ -39,24 +38,6 @@ TEST_P(GrantRelayTest, WaitsForASlowNeighborButNotForever) {
 
   EXPECT_TRUE(is_member_after(kRequestTimeout));
   EXPECT_FALSE(is_member_after(1h));
-}
-
-TEST(Retirement, WaitsUntilTheNeighborsHaveStoppedUsingAnOwnExport) {
-  TestLayers node;
-  node.groups.found_group(kGroup, 1);
-  node.context.now += 1min;
-  RouteScope& scope = node.groups.get_global_routes();
-  const Route route = make_export_route(Prefix{9}.get_ancestor(1), kGlobalLevel);
-  scope.set_export_filter(node.neighbor, ExportFilter::kAll);
-  scope.set_origin(route, true);
-  scope.set_origin(route, false);
-  Retirement retirement(node.services, [](GroupId) { return false; });
-  retirement.poll();
-  EXPECT_NE(node.groups.find_group(kGroup), nullptr);
-  scope.apply_update(node.neighbor, {.drained_exports = {route.destination.id}});
-  scope.poll();
-  retirement.poll();
-  EXPECT_EQ(node.groups.find_group(kGroup), nullptr);
 }
 
 TEST(Retirement, StaysBetweenPeersThatHaveSentNoRoutesUntilTheirRepairHasEnded) {

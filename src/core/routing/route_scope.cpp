@@ -13,16 +13,6 @@ std::uint32_t get_routing_cost(const NeighborInfo& info, bool was_retained) {
 constexpr std::size_t kMaxRememberedOriginations = 4096;
 constexpr std::size_t kMaxUnsentOriginations = 1024;
 
-/// Returns how long the lost export `route` waits for the acknowledgments of its withdrawal.
-Duration get_drain_timeout(const Route& route) {
-  // The farthest nodes time out first, which keeps the order of the removal.
-  const auto hop_count = std::ssize(route.path);
-  // An origin that has lost the quorum of the exported group sends the packets for the other part back.
-  return route.is_exported_locator || (hop_count > 0 && route.is_overlapping)
-             ? 2s - hop_count * 25ms
-             : Duration(12s) / (40 + hop_count);
-}
-
 std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
@@ -47,11 +37,8 @@ bool is_locator_prefix(Destination destination) {
   return destination.kind == kChild || destination.kind == kNetwork || destination.kind == kExport;
 }
 
-/// Removes the child of `route` from `unused_children`, unless that is still a last resort. Returns whether
-/// it did.
-bool revoke_usage_report(Bytes& unused_children, const Route& route) {
-  return route.destination.kind == DestinationKind::kChild && !route.is_last_resort() &&
-         std::erase(unused_children, static_cast<Position>(route.destination.id)) > 0;
+bool has_next_hop(std::span<const Route> candidates, NeighborId neighbor) {
+  return std::ranges::find(candidates, neighbor, &Route::next_hop) != candidates.end();
 }
 
 bool needs_admission(Destination destination) {
@@ -119,11 +106,9 @@ void RouteScope::remove_retained_routes(NeighborId neighbor) {
 bool RouteScope::remove_peer(NeighborId neighbor) {
   if (peers_.erase(neighbor) == 0) return false;
   for (auto& [destination, entry] : entries_) {
-    std::erase_if(entry->candidates, [&](const Route& route) { return route.next_hop == neighbor; });
-    // Even without a path of its own, the peer may have contradicted another.
-    select_route(destination, *entry);
+    if (std::erase_if(entry->candidates, [&](const Route& route) { return route.next_hop == neighbor; }) > 0)
+      select_route(destination, *entry);
   }
-  if (export_drains_.remove_peer(neighbor)) ++export_version_;
   return true;
 }
 
@@ -146,11 +131,10 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   if (peer == peers_.end()) return;
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   peer->second.link_cost = get_routing_cost(info, peer->second.previous_incarnation != 0);
-  if (!std::exchange(peer->second.is_suspect, info.is_suspect) && info.is_suspect) {
-    peer->second.suspicion_query = ++last_query_;
-    query_peer(neighbor, peer->second, last_query_);
+  peer->second.is_suspect = info.is_suspect;
+  for (const auto& [destination, entry] : entries_) {
+    if (has_next_hop(entry->candidates, neighbor)) select_route(destination, *entry);
   }
-  select_all_routes();
 }
 
 void RouteScope::select_all_routes() {
@@ -236,21 +220,13 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
       if (can_advertise(entry->best, peer->second)) mark_dirty(neighbor, peer->second, destination, true);
     }
   }
-  for (const std::uint64_t id : update.drained_exports) export_drains_.record_acknowledgment(id, neighbor);
-  if (update.unused_children) apply_usage_report(peer->second, std::move(*update.unused_children));
-  std::vector<std::uint64_t> withdrawn_exports;
+  peer->second.expects_drains |= update.unused_children.has_value();
   for (const Route& route : update.exports) {
-    const Route* best = find_route(route.destination);
-    // replace_best acknowledges the withdrawal of the next hop.
-    if (route.is_withdrawn && (best == nullptr || best->next_hop != neighbor))
-      withdrawn_exports.push_back(route.destination.id);
+    if (route.is_withdrawn) acknowledge_withdrawal(peer->second, route.destination.id);
   }
   std::ranges::move(update.exports, back_inserter(update.routes));
   for (Route& route : update.routes) {
     const Destination destination = route.destination;
-    // The peer has revoked the report too, but an earlier copy may still reach it.
-    if (revoke_usage_report(peer->second.own_unused_children, route))
-      request_usage_report(neighbor, peer->second);
     const bool is_usable = !route.is_withdrawn && !contains(route.path, context_.self);
     if (!entries_.contains(destination) && !is_usable) continue;
     if (const auto limit = get_destination_limit(route);
@@ -278,71 +254,11 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
     select_route(destination, entry);
   }
   if (update.is_complete) remove_retained_routes(neighbor);
-  for (const std::uint64_t id : withdrawn_exports) acknowledge_withdrawal(neighbor, id);
   if (update.query != 0) {
     peer->second.due_answer = update.query;
     links_.request_batched_transmission(neighbor);
   }
-  if (update.answer == 0) return;
-  const std::uint32_t previous_answer = std::exchange(peer->second.answered_query, update.answer);
-  for (const auto& [destination, entry] : entries_) {
-    const bool was_postponed =
-        destination.kind == DestinationKind::kExport && peer->second.suspicion_query > previous_answer;
-    if (entry->query > previous_answer || was_postponed) select_route(destination, *entry);
-  }
-}
-
-void RouteScope::apply_usage_report(Peer& peer, UnusedChildren report) {
-  peer.has_reported_usage = true;
-  peer.unused_children = std::move(report.positions);
-  changed_children_ |= last_resort_children_;
-}
-
-void RouteScope::report_unused_children(const std::function<bool(Position)>& is_bypassed) {
-  if (last_resort_children_.none() && !has_unused_children_) return;
-  NeighborMap<Bytes> reports;
-  for (const auto& [destination, entry] : entries_) {
-    if (destination.kind != DestinationKind::kChild) break;
-    const auto position = static_cast<Position>(destination.id);
-    for (const Route& candidate : entry->candidates) {
-      if (candidate.is_last_resort() && (!entry->best || is_bypassed(position)))
-        reports[candidate.next_hop].push_back(position);
-    }
-  }
-  has_unused_children_ = !reports.empty();
-  for (auto& [neighbor, peer] : peers_) {
-    if (peer.own_unused_children == reports[neighbor]) continue;
-    peer.own_unused_children = std::move(reports[neighbor]);
-    request_usage_report(neighbor, peer);
-  }
-}
-
-void RouteScope::request_usage_report(NeighborId neighbor, Peer& peer) {
-  peer.is_usage_report_due = true;
-  links_.request_batched_transmission(neighbor);
-}
-
-bool RouteScope::is_dependent(NeighborId neighbor, Position position) const {
-  const auto peer = peers_.find(neighbor);
-  return peer != peers_.end() && peer->second.has_reported_usage &&
-         !contains(peer->second.unused_children, position) &&
-         !has_candidate({DestinationKind::kChild, position}, neighbor);
-}
-
-bool RouteScope::has_dependents(Position position) const {
-  const auto voters = list_routes(DestinationKind::kVoter);
-  const Route* route = find_route({DestinationKind::kChild, position});
-  std::ptrdiff_t voter_count = 0;
-  for (const auto& [neighbor, peer] : peers_) {
-    // Only a leaf filters exports, and no packet returns through a leaf.
-    if (peer.export_filter != ExportFilter::kAll || !is_dependent(neighbor, position)) continue;
-    if (peer.is_suspect) voter_count += std::ranges::count(voters, neighbor, &Route::next_hop);
-    // A fallback route can last, and a peer may keep it for as long.
-    if (!peer.is_suspect && route != nullptr && route->is_suspect) return true;
-  }
-  // A suspect peer may never report. It matters only if no quorum exists without the voters behind it.
-  return voter_count > 0 &&
-         2 * (std::ranges::count(voters, true, &Route::is_suspect) - voter_count) <= std::ssize(voters);
+  if (update.answer != 0) peer->second.answered_query = update.answer;
 }
 
 bool RouteScope::confirm_route(Destination destination) {
@@ -351,8 +267,10 @@ bool RouteScope::confirm_route(Destination destination) {
   bool is_confirmed = true;
   for (auto& [neighbor, peer] : peers_) {
     if (!peer.is_synchronized || peer.answered_query >= entry->query) continue;
-    query_peer(neighbor, peer, entry->query);
     is_confirmed = false;
+    if (peer.due_query >= entry->query) continue;
+    peer.due_query = entry->query;
+    links_.request_batched_transmission(neighbor);
   }
   return is_confirmed;
 }
@@ -420,12 +338,11 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   // A former origin has no stale next hop to forward to during a hold, so any path is better than none.
   // That of an export has the group's own routes.
   const bool is_export = destination.kind == DestinationKind::kExport;
-  const bool is_member = origin != origins_.end() || (is_export && entry.lowest_metric == 0);
+  const bool is_child = destination.kind == DestinationKind::kChild;
   if (selected == nullptr && entry.best && previous_hop == 0 && !is_export)
-    entry.feasible_metric = entry.lowest_metric = kInfiniteMetric;
+    entry.feasible_metric = kInfiniteMetric;
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
-  Metric infeasible_metric = kInfiniteMetric;
-  bool has_contradiction = false;
+  Metric held_metric = kInfiniteMetric;
   const Metric switch_metric = is_export ? get_switch_metric(entry) : kInfiniteMetric;
   const bool is_worsening = has_worsened(entry) || ((selected != nullptr || is_export) && previous_hop == 0 &&
                                                     selected_metric > previous_metric);
@@ -442,29 +359,15 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     // Longest prefix match would prefer such a path to the enclosing prefix, which may avoid the suspect
     // link.
     if ((candidate.is_overlapping || (is_export && is_yielding_)) && metric >= kSuspectMetric) continue;
-    // The peer may have withdrawn the export since, and a drain does not wait for a silent link.
-    if (is_export && !is_current && peer.answered_query < peer.suspicion_query) continue;
-    if (!is_current && (metric >= std::min(selected_metric, switch_metric) ||
-                        contains(ended_originations_, candidate.origination)))
-      continue;
-    // A peer that has not acknowledged the latest worsening may have switched to this node at its old cost.
-    const bool needs_answer =
-        (is_worsening || peer.answered_query < entry.query) && get_metric(candidate) >= entry.lowest_metric;
-    const bool has_new_holder = destination.kind == DestinationKind::kChild &&
-                                candidate.value != entry.feasible_value &&
-                                (candidate.value != entry.former_value || peer.answered_query >= entry.query);
-    const bool is_new_peer =
-        destination.kind == DestinationKind::kChild && !entry.best && peer.preceding_query >= entry.query;
-    // A neighbor that originates the same prefix may have lost the quorum together with this node.
-    const bool is_infeasible =
-        candidate.path.size() > 1 ? needs_answer || needs_hold(entry, candidate) : needs_answer && is_member;
-    if (!is_current && !has_new_holder && !is_new_peer && is_infeasible) {
-      infeasible_metric = std::min(infeasible_metric, metric);
-    } else if (is_current ? metric <= selected_metric : metric < selected_metric) {
-      if (!is_current && is_contradicted(entry, candidate)) {
-        has_contradiction = true;
-        continue;
-      }
+    if (is_current ? metric > selected_metric : metric >= std::min(selected_metric, switch_metric)) continue;
+    if (!is_current && contains(ended_originations_, candidate.origination)) continue;
+    const bool has_new_holder =
+        is_child && candidate.value != entry.feasible_value && candidate.value != entry.former_value;
+    const bool is_new_peer = is_child && !entry.best && peer.preceding_query >= entry.query;
+    if (!is_current && !has_new_holder && !is_new_peer && candidate.path.size() > 1 &&
+        needs_hold(entry, candidate)) {
+      held_metric = std::min(held_metric, metric);
+    } else {
       selected = &candidate;
       selected_metric = metric;
     }
@@ -475,37 +378,15 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     entry.hold_end = context_.now + hold_time;
     entry.query = ++last_query_;
   }
-  // Most alternatives are withdrawn early in the hold, and then need no query.
-  const Instant query_time = entry.hold_end - kRouteHoldTime / 2;
-  if (infeasible_metric < selected_metric) {
-    query_peers(entry, selected_metric, context_.now >= query_time);
-    held_[destination] = context_.now < query_time ? query_time : entry.hold_end;
-  } else if (selected == nullptr) {
-    held_[destination] = entry.hold_end;
-  }
-  // The peer that contradicts a path may fall silent, long before its adjacency fails.
-  if (selected == nullptr && has_contradiction && context_.now >= entry.hold_end)
-    held_[destination] = context_.now + kRetryInterval;
+  if (held_metric < selected_metric || selected == nullptr) held_[destination] = entry.hold_end;
   if (selected != nullptr) {
     entry.feasible_metric = std::min(entry.feasible_metric, selected_metric);
-    entry.lowest_metric = std::min(entry.lowest_metric, selected_metric);
-    // The paths to a position's former holder are still being withdrawn, and may lead through this node.
+    // The paths to a position's former holder are still being withdrawn.
     if (const auto value = std::exchange(entry.feasible_value, selected->value);
-        destination.kind == DestinationKind::kChild && value != 0 && value != selected->value) {
+        is_child && value != 0 && value != selected->value)
       entry.former_value = value;
-      entry.query = ++last_query_;
-    }
   }
   if (selected != nullptr || entry.best) replace_best(destination, entry, selected, selected_metric);
-  if (destination.kind == DestinationKind::kChild)
-    update_last_resort(static_cast<Position>(destination.id), entry);
-}
-
-void RouteScope::update_last_resort(Position position, const Entry& entry) {
-  const bool is_last_resort = (entry.best && entry.best->is_last_resort()) ||
-                              std::ranges::any_of(entry.candidates, &Route::is_last_resort);
-  if (is_last_resort || last_resort_children_[position]) changed_children_.set(position);
-  last_resort_children_[position] = is_last_resort;
 }
 
 // An export is short-lived, and every change of its next hop is flooded on and written to the kernel.
@@ -536,7 +417,7 @@ bool RouteScope::needs_hold(const Entry& entry, const Route& candidate) const {
   if (failed_links_.is_affected(context_.now, candidate.path) &&
       (context_.now < entry.hold_end || has_worsened(entry)))
     return true;
-  // On a slow or shared link, an early query costs more than it gains.
+  // On a slow or shared link, a wrong guess costs more than a right one gains.
   return get_metric(candidate) >= entry.feasible_metric &&
          (candidate.is_suspect || context_.now >= entry.failure_expiry ||
           !failed_links_.is_cause_known(context_.now) || !links_.is_fast_point_to_point(candidate.next_hop));
@@ -590,34 +471,6 @@ void RouteScope::end_origination(std::uint32_t origination, const Route* route, 
   }
 }
 
-void RouteScope::query_peers(const Entry& entry, Metric max_metric, bool includes_held) {
-  for (const Route& candidate : entry.candidates) {
-    Peer& peer = peers_.at(candidate.next_hop);
-    if (get_metric(candidate, peer) < max_metric && (includes_held || !needs_hold(entry, candidate)))
-      query_peer(candidate.next_hop, peer, entry.query);
-  }
-}
-
-void RouteScope::query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query) {
-  if (peer.due_query >= query) return;
-  peer.due_query = query;
-  links_.request_batched_transmission(neighbor);
-}
-
-bool RouteScope::is_contradicted(const Entry& entry, const Route& candidate) const {
-  const Path& path = candidate.path;
-  return path.size() > 1 && std::ranges::any_of(peers_, [&](const auto& item) {
-           const Peer& peer = item.second;
-           if (peer.is_synchronized && contains(path, peer.previous_incarnation)) return true;
-           const std::span remainder(std::find(path.begin() + 1, path.end(), peer.incarnation), path.end());
-           return !remainder.empty() && peer.is_synchronized && !links_.is_silent(item.first) &&
-                  std::ranges::none_of(entry.candidates, [&](const Route& own) {
-                    return get_metric(own) <= get_metric(candidate) &&
-                           std::ranges::equal(own.path, remainder);
-                  });
-         });
-}
-
 void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, Metric metric) {
   const bool is_suspect = metric >= kSuspectMetric;
   const std::uint32_t cost = metric % kSuspectMetric;
@@ -633,7 +486,6 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
     if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
       mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
   }
-  if (destination.kind == DestinationKind::kExport) update_drain(entry.best, best);
   const bool has_same_forwarding = has_same_hop &&
                                    (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost) &&
                                    (best->path.size() == 1) == (entry.best->path.size() == 1);
@@ -661,32 +513,11 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   context_.request_pass();
 }
 
-void RouteScope::update_drain(const std::optional<Route>& previous, const Route* next) {
-  if (next != nullptr) {
-    const std::uint64_t id = next->destination.id;
-    acknowledge_withdrawal(previous ? previous->next_hop : export_drains_.remove_drain(id), id);
-  } else if (previous && export_drains_.get_drains().size() >= kMaxDestinationsPerScope) {
-    acknowledge_withdrawal(previous->next_hop, previous->destination.id);
-  } else if (previous) {
-    ExportDrains::Drain drain{previous->destination.id, previous->value, previous->next_hop,
-                              context_.now + get_drain_timeout(*previous)};
-    for (const auto& [neighbor, peer] : peers_) {
-      // An overlapping export still works, so it can wait even for a peer that has probably failed.
-      if (can_advertise(previous, peer) && (previous->is_overlapping || !peer.is_suspect))
-        drain.pending_peers.insert(neighbor);
-    }
-    export_drains_.add_drain(std::move(drain));
-  }
-}
-
-void RouteScope::acknowledge_withdrawal(NeighborId neighbor, std::uint64_t id) {
-  const auto peer = peers_.find(neighbor);
-  if (peer == peers_.end() || export_drains_.get_next_hop(id) == neighbor ||
-      has_candidate({DestinationKind::kExport, id}, neighbor) ||
-      peer->second.drained_exports.size() == kMaxDestinationsPerScope)
-    return;
-  peer->second.drained_exports.push_back(id);
-  links_.request_batched_transmission(neighbor);
+// The kernel forwards by a withdrawn export for a moment longer. See PermitTable::kDrainTime.
+void RouteScope::acknowledge_withdrawal(Peer& peer, std::uint64_t id) {
+  if (!peer.expects_drains || peer.drained_exports.size() == kMaxDestinationsPerScope) return;
+  peer.drained_exports.push_back(id);
+  drain_end_ = std::min(drain_end_, context_.now + kRouteHoldTime);
 }
 
 void RouteScope::select_coordinator() {
@@ -696,7 +527,6 @@ void RouteScope::select_coordinator() {
   const auto state = VoterState::from_value(highest_voter_ != nullptr ? highest_voter_->value : 0);
   coordinator_ = state.coordinator_term != 0 ? highest_voter_ : nullptr;
   has_quorum_ = state.has_quorum;
-  changed_children_ |= last_resort_children_;
 }
 
 bool RouteScope::is_stub(NeighborId neighbor, const Peer& peer) const {
@@ -752,8 +582,9 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
+  const bool has_drained_exports = !peer.drained_exports.empty() && drain_end_ == kNever;
   if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
-      !peer.is_refresh_due && peer.drained_exports.empty() && !peer.is_usage_report_due)
+      !peer.is_refresh_due && !has_drained_exports)
     return true;
   for (auto& ended = peer.ended_originations; ended.size() > kMaxEndedOriginations;
        ended.resize(ended.size() - kMaxEndedOriginations))
@@ -761,8 +592,8 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
         {.handle = peer.handle, .ended_originations = {ended.end() - kMaxEndedOriginations, ended.end()}});
   ScopeUpdate update{.handle = peer.handle,
                      .ended_originations = std::exchange(peer.ended_originations, {}),
-                     .requests_refresh = std::exchange(peer.is_refresh_due, false),
-                     .drained_exports = std::exchange(peer.drained_exports, {})};
+                     .requests_refresh = std::exchange(peer.is_refresh_due, false)};
+  if (has_drained_exports) update.drained_exports = std::exchange(peer.drained_exports, {});
   size += update.drained_exports.size() * sizeof(std::uint64_t);
   size += update.ended_originations.size() * sizeof(std::uint32_t);
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
@@ -777,7 +608,6 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     } else {
       routes.push_back({.destination = destination, .is_withdrawn = true});
     }
-    revoke_usage_report(peer.unused_children, routes.back());
     size += kRouteOverhead + routes.back().path.size() * sizeof(Incarnation);
   }
   if (peer.dirty.empty()) {
@@ -785,7 +615,6 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     update.is_complete = !std::exchange(peer.is_complete, true);
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
-    if (std::exchange(peer.is_usage_report_due, false)) update.unused_children = {peer.own_unused_children};
   }
   if (peer.dirty.empty() || !update.routes.empty() || !update.exports.empty() ||
       !update.ended_originations.empty())
@@ -806,9 +635,11 @@ void RouteScope::poll() {
     held_.erase(destination);
     if (!entry.best && entry.candidates.empty()) remove_entry(destination);
   }
-  for (const std::uint64_t id : export_drains_.list_finished_drains(context_)) {
-    acknowledge_withdrawal(export_drains_.remove_drain(id), id);
-    ++export_version_;
+  if (context_.has_reached(drain_end_)) {
+    drain_end_ = kNever;
+    for (const auto& [neighbor, peer] : peers_) {
+      if (!peer.drained_exports.empty()) links_.request_batched_transmission(neighbor);
+    }
   }
   if (has_refused_routes_) request_refreshes();
 }

@@ -6,13 +6,12 @@
 //
 // When a route gets worse, only alternatives that were already closer to the destination are used during
 // kRouteHoldTime. They cannot lead back through this node, so a withdrawal spreads without path hunting.
-// Loss or a slow link can delay it for longer, so a node switches to another alternative only after that peer
-// has answered a query, and never to a path that a peer on that path contradicts.
-// If the failed link is known, a path that avoids it needs only that answer, and a path over it always waits.
+// If the failed link is known, a path that avoids it needs no hold, and a path over it always waits.
 // Where withdrawals are slower still, stale paths keep returning, so repeated losses lengthen the hold time,
 // except with a single peer.
 // A peer that was added after a loss is exempt, because it may lead to another part of a split child.
 // When a node stops originating a prefix, that fact follows its paths, and no node switches to one of them.
+// These rules only shorten the convergence. PermitTable keeps the kernel routes free of loops meanwhile.
 #pragma once
 
 #include <bitset>
@@ -25,7 +24,6 @@
 #include "address/ipv6.hpp"
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
-#include "routing/export_drains.hpp"
 #include "routing/failed_links.hpp"
 #include "wire/codec.hpp"
 
@@ -87,11 +85,10 @@ enum class ExportFilter : std::uint8_t { kAll, kGroups, kNone };
 
 inline constexpr std::size_t kMaxEndedOriginations = 256;
 
-/// The children whose last-resort route from the receiver the sender does not forward by.
+/// Only its presence has an effect.
 struct UnusedChildren {
   Bytes positions;
 
-  [[nodiscard]] bool is_valid() const { return positions.size() <= 1U << 8 * sizeof(Position); }
   VENTO_FIELDS(positions)
 };
 
@@ -109,9 +106,9 @@ struct ScopeUpdate {
   bool requests_refresh = false;
   /// The kExport routes. Version 0.1.0 would advertise those in `routes` without installing them.
   std::vector<Route> exports;
-  /// The IDs of the exports that the receiver has withdrawn, and by which the sender does not forward to it.
+  /// The IDs of exports that the receiver has withdrawn. Version 0.3.0 forwards by them until it gets these.
   std::vector<std::uint64_t> drained_exports;
-  /// Replaces the previous list. The first accompanies `is_complete`. Version 0.2.0 sends none.
+  /// Marks the sender as version 0.3.0, which sends it with `is_complete`.
   std::optional<UnusedChildren> unused_children;
 
   [[nodiscard]] bool is_valid() const { return ended_originations.size() <= kMaxEndedOriginations; }
@@ -158,16 +155,11 @@ class RouteScope {
     std::uint32_t due_answer = 0;
     /// The scope's latest query when the peer was added.
     std::uint32_t preceding_query = 0;
-    /// The query that follows the start of the latest suspicion.
-    std::uint32_t suspicion_query = 0;
     /// Still to be sent.
     std::vector<std::uint32_t> ended_originations;
     std::vector<std::uint64_t> drained_exports;
-    /// The latest UnusedChildren for the peer, and the latest from it.
-    Bytes own_unused_children;
-    Bytes unused_children;
-    bool is_usage_report_due = true;
-    bool has_reported_usage = false;
+    /// See ScopeUpdate::drained_exports.
+    bool expects_drains = false;
   };
 
   /// The handle of a peer whose daemon has restarted, and has not attached to the scope again.
@@ -219,11 +211,8 @@ class RouteScope {
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
   bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
   void poll();
-  /// Tells the peers which of their last-resort routes to children this node does not forward by.
-  /// `is_bypassed` returns whether the kernel uses another route instead of the selected one.
-  void report_unused_children(const std::function<bool(Position)>& is_bypassed);
   /// Returns the positions of the children whose next hop, holder or suspicion has changed since the last
-  /// call, or the use of whose last-resort routes may have.
+  /// call.
   PositionSet take_changed_children() { return std::exchange(changed_children_, {}); }
   /// Returns the IDs of the networks to which a peer has advertised a path since the last call.
   boost::container::flat_set<std::uint64_t> take_advertised_networks() {
@@ -251,11 +240,6 @@ class RouteScope {
   [[nodiscard]] bool is_bypassed(Destination destination) const {
     return get_candidates(destination).size() == peers_.size();
   }
-  /// Returns whether `neighbor` may forward to this node by the last-resort route to the child `position`.
-  [[nodiscard]] bool is_dependent(NeighborId neighbor, Position position) const;
-  /// Returns whether packets that this node sent to the owner of the group instead could return by that
-  /// route.
-  [[nodiscard]] bool has_dependents(Position position) const;
   [[nodiscard]] const NeighborMap<Peer>& get_peers() const { return peers_; }
   /// Returns whether `neighbor` is a peer, and not just retained.
   [[nodiscard]] bool has_exchange(NeighborId neighbor) const {
@@ -276,7 +260,6 @@ class RouteScope {
   [[nodiscard]] std::uint64_t get_forwarding_version() const { return forwarding_version_; }
   /// The same for the exports.
   [[nodiscard]] std::uint64_t get_export_version() const { return export_version_; }
-  [[nodiscard]] const ExportDrains& get_export_drains() const { return export_drains_; }
   /// Returns whether the scope has exports, and so many destinations that members may refuse further ones.
   [[nodiscard]] bool has_export_overflow() const;
 
@@ -295,8 +278,6 @@ class RouteScope {
     std::uint64_t feasible_value = 0;
     /// The holder of a child's position before `feasible_value`.
     std::uint64_t former_value = 0;
-    /// The lowest own metric so far. A path with a lower one cannot lead back through this node.
-    Metric lowest_metric = kInfiniteMetric;
     Instant hold_end{};
     /// Until then, a known failure is the reason why the route got worse.
     Instant failure_expiry{};
@@ -321,7 +302,6 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
-  void update_last_resort(Position position, const Entry& entry);
   /// Returns the metric below which another path replaces the current one of an export.
   [[nodiscard]] Metric get_switch_metric(const Entry& entry) const;
   /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
@@ -330,26 +310,15 @@ class RouteScope {
   [[nodiscard]] bool is_explained_by_failure(const Entry& entry) const;
   /// Returns whether `candidate`, which is not the selected route, must wait for the end of the hold time.
   [[nodiscard]] bool needs_hold(const Entry& entry, const Route& candidate) const;
-  /// Returns whether the path of `candidate` leads through another responsive peer that advertises a
-  /// different one, a costlier one or none.
-  [[nodiscard]] bool is_contradicted(const Entry& entry, const Route& candidate) const;
   /// Returns the hold time after the loss of `entry.best`.
   Duration record_loss(const Entry& entry);
   /// Returns any peer's route from `origination`, or null.
   [[nodiscard]] const Route* find_candidate(std::uint32_t origination) const;
   /// Records that `origination` has ended. If this node has a `route` from it, so may the peers.
   void end_origination(std::uint32_t origination, const Route* route, NeighborId source = 0);
-  /// Queries the peers whose paths have a metric below `max_metric`, and either need no hold or
-  /// `includes_held`.
-  void query_peers(const Entry& entry, Metric max_metric, bool includes_held);
-  void query_peer(NeighborId neighbor, Peer& peer, std::uint32_t query);
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, Metric metric);
-  /// Starts or ends the drain of an export whose route changes from `previous` to `next`, which may be null.
-  void update_drain(const std::optional<Route>& previous, const Route* next);
-  /// Tells `neighbor`, which may be 0, that this node does not use it for the export `id`, if it has
-  /// withdrawn that.
-  void acknowledge_withdrawal(NeighborId neighbor, std::uint64_t id);
+  void acknowledge_withdrawal(Peer& peer, std::uint64_t id);
   [[nodiscard]] bool is_stub(NeighborId neighbor, const Peer& peer) const;
   /// Returns whether a stub can do without the change of `entry` to `best` for a while.
   [[nodiscard]] bool is_deferrable(Destination destination, const Entry& entry, const Route* best,
@@ -359,8 +328,6 @@ class RouteScope {
   /// Removes and returns the next destination to send to `peer`, which must have one.
   Destination take_dirty_destination(Peer& peer) const;
   void remove_entry(Destination destination);
-  void request_usage_report(NeighborId neighbor, Peer& peer);
-  void apply_usage_report(Peer& peer, UnusedChildren report);
   void remove_retained_routes(NeighborId neighbor);
   static std::size_t get_route_size(const Route& route);
   /// Asks the peers whose routes were refused to send them again, once those fit.
@@ -376,11 +343,12 @@ class RouteScope {
   const Route* highest_voter_ = nullptr;
   const Route* coordinator_ = nullptr;
   bool has_quorum_ = false;
-  /// Destinations to select again when their queries are due or their hold time ends.
+  /// Destinations to select again when their hold time ends.
   boost::container::flat_map<Destination, Instant> held_;
   std::vector<Loss> losses_;
   FailedLinks failed_links_;
-  ExportDrains export_drains_;
+  /// When Peer::drained_exports are due.
+  Instant drain_end_ = kNever;
   /// The latest, oldest first.
   std::vector<std::uint32_t> ended_originations_;
   NeighborMap<Peer> peers_;
@@ -393,9 +361,6 @@ class RouteScope {
   std::uint64_t export_version_ = 0;
   PositionSet changed_children_;
   boost::container::flat_set<std::uint64_t> advertised_networks_;
-  /// The children with a last-resort route or candidate, as of their latest selection.
-  PositionSet last_resort_children_;
-  bool has_unused_children_ = false;
   bool is_yielding_ = false;
   bool has_refused_routes_ = false;
   bool is_advertising_ = false;

@@ -35,21 +35,16 @@ class RouteScopeTest : public testing::Test {
                        {.routes = {{.destination = kDestination, .is_withdrawn = true}}});
   }
 
-  void answer_queries() {
-    for (const NeighborStatus& peer : peers) {
-      std::vector<ScopeUpdate> updates;
-      std::size_t size = 0;
-      scope.collect_updates(peer.id, updates, size);
-      for (const ScopeUpdate& update : updates) scope.apply_update(peer.id, {.answer = update.query});
-    }
+  std::vector<ScopeUpdate> take_updates(std::size_t peer_index) {
+    std::vector<ScopeUpdate> updates;
+    std::size_t size = 0;
+    scope.collect_updates(peers.at(peer_index).id, updates, size);
+    return updates;
   }
 
   /// Returns 0 if there is no route.
   NeighborId get_next_hop_after_hold_time() {
-    context.now += kRouteHoldTime / 2;
-    scope.poll();
-    answer_queries();
-    context.now += kRouteHoldTime / 2;
+    context.now += kRouteHoldTime;
     scope.poll();
     const Route* route = scope.find_route(kDestination);
     return route != nullptr ? route->next_hop : 0;
@@ -60,16 +55,6 @@ class RouteScopeTest : public testing::Test {
   RouteScope scope{context, *network.left.link};
   std::vector<NeighborStatus> peers;
 };
-
-TEST_F(RouteScopeTest, ReturnsToAFormerHolderOnlyAfterAnAnswer) {
-  advertise_path(0, {41, kOrigin});
-  advertise_path(1, {42, 43, kOrigin});
-  // Peer 1 may meanwhile have switched to the path that this node advertised.
-  scope.apply_update(peers[0].id, {.routes = {{kDestination, 100, kOrigin + 1, {44, kOrigin + 1}}}});
-  scope.update_link_cost(peers[1].id);
-  EXPECT_EQ(scope.find_route(kDestination)->next_hop, peers[0].id);
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
-}
 
 TEST_F(RouteScopeTest, IgnoresThePathsToAReleasedChild) {
   Route route{kDestination, 16, kOrigin, {kOrigin}};
@@ -91,14 +76,6 @@ TEST_F(RouteScopeTest, AnnouncesTheReleaseOfAChild) {
   EXPECT_EQ(updates.at(0).ended_originations, std::vector{origination});
 }
 
-TEST_F(RouteScopeTest, AnOriginYieldsToAnAdjacentOriginOnlyAfterAnAnswer) {
-  scope.set_origin({kDestination, 0, kOrigin}, true);
-  advertise_path(0, {});
-  scope.set_origin({kDestination, kFallbackCost, kOrigin}, true);
-  EXPECT_EQ(scope.find_route(kDestination)->next_hop, 0);
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
-}
-
 TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
   ScopeUpdate update;
   for (std::uint64_t key = 1; key <= kMaxDestinationsPerScope; ++key)
@@ -111,30 +88,17 @@ TEST_F(RouteScopeTest, ReportsAnOverflowOfExportsAndStillAcceptsChildren) {
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
-TEST_F(RouteScopeTest, NoDrainOutlastsItsNextHopUntilThePoll) {
-  scope.apply_update(peers[0].id, {.exports = {{{DestinationKind::kExport, 1}}}});
-  scope.admit_exports([](const Route&) { return true; });
-  scope.remove_peer(peers[0].id);
-  EXPECT_TRUE(scope.get_export_drains().get_drains().empty());
-}
-
-TEST_F(RouteScopeTest, DrainingExportsAreBounded) {
-  std::uint64_t key = 0;
-  std::size_t drain_count = 0;
-  for (int round = 0; round < 20; ++round) {
-    ScopeUpdate update;
-    for (int index = 0; index < 700; ++index)
-      update.exports.push_back(
-          {.destination = {DestinationKind::kExport, ++key}, .is_exported_locator = true});
-    scope.apply_update(peers[0].id, update);
-    scope.admit_exports([](const Route&) { return true; });
-    for (Route& route : update.exports) route.is_withdrawn = true;
-    scope.apply_update(peers[0].id, update);
-    drain_count = std::max(drain_count, scope.get_export_drains().get_drains().size());
-    context.now += kRouteHoldTime;
-    scope.poll();
-  }
-  EXPECT_LE(drain_count, kMaxDestinationsPerScope);
+TEST_F(RouteScopeTest, AnswersTheQueriesAndWithdrawalsOfVersion030) {
+  const Route route{.destination = {DestinationKind::kExport, 1}, .is_withdrawn = true};
+  scope.apply_update(peers[0].id, {.query = 7, .exports = {route}, .unused_children = UnusedChildren{}});
+  scope.apply_update(peers[1].id, {.exports = {route}});
+  const ScopeUpdate answer = take_updates(0).at(0);
+  EXPECT_EQ(answer.answer, 7U);
+  EXPECT_TRUE(answer.drained_exports.empty());
+  context.now += kRouteHoldTime;
+  scope.poll();
+  EXPECT_EQ(take_updates(0).at(0).drained_exports, std::vector{route.destination.id});
+  EXPECT_TRUE(take_updates(1).at(0).drained_exports.empty());
 }
 
 TEST_F(RouteScopeTest, AnExportChangesItsNextHopOnlyForHalfTheCost) {
@@ -191,13 +155,6 @@ TEST_F(RouteScopeTest, RepeatedLossesDoNotLengthenTheHoldTimeWithOnePeer) {
   }
 }
 
-TEST_F(RouteScopeTest, DoesNotSwitchToAPathThatLacksTheCostIncreaseOfAPeerOnIt) {
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {peers[0].info.incarnation, kOrigin});
-  scope.apply_update(peers[0].id, {.routes = {{kDestination, 500, kOrigin, {kOrigin}}}});
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
-}
-
 TEST_F(RouteScopeTest, FailsOverToAnIndependentPath) {
   advertise_path(0, {kOrigin});
   advertise_path(1, {kOrigin + 1, kOrigin});
@@ -232,7 +189,6 @@ TEST_F(RouteScopeTest, APathOverAFailedLinkWaitsForTheHoldTimeAlthoughItWasClose
   EXPECT_FALSE(scope.record_failure({7, 8}));
   EXPECT_TRUE(scope.record_failure({7, kOrigin}));
   withdraw_path(0);
-  answer_queries();
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
@@ -242,7 +198,6 @@ TEST_F(RouteScopeTest, APathOverASharedLinkWaitsForTheHoldTimeAlthoughItAvoidsTh
   advertise_path(1, {1, 2, 3, kOrigin});
   scope.record_failure({7, kOrigin});
   withdraw_path(0);
-  answer_queries();
   EXPECT_EQ(scope.find_route(kDestination), nullptr);
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
@@ -251,47 +206,17 @@ class PointToPointScopeTest : public RouteScopeTest {
  protected:
   PointToPointScopeTest() : RouteScopeTest(1) {}
 
-  /// Loses a path over the link from 7 to kOrigin, and returns whether a longer one needs only an answer.
+  /// Loses a path over the link from 7 to kOrigin, and returns whether a longer one is selected at once.
   bool is_hold_skipped(const FailedLink& reported_link) {
     advertise_path(0, {6, 7, kOrigin});
     EXPECT_TRUE(scope.record_failure(reported_link));
     withdraw_path(0);
     advertise_path(0, {1, 2, 3, 4, 5, kOrigin});
-    EXPECT_EQ(scope.find_route(kDestination), nullptr);
-    answer_queries();
     return scope.find_route(kDestination) != nullptr;
-  }
-
-  void set_suspicion(bool is_suspect) {
-    network.right.conditions.loss_percent = is_suspect ? 100 : 0;
-    ASSERT_TRUE(
-        network.run_until(10s, [&] { return network.left.link->is_suspect(peers[0].id) == is_suspect; }));
-    scope.update_link_cost(peers[0].id);
   }
 };
 
-TEST_F(PointToPointScopeTest, AnExportThatASuspicionHasDelayedNeedsAnAnswer) {
-  const Route route{{DestinationKind::kExport, 1}};
-  set_suspicion(true);
-  set_suspicion(false);
-  scope.apply_update(peers[0].id, {.exports = {route}});
-  scope.admit_destination(route.destination);
-  EXPECT_EQ(scope.find_route(route.destination), nullptr);
-  answer_queries();
-  EXPECT_NE(scope.find_route(route.destination), nullptr);
-}
-
-TEST_F(PointToPointScopeTest, ASuspectPeerIsADependentOnlyIfTheQuorumIsBehindIt) {
-  scope.apply_update(peers[0].id, {.unused_children = UnusedChildren{}});
-  set_suspicion(true);
-  EXPECT_FALSE(scope.has_dependents(5));
-  scope.apply_update(peers[0].id, {.routes = {{{DestinationKind::kVoter, kOrigin}}}});
-  EXPECT_TRUE(scope.has_dependents(5));
-  advertise_path(0, {kOrigin});
-  EXPECT_FALSE(scope.has_dependents(5));
-}
-
-TEST_F(PointToPointScopeTest, SwitchesOnTheAnswerAfterAFailureOnThePath) {
+TEST_F(PointToPointScopeTest, SwitchesAtOnceAfterAFailureOnThePath) {
   EXPECT_TRUE(is_hold_skipped({7, kOrigin}));
 }
 
@@ -337,67 +262,11 @@ TEST_F(RouteScopeTest, SendsOnlyTheEndsOfOriginationsThatItHasAPathFrom) {
   EXPECT_EQ(collect_update().ended_originations, (std::vector<std::uint32_t>{own_origination, 7}));
 }
 
-TEST_F(RouteScopeTest, WaitsBeyondTheHoldTimeForThePeerToAnswer) {
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {kOrigin + 1, kOrigin});
-  withdraw_path(0);
-  context.now += 10 * kRouteHoldTime;
-  scope.poll();
-  EXPECT_EQ(scope.find_route(kDestination), nullptr);
-  answer_queries();
-  EXPECT_NE(scope.find_route(kDestination), nullptr);
-}
-
-TEST_F(RouteScopeTest, SecondWorseningDoesNotMakeAnUnconfirmedPathFeasible) {
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {1, 2, kOrigin});
-  advertise_path(0, {3, 4, kOrigin});
-  ASSERT_EQ(get_next_hop_after_hold_time(), peers[0].id);
-  withdraw_path(0);
-  EXPECT_EQ(scope.find_route(kDestination), nullptr);
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
-}
-
 TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {
   scope.set_origin({kDestination, 0, kOrigin}, true);
   advertise_path(0, {kOrigin + 1, kOrigin});
   scope.set_origin({kDestination, 0, kOrigin}, false);
   EXPECT_NE(scope.find_route(kDestination), nullptr);
-}
-
-TEST_F(RouteScopeTest, FormerOriginOfAnExportNeedsTheAnswerOfAnAdjacentOrigin) {
-  const Route route{{DestinationKind::kExport, 1}};
-  scope.apply_update(peers[0].id, {.exports = {route}});
-  scope.admit_destination(route.destination);
-  scope.set_origin(route, true);
-  scope.set_origin(route, false);
-  EXPECT_EQ(scope.find_route(route.destination), nullptr);
-  // The peers forward to this node until they have acknowledged the withdrawal.
-  EXPECT_EQ(scope.get_export_drains().get_drains().size(), 1U);
-  get_next_hop_after_hold_time();
-  EXPECT_NE(scope.find_route(route.destination), nullptr);
-}
-
-TEST_F(RouteScopeTest, AnExportWithALongPathStillDrains) {
-  Route route{.destination = {DestinationKind::kExport, 1}, .path = Path(20, kOrigin)};
-  scope.apply_update(peers[0].id, {.exports = {route}});
-  scope.admit_destination(route.destination);
-  route.is_withdrawn = true;
-  scope.apply_update(peers[0].id, {.exports = {route}});
-  context.now += 150ms;
-  scope.poll();
-  EXPECT_EQ(scope.get_export_drains().get_next_hop(1), peers[0].id);
-}
-
-TEST_F(RouteScopeTest, DoesNotSwitchToAPathThatLacksTheSuspicionOfAPeerOnIt) {
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {peers[0].info.incarnation, kOrigin});
-  scope.apply_update(peers[0].id, {.routes = {{.destination = kDestination,
-                                               .cost = 16,
-                                               .value = kOrigin,
-                                               .path = {kOrigin},
-                                               .is_suspect = true}}});
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
 }
 
 TEST_F(RouteScopeTest, ReroutingOriginWaitsForTheAnswerOfEveryPeer) {
@@ -413,24 +282,6 @@ TEST_F(RouteScopeTest, ReroutingOriginWaitsForTheAnswerOfEveryPeer) {
     scope.apply_update(peer.id, {.answer = updates.at(0).query});
   }
   EXPECT_TRUE(scope.confirm_route(kDestination));
-}
-
-TEST_F(RouteScopeTest, ASilentPeerContradictsNoPath) {
-  advertise_path(1, {peers[0].info.incarnation, kOrigin});
-  EXPECT_EQ(get_next_hop_after_hold_time(), 0U);
-  network.set_loss(100);
-  ASSERT_TRUE(network.run_until(10s, [&] { return network.left.link->is_silent(peers[0].id); }));
-  context.now += kRetryInterval;
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
-}
-
-TEST_F(RouteScopeTest, IgnoresAPathWhileAPeerOnItContradictsIt) {
-  advertise_path(0, {kOrigin});
-  advertise_path(1, {peers[0].info.incarnation, kOrigin});
-  withdraw_path(0);
-  EXPECT_EQ(get_next_hop_after_hold_time(), 0U);
-  scope.remove_peer(peers[0].id);
-  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
 TEST_F(RouteScopeTest, SlowPeerHasABoundedBacklogAndMissesNoWithdrawal) {
@@ -488,7 +339,7 @@ TEST_F(RouteScopeTest, RequestsARefreshOnceARefusedRouteFits) {
 
 TEST_F(RouteScopeTest, RepeatsItsRoutesForARefresh) {
   advertise_path(0, {kOrigin});
-  answer_queries();
+  take_updates(1);
   scope.apply_update(peers[1].id, {.requests_refresh = true});
   std::vector<ScopeUpdate> updates;
   std::size_t size = 0;

@@ -1,0 +1,548 @@
+#include "routing/permit_table.hpp"
+
+#include <numeric>
+
+namespace vento {
+namespace {
+
+/// The difference between the ranks of two hops of a new route.
+constexpr Rank kOfferStep = 256;
+/// The same on a detour, which should fit between two such hops without a request to the origin.
+constexpr Rank kDetourStep = 8;
+/// An origin goes this far below a requested rank, so that the next detours fit too.
+constexpr Rank kOriginMargin = 64 * kOfferStep;
+/// Of a route through a neighbor that gives no permits.
+constexpr Rank kLegacyRank = -kRankLimit;
+/// On a cycle of selected routes, each request causes a lower one.
+constexpr std::uint8_t kMaxUnansweredRequests = 4;
+constexpr std::size_t kMaxRecordsPerList = 256;
+
+std::vector<PrefixRank> take_records(boost::container::flat_map<Ipv6Prefix, Rank>& queue) {
+  std::vector<PrefixRank> items;
+  const auto end = queue.nth(std::min(queue.size(), kMaxRecordsPerList));
+  for (auto item = queue.begin(); item != end; ++item) items.push_back({item->first, item->second});
+  queue.erase(queue.begin(), end);
+  if (queue.empty()) queue.shrink_to_fit();
+  return items;
+}
+
+/// Returns the claim or user of `peer`, or null.
+template <typename Records, typename Peer>
+auto find_record(Records& records, const Peer& peer) -> decltype(records.data()) {
+  const auto record = std::ranges::find(records, &peer, &Records::value_type::peer);
+  return record != records.end() ? &*record : nullptr;
+}
+
+template <typename Record, typename Peer>
+Record& add_record(std::vector<Record>& records, Peer& peer) {
+  if (Record* record = find_record(records, peer)) return *record;
+  ++peer.record_count;
+  return records.emplace_back(Record{&peer});
+}
+
+template <typename Record, typename Peer>
+void remove_record(std::vector<Record>& records, Peer& peer) {
+  peer.record_count -= std::erase_if(records, [&](const Record& record) { return record.peer == &peer; });
+}
+
+}  // namespace
+
+Rank PermitTable::Entry::get_rank(const Peer& peer) const {
+  if (peer.state == PeerState::kLegacy) return kLegacyRank;
+  const Claim* claim = find_record(claims, peer);
+  return claim != nullptr ? claim->rank : kInfiniteRank;
+}
+
+bool PermitTable::Entry::has_waiting_user() const {
+  return std::ranges::any_of(users, [](const User& user) { return user.bound.has_value(); });
+}
+
+Rank PermitTable::Entry::get_lowest_permit() const {
+  return users.empty() ? kInfiniteRank : std::ranges::min_element(users, {}, &User::rank)->rank;
+}
+
+Rank PermitTable::Entry::get_bound() const {
+  Rank bound = get_lowest_permit();
+  for (const User& user : users) {
+    if (user.bound && *user.bound != kInfiniteRank) bound = std::min(bound, *user.bound - 1);
+  }
+  return std::max(bound, 1 - kRankLimit);
+}
+
+std::optional<Rank> PermitTable::Entry::select_rank(Rank bound, Rank step) const {
+  // A node that waits for its only route must not attract the packets that now take a working one.
+  if (installed.peer == nullptr && is_pending() && !is_yielding) return std::nullopt;
+  const Rank own_rank = installed.peer != nullptr ? get_rank(*installed.peer) : kLegacyRank;
+  if (own_rank == kInfiniteRank || own_rank + 1 >= bound) return std::nullopt;
+  if (own_rank == kLegacyRank) return bound > 0 ? 0 : std::max(bound - kOriginMargin, 1 - kRankLimit);
+  return std::min({own_rank + step, std::midpoint(own_rank, bound), kRankLimit - 1});
+}
+
+PermitTable::Peer& PermitTable::add_peer(const PeerAddress& address) {
+  const auto [peer, is_new] = peers_.try_emplace(address);
+  if (is_new) peer->second = {.address = address, .expiry = context_.now + kLostPeerLifetime};
+  return peer->second;
+}
+
+PermitTable::Peer* PermitTable::find_peer(NeighborId neighbor) const {
+  const auto peer = neighbors_.find(neighbor);
+  return peer != neighbors_.end() ? peer->second : nullptr;
+}
+
+PermitTable::Target PermitTable::make_target(const KernelRoute& route) {
+  if (route.interface_index == 0) return {Action::kDrop};
+  return {Action::kForward, &add_peer({route.interface_index, route.gateway})};
+}
+
+void PermitTable::adopt_routes(std::span<const KernelRoute> routes) {
+  has_inherited_routes_ = !routes.empty();
+  for (const KernelRoute& route : routes) entries_[route.prefix].installed = make_target(route);
+}
+
+void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
+  const auto deselect_entry = [&](Entry& entry) {
+    if (!entry.is_selected()) return;
+    entry.selected = {};
+    entry.selection_end = context_.now;
+    needs_update_ = true;
+    has_changed_routes_ |= entry.installed.action == Action::kDrop;
+  };
+  auto item = entries_.begin();
+  for (const auto& [route, is_local, scope, is_optional] : routes) {
+    for (; item != entries_.end() && item->first < route.prefix; ++item) deselect_entry(item->second);
+    if (item == entries_.end() || item->first != route.prefix)
+      item = entries_.try_emplace(item, route.prefix);
+    Entry& entry = (item++)->second;
+    entry.scope = scope;
+    entry.is_optional = is_optional;
+    if (const Peer* peer = entry.selected.peer;
+        peer != nullptr && peer->address == PeerAddress(route.interface_index, route.gateway))
+      continue;
+    const Target target = is_local ? Target{Action::kDeliver} : make_target(route);
+    if (std::exchange(entry.selected, target) == target) continue;
+    needs_update_ = true;
+    has_changed_routes_ |= entry.installed.action == Action::kDrop;
+  }
+  for (; item != entries_.end(); ++item) deselect_entry(item->second);
+}
+
+void PermitTable::set_hub(NeighborId neighbor) {
+  // Two nodes that lose their other neighbors together must not both be exempt.
+  if (const Peer* peer = find_peer(neighbor);
+      peer == nullptr || neighbors_.size() > 1 ||
+      (peer->may_be_exempt && context_.self < links_.get_neighbor(neighbor).incarnation))
+    neighbor = 0;
+  if (std::exchange(hub_, neighbor) == neighbor) return;
+  hub_change_time_ = context_.now;
+  needs_update_ = true;
+}
+
+void PermitTable::add_neighbor(NeighborId neighbor) {
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  const PeerAddress address{info.interface_index, info.address};
+  const bool has_history = peers_.contains(address);
+  Peer& peer = add_peer(address);
+  remove_neighbor(peer.neighbor);
+  peer.neighbor = neighbor;
+  peer.state = PeerState::kConnected;
+  peer.has_history = has_history;
+  if (neighbors_.size() == 1) neighbors_.begin()->second->may_be_exempt = true;
+  peer.may_be_exempt = !neighbors_.empty();
+  neighbors_[neighbor] = &peer;
+  needs_update_ = true;
+  // Another daemon may be running, which has to learn what its kernel is used for.
+  for (auto item = entries_.begin(); item != entries_.end() && peer.record_count > 0; ++item)
+    remove_record(item->second.claims, peer);
+}
+
+void PermitTable::remove_neighbor(NeighborId neighbor) {
+  Peer* peer = find_peer(neighbor);
+  if (peer == nullptr) return;
+  neighbors_.erase(neighbor);
+  delayed_neighbors_.erase(neighbor);
+  *peer = {peer->address, peer->record_count, PeerState::kLost, context_.now + kLostPeerLifetime};
+  remove_users(*peer, [](User& user) {
+    user = {.peer = user.peer, .rank = user.rank, .is_retained = true};
+    return user.rank == kInfiniteRank;
+  });
+}
+
+void PermitTable::remove_users(Peer& peer, bool (*is_removed)(User&)) {
+  needs_update_ = true;
+  for (auto item = entries_.begin(); item != entries_.end() && peer.record_count > 0; ++item) {
+    User* user = find_record(item->second.users, peer);
+    if (user != nullptr && is_removed(*user)) remove_user(item->first, item->second, peer);
+  }
+}
+
+void PermitTable::remove_user(const Ipv6Prefix& prefix, Entry& entry, Peer& peer) {
+  remove_record(entry.users, peer);
+  peer.permits.erase(prefix);
+}
+
+void PermitTable::drop_routes(const Peer& peer, bool keeps_exempt) {
+  for (auto& [prefix, entry] : entries_) {
+    if (entry.installed.peer == &peer && !(keeps_exempt && entry.is_exempt))
+      install_target(entry, {Action::kDrop});
+  }
+}
+
+void PermitTable::expire_peers() {
+  std::erase_if(peers_, [&](const auto& item) {
+    if (item.second.state != PeerState::kLost || !has_reached(item.second.expiry)) return false;
+    Peer& peer = peers_.at(item.first);
+    drop_routes(peer, false);
+    for (auto& [prefix, entry] : entries_) {
+      if (entry.selected.peer == &peer) entry.selected = {Action::kDrop};
+      remove_record(entry.users, peer);
+      remove_record(entry.claims, peer);
+    }
+    return true;
+  });
+}
+
+void PermitTable::handle_batch(NeighborId neighbor, const std::optional<PermitBatch>& batch) {
+  Peer* peer = find_peer(neighbor);
+  if (peer == nullptr) return;
+  if (!peer->has_received_batch) accept_first_batch(*peer, batch);
+  if (!batch || peer->state != PeerState::kConnected) return;
+  needs_update_ = true;
+  peer->received_sequence = std::max(peer->received_sequence, batch->sequence);
+  for (const PrefixRank& release : decode_permit_records(batch->releases))
+    accept_release(release.prefix, *peer, batch->acknowledged_sequence);
+  for (const PrefixRank& request : decode_permit_records(batch->requests))
+    accept_request(request, *peer, false);
+  for (const PrefixRank& renewal : decode_permit_records(batch->renewals))
+    accept_request(renewal, *peer, true);
+  for (const PrefixRank& permit : decode_permit_records(batch->permits)) accept_permit(permit, *peer);
+  if (batch->is_complete) remove_users(*peer, [](User& user) { return user.is_retained; });
+  if (peer->record_count + peer->releases.size() <= kMaxRecordsPerPeer) return;
+  remove_users(*peer, [](User&) { return true; });
+  links_.abort_adjacency(neighbor);
+}
+
+void PermitTable::accept_first_batch(Peer& peer, const std::optional<PermitBatch>& batch) {
+  needs_update_ = true;
+  if (!batch) {
+    remove_users(peer, [](User&) { return true; });
+    peer = {peer.address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
+  } else if (batch->voids_permits && peer.has_history) {
+    drop_routes(peer, true);
+  }
+  peer.has_received_batch = true;
+}
+
+void PermitTable::accept_release(const Ipv6Prefix& prefix, Peer& peer, std::uint32_t acknowledged_sequence) {
+  const auto entry = entries_.find(prefix);
+  User* user = entry != entries_.end() ? find_record(entry->second.users, peer) : nullptr;
+  if (user == nullptr) return;
+  user->bound.reset();
+  // The peer uses a permit that has crossed the release, or releases it again.
+  if (user->sequence <= acknowledged_sequence) remove_user(prefix, entry->second, peer);
+}
+
+void PermitTable::accept_request(const PrefixRank& request, Peer& peer, bool is_renewal) {
+  Entry& entry = entries_[request.prefix];
+  User& user = add_record(entry.users, peer);
+  user.bound = request.rank;
+  user.is_retained = false;
+  if (!is_renewal) return;
+  user.rank = std::min({user.rank, request.rank - 1, kRankLimit - 1});
+  // The packets must keep their next hop when the enclosing route changes.
+  install_target(entry, find_installed_target(request.prefix));
+}
+
+void PermitTable::accept_permit(const PrefixRank& permit, Peer& peer) {
+  for (RecordQueue* queue : {&peer.releases, &peer.requests, &peer.renewals}) queue->erase(permit.prefix);
+  add_record(entries_[permit.prefix].claims, peer) = {
+      .peer = &peer, .rank = permit.rank, .expiry = context_.now + kOfferLifetime};
+}
+
+PermitTable::Target PermitTable::find_installed_target(const Ipv6Prefix& prefix) const {
+  const Prefix start = Prefix::from_ipv6(prefix).value_or(Prefix{});
+  for (int level = start.level; level <= kTopLevel; ++level) {
+    const auto entry = entries_.find(start.get_ancestor(level).to_ipv6());
+    if (entry != entries_.end() && entry->second.installed.action != Action::kNone)
+      return entry->second.installed;
+  }
+  return {Action::kDrop};
+}
+
+std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
+  Peer* peer = find_peer(neighbor);
+  if (peer == nullptr || peer->state != PeerState::kConnected) return std::nullopt;
+  PermitBatch batch{.releases = encode_permit_records(take_records(peer->releases))};
+  if (!batch.releases.empty()) batch.acknowledged_sequence = peer->received_sequence;
+  // A request must not pass the release of the same prefix.
+  if (peer->releases.empty()) {
+    batch.requests = encode_permit_records(take_records(peer->requests));
+    batch.renewals = encode_permit_records(take_records(peer->renewals));
+  }
+  // A permit must not pass the renewal of a route that would return its packets.
+  const auto permits = peer->renewals.empty() ? take_records(peer->permits) : std::vector<PrefixRank>();
+  batch.permits = encode_permit_records(permits);
+  if (!permits.empty()) batch.sequence = ++peer->sent_sequence;
+  for (const PrefixRank& permit : permits)
+    find_record(entries_.at(permit.prefix).users, *peer)->sequence = batch.sequence;
+  if (!needs_update_ && peer->renewals.empty())
+    batch.is_complete = !std::exchange(peer->has_sent_completion, true);
+  const bool is_first = !std::exchange(peer->has_sent_batch, true);
+  batch.voids_permits = is_first && !peer->has_history && !has_inherited_routes_;
+  const bool has_records =
+      !batch.releases.empty() || !batch.requests.empty() || !batch.renewals.empty() || !permits.empty();
+  return is_first || has_records || batch.is_complete ? std::optional(std::move(batch)) : std::nullopt;
+}
+
+bool PermitTable::delays_confirmation(NeighborId neighbor) {
+  if (oldest_pending_time_ <= delayed_neighbors_.try_emplace(neighbor, context_.now).first->second)
+    return true;
+  delayed_neighbors_.erase(neighbor);
+  return false;
+}
+
+bool PermitTable::has_reached(Instant deadline) {
+  if (deadline > context_.now) next_update_ = std::min(next_update_, deadline);
+  return deadline <= context_.now;
+}
+
+bool PermitTable::poll() {
+  if (needs_update_ || next_update_ <= context_.now) {
+    next_update_ = kNever;
+    expire_peers();
+    update_entries();
+    needs_update_ = false;
+  }
+  context_.has_reached(next_update_);
+  for (const auto& [neighbor, start] : delayed_neighbors_) {
+    if (start < oldest_pending_time_) links_.request_transmission(neighbor);
+  }
+  return std::exchange(has_changed_routes_, false);
+}
+
+bool PermitTable::has_exempt_routes() {
+  return hub_ == 0 && context_.now < hub_change_time_ + kMaxPermitDelay &&
+         std::ranges::any_of(entries_, [](const auto& item) { return item.second.is_exempt; }) &&
+         !has_reached(hub_change_time_ + kMaxPermitDelay);
+}
+
+void PermitTable::update_entries() {
+  const Peer* hub = find_peer(hub_);
+  oldest_pending_time_ = kNever;
+  has_legacy_peer_ = false;
+  std::vector<Peer*> peers;
+  std::vector<Peer*> new_peers;
+  for (const auto& [neighbor, peer] : neighbors_) {
+    has_legacy_peer_ |= peer->state == PeerState::kLegacy;
+    // Until its first batch, the routes that lead to a former neighbor may be void.
+    if (peer->state != PeerState::kConnected || (peer->has_history && !peer->has_received_batch)) continue;
+    peers.push_back(peer);
+    if (!std::exchange(peer->has_offers, true)) new_peers.push_back(peer);
+  }
+  // The first element stands for the whole locator space.
+  std::vector<Enclosure> enclosures(1);
+  const bool has_exempt = has_exempt_routes();
+  for (auto item = entries_.begin(); item != entries_.end();) {
+    auto& [prefix, entry] = *item;
+    while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
+    if (!kLocatorSpace.contains(prefix)) {
+      install_target(entry, entry.selected);
+      item = entry.is_selected() ? std::next(item) : entries_.erase(item);
+      continue;
+    }
+    const Enclosure& enclosure = enclosures.back();
+    const bool has_users = enclosure.has_users || !entry.users.empty();
+    const Target target = entry.is_selected() ? entry.selected : select_unused_target(entry, enclosure);
+    approach_target(prefix, entry, target, hub != nullptr && target.peer == hub && !has_users);
+    if (target.action == Action::kNone) {
+      item = entry.claims.empty() ? entries_.erase(item) : std::next(item);
+      continue;
+    }
+    if (entry.is_selected() && entry.is_pending() && entry.installed.peer == nullptr && !entry.is_yielding &&
+        target.peer != nullptr && !links_.is_suspect(target.peer->neighbor) &&
+        !has_reached(entry.pending_since + kMaxPermitDelay))
+      oldest_pending_time_ = std::min(oldest_pending_time_, entry.pending_since);
+    ++item;
+    const bool has_longer_entry = item != entries_.end() && prefix.contains(item->first);
+    if (!has_exempt || !has_longer_entry) {
+      answer_requests(prefix, entry);
+      if (has_longer_entry && target.peer != nullptr) {
+        yield_to_users(prefix, entry);
+        answer_requests(prefix, entry);
+      }
+      offer_permits(prefix, entry, entry.has_offered ? new_peers : peers);
+    }
+    enclosures.push_back({&prefix, &entry, entry.is_selected() ? target : enclosure.target, has_users});
+  }
+  if (has_exempt && !has_exempt_routes()) update_entries();
+}
+
+template <typename Predicate>
+bool PermitTable::has_longer_route(const Ipv6Prefix& prefix, const Predicate& predicate) const {
+  for (auto item = entries_.upper_bound(prefix); item != entries_.end() && prefix.contains(item->first);
+       ++item) {
+    if (item->second.is_selected() && predicate(item->second)) return true;
+  }
+  return false;
+}
+
+bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
+  return find_installed_target(prefix).action == Action::kForward &&
+         has_longer_route(prefix, [&](const Entry& entry) {
+           const Peer* peer = entry.selected.peer;
+           return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
+                  entry.get_rank(*peer) == kInfiniteRank &&
+                  !has_reached(std::min(entry.pending_since, context_.now) + kMaxPermitDelay);
+         });
+}
+
+PermitTable::Target PermitTable::select_unused_target(const Entry& entry, const Enclosure& enclosure) {
+  const bool is_forwarding = entry.installed.action == Action::kForward;
+  // The enclosing route may still be one that relies on this one.
+  if (entry.users.empty() && is_forwarding && enclosure.entry != nullptr && enclosure.entry->is_pending() &&
+      !has_reached(entry.selection_end + kMaxPermitDelay))
+    return entry.installed;
+  // A neighbor with version 0.3.0 may be a user without a permit.
+  const bool may_have_users = !entry.users.empty() || has_legacy_peer_;
+  if (may_have_users && entry.installed.action != Action::kNone && !entry.has_waiting_user() &&
+      !has_reached(entry.selection_end + kDrainTime))
+    return is_forwarding ? entry.installed : Target{Action::kDrop};
+  return entry.users.empty() ? Target{} : enclosure.target;
+}
+
+void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt) {
+  const Rank limit = entry.get_lowest_permit();
+  const bool is_permitted =
+      target.peer != nullptr
+          ? entry.get_rank(*target.peer) < limit
+          : target != Target{Action::kDrop} || entry.installed == target || !awaits_longer_routes(prefix);
+  if (is_permitted || is_exempt) {
+    install_target(entry, target);
+    entry.is_exempt = !is_permitted;
+  } else if (entry.installed.peer == nullptr) {
+    if (entry.installed.action == Action::kDeliver) install_target(entry, {Action::kDrop});
+    // The selection of a new route often changes before its first permit has arrived.
+    const auto claim = std::ranges::min_element(entry.claims, {}, &Claim::rank);
+    if (claim != entry.claims.end() && claim->rank < limit)
+      install_target(entry, {Action::kForward, claim->peer});
+  }
+  entry.pending_since = entry.installed != target ? std::min(entry.pending_since, context_.now) : kNever;
+  entry.is_yielding &=
+      entry.is_pending() && entry.installed.peer == nullptr && (entry.is_optional || !entry.is_selected());
+  if (target.peer != nullptr && !is_exempt && entry.get_rank(*target.peer) >= entry.get_bound() &&
+      (!entry.is_yielding || has_reached(entry.next_request_time))) {
+    entry.next_request_time = context_.now + kMaxPermitDelay;
+    request_permit(prefix, entry, *target.peer);
+  }
+  if (Peer* peer = entry.installed.peer;
+      peer != nullptr && !entry.is_exempt && entry.get_rank(*peer) >= limit)
+    request_permit(prefix, entry, *peer);
+  release_claims(prefix, entry, target.peer);
+}
+
+void PermitTable::install_target(Entry& entry, Target target) {
+  if (std::exchange(entry.installed, target) == target) return;
+  entry.is_exempt = false;
+  has_changed_routes_ = true;
+}
+
+void PermitTable::request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer) {
+  if (peer.state != PeerState::kConnected) return;
+  Claim& claim = add_record(entry.claims, peer);
+  const Rank bound = entry.get_bound();
+  if (claim.request_count == kMaxUnansweredRequests || (claim.request_count > 0 && bound >= claim.bound))
+    return;
+  ++claim.request_count;
+  claim.bound = bound;
+  const bool is_renewal = entry.installed.peer == &peer && claim.rank >= entry.get_lowest_permit();
+  (is_renewal ? peer.renewals : peer.requests)[prefix] = bound;
+  request_transmission(peer, bound != kInfiniteRank);
+}
+
+void PermitTable::release_claims(const Ipv6Prefix& prefix, Entry& entry, const Peer* next_hop) {
+  const bool accepts_any_permit = entry.is_pending() && entry.installed.peer == nullptr;
+  std::erase_if(entry.claims, [&](const Claim& claim) {
+    Peer& peer = *claim.peer;
+    if (&peer == next_hop || &peer == entry.installed.peer ||
+        (accepts_any_permit && claim.request_count > 0) || !has_reached(claim.expiry))
+      return false;
+    --peer.record_count;
+    if (peer.state != PeerState::kConnected) return true;
+    peer.requests.erase(prefix);
+    peer.renewals.erase(prefix);
+    peer.releases[prefix] = kInfiniteRank;
+    request_transmission(peer, false);
+    return true;
+  });
+}
+
+void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry) {
+  // The packets of a user that has a permit may still arrive.
+  if (std::ranges::count(entry.users, kInfiniteRank, &User::rank) == 0 ||
+      (entry.is_selected() && !entry.is_optional)) {
+    entry.waiting_since = kNever;
+    return;
+  }
+  entry.waiting_since = std::min(entry.waiting_since, context_.now);
+  if (!has_reached(entry.waiting_since + kDrainTime) || awaits_longer_routes(prefix) ||
+      !has_longer_route(prefix, [](const Entry&) { return true; }))
+    return;
+  install_target(entry, {Action::kDrop});
+  entry.is_yielding = true;
+  entry.waiting_since = kNever;
+  entry.pending_since = std::min(entry.pending_since, context_.now);
+}
+
+void PermitTable::answer_requests(const Ipv6Prefix& prefix, Entry& entry) {
+  for (User& user : entry.users) {
+    if (!user.bound) continue;
+    // The user may still forward by its previous permit.
+    const auto rank = entry.select_rank(user.rank < *user.bound ? user.rank + 1 : *user.bound, kDetourStep);
+    if (!rank) continue;
+    user.peer->permits[prefix] = user.rank = *rank;
+    request_transmission(*user.peer, std::exchange(user.bound, std::nullopt) != kInfiniteRank);
+  }
+}
+
+void PermitTable::offer_permits(const Ipv6Prefix& prefix, Entry& entry, std::span<Peer* const> peers) {
+  // A hub that used a leaf for a whole group would end the exemption of all its routes.
+  if (peers.empty() || !entry.is_selected() || (entry.installed.action == Action::kDrop && hub_ != 0)) return;
+  const std::optional<Rank> rank = entry.select_rank(kInfiniteRank, kOfferStep);
+  if (!rank) return;
+  entry.has_offered = true;
+  for (Peer* peer : peers) {
+    if (peer == entry.selected.peer || find_record(entry.claims, *peer) != nullptr ||
+        find_record(entry.users, *peer) != nullptr || !is_interested_(peer->neighbor, entry.scope))
+      continue;
+    peer->permits[prefix] = add_record(entry.users, *peer).rank = *rank;
+    request_transmission(*peer, false);
+  }
+}
+
+void PermitTable::request_transmission(const Peer& peer, bool is_urgent) {
+  if (is_urgent) {
+    links_.request_transmission(peer.neighbor);
+  } else {
+    links_.request_batched_transmission(peer.neighbor);
+  }
+}
+
+std::vector<KernelRoute> PermitTable::list_routes() const {
+  std::vector<KernelRoute> routes;
+  routes.reserve(entries_.size());
+  Ipv6Prefix outermost{.length = 128};
+  for (const auto& [prefix, entry] : entries_) {
+    if (const Peer* peer = entry.installed.peer) {
+      routes.push_back({prefix, peer->address.first, peer->address.second});
+    } else if (entry.installed.action == Action::kDrop &&
+               (entry.selected.action == Action::kDrop || outermost.contains(prefix))) {
+      // Without an enclosing route, the kernel drops the packets anyway.
+      routes.push_back({prefix});
+    } else {
+      continue;
+    }
+    if (kLocatorSpace.contains(prefix) && !outermost.contains(prefix)) outermost = prefix;
+  }
+  return routes;
+}
+
+}  // namespace vento

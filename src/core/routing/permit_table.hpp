@@ -1,0 +1,247 @@
+// Orders the changes of kernel routes so that no packet loops, whatever the delays and the selected routes.
+//
+// A node forwards a prefix to a neighbor only with that neighbor's *permit*, which has a rank. The node is
+// then a *user* of the neighbor, until it releases the permit. Two rules hold for each prefix:
+//
+//   1. The permit that a node forwards by has a lower rank than each permit that it has given.
+//   2. A node that has users keeps a route for exactly that prefix, and never falls back to a shorter one.
+//
+// Along any walk the matched prefix therefore gets longer, or the rank falls. A node that cannot give a
+// permit below the requested rank asks its own next hop for a lower one, and a node that delivers or drops
+// the packets can give any. Requests thus travel only along the new path, and nobody waits for a user. Until
+// its permit arrives, a node keeps its previous route. models/routing.pml checks these rules.
+#pragma once
+
+#include <boost/container/flat_map.hpp>
+#include <functional>
+#include <map>
+
+#include "link/link_layer.hpp"
+#include "protocol/context.hpp"
+#include "routing/permit_batch.hpp"
+#include "routing/selected_route.hpp"
+
+namespace vento {
+
+class PermitTable {
+ public:
+  /// A route that is no longer selected waits this long for its users to leave. Then it takes the next hop
+  /// of the enclosing route, which costs requests along that path.
+  static constexpr Duration kDrainTime = 100ms;
+  /// An unused permit is kept this long, since the first route to a new prefix is often not the best.
+  static constexpr Duration kOfferLifetime = 500ms;
+  /// The longest time for which a confirmation, or a longer route, waits for the permit of a route.
+  static constexpr Duration kMaxPermitDelay = 1s;
+  /// The permits of a lost neighbor last this long, since its kernel may still forward by them.
+  static constexpr Duration kLostPeerLifetime = 30s;
+  /// A neighbor that causes more records loses its adjacency.
+  static constexpr std::size_t kMaxRecordsPerPeer = 16 * kMaxDestinationsPerScope;
+
+  /// Returns whether a neighbor may select this node for the routes with a SelectedRoute::scope.
+  using OfferFilter = std::function<bool(NeighborId, GroupId)>;
+
+  PermitTable(Context& context, LinkLayer& links, OfferFilter is_interested)
+      : context_(context), links_(links), is_interested_(std::move(is_interested)) {}
+
+  /// Takes over the routes that a previous daemon left in the kernel.
+  void adopt_routes(std::span<const KernelRoute> routes);
+  /// Replaces the selected routes. `routes` is sorted by prefix.
+  void select_routes(std::span<const SelectedRoute> routes);
+  /// Sets the only neighbor of this node, if that has others, or else 0. Routes through it need a permit only
+  /// inside a prefix that it forwards to this node, since no other packet can arrive here.
+  void set_hub(NeighborId neighbor);
+  /// Returns whether list_routes has changed.
+  bool poll();
+  /// Returns the routes that the kernel may have, sorted by prefix.
+  [[nodiscard]] std::vector<KernelRoute> list_routes() const;
+
+  void add_neighbor(NeighborId neighbor);
+  void remove_neighbor(NeighborId neighbor);
+  /// Call for each message that has a batch or a summary. A neighbor whose first summary comes without a
+  /// batch runs version 0.3.0, and is used without permits.
+  void handle_batch(NeighborId neighbor, const std::optional<PermitBatch>& batch);
+  /// The kernel must have the routes of the latest poll before the result is sent.
+  std::optional<PermitBatch> take_batch(NeighborId neighbor);
+  /// Returns whether a message to `neighbor` must not yet confirm that the selected routes are installed. If
+  /// so, a transmission is requested when that ends.
+  bool delays_confirmation(NeighborId neighbor);
+
+ private:
+  using RecordQueue = boost::container::flat_map<Ipv6Prefix, Rank>;
+
+  enum class PeerState : std::uint8_t {
+    kLost,
+    kConnected,
+    kLegacy,  ///< It gives and requests no permits.
+  };
+
+  /// A neighbor's kernel, which outlasts its adjacencies and daemons.
+  struct Peer {
+    PeerAddress address;
+    /// The number of its users and claims.
+    std::size_t record_count = 0;
+    PeerState state = PeerState::kLost;
+    /// Only while it is lost.
+    Instant expiry{};
+    NeighborId neighbor = 0;
+    /// Still to be sent.
+    RecordQueue releases, requests, renewals, permits;
+    std::uint32_t sent_sequence = 0;
+    std::uint32_t received_sequence = 0;
+    /// It was known before the adjacency, so routes may lead to it without a current permit.
+    bool has_history = false;
+    /// It has been offered permits for the routes that were installed before the adjacency.
+    bool has_offers = false;
+    /// This node has had another neighbor during the adjacency, so the peer may take it for its hub.
+    bool may_be_exempt = false;
+    bool has_received_batch = false;
+    bool has_sent_batch = false;
+    bool has_sent_completion = false;
+  };
+
+  /// A permit that this node has or has requested.
+  struct Claim {
+    Peer* peer = nullptr;
+    Rank rank = kInfiniteRank;
+    /// Of the latest unanswered request.
+    Rank bound = kInfiniteRank;
+    /// The permit is kept until then even if it is not used.
+    Instant expiry{};
+    /// The number of unanswered requests.
+    std::uint8_t request_count = 0;
+  };
+
+  struct User {
+    Peer* peer = nullptr;
+    /// Of the permit that it has.
+    Rank rank = kInfiniteRank;
+    /// It waits for a permit below this rank.
+    std::optional<Rank> bound;
+    /// The PermitBatch::sequence of its latest permit.
+    std::uint32_t sequence = 0;
+    /// The permit is from an earlier adjacency, and has not been renewed.
+    bool is_retained = false;
+  };
+
+  /// What a node does with the packets for a prefix.
+  enum class Action : std::uint8_t { kNone, kDrop, kDeliver, kForward };
+
+  struct Target {
+    Action action = Action::kNone;
+    /// Only with kForward.
+    Peer* peer = nullptr;
+
+    bool operator==(const Target&) const = default;
+  };
+
+  struct Entry {
+    /// kNone if the entry exists only for its users or claims.
+    Target selected;
+    /// With kNone, the packets take the enclosing route.
+    Target installed;
+    std::vector<Claim> claims;
+    std::vector<User> users;
+    GroupId scope = 0;
+    /// Since when it waits for a permit to change `installed`, or kNever.
+    Instant pending_since = kNever;
+    /// When it was last selected.
+    Instant selection_end = Instant::min();
+    /// `installed` has no permit. See set_hub.
+    bool is_exempt = false;
+    /// Since when a user waits, or kNever.
+    Instant waiting_since = kNever;
+    /// While it yields, it sends no request before this time.
+    Instant next_request_time{};
+    bool is_optional = false;
+    /// It drops the packets although it has selected a next hop. See yield_to_users.
+    bool is_yielding = false;
+    bool has_offered = false;
+
+    [[nodiscard]] bool is_selected() const { return selected.action != Action::kNone; }
+    [[nodiscard]] bool is_pending() const { return pending_since != kNever; }
+    [[nodiscard]] bool has_waiting_user() const;
+    /// Returns the rank of the permit from `peer`, or kInfiniteRank.
+    [[nodiscard]] Rank get_rank(const Peer& peer) const;
+    /// Returns the lowest rank that the users have.
+    [[nodiscard]] Rank get_lowest_permit() const;
+    /// Returns the rank below which a permit satisfies all users, including those that wait.
+    [[nodiscard]] Rank get_bound() const;
+    /// Returns a rank below `bound` that this node can give now, about `step` above its own, or no value.
+    [[nodiscard]] std::optional<Rank> select_rank(Rank bound, Rank step) const;
+  };
+
+  /// What the shorter prefixes imply for an entry.
+  struct Enclosure {
+    const Ipv6Prefix* prefix = nullptr;
+    Entry* entry = nullptr;
+    /// That of the longest selected route.
+    Target target{Action::kDrop};
+    bool has_users = false;
+  };
+
+  Peer& add_peer(const PeerAddress& address);
+  [[nodiscard]] Peer* find_peer(NeighborId neighbor) const;
+  Target make_target(const KernelRoute& route);
+  void expire_peers();
+  /// Removes the users of `peer` for which `is_removed` returns true.
+  void remove_users(Peer& peer, bool (*is_removed)(User&));
+  void remove_user(const Ipv6Prefix& prefix, Entry& entry, Peer& peer);
+  /// Drops the packets that go to `peer`, except by exempt routes if `keeps_exempt`.
+  void drop_routes(const Peer& peer, bool keeps_exempt);
+
+  void accept_first_batch(Peer& peer, const std::optional<PermitBatch>& batch);
+  void accept_release(const Ipv6Prefix& prefix, Peer& peer, std::uint32_t acknowledged_sequence);
+  void accept_request(const PrefixRank& request, Peer& peer, bool is_renewal);
+  void accept_permit(const PrefixRank& permit, Peer& peer);
+  /// Returns where the kernel sends the packets that match no prefix longer than `prefix`.
+  [[nodiscard]] Target find_installed_target(const Ipv6Prefix& prefix) const;
+
+  void update_entries();
+  /// Returns whether a route from the time as a leaf could return the packets of a further neighbor.
+  bool has_exempt_routes();
+  /// Returns whether `deadline` has passed. If not, the entries are updated when it does.
+  bool has_reached(Instant deadline);
+  /// Returns whether `predicate` holds for a selected entry inside `prefix`.
+  template <typename Predicate>
+  bool has_longer_route(const Ipv6Prefix& prefix, const Predicate& predicate) const;
+  /// Returns whether the kernel forwards `prefix`, and new longer routes rely on that until they have
+  /// permits.
+  bool awaits_longer_routes(const Ipv6Prefix& prefix);
+  /// Returns what an entry that is not selected should do. kNone removes it.
+  Target select_unused_target(const Entry& entry, const Enclosure& enclosure);
+  void approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt);
+  void install_target(Entry& entry, Target target);
+  void request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer);
+  /// Releases the permits that are neither in use nor from `next_hop`.
+  void release_claims(const Ipv6Prefix& prefix, Entry& entry, const Peer* next_hop);
+  /// Selected routes can form a cycle that only the addresses outside all longer prefixes would take. If
+  /// users wait for long, a node with such longer routes therefore drops the other packets, and can then
+  /// answer.
+  void yield_to_users(const Ipv6Prefix& prefix, Entry& entry);
+  void answer_requests(const Ipv6Prefix& prefix, Entry& entry);
+  /// Gives permits to the `peers` that may want the route, so that they need no request.
+  void offer_permits(const Ipv6Prefix& prefix, Entry& entry, std::span<Peer* const> peers);
+  /// Traffic may be waiting for an urgent record.
+  void request_transmission(const Peer& peer, bool is_urgent);
+
+  Context& context_;
+  LinkLayer& links_;
+  OfferFilter is_interested_;
+  std::map<Ipv6Prefix, Entry> entries_;
+  std::map<PeerAddress, Peer> peers_;
+  boost::container::flat_map<NeighborId, Peer*> neighbors_;
+  NeighborId hub_ = 0;
+  Instant hub_change_time_{};
+  /// When an entry or a peer next changes without an input.
+  Instant next_update_ = kNever;
+  /// Since when the oldest selected route waits for its first permit.
+  Instant oldest_pending_time_ = kNever;
+  /// Since when the confirmations for each neighbor wait.
+  boost::container::flat_map<NeighborId, Instant> delayed_neighbors_;
+  bool has_inherited_routes_ = false;
+  bool needs_update_ = false;
+  bool has_changed_routes_ = false;
+  bool has_legacy_peer_ = false;
+};
+
+}  // namespace vento

@@ -1,0 +1,20 @@
+// A route that a node wants in its kernel. PermitTable decides when it is installed.
+#pragma once
+
+#include "address/kernel_state.hpp"
+
+namespace vento {
+
+struct SelectedRoute {
+  KernelRoute route;
+  /// The prefix is a locator of this node, and needs no kernel route.
+  bool is_local = false;
+  /// The group whose members may want to forward the prefix to this node, or 0 for all neighbors.
+  GroupId scope = 0;
+  /// The node may drop the packets that match no longer prefix, since the route is a default hop or stale.
+  bool is_optional = false;
+
+  bool operator==(const SelectedRoute&) const = default;
+};
+
+}  // namespace vento
