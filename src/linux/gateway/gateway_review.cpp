@@ -43,7 +43,7 @@ std::optional<GatewayId> GatewayReview::poll(Instant now, const Input& input) {
   former_gateway_ = input.former_gateway;
   update_candidates(now, input);
   if (gateway_ == 0) return std::nullopt;
-  candidates_[gateway_].is_proven |= input.has_received;
+  candidates_[gateway_].has_delivered |= input.has_received;
   if (input.has_former_traffic) former_traffic_time_ = now;
   has_sent_ |= input.has_sent;
   if (asked_gateway_ != 0 && now >= request_deadline_) {
@@ -100,7 +100,7 @@ void GatewayReview::record_dead_line(Instant now, GatewayId id) {
   Candidate& failed = candidates_[id];
   failed.failure_hold = std::clamp(2 * failed.failure_hold, kDeadLineHold, kMaxHold);
   failed.hold_end = now + failed.failure_hold;
-  failed.is_proven = false;
+  failed.has_delivered = false;
   next_reason_ = "dead_line";
 }
 
@@ -122,7 +122,7 @@ GatewayId GatewayReview::find_better_gateway(Instant now) const {
         candidate.report_time != Instant{} && now < candidate.report_time + kReportLifetime;
     if (id == gateway_ || !candidate.cost || (id != former_gateway_ && !may_displace) ||
         (is_recent && is_draining(id)) || now < candidate.hold_end ||
-        (!must_leave && (now < candidate.stable_time || (is_recent && !candidate.is_proven))))
+        (!must_leave && (now < candidate.stable_time || (is_recent && !candidate.is_proven()))))
       continue;
     // If either gateway reports no load, only the paths differ.
     const bool has_reports = present.report && (candidate.report || !is_recent);
@@ -142,7 +142,7 @@ bool GatewayReview::handle_acceptance(Instant now, GatewayId sender, const Sessi
   Candidate& candidate = candidates_.at(sender);
   candidate.report = acceptance.report;
   candidate.report_time = now;
-  candidate.is_proven |=
+  candidate.has_evidence =
       acceptance.echo_address ||
       (sender != gateway_ && acceptance.report.value_or(GatewayReport{}).client_count != 0);
   if (sender != asked_gateway_) return false;

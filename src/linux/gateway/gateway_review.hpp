@@ -32,13 +32,17 @@ class GatewayReview {
     /// From its last acceptance, at `report_time`. Version 0.3.0 sends none.
     std::optional<GatewayReport> report;
     Instant report_time{};
-    /// Its health check passes, it has other clients, or replies have returned through it.
-    bool is_proven = false;
+    /// That acceptance showed a passing health check, or other clients.
+    bool has_evidence = false;
+    /// Replies have returned through it.
+    bool has_delivered = false;
     /// When its offer has lasted long enough for a voluntary change.
     Instant stable_time{};
     /// It gets no client but by a failover before this time. The hold doubles with each failure.
     Instant hold_end{};
     Duration failure_hold{};
+
+    [[nodiscard]] bool is_proven() const { return has_evidence || has_delivered; }
   };
 
   /// `seed` spreads the reviews.

@@ -116,6 +116,10 @@ TEST_F(GatewayReviewTest, NearerGatewayMustBeKnownToDeliver) {
   homes[0].review.record_dead_line(now, 2);
   change_gateway(homes[0], 1);
   EXPECT_EQ(run_for(29min), 0);
+  // The other home has left too.
+  homes.pop_back();
+  gateways[2].clients = {};
+  EXPECT_EQ(run_for(10h), 0);
 }
 
 TEST_F(GatewayReviewTest, GatewayWithoutReportsCompetesOnlyByItsPath) {

@@ -7,8 +7,6 @@
 
 #include "tunnel/devices.hpp"
 
-#include "tunnel/devices.hpp"
-
 namespace vento {
 namespace {
 
