@@ -23,7 +23,7 @@ TEST_F(WireSchemaTest, DeclaresExactlyTheMessagesOfTheCodec) {
               NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName, TraceRequest, TraceReply,
               ReportRequest, NodeReport>();
   // The next test checks the first, and src/linux/gateway the second.
-  EXPECT_EQ(list_unchecked_messages(), (Names{"LinkPacket", "SessionMessage"}));
+  EXPECT_EQ(list_unchecked_messages(), (Names{"GatewayReport", "LinkPacket", "SessionMessage"}));
 }
 
 TEST_F(WireSchemaTest, DeclaresEachFieldOfALinkPacket) {
