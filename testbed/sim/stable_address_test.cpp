@@ -139,6 +139,10 @@ TEST_P(StableChain, SenderKeepsARoutedLocatorUntilTheNewOneHasARoute) {
   };
   EXPECT_EQ(send_update({0xfd, 0x76, 1}), wait_for_locator(1));
   EXPECT_EQ(send_update(wait_for_locator(2)), wait_for_locator(2));
+  // The sender is a leaf, whose neighbor may already have the route to this slot.
+  Ipv6Address new_locator = wait_for_locator(2);
+  new_locator.back() = 15;
+  EXPECT_EQ(send_update(new_locator), new_locator);
 }
 
 }  // namespace

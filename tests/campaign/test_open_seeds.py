@@ -57,7 +57,7 @@ OPEN_SEEDS = [
     (77100026, "for over 12 s", "two networks merge in which nodes have the same key"),
     (93000828, "has a redundant identity", "a merge into a nearly full address space takes two minutes"),
 ]
-# These were in regression-seeds.txt. Each has at most one violation, and returns there once its cause is gone.
+# These were in regression-seeds.txt. Each has at most one violation, and returns once its cause is gone.
 REGRESSION_SEEDS = {5223110, 5223217, 93000828}
 # An outage of over 30 s is also a violation of the convergence.
 SECOND_SYMPTOMS = {50200600: "stable seconds, the flow from node 28 to the stable address of node 4"}

@@ -15,7 +15,7 @@ Directory::Directory(Context& context, LinkLayer& links, const GroupSet& groups,
       store_(endpoint_, groups, relay),
       forwarder_(endpoint_, links, groups, kernel_table, relay),
       search_router_(links, groups, forwarder_),
-      locator_monitor_(context, kernel_table, resolver_),
+      locator_monitor_(context, groups, kernel_table, resolver_),
       is_key_stored_(is_key_stored) {
   relay.set_handler<Publication>([this](const Publication& publication, const Path&) {
     store_.handle_publication(publication);
@@ -222,12 +222,23 @@ void Directory::observe_networks() {
 }
 
 void Directory::schedule_placement() {
-  const Duration delay = next_republication_ == kNever ? kFirstPlacementDelay : kPlacementDelay;
+  // The other leaves of a hub that has returned become reachable one after another.
+  const bool is_returning_leaf = groups_.get_summaries().size() == 1 &&
+                                 context_.now < groups_.get_new_neighbor_time() + kLeafReturnPeriod;
+  const Duration delay =
+      next_republication_ == kNever || is_returning_leaf ? kFirstPlacementDelay : kPlacementDelay;
   first_change_ = std::min(first_change_, context_.now);
   next_placement_ = std::min(context_.now + delay, first_change_ + 5 * delay);
 }
 
 void Directory::update_placement() {
+  // A node that is cut off keeps its placements, which are probably right again when it returns.
+  if (groups_.get_summaries().empty() && next_republication_ != kNever) {
+    next_placement_ = context_.now + kFirstPlacementDelay;
+    first_change_ = kNever;
+    next_republication_ = std::max(next_republication_, next_placement_);
+    return;
+  }
   first_change_ = next_placement_ = kNever;
   if (!endpoint_.signer.has_locator()) return;
   const bool is_first_placement = next_republication_ == kNever;

@@ -14,6 +14,8 @@ inline constexpr std::size_t kReplicaCount = 2;
 inline constexpr Duration kPlacementDelay = 300ms;
 /// The same for a node that has not published yet, which keeps the directory out of a cold start.
 inline constexpr Duration kFirstPlacementDelay = 1s;
+/// For this long after its link has come up, a leaf uses kFirstPlacementDelay too.
+inline constexpr Duration kLeafReturnPeriod = 10s;
 /// A new placement follows changes that may lose the hand-over of a record, so it is repeated once.
 inline constexpr Duration kRepeatDelay = 4s;
 /// A failure that has lost a publication changes the path to its receiver within this time.

@@ -33,7 +33,11 @@ void LocatorMonitor::handle_new_locator(StableId id) {
 
 bool LocatorMonitor::is_premature(const LocatorRecord& record) const {
   const std::optional<Ipv6Address> locator = resolver_.find_locator(record.get_owner());
-  return locator && has_next_hop(*locator) && !has_next_hop(record.locator);
+  if (!locator || !has_next_hop(*locator) || has_next_hop(record.locator)) return false;
+  // A leaf sends every packet to its neighbor, and learns the routes inside a network later than that.
+  const NetworkId network = Prefix::from_ipv6({record.locator, 128}).value_or(Prefix{}).network_id;
+  return groups_.get_summaries().size() != 1 ||
+         groups_.get_global_routes().find_route({DestinationKind::kNetwork, network}) == nullptr;
 }
 
 void LocatorMonitor::poll() {

@@ -12,8 +12,9 @@ const KernelRoute* find_locator_route(const KernelTable& kernel_table, const Ipv
 
 class LocatorMonitor {
  public:
-  LocatorMonitor(Context& context, const KernelTable& kernel_table, Resolver& resolver)
-      : context_(context), kernel_table_(kernel_table), resolver_(resolver) {}
+  LocatorMonitor(Context& context, const GroupSet& groups, const KernelTable& kernel_table,
+                 Resolver& resolver)
+      : context_(context), groups_(groups), kernel_table_(kernel_table), resolver_(resolver) {}
 
   /// Call whenever the routes may have changed.
   void handle_route_change();
@@ -31,6 +32,7 @@ class LocatorMonitor {
   }
 
   Context& context_;
+  const GroupSet& groups_;
   const KernelTable& kernel_table_;
   Resolver& resolver_;
   Instant next_check_ = kNever;

@@ -12,10 +12,14 @@ constexpr std::size_t kMaxItemsPerLink = 1024;
 constexpr std::size_t kMaxItemCount = 2048;
 /// Counted from the latest attempt. An answer is still accepted after the timeout of its lookup.
 constexpr Duration kMaxSearchAge = 10s;
+/// A search that has waited this long competes with others for its link.
+constexpr Duration kMinBacklogDelay = 50ms;
 /// A further search for clones replaces the oldest that waits in the channel.
 constexpr std::uint32_t kMaxBackgroundSearches = 64;
 /// The time for the part of a search behind a slow link, and for its answer to return.
 constexpr Duration kSlowLinkAnswerTime = 400ms;
+/// If searches wait for a link, answers probably wait at its other end.
+constexpr Duration kBackloggedAnswerTime = 1s;
 
 void add_branch(RoutedSearch& search, SearchBranch branch) {
   if (search.branches.size() < RoutedSearch::kMaxBranchCount && !contains(search.branches, branch))
@@ -55,11 +59,15 @@ LookupForwarder::LookupForwarder(DirectoryEndpoint& endpoint, LinkLayer& links, 
 }
 
 void LookupForwarder::handle_batch(NeighborId neighbor, LookupBatch batch) {
-  for (const RoutedSearch& search : batch.searches) {
-    for (const SearchBranch& branch : search.branches)
-      send_search(branch.path, branch.make_search(search.query));
-  }
   const Incarnation sender = links_.get_neighbor(neighbor).incarnation;
+  for (const RoutedSearch& search : batch.searches) {
+    for (const SearchBranch& branch : search.branches) {
+      if (branch.level == Search::kWholeNetwork && branch.path.empty() && links_.has_low_rate(neighbor) &&
+          entering_searches_.size() < kMaxItemCount)
+        entering_searches_.emplace(sender, search.query.nonce);
+      send_search(branch.path, branch.make_search(search.query));
+    }
+  }
   const auto queue = queues_.find(sender);
   for (RelayedDatagram& datagram : batch.datagrams) {
     if (queue != queues_.end()) queue->second.searches.erase(datagram.message.get_answered_nonce());
@@ -77,6 +85,9 @@ void LookupForwarder::send_search(const Path& path, const Search& search) {
   SearchBranch branch{
       {path.begin() + 1, path.end()}, search.group, search.level, search.networks, search.hop_limit,
       search.is_for_exporter};
+  if (branch.level >= kHomeLevel && branch.level <= kTopLevel &&
+      entering_searches_.contains({path.front(), query.nonce}))
+    return;
   if (query.target == query.requester) {
     if (background_searches_.size() >= kMaxItemCount) return;
     add_branch(
@@ -144,7 +155,7 @@ std::optional<Search> LookupForwarder::take_search() {
   return search;
 }
 
-bool LookupForwarder::admit_search(NeighborId neighbor, const RoutedSearch& search) {
+bool LookupForwarder::admit_search(NeighborId neighbor, const RoutedSearch& search, bool has_backlog) {
   const Query& query = search.query;
   Duration answer_time = links_.get_slow_round_trip(neighbor);
   if (links_.is_saturated(neighbor)) answer_time *= 2;
@@ -152,9 +163,9 @@ bool LookupForwarder::admit_search(NeighborId neighbor, const RoutedSearch& sear
     // Most owners are on the requester's side. For the others, the next attempt crosses.
     if ((query.attempt == 0 || query.is_confirmation) &&
         std::ranges::all_of(search.branches, is_remote_branch) &&
-        !get_link_state(neighbor).first_attempt_limiter.take_token(context_.now))
+        (has_backlog || !get_link_state(neighbor).first_attempt_limiter.take_token(context_.now)))
       return false;
-    answer_time = std::max(answer_time, kSlowLinkAnswerTime);
+    answer_time = std::max(answer_time, has_backlog ? kBackloggedAnswerTime : kSlowLinkAnswerTime);
   }
   return answer_time == 0s ||
          attempt_filter_.admit_attempt(context_.now, neighbor, {query.nonce, query.attempt}, answer_time);
@@ -169,7 +180,9 @@ LookupBatch LookupForwarder::take_batch(NeighborId neighbor, LinkQueue& queue) {
       continue;
     }
     auto [search, expiry] = queue.searches.pop_next().value;
-    if (expiry <= context_.now || !admit_search(neighbor, search)) continue;
+    if (expiry <= context_.now ||
+        !admit_search(neighbor, search, expiry - kMaxSearchAge + kMinBacklogDelay < context_.now))
+      continue;
     search.query.has_crossed_slow_link |= links_.has_low_rate(neighbor);
     size += encode_message(batch.searches.emplace_back(std::move(search))).size();
   }
@@ -197,6 +210,7 @@ void LookupForwarder::send_batch(NeighborId neighbor, const LookupBatch& batch, 
 }
 
 void LookupForwarder::poll() {
+  entering_searches_.clear();
   for (auto& [key, search] : std::exchange(background_searches_, {})) {
     if (const std::optional<NeighborId> neighbor = relay_.find_neighbor(key.first))
       send_batch(*neighbor, {.searches = {std::move(search)}}, false);
@@ -231,6 +245,8 @@ LookupForwarder::LinkState& LookupForwarder::get_link_state(NeighborId neighbor)
 }
 
 std::optional<NeighborId> LookupForwarder::find_next_hop(const Ipv6Address& locator) const {
+  // A leaf learns of a new prefix later than its neighbor.
+  if (groups_.get_summaries().size() == 1) return groups_.get_summaries().begin()->first;
   const KernelRoute* route = find_locator_route(kernel_table_, locator);
   if (route == nullptr) return std::nullopt;
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "directory/endpoint.hpp"
 #include "directory/fair_queue.hpp"
@@ -61,7 +62,7 @@ class LookupForwarder {
   void handle_batch(NeighborId neighbor, LookupBatch batch);
   void limit_queue(LinkQueue& queue);
   /// Returns whether `search` may cross the link to `neighbor` now.
-  bool admit_search(NeighborId neighbor, const RoutedSearch& search);
+  bool admit_search(NeighborId neighbor, const RoutedSearch& search, bool has_backlog);
   LookupBatch take_batch(NeighborId neighbor, LinkQueue& queue);
   void send_batch(NeighborId neighbor, const LookupBatch& batch, bool is_urgent);
   [[nodiscard]] bool accepts_batches(NeighborId neighbor) const;
@@ -78,6 +79,9 @@ class LookupForwarder {
   std::map<Incarnation, LinkQueue> queues_;
   /// The searches for clones since the last poll, by neighbor and nonce. No user waits for them.
   std::map<std::pair<Incarnation, std::uint64_t>, RoutedSearch> background_searches_;
+  /// The searches for this network that have crossed a slow link since the last poll, by sender and nonce. If
+  /// the two networks are merging, the requester has itself searched the groups behind that link.
+  std::set<std::pair<Incarnation, std::uint64_t>> entering_searches_;
   std::map<NeighborId, LinkState> link_states_;
   std::deque<Search> own_searches_;
   std::vector<Arrival> arrivals_;

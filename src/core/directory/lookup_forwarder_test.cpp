@@ -134,6 +134,23 @@ TEST_F(LookupForwarderTest, SlowLinkCarriesFewFirstAttemptsButEveryRetry) {
   }
 }
 
+TEST_F(LookupForwarderTest, SearchOfAMergingNetworkDoesNotReturnOverTheSlowLink) {
+  set_low_rate();
+  receive_message(LookupBatch{.searches = {{make_search(1, 1).query, {{.level = Search::kWholeNetwork}}}}});
+  ASSERT_TRUE(forwarder.take_search());
+  for (const std::uint64_t nonce : {1, 2}) forwarder.send_search({peer}, make_search(1, nonce));
+  const std::vector<Search> searches = take_searches(1s);
+  ASSERT_EQ(searches.size(), 1U);
+  EXPECT_EQ(searches[0].query.nonce, 2U);
+}
+
+TEST_F(LookupForwarderTest, LeafRelaysAnAnswerWithoutARoute) {
+  RelayedDatagram answer = make_answer(1);
+  answer.locator = Prefix{kNetwork + 1}.to_ipv6().address;
+  forwarder.send_datagram(answer);
+  EXPECT_EQ(take_envelopes(1s).size(), 1U);
+}
+
 TEST_F(LookupForwarderTest, SlowLinkCarriesOneAttemptPerAnswerTime) {
   set_low_rate();
   for (const auto& [attempt, expected_count] : {std::pair{1, 1U}, {2, 0U}, {3, 1U}}) {

@@ -304,6 +304,9 @@ void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
                                                entry, answer.record.incarnation != entry.incarnation));
   entry.expiry = context_.now + kCorrespondentLifetime;
   accept_record(id, entry, answer.record);
+  if (std::exchange(entry.updating_incarnation, 0) == entry.incarnation)
+    send_acknowledgment(answer.record,
+                        entry.is_behind_slow_link ? Transport::kRelayed : Transport::kDatagram);
 }
 
 void Resolver::handle_update(const LocatorRecord& update, Transport transport) {
@@ -314,6 +317,7 @@ void Resolver::handle_update(const LocatorRecord& update, Transport transport) {
     if (update.incarnation != entry.incarnation) {
       // Only the original's record, which a clone sends when it yields, has a nonce.
       if (update.nonce != 0) handle_yield(entry);
+      entry.updating_incarnation = update.incarnation;
       start_lookup(entry, update.locator, entry.locator ? Urgency::kUrgent : Urgency::kBackground);
       return;
     }
@@ -324,8 +328,12 @@ void Resolver::handle_update(const LocatorRecord& update, Transport transport) {
     // The sender may have a route that a previous daemon of this node answered for.
     start_lookup(*entry, update.locator, Urgency::kBackground);
   }
-  const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), update.incarnation, update.sequence};
-  endpoint_.send_datagram(update.locator, {.acknowledgment = acknowledgment}, transport);
+  send_acknowledgment(update, transport);
+}
+
+void Resolver::send_acknowledgment(const LocatorRecord& record, Transport transport) {
+  const UpdateAcknowledgment acknowledgment{endpoint_.signer.get_id(), record.incarnation, record.sequence};
+  endpoint_.send_datagram(record.locator, {.acknowledgment = acknowledgment}, transport);
 }
 
 void Resolver::handle_yield(Entry& entry) {

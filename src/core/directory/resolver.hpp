@@ -166,6 +166,8 @@ class Resolver {
     std::unique_ptr<Query> postponed_search;
     bool is_silent = false;
     bool is_stored = false;
+    /// An unproven incarnation that has sent an update. Its answer is acknowledged instead.
+    Incarnation updating_incarnation = 0;
     /// A query of this correspondent had Query::has_crossed_slow_link set.
     bool is_behind_slow_link = false;
     /// `claimed_locator` is from `incarnation`, and differs from `locator`.
@@ -201,6 +203,7 @@ class Resolver {
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
   /// Call when a node has sent the record of the incarnation to which it has yielded the key.
   void handle_yield(Entry& entry);
+  void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
   void release_buffer(ByteSpan packet);

@@ -296,6 +296,17 @@ TEST_F(ResolverTest, LateAnswerOfTheProvenIncarnationProvesItsMove) {
   EXPECT_EQ(client.resolver.find_locator(server.id), make_locator(5));
 }
 
+TEST_F(ResolverTest, UpdateThatPrecedesTheProofIsAcknowledgedWithIt) {
+  const std::uint64_t nonce = client.request_answer(server).nonce;
+  const LocatorRecord update = server.move_to(5);
+  client.resolver.handle_update(update);
+  client.poll();
+  client.resolver.handle_answer(server.endpoint.signer.sign_answer(server.context.now, nonce));
+  const auto message = decode_message<DirectMessage>(client.poll().datagrams.at(0).payload);
+  EXPECT_EQ(message.value_or(DirectMessage{}).acknowledgment.value_or(UpdateAcknowledgment{}).sequence,
+            update.sequence);
+}
+
 TEST_F(ResolverTest, SenderOfAnUpdateBecomesACorrespondent) {
   server.resolver.handle_update(client.move_to(4));
   EXPECT_EQ(server.resolver.find_locator(client.id), make_locator(4));

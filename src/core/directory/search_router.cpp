@@ -74,11 +74,18 @@ void SearchRouter::search_exporters(const Query& query) {
 }
 
 bool SearchRouter::send_to_adjacent_owner(const Query& query) {
+  const std::pair version(groups_.get_summary_version(), groups_.get_summaries().size());
+  if (std::exchange(summary_version_, version) != version) {
+    neighbors_.clear();
+    for (const auto& [neighbor, summary] : groups_.get_summaries()) {
+      const NeighborInfo& info = links_.get_neighbor(neighbor);
+      neighbors_.emplace_back(to_stable_id(info.node_id), info.incarnation);
+    }
+  }
   bool has_sent = false;
-  for (const auto& [neighbor, summary] : groups_.get_summaries()) {
-    const NeighborInfo& info = links_.get_neighbor(neighbor);
-    if (to_stable_id(info.node_id) != query.target) continue;
-    forwarder_.send_search({info.incarnation}, Search{query, 0, Search::kOwner});
+  for (const auto& [id, incarnation] : neighbors_) {
+    if (id != query.target) continue;
+    forwarder_.send_search({incarnation}, Search{query, 0, Search::kOwner});
     has_sent = true;
   }
   return has_sent;

@@ -28,6 +28,9 @@ class SearchRouter {
   const LinkLayer& links_;
   const GroupSet& groups_;
   LookupForwarder& forwarder_;
+  /// The neighbors at this version and count of the summaries. A hub compares each search with all of them.
+  std::pair<std::uint64_t, std::size_t> summary_version_;
+  std::vector<std::pair<StableId, Incarnation>> neighbors_;
 };
 
 }  // namespace vento
