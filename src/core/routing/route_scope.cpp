@@ -529,16 +529,17 @@ void RouteScope::select_coordinator() {
   has_quorum_ = state.has_quorum;
 }
 
-bool RouteScope::is_stub(NeighborId neighbor, const Peer& peer) const {
-  return peer.export_filter == ExportFilter::kNone && peer.is_complete &&
+bool RouteScope::forwards_group_here(NeighborId neighbor, const Peer& peer) const {
+  return peer.export_filter == ExportFilter::kNone &&
          !has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
 }
 
 bool RouteScope::is_deferrable(Destination destination, const Entry& entry, const Route* best,
                                Metric metric) const {
+  if (destination.kind == DestinationKind::kChild)
+    return coordinator_ != nullptr || context_.has_join_backlog;
   if (coordinator_ == nullptr) return false;
-  if (destination.kind != DestinationKind::kVoter)
-    return destination.kind == DestinationKind::kChild || destination == kAnchorDestination;
+  if (destination.kind != DestinationKind::kVoter) return destination == kAnchorDestination;
   // A stub keeps the previous committee together with the routes to its voters.
   return best != nullptr && metric < kFallbackCost &&
          (!entry.best || (!entry.best->is_last_resort() &&
@@ -582,8 +583,15 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
+  peer.awaits_children = (peer.awaits_children || !peer.is_complete) && context_.has_join_backlog &&
+                         forwards_group_here(neighbor, peer) && peer.dirty.size() <= kMaxDestinationsPerScope;
+  // The children sort first, and are sent last.
+  const auto is_flushed = [&] {
+    return peer.dirty.empty() ||
+           (peer.awaits_children && peer.dirty.rbegin()->first.kind == DestinationKind::kChild);
+  };
   const bool has_drained_exports = !peer.drained_exports.empty() && drain_end_ == kNever;
-  if (peer.dirty.empty() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
+  if (is_flushed() && peer.is_complete && peer.sent_query == peer.due_query && peer.due_answer == 0 &&
       !peer.is_refresh_due && !has_drained_exports)
     return true;
   for (auto& ended = peer.ended_originations; ended.size() > kMaxEndedOriginations;
@@ -597,7 +605,7 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   size += update.drained_exports.size() * sizeof(std::uint64_t);
   size += update.ended_originations.size() * sizeof(std::uint32_t);
   update.routes.reserve(std::min(peer.dirty.size(), kRouteBatchSize / kRouteOverhead));
-  while (!peer.dirty.empty() && size < kRouteBatchSize) {
+  while (!is_flushed() && size < kRouteBatchSize) {
     const Destination destination = take_dirty_destination(peer);
     const Route* best = find_route(destination);
     auto& routes = destination.kind == DestinationKind::kExport ? update.exports : update.routes;
@@ -610,16 +618,16 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
     }
     size += kRouteOverhead + routes.back().path.size() * sizeof(Incarnation);
   }
-  if (peer.dirty.empty()) {
-    peer.dirty.shrink_to_fit();
+  if (is_flushed()) {
+    if (peer.dirty.empty()) peer.dirty.shrink_to_fit();
+    peer.is_deferred = !peer.dirty.empty();
     update.is_complete = !std::exchange(peer.is_complete, true);
     if (std::exchange(peer.sent_query, peer.due_query) != peer.due_query) update.query = peer.due_query;
     update.answer = std::exchange(peer.due_answer, 0);
   }
-  if (peer.dirty.empty() || !update.routes.empty() || !update.exports.empty() ||
-      !update.ended_originations.empty())
+  if (is_flushed() || !update.routes.empty() || !update.exports.empty() || !update.ended_originations.empty())
     updates.push_back(std::move(update));
-  return peer.dirty.empty();
+  return is_flushed();
 }
 
 void RouteScope::poll() {

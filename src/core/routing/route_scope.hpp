@@ -144,6 +144,8 @@ class RouteScope {
     bool is_refresh_due = false;
     /// No change in `dirty` is urgent.
     bool is_deferred = false;
+    /// The peer is a stub whose exchange has begun during a join backlog. It gets the children afterwards.
+    bool awaits_children = false;
     /// The peer has been sent all routes, and has sent all of its own.
     bool is_complete = false;
     bool is_synchronized = false;
@@ -319,7 +321,10 @@ class RouteScope {
   void select_coordinator();
   void replace_best(Destination destination, Entry& entry, const Route* best, Metric metric);
   void acknowledge_withdrawal(Peer& peer, std::uint64_t id);
-  [[nodiscard]] bool is_stub(NeighborId neighbor, const Peer& peer) const;
+  [[nodiscard]] bool forwards_group_here(NeighborId neighbor, const Peer& peer) const;
+  [[nodiscard]] bool is_stub(NeighborId neighbor, const Peer& peer) const {
+    return peer.is_complete && forwards_group_here(neighbor, peer);
+  }
   /// Returns whether a stub can do without the change of `entry` to `best` for a while.
   [[nodiscard]] bool is_deferrable(Destination destination, const Entry& entry, const Route* best,
                                    Metric metric) const;
