@@ -13,6 +13,8 @@ namespace {
 /// Between the requests on one interface. A stopped queue makes the interface look idle.
 constexpr Duration kBusyEchoInterval = 2s;
 constexpr Duration kIdleEchoInterval = 5s;
+/// No route can avoid a stub link, so its defect is only reported to the operator.
+constexpr Duration kStubEchoInterval = 20s;
 /// On an idle link, a request of the neighbor postpones this end's by this time.
 constexpr Duration kRemoteEchoTimeout = kIdleEchoInterval + 1500ms;
 /// Between the requests to one neighbor of a busy shared interface, if its pacing rate allows that.
@@ -87,9 +89,10 @@ Duration compute_exchange_time(const NeighborStatus& neighbor) {
   return Duration(8ms) * kEchoExchangeSize / std::max(neighbor.pacing_rate_kbit, 1U);
 }
 
-/// Returns whether the link layer's probes have found a failure or a queue, which requests would only load.
+/// Returns whether the link layer's probes have found a failure, a queue or a late hub, which requests would
+/// only load.
 bool is_link_layer_affected(const NeighborStatus& neighbor) {
-  return neighbor.is_saturated || neighbor.has_missed_probes;
+  return neighbor.is_saturated || neighbor.has_missed_probes || neighbor.is_paced;
 }
 
 }  // namespace
@@ -249,7 +252,9 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
     if (link.is_defective || neighbor.info.is_marginal || is_link_layer_affected(neighbor) ||
         now < std::max(link.established_at, link.probed_at) + kBusyEchoInterval)
       continue;
-    const bool is_busy = neighbor.is_busy && neighbor.stub_role == StubRole::kNone;
+    const bool is_stub = neighbor.stub_role != StubRole::kNone;
+    const bool is_busy = neighbor.is_busy && !is_stub;
+    const Duration idle_interval = is_stub ? kStubEchoInterval : kIdleEchoInterval;
     const Duration min_interval = kEchoSpacingFactor * compute_exchange_time(neighbor);
     const Segment& segment = segments.at(index);
     const bool is_overdue =
@@ -266,7 +271,7 @@ void BestEffortProber::poll_interfaces(Instant now, const std::vector<NeighborSt
     if (is_tested_remotely) continue;
     const auto probe_time = interface_probe_times_.find(index);
     const Duration interval =
-        std::max(is_busy ? kBusyEchoInterval : kIdleEchoInterval, min_interval / segment.neighbor_count);
+        std::max(is_busy ? kBusyEchoInterval : idle_interval, min_interval / segment.neighbor_count);
     if (probe_time != interface_probe_times_.end() && now < probe_time->second + interval) continue;
     const NeighborStatus*& next = next_neighbors[index];
     if (next == nullptr || link.probed_at < links_.at(next->get_peer_address()).probed_at) next = &neighbor;

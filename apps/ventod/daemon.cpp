@@ -278,8 +278,9 @@ void Daemon::poll_probers() {
     mtu_prober_.update_neighbor(read_clock(), peer, neighbor);
     best_effort_prober_.update_neighbor(peer, neighbor);
   }
-  mtu_prober_.poll(read_clock());
-  best_effort_prober_.poll(read_clock());
+  const Instant now = read_clock();
+  mtu_prober_.poll(now);
+  best_effort_prober_.poll(now);
 }
 
 void Daemon::poll_state_store(Instant now) {

@@ -11,6 +11,10 @@ namespace vento {
 namespace {
 
 constexpr Duration kSampleInterval = 1500ms;
+/// A sample takes about 15,000 instructions for each interface. The limit is below the 5 s for which traffic
+/// makes a link busy.
+constexpr Duration kSampleIntervalPerInterface = 10ms;
+constexpr Duration kMaxSampleInterval = 4s;
 /// A flood must not starve the timers and the other descriptors.
 constexpr std::size_t kMaxPacketsPerDispatch = 2048;
 /// The neighbors repeat their packets sooner than a slow daemon reads a longer backlog of a flood.
@@ -84,7 +88,7 @@ void LinkDriver::deactivate_interface(Instant now, InterfaceIndex index, std::st
 }
 
 void LinkDriver::receive_packets(std::function<void()> update_interfaces) {
-  if (backlog_time_ != kNever) return;
+  if (link_layer_.has_send_backlog()) return;
   for (std::size_t count = 0; count < kMaxPacketsPerDispatch; count += kMaxDatagramsPerCall) {
     const std::span<const Datagram> packets = socket_.receive_packets();
     for (const Datagram& packet : packets) receive_packet(packet, update_interfaces);
@@ -142,10 +146,6 @@ void LinkDriver::send_packets(const std::vector<Packet>& packets) {
   }
   // The link layer treats a failed send like any other loss.
   send_failure_count_ += socket_.send_packets(send_batch_);
-  // Packets that became due later wait for the input, which may acknowledge what they would repeat.
-  backlog_time_ = std::min(backlog_time_, link_layer_.get_current_time());
-  if (packets.size() < kMaxPacketsPerPoll || link_layer_.get_next_deadline() > backlog_time_)
-    backlog_time_ = kNever;
 }
 
 void LinkDriver::probe_firewall() {
@@ -194,7 +194,8 @@ bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
 
 void LinkDriver::poll(Instant now) {
   if (now < get_next_deadline()) return;
-  sample_at_ = now + kSampleInterval;
+  sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()),
+                                kSampleInterval, kMaxSampleInterval);
   if (flood_limiter_.poll(std::min(now, unread_since_))) apply_sampling_ratios();
   report_echo_replies();
   try {

@@ -33,11 +33,10 @@ class LinkDriver {
 
   /// Passes the interface table's changes to the link layer.
   void update_interfaces(Instant now, const Config& config);
-  /// Does nothing while the packets that were due at the latest poll of the link layer are not all sent.
+  /// Does nothing during LinkLayer::has_send_backlog.
   /// `update_interfaces` runs at most once, before a packet of an unknown interface, which can arrive just
   /// after the notification that makes the interface usable.
   void receive_packets(std::function<void()> update_interfaces = {});
-  /// Sends the result of the latest poll of the link layer.
   void send_packets(const std::vector<Packet>& packets);
   /// Tests whether the firewall lets link packets through, on each interface that has no neighbor.
   void probe_firewall();
@@ -71,8 +70,6 @@ class LinkDriver {
   FileDescriptor echo_socket_;
   FloodLimiter flood_limiter_;
   std::vector<Datagram> send_batch_;
-  /// The time of the poll that left due packets unsent, if any of those are still due.
-  Instant backlog_time_ = kNever;
   /// The socket may hold packets that arrived after this time.
   Instant unread_since_ = kNever;
   Instant sampled_at_;

@@ -123,7 +123,7 @@ void MtuProber::refresh_link(Instant now, const NeighborStatus& neighbor, Link& 
 Instant MtuProber::compute_due_time(const NeighborStatus& neighbor, const Link& link,
                                     const Segment& segment) const {
   // Probes have no priority.
-  if (neighbor.has_defect(LinkDefect::kBestEffortLoss)) return kNever;
+  if (neighbor.has_defect(LinkDefect::kBestEffortLoss) || neighbor.is_paced) return kNever;
   if (link.is_searching()) return link.probed_at + link.attempt_pacing_time;
   const auto neighbor_count = static_cast<int>(segment.links.size());
   // The idle traffic of a shared segment must not grow with the number of pairs.

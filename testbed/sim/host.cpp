@@ -351,6 +351,7 @@ void Host::poll_node() {
     output_ = node_->poll(get_local_time());
     deadline = clock_.to_simulated(node_->get_next_deadline());
   });
+  cpu_.set_send_backlog(node_->get_link_layer().has_send_backlog());
   queue_output();
   const std::string spin =
       spin_detector_.count_poll(now, deadline <= now, network_.get_interface_count(index_));
@@ -365,10 +366,8 @@ void Host::poll_node() {
 void Host::add_prober_work() {
   next_prober_time_ = scheduler_.get_time() + kProberInterval;
   const std::size_t neighbor_count = network_.get_interface_count(index_);
-  const Instructions busy_cost =
-      kProberCostPerBusyInterface + kProberCostPerBusyInterfaceAndNeighbor * neighbor_count;
   cpu_.add_work(Activity::kCompute, kProberBaseCost + kProberCostPerNeighbor * neighbor_count +
-                                        busy_cost * std::exchange(reported_busy_count_, 0));
+                                        kProberCostPerBusyInterface * std::exchange(reported_busy_count_, 0));
 }
 
 void Host::add_send_work(std::size_t byte_count) {

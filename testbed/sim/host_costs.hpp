@@ -11,11 +11,11 @@ namespace vento::sim {
 inline constexpr Instructions kStartCost = 24'000'000;
 /// From there to the first poll. The core takes this delay as a sign of slow neighbors.
 inline constexpr Instructions kFirewallSetupCost = 6'000'000;
-/// One iteration of the event loop: ppoll, the clock, and the drivers that have nothing to do.
-inline constexpr Instructions kIterationCost = 30'000;
+/// One iteration of the event loop: ppoll and the clock. The drivers run only after a message or a timer.
+inline constexpr Instructions kIterationCost = 20'000;
 /// Each includes the packet's way through the kernel and the firewall.
-inline constexpr Instructions kReceiveCost = 24'000;
-inline constexpr Instructions kSendCost = 32'000;
+inline constexpr Instructions kReceiveCost = 17'000;
+inline constexpr Instructions kSendCost = 22'000;
 /// Copying and authenticating a packet.
 inline constexpr Instructions kCostPerByte = 16;
 /// The kernel's route lookup for a link-local address visits every interface.
@@ -26,9 +26,7 @@ inline constexpr Instructions kNetlinkCost = 50'000;
 /// The probers and the interface counters, once in each interval.
 inline constexpr Duration kProberInterval = 1s;
 inline constexpr Instructions kProberBaseCost = 100'000;
-inline constexpr Instructions kProberCostPerNeighbor = 45'000;
-inline constexpr Instructions kProberCostPerBusyInterface = 60'000;
-/// Each attempt on a busy interface copies the list of all neighbors.
-inline constexpr Instructions kProberCostPerBusyInterfaceAndNeighbor = 800;
+inline constexpr Instructions kProberCostPerNeighbor = 12'000;
+inline constexpr Instructions kProberCostPerBusyInterface = 16'000;
 
 }  // namespace vento::sim

@@ -65,7 +65,7 @@ void ModelCpu::clear_work() {
   inputs_ = {};
   outputs_.clear();
   queue_index_ = read_count_ = 0;
-  needs_poll_ = is_paused_ = false;
+  needs_poll_ = has_send_backlog_ = is_paused_ = false;
 }
 
 void ModelCpu::schedule_steps() {
@@ -82,6 +82,10 @@ Scheduler::Action ModelCpu::take_next_step() {
   }
   for (; queue_index_ < inputs_.size(); ++queue_index_, read_count_ = 0) {
     auto& queue = inputs_.at(queue_index_);
+    if (has_send_backlog_ && queue_index_ == static_cast<std::size_t>(InputQueue::kLinkSocket)) {
+      needs_poll_ = true;
+      continue;
+    }
     if (queue.empty() || read_count_++ == kQueueLimits.at(queue_index_).max_read_count) continue;
     Scheduler::Action input = std::move(queue.front());
     queue.pop_front();

@@ -53,6 +53,8 @@ class ModelCpu {
   }
   void request_poll();
   void set_paused(bool is_paused);
+  /// See LinkLayer::has_send_backlog.
+  void set_send_backlog(bool has_send_backlog) { has_send_backlog_ = has_send_backlog; }
   /// Discards the inputs, outputs and work of a daemon that has exited.
   void clear_work();
 
@@ -84,6 +86,7 @@ class ModelCpu {
   std::size_t queue_index_ = 0;
   std::size_t read_count_ = 0;
   bool needs_poll_ = false;
+  bool has_send_backlog_ = false;
   bool is_paused_ = false;
   std::vector<WorkInterval> unrecorded_work_;
 

@@ -167,7 +167,7 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
   cost_.update_cost(now, backlog_end_);
   if (fields.is_probe || !fields.segments.empty())
     repeat_timer_.record_acknowledgment_request(!fields.segments.empty() || !liveness_.is_on_standby());
-  has_been_slow_ |= is_slow();
+  has_been_slow_ |= is_slow() && !liveness_.is_paced();
   is_compact_ |= has_been_slow_ || is_segment_backlogged(now);
 
   const StreamReceiver::MessageHandler handle_message = [this](Priority priority, ByteSpan message) {
@@ -226,7 +226,7 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       const Duration round_trip = std::max(arrived_at - packet->sent_at - min_ack_delay, Duration::zero());
       quality_.record_round_trip(now, round_trip, is_loaded_);
       cost_.record_round_trip(round_trip, get_capacity(), is_loaded_);
-      if (packet->sent_at >= stall_end_) {
+      if (packet->sent_at >= stall_end_ && !liveness_.is_paced()) {
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
       }
@@ -518,11 +518,15 @@ Instant Channel::get_measurement_time() const {
   const bool is_clear_segment =
       is_shared() && std::max(round_trip, quality_.get_latest_round_trip()) < kMaxSegmentTrialRoundTrip;
   const bool is_first = policy_.trials.capacity == 0 && (round_trip < kMaxRadioRoundTrip || is_clear_segment);
-  const Instant time =
-      rate_meter_.get_deadline(is_first ? 0s : round_trip, policy_.probing, policy_.share_count,
-                               liveness_.get_stub_role() != StubRole::kNone);
-  // On an idle segment, a trial for each pair of nodes would cost more than it gains.
-  return policy_.share_count == 1 || is_first || time < policy_.probing.busy_until ? time : kNever;
+  const bool is_first_on_segment = is_first && is_shared();
+  if (liveness_.is_paced() && !is_first_on_segment) return kNever;
+  const bool is_stub_link = liveness_.get_stub_role() != StubRole::kNone;
+  const Instant time = rate_meter_.get_deadline(is_first ? 0s : round_trip, policy_.probing,
+                                                policy_.share_count, is_stub_link);
+  // On an idle segment, a trial for each pair of nodes would cost more than it gains. The rate of a
+  // stub link matters only for telling a queue from a defect.
+  return (!is_shared() && !is_stub_link) || is_first_on_segment || time < policy_.probing.busy_until ? time
+                                                                                                     : kNever;
 }
 
 bool Channel::try_start_measurement(Instant now) {
@@ -617,6 +621,7 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);
   status.has_spare_budget = pacer_.get_full_time() <= now + kBusyProbeInterval;
+  status.is_paced = liveness_.is_paced();
   status.stub_role = liveness_.get_stub_role();
   status.is_busy = now < policy_.probing.busy_until;
   for (const StreamSender& sender : senders_) {

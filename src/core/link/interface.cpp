@@ -20,6 +20,7 @@ constexpr Duration kMinBeaconInterval = 4s;
 constexpr Duration kMaxBeaconInterval = 6800ms;
 constexpr int kBeaconJitterDivisor = 4;
 constexpr Duration kHelloTokenRotation = 1s;
+constexpr int kTokenLifetimePerRetry = 4;
 /// Retries within this time are not idle traffic, so idle_interval_scale does not apply to them.
 constexpr Duration kUnscaledPeriod = 10s;
 constexpr Duration kRetryIntervalPerNeighbor = 25ms;
@@ -53,6 +54,11 @@ Interface::Interface(Instant now, const InterfaceConfig& config, std::uint32_t g
 void Interface::set_config(const InterfaceConfig& config) {
   config_ = config;
   update_policy();
+}
+
+void Interface::record_retry_interval(Instant now, Duration interval) {
+  remote_pace_.record_packet(now, interval);
+  if (interval > 0s) postpone_hello(remote_pace_.get_interval(now));
 }
 
 void Interface::add_neighbor(Duration handshake_round_trip) {
@@ -123,17 +129,19 @@ void Interface::record_hello_report(Instant now, Random& random) {
   }
 }
 
-void Interface::prepare_hello(Instant now, Random& random, HandshakeFields& hello) {
-  if (now >= hello_token_drawn_at_ + kHelloTokenRotation) {
+void Interface::prepare_hello(Instant now, Random& random, Duration min_interval, HandshakeFields& hello) {
+  // The echo of the current token may still wait in the socket of a late hub.
+  if (now >= hello_token_drawn_at_ + kHelloTokenRotation + kTokenLifetimePerRetry * min_interval) {
     hello_token_ = random.draw_id();
     hello_token_drawn_at_ = now;
   }
+  hello_token_expiry_ = std::max(now, hello_token_drawn_at_ + kHelloTokenRotation) + kHelloTokenRotation;
   previous_hello_at_ = now;
   hello.token = hello_token_;
   hello.hello_index = policy_.next_hello_index++;
   hello.requests_hello_report = !is_multicast_verified_;
   const bool is_beacon = neighbor_count_ >= kMinBeaconNeighborCount;
-  const Duration interval = get_hello_interval(now);
+  const Duration interval = std::max({get_hello_interval(now), min_interval, remote_pace_.get_interval(now)});
   const Duration jittered_part = is_beacon ? interval / kBeaconJitterDivisor : interval;
   schedule_hello(now + interval - jittered_part + random.add_jitter(jittered_part));
   if (is_beacon) {
@@ -167,9 +175,8 @@ Duration Interface::adjust_interval(Instant now, Duration interval, Duration ela
          (elapsed > kUnscaledPeriod ? idle_interval_scale_ : 1);
 }
 
-bool Interface::is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const {
-  return token == hello_token_ && hello_token_drawn_at_ > earliest &&
-         now < hello_token_drawn_at_ + 2 * kHelloTokenRotation;
+bool Interface::is_fresh_hello_token(Instant arrived_at, std::uint64_t token, Instant earliest) const {
+  return token == hello_token_ && hello_token_drawn_at_ > earliest && arrived_at < hello_token_expiry_;
 }
 
 bool Interface::record_user_traffic(Instant now) {

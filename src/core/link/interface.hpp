@@ -3,6 +3,7 @@
 
 #include "link/channel.hpp"
 #include "link/deadline_queue.hpp"
+#include "link/retry_pace.hpp"
 
 namespace vento::link_detail {
 
@@ -15,6 +16,8 @@ class Interface {
   void set_config(const InterfaceConfig& config);
   /// Leaves the link to the handshake with a peer that was just heard.
   void record_new_peer() { postpone_hello(kHandshakeHelloInterval); }
+  /// Spaces the hellos as the sender of a packet asks.
+  void record_retry_interval(Instant now, Duration interval);
   void add_neighbor(Duration handshake_round_trip);
   void remove_neighbor(Instant now);
   /// Spaces hellos and challenges for a while, since the queue of a slow adjacency outlives it.
@@ -27,10 +30,10 @@ class Interface {
   /// Keeps hellos frequent enough for the neighbors to measure their loss within seconds.
   void request_hello(Instant now);
   void record_hello_report(Instant now, Random& random);
-  /// Sets the fields that are specific to a hello, and schedules the next one.
-  void prepare_hello(Instant now, Random& random, HandshakeFields& hello);
+  /// Sets the fields that are specific to a hello, and schedules the next one after at least `min_interval`.
+  void prepare_hello(Instant now, Random& random, Duration min_interval, HandshakeFields& hello);
   /// Whether `token` is that of a recent hello, and was drawn after `earliest`.
-  [[nodiscard]] bool is_fresh_hello_token(Instant now, std::uint64_t token, Instant earliest) const;
+  [[nodiscard]] bool is_fresh_hello_token(Instant arrived_at, std::uint64_t token, Instant earliest) const;
   /// Applies the configured rate, the neighbor count and LinkConfig::idle_interval_scale to the `interval`
   /// between hellos or challenges that have been repeated for the time `elapsed`.
   [[nodiscard]] Duration adjust_interval(Instant now, Duration interval, Duration elapsed) const;
@@ -65,9 +68,11 @@ class Interface {
   Instant next_hello_at_;
   /// Follows the shortest handshake since the interface last had no neighbor; 0 while it has none.
   Duration min_hello_interval_{};
+  RemotePace remote_pace_;
   Instant slow_until_ = Instant::min();
   Duration slow_retry_interval_{};
   Instant hello_token_drawn_at_ = Instant::min();
+  Instant hello_token_expiry_ = Instant::min();
   std::uint64_t hello_token_ = 0;
   std::optional<std::uint64_t> transmit_counter_;
   /// Sent packets that `transmit_counter_` does not include yet.

@@ -17,6 +17,8 @@ struct LinkLayer::State {
   std::uint32_t interface_generation = 0;
   /// The time of the latest input, for the calls that have no time parameter.
   Instant now;
+  /// The time of the poll that left due packets unsent, if any of those are still due.
+  Instant backlog_time = kNever;
   link_detail::DeadlineQueue<Interface> hello_timers;
   std::map<InterfaceIndex, Interface> interfaces;
   /// Every peer has a session or an attempt.
@@ -79,6 +81,19 @@ struct LinkLayer::State {
     return std::nullopt;
   }
 
+  void record_link_start() {
+    context.link_count = std::max(interfaces.size(), peers.size());
+    context.load_meter.record_link_start(now);
+  }
+
+  void send_hello(Interface& interface, std::vector<Packet>& packets) {
+    PacketFields hello{.type = PacketType::kHello,
+                       .handshake = context.local.make_handshake(now, interface),
+                       .retry_interval = context.get_retry_interval(now)};
+    interface.prepare_hello(now, context.random, hello.retry_interval, hello.handshake);
+    context.local.send_packet(interface, kLinkMulticastGroup, hello, packets);
+  }
+
   void erase_interface(InterfaceIndex index, bool is_failure) {
     visit_peers(index, [&](Peer& peer) { peer.detach_interface(now, is_failure); });
     interfaces.erase(index);
@@ -119,6 +134,7 @@ void LinkLayer::set_interface(Instant now, const InterfaceConfig& interface) {
                                       state_->idle_interval_scale, state_->hello_timers)
                          .first->second;
   state_->visit_peers(interface.index, [&](Peer& peer) { peer.attach_interface(now, added); });
+  state_->record_link_start();
 }
 
 void LinkLayer::remove_interface(Instant now, InterfaceIndex index) {
@@ -137,11 +153,11 @@ bool LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
   const PeerKey key{index, source};
   const std::optional<PacketFields> fields = state_->validate_packet(key, payload);
   if (!fields || (state_->peers.size() >= kMaxPeerCount && !state_->peers.contains(key))) return false;
-  Peer& peer = state_->peers.try_emplace(key, key, *interface, state_->context).first->second;
-  // Kernel timestamps follow the wall clock, so a value out of range means that the clock stepped.
-  const bool is_plausible =
-      socket_delay > Duration::zero() && socket_delay < link_detail::kMaxEncodedAckDelay;
-  return peer.receive_packet(now, is_plausible ? now - socket_delay : now, *fields);
+  const auto [peer, is_new] = state_->peers.try_emplace(key, key, *interface, state_->context);
+  if (is_new) state_->record_link_start();
+  socket_delay = std::max(socket_delay, Duration::zero());
+  state_->context.load_meter.record_delay(now, socket_delay);
+  return peer->second.receive_packet(now, now - socket_delay, *fields);
 }
 
 bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const {
@@ -156,20 +172,24 @@ bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const 
 void LinkLayer::poll(Instant now, std::vector<Packet>& packets) {
   state_->now = now;
   link_detail::PeerContext& context = state_->context;
+  if (const Instant deadline = get_next_deadline(); deadline < now)
+    context.load_meter.record_delay(now, now - deadline);
+  // Bounds the time and memory of a hub's burst. The rest stays due.
+  constexpr std::size_t kMaxPacketsPerPoll = 64;
   const std::size_t packet_limit = packets.size() + kMaxPacketsPerPoll;
-  while (Peer* peer = context.timers.find_expired(now)) {
-    if (!peer->poll(now, packets)) {
+  while (packets.size() < packet_limit && get_next_deadline() <= now) {
+    if (state_->hello_timers.get_next_deadline() < context.timers.get_next_deadline()) {
+      state_->send_hello(*state_->hello_timers.find_expired(now), packets);
+    } else if (Peer* peer = context.timers.find_expired(now); !peer->poll(now, packets)) {
       state_->peers.erase(state_->peers.find(peer->get_key()));
     }
-    if (packets.size() >= packet_limit) break;
   }
-  while (Interface* interface = state_->hello_timers.find_expired(now)) {
-    PacketFields hello{.type = PacketType::kHello,
-                       .handshake = context.local.make_handshake(now, *interface)};
-    interface->prepare_hello(now, context.random, hello.handshake);
-    context.local.send_packet(*interface, kLinkMulticastGroup, hello, packets);
-  }
+  // Packets that became due later wait for the input, which may acknowledge what they would repeat.
+  state_->backlog_time = std::min(state_->backlog_time, now);
+  if (get_next_deadline() > state_->backlog_time) state_->backlog_time = kNever;
 }
+
+bool LinkLayer::has_send_backlog() const { return state_->backlog_time != kNever; }
 
 Instant LinkLayer::get_next_deadline() const {
   return std::min(state_->context.timers.get_next_deadline(), state_->hello_timers.get_next_deadline());
@@ -283,6 +303,7 @@ void LinkLayer::report_inbound_traffic(Instant now, const PeerAddress& address, 
 void LinkLayer::set_leaf_link(NeighborId neighbor, bool is_leaf_link) {
   if (Peer* peer = state_->find_neighbor(neighbor)) {
     peer->get_channel().get_liveness().set_leaf_link(is_leaf_link);
+    peer->update_retry_pace(state_->now);
     peer->update_deadline(state_->now);
   }
 }

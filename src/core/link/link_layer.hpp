@@ -47,6 +47,9 @@ class LinkLayer {
   [[nodiscard]] bool is_authentic(const PeerAddress& sender, ByteSpan payload) const;
   /// Runs expired timers and appends the packets to send.
   void poll(Instant now, std::vector<Packet>& packets);
+  /// Returns whether packets that were due at an earlier poll are still unsent. The host then polls again
+  /// before it reads packets, so that it never reads more than it answers.
+  [[nodiscard]] bool has_send_backlog() const;
   /// Returns a time in the past if poll has work to do at once.
   [[nodiscard]] Instant get_next_deadline() const;
   /// Returns the changes since the last call, at most one per entry. The host calls it after each poll and

@@ -20,8 +20,6 @@ inline constexpr std::size_t kMaxPacketSize = 1232;
 /// Ethernet, IPv6 and UDP headers. Pacing and byte counters include them.
 inline constexpr std::size_t kPacketOverhead = 62;
 inline constexpr std::size_t kMaxMessageSize = 65536;
-/// A poll stops at about this many packets, which bounds its time and memory. The rest stays due.
-inline constexpr std::size_t kMaxPacketsPerPoll = 64;
 /// Neighbors plus addresses in a handshake. Packets from further addresses are dropped.
 inline constexpr std::size_t kMaxPeerCount = 4096;
 
@@ -145,6 +143,8 @@ struct NeighborStatus {
   std::size_t queued_byte_count = 0;
   /// The interface carries user traffic.
   bool is_busy = false;
+  /// One end is a hub that is late, so probes that can wait should.
+  bool is_paced = false;
   /// The role of this end.
   StubRole stub_role = StubRole::kNone;
   /// The latest round trip included a queue, and the load of the interface explains that.

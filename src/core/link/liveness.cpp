@@ -3,18 +3,22 @@
 namespace vento::link_detail {
 namespace {
 
-constexpr Duration kBusyFailureTimeout = 1s;
-constexpr Duration kIdleFailureTimeout = 2400ms;
+/// The least failure timeout, for leases so short that `max_stall_time_` is shorter.
+constexpr Duration kMinFailureTimeout = 2400ms;
 /// Multiplied by the round-trip loss and added to the failure timeout.
 constexpr Duration kLossTimeoutScale = 16s;
 /// 24 exchanges all fail with probability 1e-7 at 30% loss each way, so an unmeasured link is safe too.
 constexpr int kRetriesPerTimeout = 24;
 constexpr std::uint32_t kMinRetryCount = 20;
-/// Two kernel probes lie between kFirstStallRetry and kMinRetryCount, and two follow each answer, so one may
-/// be lost.
 constexpr std::uint32_t kRetriesPerKernelProbe = 4;
-constexpr std::uint32_t kFirstStallRetry = kMinRetryCount - 2 * kRetriesPerKernelProbe;
-constexpr std::uint32_t kMinHeardPacketCount = 3;
+/// On a busy link without loss, retries are at most this far apart until it is suspect.
+constexpr Duration kUrgentRetryInterval = 42ms;
+/// While the neighbor's kernel answers, its daemon is late, and each retry only adds to its work.
+/// Except on a stub link, a cut during the stall must become suspect within a second.
+constexpr Duration kMaxStallRetryInterval = 600ms;
+constexpr Duration kMaxStubStallRetryInterval = 2s;
+/// A single answer more likely follows a lost retry.
+constexpr std::uint32_t kMinStallAnswerCount = 2;
 constexpr std::uint32_t kRetriesPerDoubling = 3;
 constexpr std::uint32_t kMaxDoublingCount = 4;
 /// Behind a long queue, only early probes can be answered before the failure timeout.
@@ -48,10 +52,10 @@ constexpr std::int64_t kBytesPerFinalRetry = 1000;
 constexpr Duration kMaxFinalRetryInterval = 400ms;
 /// A full queue with a longer congestion delay can deliver nothing for longer than kMaxTotalSilence.
 constexpr Duration kMaxUnexplainedDelay = 1s;
-/// The bytes of 1,000 full packets, which is the default queue length of Linux.
-constexpr std::int64_t kSharedQueueSize = 1'500'000;
 /// While the neighbor hears this end, a new handshake replaces a closed session before this many retries.
 constexpr std::uint32_t kClosedSessionRetryCount = 3;
+/// The bytes of 1,000 full packets, which is the default queue length of Linux.
+constexpr std::int64_t kSharedQueueSize = 1'500'000;
 constexpr Duration kMinUnresponsiveTime = 200ms;
 constexpr std::uint32_t kMaxUnreceivedPacketCount = 3;
 /// How long one inbound frame postpones the failure, in addition to the congestion delay.
@@ -62,8 +66,6 @@ constexpr Duration kTrafficReportLifetime = kMaxCongestedProbeInterval + 1s;
 constexpr int kQueueTimeFactor = 6;
 /// Echo replies share the queue of acknowledgments. So many without one show that the daemon does not run.
 constexpr std::uint32_t kStallAnswerCount = 6;
-/// Two probes within this time show that the neighbor probes at the interval of a busy link.
-constexpr Duration kBusyProbeWindow = 1500ms;
 /// A daemon may take 4 s to restart, and the handshake follows that.
 constexpr Duration kRestartTimeout = 4500ms;
 /// Limits that to this multiple of `max_stall_time_`, which is a quarter of a short lease.
@@ -72,12 +74,8 @@ constexpr int kRestartTimeFactor = 4;
 }  // namespace
 
 void Liveness::record_reception(Instant now, const ChannelFields& fields) {
-  ++reception_count_;
   unreceived_packet_count_ = 0;
   heard_at_ = now;
-  if (fields.segments.empty()) remote_shared_queue_delay_ = fields.shared_queue_delay;
-  if (fields.is_probe && retry_count_ == 0)
-    previous_probe_arrival_ = std::exchange(latest_probe_arrival_, now);
   if (fields.has_traffic_report && is_waiting()) {
     outbound_queue_deadline_ =
         std::min(now + kTrafficReportLifetime, waiting_since_ + kQueueTimeFactor * max_stall_time_);
@@ -104,19 +102,6 @@ bool Liveness::is_unresponsive(Instant now) const {
   return retry_count_ > 0 && now - waiting_since_ >= kMinUnresponsiveTime && !has_exited_ && !is_on_standby_;
 }
 
-bool Liveness::is_failure_postponed(Instant now) const {
-  if (has_exited_)
-    return is_kernel_answering() &&
-           now - waiting_since_ < std::min(kRestartTimeout, kRestartTimeFactor * max_stall_time_);
-  // A burst to another neighbor delivers nothing to this one.
-  const bool may_be_queued =
-      now - waiting_since_ < std::max(shared_queue_delay_, remote_shared_queue_delay_) &&
-      kernel_answer_count_ < kStallAnswerCount &&
-      now - get_alive_time() < std::min(kMaxTotalSilence, kQueueTimeFactor * max_stall_time_);
-  return may_be_queued || (is_kernel_answering() && now < stall_deadline_) ||
-         now < std::max(inbound_queue_deadline_, outbound_queue_deadline_);
-}
-
 void Liveness::record_beacon(Instant now, Duration interval) {
   if (retry_count_ > 0) {
     // It must not keep an adjacency whose unicast fails.
@@ -135,7 +120,7 @@ void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
   min_final_retry_interval_ =
       std::min(Duration(1s) * kBytesPerFinalRetry * share_count / capacity, kMaxFinalRetryInterval);
   const Duration drain_time = std::min(Duration(1s) * kSharedQueueSize / capacity, kMaxTotalSilence);
-  shared_queue_delay_ = share_count > 1 && drain_time > kBusyFailureTimeout ? drain_time : 0s;
+  shared_queue_delay_ = share_count > 1 && drain_time > 1s ? drain_time : 0s;
   capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
 }
 
@@ -148,8 +133,7 @@ bool Liveness::start_verification(Instant now) {
 void Liveness::record_transmission(Instant now) {
   if (!is_waiting()) {
     waiting_since_ = probed_at_ = now;
-    reception_count_ = 0;
-    retry_at_ = now + std::min(get_retry_timeout(), get_max_first_retry_delay());
+    retry_at_ = now + std::max(std::min(get_retry_timeout(), get_max_first_retry_delay()), retry_pace_);
   }
 }
 
@@ -157,15 +141,15 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   starts_next_exchange_ = !is_waiting();
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
-  retry_count_ = final_retry_count_ = stall_retry_limit_ = kernel_answer_count_ = 0;
+  retry_count_ = final_retry_count_ = kernel_answer_count_ = 0;
   has_exited_ = has_rebooted_ = false;
-  reception_count_ = 0;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
     const Duration timeout = get_retry_timeout();
     waiting_since_ = now;
     retry_at_ =
         std::min(std::max(oldest_sent_at + timeout, now + timeout / 2), now + get_max_first_retry_delay());
+    retry_at_ = std::max(retry_at_, now + retry_pace_);
   }
 }
 
@@ -179,13 +163,14 @@ void Liveness::record_probe(Instant now) {
   if (now < verification_end_) reason = ProbeReason::kHint;
   suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason, has_outdated_routes());
   const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
-  is_kernel_probe_due_ =
-      !is_on_standby_ && (is_suspicion_near || has_exited_ || retry_count_ % kRetriesPerKernelProbe == 0);
+  is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || has_exited_ || is_kernel_answering() ||
+                                             is_paced() || retry_count_ % kRetriesPerKernelProbe == 0);
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
-  const Duration limit = is_failure_postponed(now)
-                             ? kMaxRetryInterval
-                             : std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
+  const Duration limit =
+      is_suspicion_near && !has_exited_
+          ? std::min(kUrgentRetryInterval + get_timeout_margin() / kRetriesPerTimeout, kMaxRetryInterval)
+          : std::min(get_failure_timeout() / kRetriesPerTimeout, kMaxRetryInterval);
   // Frequent retries would continue for a whole round trip, and lengthen the queue that delays their answers.
   const Duration congestion_delay = retry_count_ <= kSpacedRetryCount ? quality_.get_congestion_delay() : 0s;
   const Duration congestion_interval =
@@ -198,6 +183,7 @@ void Liveness::record_probe(Instant now) {
   retry_at_ =
       now + std::min(backoff,
                      std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
+  retry_at_ = std::max(retry_at_, now + retry_pace_);
   schedule_final_retry(now);
 }
 
@@ -223,10 +209,17 @@ void Liveness::record_kernel_answer(Instant now) {
   heard_at_ = now;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);
-  // Earlier, the probes were more likely lost.
-  if (retry_count_ < kFirstStallRetry) return;
-  stall_retry_limit_ = retry_count_ + 3 * kRetriesPerKernelProbe;
-  stall_deadline_ = waiting_since_ + max_stall_time_;
+  answered_retry_count_ = retry_count_;
+  if (has_exited_ || kernel_answer_count_ < kMinStallAnswerCount) return;
+  // The latest retry has probably arrived, and waits in the neighbor's socket.
+  const Duration interval =
+      std::min(probed_at_ - waiting_since_,
+               stub_role_ == StubRole::kNone ? kMaxStallRetryInterval : kMaxStubStallRetryInterval);
+  retry_at_ = std::max(retry_at_, std::min(probed_at_ + interval, waiting_since_ + get_failure_timeout()));
+}
+
+bool Liveness::is_kernel_answering() const {
+  return kernel_answer_count_ > 0 && retry_count_ < answered_retry_count_ + kRetriesPerKernelProbe;
 }
 
 Instant Liveness::get_deadline() const {
@@ -256,13 +249,13 @@ Instant Liveness::get_deadline() const {
 
 Duration Liveness::get_busy_interval() const {
   return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                    std::max(policy_.busy_interval, is_leaf_link_ ? kBusyProbeInterval : capacity_interval_),
+                    std::max(policy_.busy_interval, is_leaf_link() ? kBusyProbeInterval : capacity_interval_),
                     kMaxCongestedProbeInterval);
 }
 
 Duration Liveness::get_advertised_interval(Instant now) const {
   const Duration interval = get_busy_interval();
-  return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link_ ? interval : 0s;
+  return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link() ? interval : 0s;
 }
 
 Duration Liveness::get_total_silence(Instant now) const {
@@ -275,30 +268,26 @@ bool Liveness::has_failed(Instant now) const {
   if (get_total_silence(now) >= kMaxTotalSilence &&
       final_retry_count_ * get_final_retry_interval() >= kMinFinalRetryTime)
     return true;
-  return retry_count_ >= kMinRetryCount && now - waiting_since_ >= get_failure_timeout() &&
-         !is_failure_postponed(now);
+  // The counts show that this process ran.
+  return (retry_count_ >= kMinRetryCount || kernel_answer_count_ >= kStallAnswerCount) &&
+         now >= std::max({waiting_since_ + get_failure_timeout(), inbound_queue_deadline_,
+                          outbound_queue_deadline_});
 }
 
 Duration Liveness::get_max_first_retry_delay() const {
   return kMaxFirstRetryDelay + quality_.get_congestion_delay();
 }
 
-Duration Liveness::get_failure_timeout() const {
-  // While the neighbor is still heard, the link is either one-way or its outbound queue has just filled.
-  const bool is_silent = reception_count_ < kMinHeardPacketCount;
-  Duration timeout = kIdleFailureTimeout;
-  const bool is_busy = waiting_since_ < get_busy_end();
-  // A neighbor that probes at the idle interval reports a queue only that late.
-  const bool awaits_traffic_report =
-      max_stall_time_ > 0s && waiting_since_ > previous_probe_arrival_ + kBusyProbeWindow;
-  if (awaits_traffic_report || (is_silent && !is_busy)) {
-    // Without traffic at risk, a stalled neighbor also gets the whole detection time of an idle link.
-    timeout += std::max(Duration::zero(), kIdleProbeInterval - (waiting_since_ - get_alive_time()));
-  } else if (is_silent && quality_.has_loss_estimate()) {
-    timeout = kBusyFailureTimeout;
-  }
-  return timeout + 3 * quality_.get_retransmission_timeout() + quality_.get_congestion_delay() +
+Duration Liveness::get_timeout_margin() const {
+  return 3 * quality_.get_retransmission_timeout() + quality_.get_congestion_delay() +
          std::chrono::duration_cast<Duration>(kLossTimeoutScale * quality_.get_round_trip_loss());
+}
+
+Duration Liveness::get_failure_timeout() const {
+  const Duration restart_time =
+      is_kernel_answering() ? std::min(kRestartTimeout, kRestartTimeFactor * max_stall_time_) : 0s;
+  const Duration stall_time = has_exited_ ? restart_time : max_stall_time_;
+  return std::max(stall_time, kMinFailureTimeout + get_timeout_margin());
 }
 
 }  // namespace vento::link_detail

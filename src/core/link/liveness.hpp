@@ -62,6 +62,8 @@ class Liveness {
   void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
+  /// Sets the least interval between retries while an end is late, or 0.
+  void set_retry_pace(Duration retry_pace) { retry_pace_ = retry_pace; }
   void set_stub_role(StubRole role) { stub_role_ = role; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
@@ -90,11 +92,13 @@ class Liveness {
   [[nodiscard]] Instant get_deadline() const;
   [[nodiscard]] bool has_failed(Instant now) const;
   [[nodiscard]] bool is_on_standby() const { return is_on_standby_; }
-  [[nodiscard]] bool is_leaf_link() const { return is_leaf_link_; }
+  [[nodiscard]] bool is_paced() const { return retry_pace_ > 0s; }
+  [[nodiscard]] bool is_leaf_link() const { return is_leaf_link_.value_or(false); }
+  [[nodiscard]] bool may_be_leaf_link() const { return is_leaf_link_.value_or(true); }
   [[nodiscard]] StubRole get_stub_role() const { return stub_role_; }
   /// Returns until when user traffic calls for frequent probes and measurements.
   [[nodiscard]] Instant get_busy_end() const {
-    return stub_role_ == StubRole::kNone ? policy_.busy_until : Instant::min();
+    return stub_role_ == StubRole::kNone && !is_paced() ? policy_.busy_until : Instant::min();
   }
   [[nodiscard]] bool is_closed_remotely() const { return is_closed_remotely_; }
   /// Returns the value of ChannelFields::shared_queue_delay.
@@ -102,7 +106,7 @@ class Liveness {
     return max_stall_time_ > 0s ? shared_queue_delay_ : 0s;
   }
   /// Returns whether the neighbor's kernel has answered the latest of the probes that its daemon has not.
-  [[nodiscard]] bool is_kernel_answering() const { return retry_count_ < stall_retry_limit_; }
+  [[nodiscard]] bool is_kernel_answering() const;
   /// See LinkLayer::list_unresponsive_neighbors.
   [[nodiscard]] bool is_unresponsive(Instant now) const;
   /// Returns the value of ChannelFields::has_traffic_report.
@@ -130,6 +134,8 @@ class Liveness {
   }
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
+  /// Returns how much longer an answer can take because of the round trip, a queue and the loss.
+  [[nodiscard]] Duration get_timeout_margin() const;
   [[nodiscard]] Duration get_failure_timeout() const;
   /// Returns for how long nothing has arrived from the neighbor. It is 0 behind a long queue of other hosts'
   /// traffic.
@@ -138,8 +144,6 @@ class Liveness {
   [[nodiscard]] Duration get_final_retry_interval() const;
   /// Brings the next retry forward, so that enough of them precede the detection limit.
   void schedule_final_retry(Instant now);
-  /// Returns whether a stalled daemon or a queue explains the lack of progress.
-  [[nodiscard]] bool is_failure_postponed(Instant now) const;
 
   const ProbePolicy& policy_;
   const LinkQuality& quality_;
@@ -156,13 +160,12 @@ class Liveness {
   Instant probed_at_{};
   Instant waiting_since_ = kNever;
   Instant retry_at_ = kNever;
-  /// Both count from `waiting_since_`.
+  /// Counts from `waiting_since_`.
   std::uint32_t retry_count_ = 0;
-  std::uint32_t reception_count_ = 0;
-  /// The neighbor counts as stalled until `retry_count_` or the time reaches its limit.
-  std::uint32_t stall_retry_limit_ = 0;
-  Instant stall_deadline_ = Instant::min();
+  /// Its value at the latest answer of the neighbor's kernel.
+  std::uint32_t answered_retry_count_ = 0;
   Duration max_stall_time_{};
+  Duration retry_pace_{};
   /// The latest link packet, echo reply or other frame of the neighbor.
   Instant heard_at_ = Instant::min();
   /// The least interval that the capacity allows, and the count, of the retries before the detection limit.
@@ -173,7 +176,6 @@ class Liveness {
   bool has_rebooted_ = false;
   /// See ChannelFields::shared_queue_delay.
   Duration shared_queue_delay_{};
-  Duration remote_shared_queue_delay_{};
   /// Counts from `waiting_since_`.
   std::uint32_t kernel_answer_count_ = 0;
   /// Until these times, a queue towards this end, or towards the neighbor, explains the lack of progress.
@@ -181,9 +183,6 @@ class Liveness {
   Instant outbound_queue_deadline_ = Instant::min();
   /// The link packets that the host has sampled since the latest reception.
   std::uint32_t unreceived_packet_count_ = 0;
-  /// The arrivals of the neighbor's latest two probes, other than during retries.
-  Instant latest_probe_arrival_ = Instant::min();
-  Instant previous_probe_arrival_ = Instant::min();
   /// The neighbor's kernel has answered at least once, so no firewall hides a stall or an exit.
   bool has_kernel_answered_ = false;
   bool has_exited_ = false;
@@ -191,7 +190,8 @@ class Liveness {
   bool is_on_standby_ = false;
   /// The end that answered the last exchange starts the next, so one exchange per interval serves both.
   bool starts_next_exchange_ = false;
-  bool is_leaf_link_ = false;
+  /// No value until the layer above knows.
+  std::optional<bool> is_leaf_link_;
   StubRole stub_role_ = StubRole::kNone;
   bool is_primary_;
 };

@@ -17,11 +17,33 @@ std::uint64_t count_sent_bytes(Network& network, Duration duration) {
   return network.left.link->get_counters().sent_byte_count - initial_count;
 }
 
-TEST_P(LivenessTest, DetectsASilentCutOfABusyLink) {
+TEST_P(LivenessTest, SilentCutOfABusyLinkIsSuspectAtOnceAndDownAfterTheLongestStall) {
   Network network(GetParam(), {.delay = GetParam() % 2 == 0 ? 100us : 25ms});
+  for (Host& host : network.hosts) {
+    host.config.max_stall_time = 9500ms;
+    network.restart_host(host);
+  }
   network.run_busy_for(5s + network.draw_duration(5s));
   network.set_loss(100);
-  EXPECT_TRUE(network.wait_for_failure(1500ms));
+  network.run_busy_for(700ms);
+  for (const Host& host : network.hosts) EXPECT_TRUE(host.link->is_suspect(host.neighbor));
+  network.run_busy_for(8500ms);
+  EXPECT_EQ(network.get_down_count(), 0);
+  EXPECT_TRUE(network.wait_for_failure(1s));
+}
+
+TEST_P(LivenessTest, LinkThatHoldsAllPacketsForEightSecondsKeepsItsAdjacencyAndItsMessages) {
+  Network network(GetParam(), {.rate_kbit = 8000, .max_queue_delay = 1min});
+  for (Host& host : network.hosts) {
+    host.config.max_stall_time = 9500ms;
+    network.restart_host(host);
+  }
+  network.run_busy_for(5s + network.draw_duration(5s));
+  for (Host& host : network.hosts) host.queue_empty_at = network.now + 8s;
+  network.left.send_messages(Priority::kControl, 3, 100);
+  network.run_busy_for(15s);
+  EXPECT_EQ(network.get_down_count(), 0);
+  EXPECT_EQ(network.right.messages[Priority::kControl].size(), 3U);
 }
 
 TEST_P(LivenessTest, DetectsASilentOrOneWayCutOfAnIdleLink) {
@@ -49,10 +71,9 @@ Duration measure_stall_timeout(int seed, Duration answer_time) {
   return network.now - start;
 }
 
-TEST_P(LivenessTest, KeepsAStalledNeighborWhileItsKernelAnswers) {
-  EXPECT_LT(measure_stall_timeout(GetParam(), 0s), 1500ms);
-  EXPECT_LT(std::chrono::abs(measure_stall_timeout(GetParam(), 3s) - 4500ms), 1500ms);
-  EXPECT_LT(std::chrono::abs(measure_stall_timeout(GetParam(), 1min) - 9s), 500ms);
+TEST_P(LivenessTest, StalledNeighborIsDownAtTheSameTimeWhetherOrNotItsKernelAnswers) {
+  for (const Duration answer_time : {0s, 3s, 60s})
+    EXPECT_LT(std::chrono::abs(measure_stall_timeout(GetParam(), answer_time) - 9250ms), 350ms);
 }
 
 TEST_P(LivenessTest, IdleTrafficIsUnder75BytesPerSecond) {

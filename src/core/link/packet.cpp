@@ -42,6 +42,7 @@ enum Field : std::uint8_t {
   kBeaconInterval = 31,
   kClock = 32,
   kClosedSessionId = 33,
+  kRetryInterval = 34,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -206,8 +207,8 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
       case as_varint(kBusyInterval):
         channel.busy_interval = 1ms * reader.get_uint32();
         break;
-      case as_varint(kSharedQueueDelay):
-        channel.shared_queue_delay = 1ms * reader.get_uint32();
+      case as_varint(kRetryInterval):
+        fields.retry_interval = 1ms * reader.get_uint32();
         break;
       case as_varint(kTrainSize):
         channel.train.size = reader.get_uint32();
@@ -343,6 +344,7 @@ Bytes encode_packet(const PacketFields& fields) {
                    (fields.channel.stub_role == StubRole::kHub ? kStubHubFlag : 0) |
                    (fields.channel.stub_role == StubRole::kLeaf ? kStubLeafFlag : 0) |
                    (fields.handshake.requests_hello_report ? kHelloReportRequestFlag : 0));
+  write_varint(writer, kRetryInterval, fields.retry_interval / 1ms);
   if (has_handshake_fields(fields.type)) {
     write_handshake(writer, fields.handshake);
   }

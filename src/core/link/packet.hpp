@@ -125,6 +125,7 @@ struct ChannelFields {
   /// without segments.
   Duration busy_interval{};
   /// How long the sender's traffic to other neighbors can delay its packets, or 0. Only without segments.
+  /// Only version 0.3.0, whose failure timeout is shorter, reads it.
   Duration shared_queue_delay{};
   /// Set by the decoder: the size of the packet with kPacketOverhead.
   std::size_t packet_size = 0;
@@ -136,11 +137,13 @@ struct PacketFields {
   std::uint64_t session_id = 0;
   HandshakeFields handshake;
   ChannelFields channel;
+  /// The sender is late, and asks for at least this interval between retries. Otherwise 0.
+  Duration retry_interval{};
 };
 
 /// Returns the bytes available to segments, with their overhead, whatever the values of the other fields.
 constexpr std::size_t get_segment_capacity(PacketType type) {
-  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 146 : 76);
+  return kMaxPacketSize - kTagSize - (type == PacketType::kAccept ? 150 : 80);
 }
 
 /// Returns the packet with a zero tag, for Authenticator::sign_packet.

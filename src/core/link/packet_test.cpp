@@ -30,6 +30,8 @@ TEST(PacketTest, FullPacketWithLargestValuesFitsAndDecodes) {
         .type = type,
         .channel = {kLargest, kLargest, kLargest, 1s, {~0U, 1h, 1h, kMaxPeakRate}, true, true, true, true}};
     fields.channel.segments.push_back({Priority::kDirectory, kLargest >> 11U, true, data});
+    fields.channel.stub_role = StubRole::kLeaf;
+    fields.retry_interval = 2s;
     if (type == PacketType::kAccept) {
       fields.handshake = {1, 2, ~0U, {1, 2, 3, 4, 5, 6}, {256, 1, 2, 3, 4, 5}, 3, 4, 5, 6};
     } else {
@@ -39,6 +41,7 @@ TEST(PacketTest, FullPacketWithLargestValuesFitsAndDecodes) {
     const PacketFields decoded = decode_packet(payload).value_or(PacketFields{});
     EXPECT_EQ(decoded.handshake, fields.handshake);
     EXPECT_EQ(decoded.channel.ack_delay, kMaxEncodedAckDelay);
+    EXPECT_EQ(decoded.retry_interval, 2s);
     ASSERT_EQ(decoded.channel.segments.size(), 1U);
     EXPECT_EQ(decoded.channel.segments[0].sequence, kLargest >> 11U);
     EXPECT_TRUE(std::ranges::equal(decoded.channel.segments[0].data, data));

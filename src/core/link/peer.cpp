@@ -15,8 +15,6 @@ constexpr Duration kMaxHandshakeRoundTrip = 5s;
 /// Long enough for a restarted neighbor to find a defect again.
 constexpr Duration kDefectReportLifetime = 30s;
 constexpr std::uint32_t kReportedHelloCount = 3;
-/// With fewer neighbors, frequent probes of the leaves take under 1% of a router's CPU.
-constexpr std::size_t kMinHubNeighborCount = 8;
 
 Duration get_challenge_interval(Duration elapsed) {
   return std::min<Duration>({40ms + elapsed / 4, 400ms + elapsed / 128, 5s});
@@ -28,9 +26,9 @@ std::uint64_t derive_session_id(std::uint64_t sender_token, std::uint64_t receiv
 
 }  // namespace
 
-void Peer::Tokens::record_remote(Instant now, const HandshakeFields& handshake) {
+void Peer::Tokens::record_remote(Instant arrived_at, const HandshakeFields& handshake) {
   remote = handshake.token;
-  timestamp_offset = handshake.timestamp - get_timestamp(now);
+  timestamp_offset = handshake.timestamp - get_timestamp(arrived_at);
 }
 
 std::uint64_t Peer::Tokens::get_outbound_session_id() const { return derive_session_id(local, remote); }
@@ -75,22 +73,24 @@ bool Peer::receive_packet(Instant now, Instant arrived_at, const PacketFields& f
     damper_.release_peer();
   }
   if (now < damper_.get_release_time()) return false;
-  const bool is_new = fields.type == PacketType::kHello ? receive_hello(now, fields.handshake)
+  remote_pace_.record_packet(now, fields.retry_interval);
+  interface_->record_retry_interval(now, fields.retry_interval);
+  const bool is_new = fields.type == PacketType::kHello ? receive_hello(now, arrived_at, fields.handshake)
                       : fields.type == PacketType::kChallenge
-                          ? receive_challenge(now, fields)
+                          ? receive_challenge(now, arrived_at, fields)
                           : receive_channel_packet(now, arrived_at, fields);
   refresh_state(now);
   return is_new;
 }
 
-bool Peer::receive_hello(Instant now, const HandshakeFields& hello) {
+bool Peer::receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello) {
   const bool matches_session = session_ && hello.incarnation == session_->info.incarnation &&
                                hello.interface_generation == session_->interface_generation;
   if (matches_session && !session_->hello_filter.accept_hello(now, hello)) return false;
   const auto index = static_cast<std::uint8_t>(hello.hello_index);
   consecutive_hello_count_ = index == next_hello_index_ ? consecutive_hello_count_ + 1 : 1;
   next_hello_index_ = index + 1;
-  if (!matches_session) return challenge_sender(now, hello);
+  if (!matches_session) return challenge_sender(now, arrived_at, hello);
   session_->channel.get_link_cost().record_hello(index);
   receive_beacon(now, hello);
   if (hello.requests_hello_report && consecutive_hello_count_ >= kReportedHelloCount) {
@@ -108,7 +108,7 @@ void Peer::receive_beacon(Instant now, const HandshakeFields& hello) {
   session_->channel.get_liveness().record_beacon(now, hello.beacon_interval);
 }
 
-bool Peer::receive_challenge(Instant now, const PacketFields& fields) {
+bool Peer::receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields) {
   // Either the challenge that opened this session, or the answer to a replay by a peer that has the session.
   if (session_ && (fields.handshake.token == session_->tokens.remote ||
                    fields.session_id == session_->tokens.get_inbound_session_id())) {
@@ -116,8 +116,9 @@ bool Peer::receive_challenge(Instant now, const PacketFields& fields) {
   }
   if (session_ && fields.handshake.closed_session_id == session_->tokens.get_inbound_session_id())
     session_->channel.get_liveness().record_remote_close();
-  if (!is_fresh_echo(now, fields.handshake.echoed_token)) return challenge_sender(now, fields.handshake);
-  open_session(now, fields.handshake);
+  if (!is_fresh_echo(arrived_at, fields.handshake.echoed_token))
+    return challenge_sender(now, arrived_at, fields.handshake);
+  open_session(now, arrived_at, fields.handshake);
   return true;
 }
 
@@ -127,7 +128,7 @@ bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
   const std::uint64_t session_id =
       is_accept ? derive_session_id(handshake.token, handshake.echoed_token) : fields.session_id;
   if (is_accept && attempt_ && handshake.echoed_token == attempt_->tokens.local) {
-    open_session(now, handshake);
+    open_session(now, arrived_at, handshake);
   }
   if (!session_ || session_id != session_->tokens.get_inbound_session_id()) {
     // Either a replay, or the peer still has a session that this end lost.
@@ -135,6 +136,7 @@ bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
     start_attempt(now, session_ ? kReplacementLifetime : kAttemptLifetime);
     return false;
   }
+  update_retry_pace(now);
   if (!session_->channel.receive_packet(now, arrived_at, fields.channel)) return false;
   session_->has_defect_report = fields.channel.has_defect_report;
   session_->remote_stub_role = fields.channel.stub_role;
@@ -143,7 +145,7 @@ bool Peer::receive_channel_packet(Instant now, Instant arrived_at, const PacketF
   return true;
 }
 
-bool Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
+bool Peer::challenge_sender(Instant now, Instant arrived_at, const HandshakeFields& handshake) {
   if (!session_) {
     set_neighbor_entry(handshake.mac_address);
   } else if (!attempt_) {
@@ -159,7 +161,7 @@ bool Peer::challenge_sender(Instant now, const HandshakeFields& handshake) {
   // Only challenges have a node ID. Behind a long queue, the token of a hello expires before its echo
   // arrives.
   if (is_first || handshake.node_id != 0 || !interface_->is_slow(now)) {
-    attempt_->tokens.record_remote(now, handshake);
+    attempt_->tokens.record_remote(arrived_at, handshake);
   }
   attempt_->uses_multicast = session_ && handshake.mac_address != proven_mac_address_;
   if (now > attempt_->last_heard_at + kAttemptLifetime) {
@@ -192,24 +194,25 @@ void Peer::start_attempt(Instant now, Duration lifetime) {
                                                  .challenge_at = now});
   }
   attempt_->expires_at = std::max(attempt_->expires_at, now + lifetime);
-  const Duration min_interval =
-      interface_->adjust_interval(now, std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {});
+  const Duration min_interval = std::max(
+      interface_->adjust_interval(now, std::min((now - attempt_->started_at) / 2, kMaxChallengeDelay), {}),
+      context_.get_retry_interval(now));
   attempt_->challenge_at =
       std::min(attempt_->challenge_at, std::max(now, attempt_->challenged_at + min_interval));
 }
 
-bool Peer::is_fresh_echo(Instant now, std::uint64_t echoed_token) const {
+bool Peer::is_fresh_echo(Instant arrived_at, std::uint64_t echoed_token) const {
   // All peers share a hello token, so it proves freshness only if this peer has had no session since.
   return (attempt_ && echoed_token == attempt_->tokens.local) ||
-         (!session_ && interface_->is_fresh_hello_token(now, echoed_token, session_closed_at_));
+         (!session_ && interface_->is_fresh_hello_token(arrived_at, echoed_token, session_closed_at_));
 }
 
-void Peer::open_session(Instant now, const HandshakeFields& handshake) {
+void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake) {
   Tokens tokens{.local = attempt_ ? attempt_->tokens.local : context_.random.draw_id()};
-  tokens.record_remote(now, handshake);
+  tokens.record_remote(arrived_at, handshake);
   attempt_.reset();
   const Duration round_trip =
-      std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(now) - handshake.echoed_timestamp)),
+      std::clamp(Duration(static_cast<std::int32_t>(get_timestamp(arrived_at) - handshake.echoed_timestamp)),
                  Duration::zero(), kMaxHandshakeRoundTrip);
   interface_->add_neighbor(round_trip);
   const bool is_restarting =
@@ -231,6 +234,7 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
                           .accepts_standby = handshake.accepts_standby};
   session_ = std::make_unique<Session>(now, neighbor, tokens, info, interface_->get_policy(), context_);
   session_->channel.get_liveness().set_max_stall_time(context_.max_stall_time);
+  update_retry_pace(now);
   session_->channel.resume_pacer(now, pacer_full_time_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
@@ -238,22 +242,27 @@ void Peer::open_session(Instant now, const HandshakeFields& handshake) {
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
+  probe_former_sessions(now);
   context_.neighbors.emplace(session_->id, this);
   context_.neighbors_by_mac_address.emplace(std::pair(key_.first, info.mac_address), this);
   record_neighbor_change();
   ++context_.local.counters.neighbor_up_count;
   context_.listener.handle_neighbor_up(session_->id);
-  probe_former_sessions(now);
 }
 
 // Clones that share a MAC address look the same, so the former session ends only if it does not answer.
 void Peer::probe_former_sessions(Instant now) {
   const NeighborInfo& info = session_->info;
+  std::vector<Peer*> former_peers;
   for (const auto& [address, peer] : list_peers_with_same_mac_address()) {
     const NeighborInfo& other = peer->get_info();
-    if (other.node_id != info.node_id || other.incarnation == info.incarnation) continue;
+    if (other.node_id == info.node_id && other.incarnation != info.incarnation) former_peers.push_back(peer);
+  }
+  for (Peer* peer : former_peers) {
     peer->get_channel().get_liveness().record_reboot();
     peer->get_channel().request_probe(now);
+    // A leaf must not have two neighbors meanwhile.
+    peer->close_failed_session(now);
     peer->update_deadline(now);
   }
 }
@@ -299,18 +308,20 @@ bool Peer::has_returned_elsewhere() const {
   });
 }
 
+void Peer::close_failed_session(Instant now) {
+  if (!session_ || !session_->channel.has_failed(now)) return;
+  // Behind a queue, the peer may have opened a session with the token of the attempt already.
+  const Liveness& liveness = session_->channel.get_liveness();
+  auto attempt = session_->channel.is_slow() || liveness.is_closed_remotely() ? std::move(attempt_) : nullptr;
+  // A stall is no fault of the link, which carries traffic until the withdrawn routes expire. A peer
+  // that closed first has counted the failure.
+  close_session(now, !liveness.is_kernel_answering() && !liveness.is_closed_remotely());
+  attempt_ = std::move(attempt);
+  start_attempt(now, kRedialLifetime);
+}
+
 bool Peer::poll(Instant now, std::vector<Packet>& packets) {
-  if (session_ && session_->channel.has_failed(now)) {
-    // Behind a queue, the peer may have opened a session with the token of the attempt already.
-    const Liveness& liveness = session_->channel.get_liveness();
-    auto attempt =
-        session_->channel.is_slow() || liveness.is_closed_remotely() ? std::move(attempt_) : nullptr;
-    // A stall is no fault of the link, which carries traffic until the withdrawn routes expire. A peer
-    // that closed first has counted the failure.
-    close_session(now, !liveness.is_kernel_answering() && !liveness.is_closed_remotely());
-    attempt_ = std::move(attempt);
-    start_attempt(now, kRedialLifetime);
-  }
+  close_failed_session(now);
   if (attempt_ && (now >= attempt_->expires_at || has_returned_elsewhere())) {
     attempt_.reset();
   }
@@ -323,6 +334,7 @@ bool Peer::poll(Instant now, std::vector<Packet>& packets) {
     send_challenge(now, packets);
   }
   if (session_) {
+    update_retry_pace(now);
     send_channel_packets(now, packets);
     if (context_.max_stall_time > Duration{} && session_->channel.get_liveness().take_kernel_probe()) {
       context_.silent_neighbors.push_back(key_);
@@ -340,21 +352,24 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
   }
   PacketFields fields{.type = PacketType::kChallenge,
                       .session_id = session_ ? session_->tokens.get_outbound_session_id() : 0,
-                      .handshake = make_handshake(now, attempt_->tokens)};
+                      .handshake = make_handshake(now, attempt_->tokens),
+                      .retry_interval = context_.get_retry_interval(now)};
   // A peer that is heard also gets an echo, which replaces its session.
   if (!session_ && attempt_->tokens.remote == 0) fields.handshake.closed_session_id = closed_session_id_;
   context_.local.send_packet(*interface_, attempt_->uses_multicast ? kLinkMulticastGroup : key_.second,
                              fields, packets);
   const Duration elapsed = now - attempt_->started_at;
   attempt_->challenged_at = now;
-  attempt_->challenge_at = now + context_.random.add_jitter(interface_->adjust_interval(
-                                     now, get_challenge_interval(elapsed), elapsed));
+  attempt_->challenge_at =
+      now +
+      context_.random.add_jitter(std::max(
+          interface_->adjust_interval(now, get_challenge_interval(elapsed), elapsed), get_retry_pace(now)));
 }
 
 void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
   Channel& channel = session_->channel;
   while (channel.get_deadline() <= now) {
-    PacketFields fields;
+    PacketFields fields{.retry_interval = context_.get_retry_interval(now)};
     if (channel.has_received_packet()) {
       fields.type = channel.is_compact() ? PacketType::kCompact : PacketType::kData;
       fields.session_id = session_->tokens.get_outbound_session_id();
@@ -393,7 +408,7 @@ std::uint32_t Peer::get_cost() const {
 
 StubRole Peer::get_advertised_stub_role() const {
   if (!session_->channel.get_liveness().is_leaf_link()) return StubRole::kNone;
-  if (context_.neighbors.size() >= kMinHubNeighborCount) return StubRole::kHub;
+  if (context_.neighbors.size() >= PeerContext::kMinHubLinkCount) return StubRole::kHub;
   return session_->remote_stub_role == StubRole::kHub && !context_.is_gateway ? StubRole::kLeaf
                                                                               : StubRole::kNone;
 }
@@ -406,6 +421,16 @@ void Peer::update_stub_role() {
   if (role == liveness.get_stub_role()) return;
   liveness.set_stub_role(role);
   record_neighbor_change();
+}
+
+Duration Peer::get_retry_pace(Instant now) const {
+  return std::max(context_.get_retry_interval(now), remote_pace_.get_interval(now));
+}
+
+// The other links of a hub are few, and have to detect failures quickly.
+void Peer::update_retry_pace(Instant now) {
+  Liveness& liveness = session_->channel.get_liveness();
+  liveness.set_retry_pace(liveness.may_be_leaf_link() ? get_retry_pace(now) : 0s);
 }
 
 void Peer::record_neighbor_change() {

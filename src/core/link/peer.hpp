@@ -21,6 +21,14 @@ using PeerKey = PeerAddress;
 
 /// What the peers of one node share.
 struct PeerContext {
+  /// With fewer links, frequent probes of the leaves take under 1% of a router's CPU.
+  static constexpr std::size_t kMinHubLinkCount = 8;
+
+  /// Returns the value of PacketFields::retry_interval.
+  [[nodiscard]] Duration get_retry_interval(Instant now) const {
+    return link_count >= kMinHubLinkCount ? load_meter.get_interval(now) : 0s;
+  }
+
   LocalEndpoint local;
   Random& random;
   LinkListener& listener;
@@ -33,6 +41,9 @@ struct PeerContext {
   std::optional<std::map<PeerKey, std::optional<MacAddress>>> entry_changes;
   /// See LinkLayer::take_changed_neighbors. Unset until its first call.
   std::optional<std::set<PeerKey>> changed_neighbors;
+  LoadMeter load_meter;
+  /// The number of interfaces or of peers, whichever is higher.
+  std::size_t link_count = 0;
   /// See LinkLayer::set_gateway.
   bool is_gateway = false;
   Duration max_stall_time{};
@@ -60,6 +71,8 @@ class Peer {
   /// Reports a changed cost and recomputes the deadline, after a change to the channel or the interface.
   void refresh_state(Instant now);
   void update_deadline(Instant now);
+  /// Requires a session.
+  void update_retry_pace(Instant now);
   /// Requires a call of update_deadline.
   void end_damping() { damper_.release_peer(); }
   void set_defect(Instant now, LinkDefect defect, bool is_present);
@@ -75,7 +88,7 @@ class Peer {
   Channel& get_channel() { return session_->channel; }
   [[nodiscard]] const NeighborInfo& get_info() const { return session_->info; }
   [[nodiscard]] NeighborStatus get_status(Instant now) const;
-  /// Returns the peers whose session has the interface and MAC address of this session, including this one.
+  /// Returns the peers whose session has the interface and MAC address of this session.
   [[nodiscard]] auto list_peers_with_same_mac_address() const {
     const auto [first, last] =
         context_.neighbors_by_mac_address.equal_range({key_.first, session_->info.mac_address});
@@ -91,7 +104,7 @@ class Peer {
     /// The timestamp that came with `remote`, minus the local timestamp at its arrival.
     std::uint32_t timestamp_offset = 0;
 
-    void record_remote(Instant now, const HandshakeFields& handshake);
+    void record_remote(Instant arrived_at, const HandshakeFields& handshake);
     [[nodiscard]] std::uint64_t get_outbound_session_id() const;
     [[nodiscard]] std::uint64_t get_inbound_session_id() const;
   };
@@ -131,12 +144,12 @@ class Peer {
     bool is_closing = false;
   };
 
-  bool receive_hello(Instant now, const HandshakeFields& hello);
+  bool receive_hello(Instant now, Instant arrived_at, const HandshakeFields& hello);
   void receive_beacon(Instant now, const HandshakeFields& hello);
-  bool receive_challenge(Instant now, const PacketFields& fields);
+  bool receive_challenge(Instant now, Instant arrived_at, const PacketFields& fields);
   bool receive_channel_packet(Instant now, Instant arrived_at, const PacketFields& fields);
   /// Answers a packet that does not prove its freshness. Returns true if it is the first of the attempt.
-  bool challenge_sender(Instant now, const HandshakeFields& handshake);
+  bool challenge_sender(Instant now, Instant arrived_at, const HandshakeFields& handshake);
   /// Whether the attempt is unanswered, and the node has restarted with another address on the same slow
   /// link.
   [[nodiscard]] bool has_returned_elsewhere() const;
@@ -144,11 +157,13 @@ class Peer {
   Duration report_slow_round_trip(Instant now);
   /// Starts or extends the attempt, and schedules a challenge as early as the rate limit allows.
   void start_attempt(Instant now, Duration lifetime);
-  [[nodiscard]] bool is_fresh_echo(Instant now, std::uint64_t echoed_token) const;
-  void open_session(Instant now, const HandshakeFields& handshake);
+  [[nodiscard]] bool is_fresh_echo(Instant arrived_at, std::uint64_t echoed_token) const;
+  void open_session(Instant now, Instant arrived_at, const HandshakeFields& handshake);
   /// Checks the sessions that this neighbor had at another address before a reboot.
   void probe_former_sessions(Instant now);
   void close_session(Instant now, bool is_failure);
+  /// Does nothing unless the session has failed.
+  void close_failed_session(Instant now);
   void send_challenge(Instant now, std::vector<Packet>& packets);
   void send_channel_packets(Instant now, std::vector<Packet>& packets);
   [[nodiscard]] HandshakeFields make_handshake(Instant now, const Tokens& tokens) const;
@@ -156,6 +171,8 @@ class Peer {
   /// Returns the value of ChannelFields::stub_role.
   [[nodiscard]] StubRole get_advertised_stub_role() const;
   void update_stub_role();
+  /// Returns the least interval between retries that the backlog of either end calls for.
+  [[nodiscard]] Duration get_retry_pace(Instant now) const;
   void record_neighbor_change();
   [[nodiscard]] bool reports_defect(Instant now) const {
     return !defects_.empty() || now < defect_report_end_;
@@ -171,6 +188,7 @@ class Peer {
   std::unique_ptr<Session> session_;
   std::unique_ptr<Attempt> attempt_;
   FlapDamper damper_;
+  RemotePace remote_pace_;
   /// They outlast a session, so that a restarted neighbor learns of them with its first routes.
   std::vector<LinkDefect> defects_;
   /// Until then, this end repeats the defect report that the neighbor sent before its restart.

@@ -110,7 +110,7 @@ TEST_P(QueueToleranceTest, StationSurvivesABurstToAnotherStation) {
   EXPECT_EQ(segment.get_down_count(), 0);
 }
 
-TEST_P(QueueToleranceTest, CutOnASegmentWaitsOnlyAsLongAsItsQueueCanLast) {
+TEST_P(QueueToleranceTest, CutOnASegmentIsSuspectLongBeforeItIsDown) {
   Network segment(GetParam(), {.rate_kbit = 10'000}, 3);
   for (Host& host : segment.hosts) {
     host.config.max_stall_time = 9500ms;
@@ -119,7 +119,9 @@ TEST_P(QueueToleranceTest, CutOnASegmentWaitsOnlyAsLongAsItsQueueCanLast) {
   }
   segment.run_busy_for(20s);
   segment.set_loss(100);
-  segment.run_busy_for(2s);
+  segment.run_busy_for(1s);
+  EXPECT_EQ(segment.left.link->get_counters().suspicion_count, 2U);
+  segment.run_busy_for(9s);
   EXPECT_EQ(segment.left.down_count, 2);
 }
 

@@ -82,6 +82,54 @@ TEST_P(StubLinkTest, LeafWithASecondNeighborProbesFrequentlyInTheSameAdjacency) 
   EXPECT_EQ(network.get_down_count(), 0);
 }
 
+TEST_P(StubLinkTest, StalledHubGetsFewRetries) {
+  leaf.sent_packets.clear();
+  hub.stalled_until = network.now + 9s;
+  leaf.send_messages(Priority::kControl, 1, 50);
+  network.run_until(9s, [&] {
+    for (const PeerAddress& address : leaf.link->take_silent_neighbors())
+      leaf.link->report_stall(network.now, address, true);
+    return false;
+  });
+  EXPECT_LT(leaf.sent_packets.size(), 16U);
+  EXPECT_TRUE(network.wait_for_messages(hub, Priority::kControl, 1, 10ms));
+}
+
+TEST_P(StubLinkTest, LateHubSlowsTheRetriesOfItsLeavesUntilItHasCaughtUp) {
+  hub.stalled_until = network.now + 500ms;
+  leaf.send_messages(Priority::kControl, 1, 50);
+  network.run_for(600ms);
+  const auto count_retries = [&] {
+    leaf.sent_packets.clear();
+    leaf.conditions.loss_percent = 100;
+    leaf.send_messages(Priority::kControl, 1, 50);
+    network.run_for(500ms);
+    leaf.conditions.loss_percent = 0;
+    const auto count = std::ranges::count(leaf.sent_packets, hub.interface.link_local_address,
+                                          [](const auto& sent) { return sent.second.destination; });
+    network.run_for(30s);
+    return count - 1;
+  };
+  EXPECT_EQ(count_retries(), 0);
+  EXPECT_GE(count_retries(), 3);
+  EXPECT_EQ(hub.messages[Priority::kControl].size(), 3U);
+}
+
+TEST(HubTest, HellosOfManyInterfacesAreSentInBoundedPollsBeforeAnyIsRepeated) {
+  Network network(1);
+  LinkLayer& link = *network.left.link;
+  for (InterfaceIndex index = 100; index < 699; ++index)
+    link.set_interface(network.now, {index, {0xfe, 0x80, 1}});
+  std::vector<Packet> packets;
+  do {
+    const std::size_t initial_count = packets.size();
+    link.poll(network.now += 10ms, packets);
+    EXPECT_LE(packets.size() - initial_count, 64U);
+  } while (link.has_send_backlog());
+  EXPECT_EQ(packets.size(), 600U);
+  EXPECT_GT(link_detail::decode_packet(packets.front().payload)->retry_interval, 500ms);
+}
+
 TEST_P(StubLinkTest, GatewayDeclines) {
   leaf.link->set_gateway(true);
   EXPECT_GT(count_probes(leaf), 50);

@@ -4,7 +4,7 @@
 #include <fmt/format.h>
 
 #include <array>
-#include <cstdlib>
+#include <charconv>
 
 #include "os/file_descriptor.hpp"
 #include "os/files.hpp"
@@ -54,9 +54,8 @@ std::map<std::string, InterfaceCounters> read_interface_counters() {
     std::array<std::uint64_t, kFirstTransmitColumn + 2> columns{};
     const char* cursor = &table[colon + 1];
     for (std::uint64_t& counter : columns) {
-      char* end = nullptr;
-      counter = std::strtoull(cursor, &end, 10);
-      cursor = end;
+      while (*cursor == ' ') ++cursor;
+      cursor = std::from_chars(cursor, table.data() + table.size(), counter).ptr;
     }
     counters[table.substr(name_start, colon - name_start)] = {
         columns[0], columns[1], columns[kFirstTransmitColumn], columns[kFirstTransmitColumn + 1]};

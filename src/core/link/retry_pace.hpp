@@ -1,0 +1,63 @@
+// Receiver-driven pacing, as in RFC 4222: a hub that is late asks its peers for a longer retry interval.
+//
+// A retry cannot overtake the packet that waits in the hub's socket. It only adds to the hub's work.
+#pragma once
+
+#include <algorithm>
+
+#include "base/types.hpp"
+
+namespace vento::link_detail {
+
+inline constexpr Duration kMaxRetryPace = 2s;
+
+/// The hub's side: the interval follows its backlog, and falls by a quarter of the time that passes.
+class LoadMeter {
+ public:
+  /// A handshake is about to begin. It takes a router about 1 ms.
+  void record_link_start(Instant now) { set_interval(now, get_exact_interval(now) + 1ms); }
+  /// A packet or a timer has waited for `delay`.
+  void record_delay(Instant now, Duration delay) {
+    if (2 * delay >= kMinInterval) set_interval(now, std::max(get_exact_interval(now), 2 * delay));
+  }
+  /// Returns 0 without a backlog.
+  [[nodiscard]] Duration get_interval(Instant now) const {
+    return now + kDecayFactor * kMinInterval <= idle_at_ ? get_exact_interval(now) : 0s;
+  }
+
+ private:
+  static constexpr int kDecayFactor = 4;
+  static constexpr Duration kMinInterval = 100ms;
+
+  [[nodiscard]] Duration get_exact_interval(Instant now) const {
+    return (std::max(idle_at_, now) - now) / kDecayFactor;
+  }
+  void set_interval(Instant now, Duration interval) {
+    idle_at_ = now + kDecayFactor * std::min(interval, kMaxRetryPace);
+  }
+
+  Instant idle_at_ = Instant::min();
+};
+
+/// The peer's side. While the hub stays silent, its backlog has probably grown, and so does the interval.
+class RemotePace {
+ public:
+  /// `interval` is PacketFields::retry_interval of the hub's latest packet.
+  void record_packet(Instant now, Duration interval) {
+    heard_at_ = now;
+    interval_ = interval;
+  }
+  /// Returns 0 unless the hub has asked for an interval.
+  [[nodiscard]] Duration get_interval(Instant now) const {
+    if (interval_ == 0s || now >= heard_at_ + kLifetime) return {};
+    return std::min(std::max(interval_, now - heard_at_), kMaxRetryPace);
+  }
+
+ private:
+  static constexpr Duration kLifetime = 15s;
+
+  Instant heard_at_{};
+  Duration interval_{};
+};
+
+}  // namespace vento::link_detail
