@@ -32,9 +32,12 @@ sock_filter make_comparison(std::uint32_t value, std::uint8_t skip_count) {
   return {BPF_JMP | BPF_JEQ | BPF_K, 0, skip_count, value};
 }
 
-/// The filter compares the interface, and the last four bytes of the source MAC address.
+/// The filter compares the packet type, the interface, and the last four bytes of the source MAC address.
 void attach_sender_filter(const FileDescriptor& socket, const FrameSampler::SenderMap& senders) {
-  std::vector<sock_filter> instructions;
+  // The multicast frames of a layer 2 loop must not fill the buffer.
+  std::vector<sock_filter> instructions{make_word_load(SKF_AD_OFF + SKF_AD_PKTTYPE),
+                                        {BPF_JMP | BPF_JEQ | BPF_K, 1, 0, PACKET_HOST},
+                                        {BPF_RET | BPF_K, 0, 0, 0}};
   for (const auto& [peer, sender] : senders) {
     // The offset and the expected value of each word.
     std::vector<std::pair<int, std::uint32_t>> words{{SKF_AD_OFF + SKF_AD_IFINDEX, peer.first}};
@@ -94,7 +97,7 @@ std::set<std::pair<PeerAddress, TrafficKind>> FrameSampler::receive_samples() {
         0)
       break;
     const std::optional<TrafficKind> kind = classify_frame(ntohs(source.sll_protocol), headers);
-    if (!kind || source.sll_pkttype != PACKET_HOST) continue;
+    if (!kind) continue;
     for (const auto& [peer, sender] : senders_) {
       const MacAddress& mac_address = sender.mac_address;
       if (std::cmp_equal(peer.first, source.sll_ifindex) &&
