@@ -251,7 +251,7 @@ bool Daemon::try_poll_links() {
 void Daemon::poll_components() {
   poll_lan_name(read_clock());
   tunnel_guard_.poll(read_clock());
-  link_driver_.poll(read_clock());
+  link_driver_.poll(read_clock(), event_loop_.get_earliest_event_time());
   poll_probers();
   gateway_driver_.poll_firewall(read_clock());
   stall_prober_.receive_answers(read_clock());

@@ -52,8 +52,11 @@ bool FloodLimiter::poll(Instant input_time) {
     if (input_time >= meter.start_time + kFloodWindow) {
       // The sample is at most half a flood after the step.
       const bool is_small = meter.useless_count * 2 * int{kRecoveryStep} < kFloodPacketCount;
-      const bool has_ended = !meter.is_mostly_useless();
-      const std::uint32_t ratio = has_ended ? 1 : std::max(meter.ratio / (is_small ? kRecoveryStep : 1), 1U);
+      // A flood may only have paused.
+      const std::uint32_t step = !meter.is_mostly_useless() ? kRecoveryStep * kRecoveryStep
+                                 : is_small                 ? kRecoveryStep
+                                                            : 1;
+      const std::uint32_t ratio = std::max(meter.ratio / step, 1U);
       has_changed |= ratio != meter.ratio;
       sampled_class_count_ -= meter.ratio > 1 && ratio == 1 ? 1 : 0;
       meter = {.start_time = input_time, .ratio = ratio};

@@ -192,11 +192,11 @@ bool LinkDriver::has_echo_request(InterfaceIndex index, Instant time) {
   return interface->echo_request_time > time;
 }
 
-void LinkDriver::poll(Instant now) {
+void LinkDriver::poll(Instant now, Instant event_time) {
   if (now < get_next_deadline()) return;
   sample_at_ = now + std::clamp(kSampleIntervalPerInterface * static_cast<int>(active_interfaces_.size()),
                                 kSampleInterval, kMaxSampleInterval);
-  if (flood_limiter_.poll(std::min(now, unread_since_))) apply_sampling_ratios();
+  if (flood_limiter_.poll(std::min(event_time, unread_since_))) apply_sampling_ratios();
   report_echo_replies();
   try {
     const auto counters = read_interface_counters();

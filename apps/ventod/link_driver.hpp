@@ -41,8 +41,9 @@ class LinkDriver {
   /// Tests whether the firewall lets link packets through, on each interface that has no neighbor.
   void probe_firewall();
 
-  /// Reports the kernel's interface counters if that is due.
-  void poll(Instant now);
+  /// Reports the kernel's interface counters if that is due. The event loop has seen all packets that arrived
+  /// before `event_time`.
+  void poll(Instant now, Instant event_time);
   [[nodiscard]] Instant get_next_deadline() const { return active_interfaces_.empty() ? kNever : sample_at_; }
 
   /// Returns null unless the link layer uses the interface.
