@@ -74,6 +74,10 @@ double measure_overloaded_host(Network& network) {
 }
 
 double measure_cut(Network& network, bool is_busy) {
+  for (Host& host : network.hosts) {
+    host.config.max_stall_time = get_max_stall_time(300s);
+    network.restart_host(host);
+  }
   network.run_for(10s + network.draw_duration(10s));
   network.run_busy_for(is_busy ? 3s + network.draw_duration(1s) : 0s);
   network.set_loss(100);
