@@ -361,9 +361,9 @@ void Peer::send_challenge(Instant now, std::vector<Packet>& packets) {
   const Duration elapsed = now - attempt_->started_at;
   attempt_->challenged_at = now;
   attempt_->challenge_at =
-      now +
-      context_.random.add_jitter(std::max(
-          interface_->adjust_interval(now, get_challenge_interval(elapsed), elapsed), get_retry_pace(now)));
+      now + context_.random.add_jitter(
+                std::max(interface_->adjust_interval(now, get_challenge_interval(elapsed), elapsed),
+                         std::max(context_.get_retry_interval(now), remote_pace_.get_interval(now))));
 }
 
 void Peer::send_channel_packets(Instant now, std::vector<Packet>& packets) {
@@ -423,14 +423,11 @@ void Peer::update_stub_role() {
   record_neighbor_change();
 }
 
-Duration Peer::get_retry_pace(Instant now) const {
-  return std::max(context_.get_retry_interval(now), remote_pace_.get_interval(now));
-}
-
 // The other links of a hub are few, and have to detect failures quickly.
 void Peer::update_retry_pace(Instant now) {
   Liveness& liveness = session_->channel.get_liveness();
-  liveness.set_retry_pace(liveness.may_be_leaf_link() ? get_retry_pace(now) : 0s);
+  const Duration pace = std::max(context_.get_retry_interval(now), remote_pace_.get_session_interval(now));
+  liveness.set_retry_pace(liveness.may_be_leaf_link() ? pace : 0s);
 }
 
 void Peer::record_neighbor_change() {

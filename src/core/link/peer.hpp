@@ -171,8 +171,6 @@ class Peer {
   /// Returns the value of ChannelFields::stub_role.
   [[nodiscard]] StubRole get_advertised_stub_role() const;
   void update_stub_role();
-  /// Returns the least interval between retries that the backlog of either end calls for.
-  [[nodiscard]] Duration get_retry_pace(Instant now) const;
   void record_neighbor_change();
   [[nodiscard]] bool reports_defect(Instant now) const {
     return !defects_.empty() || now < defect_report_end_;

@@ -10,8 +10,10 @@
 namespace vento::link_detail {
 
 inline constexpr Duration kMaxRetryPace = 2s;
+/// An interval ends after this multiple of itself.
+inline constexpr int kPaceDecayFactor = 2;
 
-/// The hub's side: the interval follows its backlog, and falls by a quarter of the time that passes.
+/// The hub's side: the interval follows its backlog, and falls by half of the time that passes.
 class LoadMeter {
  public:
   /// A handshake is about to begin. It takes a router about 1 ms.
@@ -22,32 +24,38 @@ class LoadMeter {
   }
   /// Returns 0 without a backlog.
   [[nodiscard]] Duration get_interval(Instant now) const {
-    return now + kDecayFactor * kMinInterval <= idle_at_ ? get_exact_interval(now) : 0s;
+    return now + kPaceDecayFactor * kMinInterval <= idle_at_ ? get_exact_interval(now) : 0s;
   }
 
  private:
-  static constexpr int kDecayFactor = 4;
   static constexpr Duration kMinInterval = 100ms;
 
   [[nodiscard]] Duration get_exact_interval(Instant now) const {
-    return (std::max(idle_at_, now) - now) / kDecayFactor;
+    return (std::max(idle_at_, now) - now) / kPaceDecayFactor;
   }
   void set_interval(Instant now, Duration interval) {
-    idle_at_ = now + kDecayFactor * std::min(interval, kMaxRetryPace);
+    idle_at_ = now + kPaceDecayFactor * std::min(interval, kMaxRetryPace);
   }
 
   Instant idle_at_ = Instant::min();
 };
 
-/// The peer's side. While the hub stays silent, its backlog has probably grown, and so does the interval.
+/// The peer's side. While the hub leaves a handshake unanswered, its backlog has probably grown, and so does
+/// the interval.
 class RemotePace {
  public:
   /// `interval` is PacketFields::retry_interval of the hub's latest packet.
   void record_packet(Instant now, Duration interval) {
     heard_at_ = now;
-    interval_ = interval;
+    interval_ = std::min(interval, kMaxRetryPace);
   }
-  /// Returns 0 unless the hub has asked for an interval.
+  /// For a session, in which the hub may be silent because it is idle. Returns 0 once its backlog should be
+  /// over.
+  [[nodiscard]] Duration get_session_interval(Instant now) const {
+    return now < heard_at_ + kPaceDecayFactor * interval_ ? interval_ : 0s;
+  }
+  /// For hellos and challenges, which the hub would answer at once. Returns 0 unless it has asked for an
+  /// interval.
   [[nodiscard]] Duration get_interval(Instant now) const {
     if (interval_ == 0s || now >= heard_at_ + kLifetime) return {};
     return std::min(std::max(interval_, now - heard_at_), kMaxRetryPace);
