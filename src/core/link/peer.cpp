@@ -185,7 +185,7 @@ Duration Peer::report_slow_round_trip(Instant now) {
 }
 
 void Peer::start_attempt(Instant now, Duration lifetime) {
-  lifetime += 2 * report_slow_round_trip(now);
+  lifetime += 2 * report_slow_round_trip(now) + (remote_pace_.get_interval(now) > 0s ? kAttemptLifetime : 0s);
   if (!attempt_) {
     attempt_ = std::make_unique<Attempt>(Attempt{.tokens = {.local = context_.random.draw_id()},
                                                  .token_drawn_at = now,
@@ -310,9 +310,12 @@ bool Peer::has_returned_elsewhere() const {
 
 void Peer::close_failed_session(Instant now) {
   if (!session_ || !session_->channel.has_failed(now)) return;
-  // Behind a queue, the peer may have opened a session with the token of the attempt already.
+  // Behind a queue or a backlog, the peer may have opened a session with the token of the attempt already.
   const Liveness& liveness = session_->channel.get_liveness();
-  auto attempt = session_->channel.is_slow() || liveness.is_closed_remotely() ? std::move(attempt_) : nullptr;
+  auto attempt =
+      session_->channel.is_slow() || liveness.is_closed_remotely() || remote_pace_.get_interval(now) > 0s
+          ? std::move(attempt_)
+          : nullptr;
   // A stall is no fault of the link, which carries traffic until the withdrawn routes expire. A peer
   // that closed first has counted the failure.
   close_session(now, !liveness.is_kernel_answering() && !liveness.is_closed_remotely());

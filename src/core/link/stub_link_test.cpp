@@ -14,6 +14,7 @@ class StubLinkTest : public testing::TestWithParam<int> {
     network.can_hear = [this](const Host& sender, const Host& receiver) {
       return &sender == &hub || &receiver == &hub;
     };
+    network.should_drop = [](const Packet& packet) { return packet.interface_index != kInterface; };
     for (Host& host : network.hosts) {
       host.config.max_stall_time = 9500ms;
       network.restart_host(host);
@@ -113,6 +114,17 @@ TEST_P(StubLinkTest, LateHubSlowsTheRetriesOfItsLeavesUntilItHasCaughtUp) {
   EXPECT_EQ(count_retries(), 0);
   EXPECT_GE(count_retries(), 3);
   EXPECT_EQ(hub.messages[Priority::kControl].size(), 3U);
+}
+
+TEST_P(StubLinkTest, LeavesKeepTheirTokensForTheLateAnswerOfARestartedHub) {
+  network.restart_host(hub);
+  for (InterfaceIndex index = 100; index < 700; ++index)
+    hub.link->set_interface(network.now, {index, {0xfe, 0x80, 1}});
+  network.run_for(1ms);
+  hub.stalled_until = network.now + 1500ms;
+  network.run_for(15s);
+  EXPECT_EQ(hub.link->get_counters().neighbor_up_count, kLeafCount);
+  EXPECT_EQ(hub.link->get_neighbors().size(), kLeafCount);
 }
 
 TEST(HubTest, HellosOfManyInterfacesAreSentInBoundedPollsBeforeAnyIsRepeated) {

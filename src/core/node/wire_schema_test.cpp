@@ -33,7 +33,7 @@ TEST_F(WireSchemaTest, DeclaresEachFieldOfALinkPacket) {
   handshake.node_id = handshake.incarnation = handshake.token = handshake.echoed_token = 1;
   handshake.interface_generation = handshake.hello_index = handshake.timestamp = handshake.echoed_timestamp =
       1;
-  handshake.beacon_interval = 1s;
+  handshake.beacon_interval = fields.retry_interval = 1s;
   handshake.clock += 1s;
   auto& channel = fields.channel;
   channel.number = channel.largest_received = channel.missing_mask = 2;
