@@ -51,6 +51,8 @@ inline constexpr Duration kMaxQueueMargin = 1200ms;
 inline constexpr Duration kMinAnswerInterval = 100ms;
 /// Further answers to one nonce are signed, because a router with version 0.3.0 relays no tagged one.
 inline constexpr int kMaxTaggedAnswerCount = 4;
+/// Limits those signatures. An overloaded node gets repetitions from all its requesters.
+inline constexpr RateLimiter kRepeatedSignatureRate{100ms, 8};
 /// The searches of a confirmation are Query::is_confirmation before this attempt.
 inline constexpr int kConfirmationAttemptCount = 3;
 inline constexpr Duration kNegativeCacheLifetime = 250ms;

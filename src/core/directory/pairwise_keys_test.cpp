@@ -167,6 +167,22 @@ TEST_F(PairwiseKeysTest, SecondCopyOfASearchReplacesALostAnswer) {
   EXPECT_EQ(server.resolver.resolve_id(client.id).state, Resolution::State::kResolved);
 }
 
+TEST_F(PairwiseKeysTest, OnlyAFewRepeatedAnswersAreSigned) {
+  std::vector<DirectMessage> answers;
+  for (std::uint8_t key = 100; key < 150; ++key) {
+    const TestNode requester(key, key);
+    Query query = requester.endpoint.make_query(server.id, key, 0);
+    query.requester_key = requester.endpoint.signer.get_record().public_key;
+    for (; query.attempt <= kMaxTaggedAnswerCount; ++query.attempt) {
+      server.context.now = server.context.start_time + query.attempt * kLookupRetryInterval;
+      server.resolver.handle_query(query);
+    }
+    const Bytes& payload = server.endpoint.output.datagrams.back().payload;
+    answers.push_back(decode_message<DirectMessage>(payload).value_or(DirectMessage{}));
+  }
+  EXPECT_EQ(count_signatures(answers), 8);
+}
+
 TEST_F(PairwiseKeysTest, QueryOfAnEarlierVersionGetsASignatureAlthoughAKeyExists) {
   deliver_search();
   exchange_datagrams(server, client);

@@ -147,7 +147,8 @@ void Resolver::handle_query(const Query& query) {
   }
   DirectMessage message{.echoed_timestamp = query.timestamp,
                         .is_tentative = context_.now < endpoint_.tentative_end};
-  if (entry != nullptr && answer_count < kMaxTaggedAnswerCount &&
+  if (entry != nullptr &&
+      (answer_count < kMaxTaggedAnswerCount || !signature_limiter_.take_token(context_.now)) &&
       (query.requester_key ? keys.add_key(query.requester, *query.requester_key, query.ticket)
                            : query.has_pairwise_key && keys.has_key(query.requester))) {
     message.tagged_answer = keys.tag_record(
@@ -217,10 +218,15 @@ Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt
   return query;
 }
 
-void Resolver::repeat_answer(StableId id, DirectMessage& message) const {
+void Resolver::repeat_answer(StableId id, DirectMessage& message) {
   const Entry& entry = entries_.at(id);
   if (entry.answered_attempt == 0 || context_.now >= entry.answer_time + kLookupTimeout) return;
-  message.answer = endpoint_.signer.sign_answer(context_.now, entry.answered_nonce);
+  if (endpoint_.keys.has_key(id) && !signature_limiter_.take_token(context_.now)) {
+    message.tagged_answer =
+        endpoint_.keys.tag_record(id, endpoint_.signer.make_answer(context_.now, entry.answered_nonce), true);
+  } else {
+    message.answer = endpoint_.signer.sign_answer(context_.now, entry.answered_nonce);
+  }
   message.is_tentative = context_.now < endpoint_.tentative_end;
 }
 

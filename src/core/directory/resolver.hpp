@@ -43,7 +43,7 @@ class Resolver {
   /// Answers `query`, whose target is this node.
   void handle_query(const Query& query);
   /// Adds the answer to the latest query of the correspondent `id` to `message`, if that was a recent retry.
-  void repeat_answer(StableId id, DirectMessage& message) const;
+  void repeat_answer(StableId id, DirectMessage& message);
   /// Sets the answer, update and query of `message` from the short forms that a pairwise key verifies.
   void expand_tagged_fields(DirectMessage& message, Transport transport);
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false);
@@ -231,6 +231,7 @@ class Resolver {
   /// The least time between two searches for one owner.
   Duration search_interval_{};
   RateLimiter confirmation_limiter_ = kFinalConfirmRate;
+  RateLimiter signature_limiter_ = kRepeatedSignatureRate;
   RateLimiter error_limiter_ = kErrorRate;
   /// For the clients with over kMaxOrdinaryLookupCount unresolved addresses.
   RateLimiter overload_error_limiter_ = kErrorRate;
