@@ -131,7 +131,7 @@ void SessionDriver::adopt_routes(Instant now, const std::vector<IpRoute>& routes
 void SessionDriver::adopt_leases(const std::vector<IpRoute>& routes) {
   const std::set<IpAddress> addresses =
       list_ipv4_addresses(netlink_client_, find_device(netlink_client_, kTunnelDeviceName));
-  // Version 0.2.0 writes no record of the lease.
+  // Another program may have removed the record of the lease.
   std::uint32_t address = addresses.size() == 1 ? parse_lease_address(addresses.begin()->address) : 0;
   std::uint32_t former_address = 0;
   for (const IpRoute& route : routes) {

@@ -13,7 +13,6 @@ from edge_traffic import (
     Uplink,
     get_states,
     repeat_in_background,
-    send_advertisement,
     start_announcing,
 )
 from known_issues import expect_known_issue, mark_known_issue
@@ -44,15 +43,6 @@ def add_advertised_uplink(gateway):
     gateway.run_command("ip route add default via fe80::1 dev wan1 proto ra")
     assert gateway.reload_daemon('announce = "::/0"') is None
     return uplink
-
-
-def test_upgrade_keeps_an_advertised_uplink_open(pair):
-    gateway, client = pair
-    uplink = add_advertised_uplink(gateway)
-    flow = UdpFlow(client, SERVER)
-    wait_until(lambda: send_advertisement(uplink.upstream, "wan1") or flow.query_source())
-    upgrade_gateway(gateway)
-    assert all(flow.query_source(5) for _ in range(20))
 
 
 def test_restart_does_not_open_an_uplink_that_awaits_its_advertisement(pair):

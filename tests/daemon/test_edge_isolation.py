@@ -146,6 +146,7 @@ def test_one_client_cannot_fill_the_tracking_table_of_a_gateway(network, chain):
         sender = open_socket(flooder, SERVER)
         for port in range(10000, 15000):
             sender.sendto(b"x", (SERVER, port))
+        first_flow.query_source()
         # The gateway checks its table twice a second.
         time.sleep(0.05)
     assert read_tracking_value(gateway, "count") < 0.9 * max_count

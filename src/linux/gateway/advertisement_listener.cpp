@@ -3,7 +3,6 @@
 #include <netinet/icmp6.h>
 
 #include "address/announcement.hpp"
-#include "gateway/edge_routes.hpp"
 #include "os/clock.hpp"
 
 namespace vento {
@@ -62,7 +61,6 @@ AdvertisementListener::AdvertisementListener(EventLoop& event_loop)
                        [this](const Datagram& datagram) { record_answer(datagram); }) {}
 
 void AdvertisementListener::adopt_routes(Instant now, const std::vector<IpRoute>& routes) {
-  were_uplinks_open_ = is_unrecorded_default_gateway(routes);
   for (IpRoute route : routes) {
     route.flags = 0;
     if (route.table == kSitePrefixTable)
@@ -74,7 +72,6 @@ void AdvertisementListener::adopt_routes(Instant now, const std::vector<IpRoute>
 
 void AdvertisementListener::set_interfaces(const SubnetMap& uplinks, InterfaceIndex lan_index,
                                            bool are_uplinks_known) {
-  are_uplinks_known |= std::exchange(were_uplinks_open_, false);
   if (std::exchange(lan_index_, lan_index) != lan_index && lan_index != 0) solicitations_[lan_index] = {};
   for (const auto& [index, subnets] : uplinks) {
     Solicitation& solicitation = solicitations_[index];

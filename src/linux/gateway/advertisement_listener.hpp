@@ -83,8 +83,6 @@ class AdvertisementListener {
   std::map<InterfaceIndex, Solicitation> solicitations_;
   EntryMap site_prefixes_;
   EntryMap lan_routers_;
-  /// The previous daemon was a default gateway that never awaited an advertisement, as 0.2.0.
-  bool were_uplinks_open_ = false;
   bool has_changed_ = false;
 };
 

@@ -4,7 +4,6 @@
 // that have no mark. The firewall gives those a mark for the time of their route lookup.
 //
 // The rules only select tables, so they have no effect once the routes of kGatewayRouteProtocol are removed.
-// A daemon of 0.2.0, which sets no mark, does that.
 #pragma once
 
 #include "gateway/edge_policy.hpp"

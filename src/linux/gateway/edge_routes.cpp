@@ -1,6 +1,5 @@
 #include "gateway/edge_routes.hpp"
 
-#include "gateway/edge_firewall.hpp"
 #include "gateway/gateway_route_table.hpp"
 
 namespace vento {
@@ -120,16 +119,6 @@ std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes)
       prefixes.insert(route.prefix);
   }
   return prefixes;
-}
-
-bool is_unrecorded_default_gateway(const std::vector<IpRoute>& routes) {
-  bool has_probe_route = false;
-  for (const IpRoute& route : routes) {
-    if (route.table == kFixedPrefixTable && route.prefix == kDefaultPrefix) return false;
-    has_probe_route |= kStableSpace.contains(route.prefix) &&
-                       route.prefix == get_probe_source(false, make_prefix(route.prefix.address, 64));
-  }
-  return has_probe_route;
 }
 
 void append_translation_records(const std::vector<GatewayPrefix>& prefixes, const Ipv6Address& locator,

@@ -27,9 +27,6 @@ void append_transit_routes(const std::vector<IpRoute>& fixed_prefix_routes, cons
                            std::vector<IpRoute>& routes);
 /// Returns the prefixes that the daemon which installed `routes` announced.
 std::set<Ipv6Prefix> list_announced_prefixes(const std::vector<IpRoute>& routes);
-/// Returns whether `routes` are those of a default gateway that records neither its announcement nor its
-/// withdrawal, as 0.2.0.
-bool is_unrecorded_default_gateway(const std::vector<IpRoute>& routes);
 /// Appends the routes that store `prefixes` and `locator` of the EdgePolicy for the next daemon.
 void append_translation_records(const std::vector<GatewayPrefix>& prefixes, const Ipv6Address& locator,
                                 std::vector<IpRoute>& routes);

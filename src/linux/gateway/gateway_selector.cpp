@@ -199,8 +199,8 @@ void GatewaySelector::handle_failure(Instant now, const Input& input) {
   const bool is_retained = now < failure_time_ + kRouteRetentionTime;
   if (is_retained && !is_routed_without_session(input)) return;
   // Yielding ends one of two sessions. An offer and its default route expire and return separately, so only
-  // the route itself proves that there are no sessions. Version 0.1.0 announces the ID 0.
-  if (is_retained && former_gateway_.id != 0 && !input.needs_locator && input.routed_gateway != 0U) return;
+  // the route itself proves that there are no sessions.
+  if (is_retained && former_gateway_.id != 0 && !input.needs_locator) return;
   if (former_gateway_.failure_time != kNever) former_gateway_ = {};
   is_bypassed_ = is_retained && is_confirmed() && former_gateway_.id == 0;
   if (!is_bypassed_) end_session(now);

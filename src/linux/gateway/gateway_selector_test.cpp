@@ -354,13 +354,11 @@ TEST_F(FormerGatewayTest, DefaultRouteWithoutItsOfferEndsNoSession) {
 }
 
 TEST_F(FormerGatewayTest, YieldsToARouteThatStatesThatItHasNoSessions) {
-  for (const GatewayId id : {0, 3}) {
-    start_outage(true);
-    input.routed_gateway = id;
-    input.needs_locator = id != 0;
-    run_for(kSelectorPollInterval);
-    EXPECT_TRUE(selector.is_bypassed());
-  }
+  start_outage(true);
+  input.routed_gateway = 3;
+  input.needs_locator = true;
+  run_for(kSelectorPollInterval);
+  EXPECT_TRUE(selector.is_bypassed());
 }
 
 TEST_F(GatewaySelectorTest, OnlyAnAcceptanceReturnsToABypassedGateway) {

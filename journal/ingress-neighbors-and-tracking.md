@@ -1,0 +1,38 @@
+# One prerouting rule for authentication and connection tracking
+
+## Problems
+
+- A host without the key routed packets from a mesh address to any router on its link, and a gateway masqueraded them. It could also send into a gateway's tunnel.
+- A full connection tracking table dropped hellos, lookups and transit packets. A relay with a stateful firewall tracked every tunnel flow.
+- Every destination behind the tunnel took a neighbor entry, since its routes had no next hop.
+
+## Hosts without the key
+
+| Option | Result |
+|---|---|
+| Gateways accept only the sources of their sessions | The host forges one of those, and still uses the mesh |
+| A MAC on each user packet | No kernel path |
+| The first router checks the interface and the source MAC address | Chosen. The neighbor cache already has the authenticated addresses, and a restart inherits them |
+
+The set has interface names, because nft(8) cannot load a saved index. An address stays for as long as its neighbor entry, 15 min after the adjacency.
+
+## Connection tracking
+
+The same rule exempts the packet. `fib` cannot apply the transit rules, which depend on the input interface, so transit packets to external prefixes are recognized from a list of
+prefixes. An error about an untracked packet cannot be `related`. Two tests required that, and now require that it is not `invalid`; `doctor` finds a firewall that depends on it.
+
+| Limit for one client (reasoned) | Result |
+|---|---|
+| `ct count` | It walks the client's list at each new connection, needs another module, and forgets its counts when the table is replaced |
+| A rate limit | Bounds nothing, since entries last for days |
+| A dump of the table | Blocks the event loop for up to 262,144 entries |
+| A dump of the first 512 entries, only above half of the limit | Chosen. The hash order makes them a uniform sample |
+| Evicting sampled entries | Would deplete the sampled buckets, and hide the client |
+
+A LAN host opened 290,000 IPv4 flows through a gateway with 262,144 entries. The count peaked at 159,630, and another home got new connections in both IP versions. A limited
+client recovers only as its entries expire.
+
+## Neighbor table
+
+A shared next hop gives all tunnel routes one entry. Resolutions on a real link are bounded by a set of 256 destinations. A scan of 600 addresses left 528 entries, twice what
+was expected: each solicitation takes one for its multicast group.
