@@ -176,10 +176,7 @@ void Gossip::handle_summary(NeighborId neighbor, NodeSummary summary) {
   if (find_offer(neighbor)) return;
   const NodeSummary& other = groups_.get_summaries().at(neighbor);
   const bool can_wait = other.is_leaf && other.network.id != 0 && other.network.id == summary_.network.id;
-  const bool had_offer = std::exchange(state.has_offer, false);
-  if (postpones_summary(neighbor)) {
-    request_summary(neighbor, state, Urgency::kDeferred);
-  } else if (had_offer || (has_new_needs && state.summary_urgency))
+  if (std::exchange(state.has_offer, false) || (has_new_needs && state.summary_urgency))
     request_summary(neighbor, state, can_wait ? Urgency::kDeferred : Urgency::kImmediate);
 }
 
@@ -187,13 +184,6 @@ std::optional<GroupId> Gossip::find_offer(NeighborId neighbor) const {
   const JoinBacklog& backlog = groups_.get_join_backlog();
   if (!backlog.makes_offers()) return std::nullopt;
   return groups_.get_summaries().contains(neighbor) ? backlog.find_offer(neighbor) : 0;
-}
-
-// A leaf with an offer already has a summary that lists its group.
-bool Gossip::postpones_summary(NeighborId neighbor) const {
-  const auto other = groups_.get_summaries().find(neighbor);
-  return groups_.get_join_backlog().makes_offers() && other != groups_.get_summaries().end() &&
-         other->second.is_leaf && neighbors_.at(neighbor).has_had_offer;
 }
 
 NodeSummary Gossip::make_summary(NeighborId neighbor) const {
@@ -236,12 +226,10 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   if (!standby_.is_active(neighbor)) return message.standby ? encode_message(message) : Bytes();
   NeighborState& state = neighbors_.at(neighbor);
   message.former_memberships = std::exchange(state.former_memberships, std::nullopt);
-  if (state.summary_urgency == Urgency::kImmediate ||
-      (state.summary_urgency && !postpones_summary(neighbor))) {
-    state.summary_urgency.reset();
+  // A neighbor drops the routes of a group that no summary has listed, so any pending one goes first.
+  if (std::exchange(state.summary_urgency, std::nullopt)) {
     message.summary = make_summary(neighbor);
     state.has_offer = find_offer(neighbor).has_value();
-    state.has_had_offer |= find_offer(neighbor).value_or(0) != 0;
   }
   message.hints = hints_.take_hints(neighbor);
   message.permits = groups_.get_permits().take_batch(neighbor);

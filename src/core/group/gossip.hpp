@@ -62,7 +62,6 @@ class Gossip {
     std::optional<Urgency> summary_urgency = Urgency::kImmediate;
     /// The last summary had the group of find_offer as the only joinable one.
     bool has_offer = false;
-    bool has_had_offer = false;
     bool needs_clock = false;
     int partial_message_count = 0;
     Instant last_send_time{};
@@ -85,7 +84,6 @@ class Gossip {
   /// Returns the group that JoinBacklog offers to `neighbor`, which may be a leaf while its summary is
   /// unknown.
   [[nodiscard]] std::optional<GroupId> find_offer(NeighborId neighbor) const;
-  [[nodiscard]] bool postpones_summary(NeighborId neighbor) const;
   [[nodiscard]] NodeSummary make_summary(NeighborId neighbor) const;
   void request_summary(NeighborId neighbor, NeighborState& state, Urgency urgency);
   /// Replaces `summary_`, and tells the neighbors.
