@@ -34,7 +34,11 @@ Ancestry GroupHierarchy::get_ancestry(HolderId holder) const {
     if (binding == nullptr || context_.has_reached(binding->deadline) ||
         !is_usable(*binding, group != nullptr ? group->level : 0))
       return ancestry;
-    if (binding->is_root() && group != nullptr) {
+    const Membership* parent = find_parent(*binding, group != nullptr ? group->level : 0);
+    // A root that is getting a parent keeps its prefix, so it stays the root until that parent is ready.
+    const bool awaits_parent = group != nullptr && parent != nullptr && !parent->is_ready &&
+                               !parent->is_failed() && group->view.holder.is_adding_level(group->level);
+    if ((binding->is_root() && group != nullptr) || awaits_parent) {
       const GroupView& view = group->view;
       ancestry.network = {view.rank_limit != 0 ? std::min(view.node_count, view.rank_limit) : view.node_count,
                           binding->network_id};
@@ -42,7 +46,7 @@ Ancestry GroupHierarchy::get_ancestry(HolderId holder) const {
       if (!is_waiting_for_hub_) ancestry.network.node_count = std::max(ancestry.network.node_count, 1U);
       return ancestry;
     }
-    group = find_parent(*binding, group != nullptr ? group->level : 0);
+    group = parent;
     if (group == nullptr || group->is_failed() || !group->is_ready) {
       ancestry.failed_group = group;
       return ancestry;

@@ -99,7 +99,10 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
     group->removed_root = binding;
   }
   attach_parents(group->view.holder, group->level, MemberRole::kIdentity);
-  const bool has_same_leases = group->view.has_same_leases(previous);
+  const bool is_deferrable = group->view.has_same_leases(previous) ||
+                             (group->view.holder.is_adding_level(group->level) && previous.holder.is_root() &&
+                              previous.holder.bindings.size() == 1 &&
+                              previous.holder.bindings.front().deadline > context_.now + kMinUnfloodedLease);
   for (const auto& [neighbor, peer] : group->routes.get_peers()) {
     // On a shared segment, a flood grows with the pairs of nodes. A neighbor whose path to the coordinator
     // avoids this node gets a renewal along that path, and from here only together with another message.
@@ -108,7 +111,7 @@ void GroupSet::accept_view(GroupView view, NeighborId source) {
                           std::ranges::find(anchors, neighbor, &Route::next_hop) != anchors.end() &&
                           group->view.is_routine_renewal(previous, context_.now + kMinUnfloodedLease);
     if (neighbor == source || can_wait) continue;
-    if (has_same_leases && group->routes.is_stub(neighbor)) {
+    if (is_deferrable && group->routes.is_stub(neighbor)) {
       defer_transmission(context_, links_, neighbor);
     } else {
       links_.request_transmission(neighbor);

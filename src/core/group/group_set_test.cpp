@@ -167,6 +167,22 @@ TEST_F(GroupSetTest, JoinsTheNewRootOfANeighborBeforeItsViewArrives) {
   EXPECT_EQ(groups.find_group(8), nullptr);
 }
 
+TEST_F(GroupSetTest, ARootStaysTheRootUntilItsNewParentIsReadyOrHasFailed) {
+  GroupView view = add_working_group(kGroup, 1, {}).view;
+  ++view.version.second;
+  const GroupId root = derive_group_id(kNetwork, 2);
+  view.holder.bindings.front().is_sealed = true;
+  view.holder.bindings.front().state = BindingState::kDraining;
+  view.holder.add_binding(
+      {.parent = root, .network_id = kNetwork, .grant = root, .deadline = context.now + kLease});
+  groups.accept_view(view, 0);
+  groups.poll();
+  EXPECT_EQ(groups.get_ancestry(context.self).network.id, kNetwork);
+  context.now += kFailureDelay;
+  groups.poll();
+  EXPECT_EQ(groups.get_ancestry(context.self).failed_group, groups.find_group(root));
+}
+
 TEST_F(GroupSetTest, GroupDoesNotFailWhileAWorkingPeerIsSendingItsRoutes) {
   const Membership& group = *groups.attach_group(8, 1);
   for (const bool has_peer_failed : {false, true}) {

@@ -12,6 +12,11 @@ bool HolderState::is_root() const {
   return active != nullptr && active->is_root();
 }
 
+bool HolderState::is_adding_level(int level) const {
+  return bindings.size() == 2 && bindings.back().is_sealed && level < kTopLevel &&
+         bindings.front().parent == derive_group_id(bindings.back().network_id, level + 1);
+}
+
 void HolderState::add_binding(const Binding& binding) {
   bindings.insert(std::ranges::lower_bound(bindings, binding.state, {}, &Binding::state), binding);
 }

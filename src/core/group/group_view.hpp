@@ -58,6 +58,8 @@ struct HolderState {
   [[nodiscard]] const Binding* find_binding(BindingState state) const;
   /// Returns whether the active binding is a root binding.
   [[nodiscard]] bool is_root() const;
+  /// Returns whether the holder is a root of `level` that has just got a parent, which changes no locator.
+  [[nodiscard]] bool is_adding_level(int level) const;
   void add_binding(const Binding& binding);
   /// Gives every binding in the state `from` the state `to`.
   void change_state(BindingState from, BindingState to);

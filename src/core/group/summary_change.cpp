@@ -36,7 +36,9 @@ Urgency SummaryChange::get_urgency(const NodeSummary& neighbor, std::optional<Gr
   // The leaves of a hub with a backlog have left the election to it.
   if (has_new_boot_state_ && !(neighbor.is_leaf && current_.has_join_backlog)) return Urgency::kImmediate;
   // A member of a root attaches to a new root above it once a neighbor has.
-  if (has_new_network_ || (has_new_upper_group_ && !current_.is_leaf)) return Urgency::kImmediate;
+  const bool is_stub =
+      neighbor.export_filter == ExportFilter::kNone && neighbor.network.id == current_.network.id;
+  if (has_new_network_ || (has_new_upper_group_ && !current_.is_leaf && !is_stub)) return Urgency::kImmediate;
   if (neighbor.network.id == 0 || neighbor.network.id != current_.network.id) {
     const bool can_wait =
         current_.is_leaf ? neighbor.has_join_backlog : neighbor.is_leaf && !has_changed_joinable_group_;

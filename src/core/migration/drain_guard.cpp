@@ -23,7 +23,7 @@ bool DrainGuard::poll_switch_wave() {
   wave_ = waves_.start_wave({.group = holder_.id,
                              .kind = WaveKind::kSwitch,
                              .required_group = holder_.state.find_binding(BindingState::kActive)->parent,
-                             .skips_stubs = is_adding_level()});
+                             .skips_stubs = holder_.state.is_adding_level(holder_.level)});
   return false;
 }
 
@@ -50,12 +50,6 @@ bool DrainGuard::has_old_fault_age(Duration age) const {
     return binding.state == BindingState::kDraining && parent != nullptr &&
            groups_.has_fault_age(*parent, age);
   });
-}
-
-bool DrainGuard::is_adding_level() const {
-  const std::vector<Binding>& bindings = holder_.state.bindings;
-  return bindings.size() == 2 && bindings.back().is_sealed &&
-         bindings.front().parent == derive_group_id(bindings.back().network_id, holder_.level + 1);
 }
 
 bool DrainGuard::can_wait() const {

@@ -46,8 +46,6 @@ class DrainGuard {
   [[nodiscard]] bool has_established_member() const { return has_established_member_; }
 
  private:
-  /// Returns whether the holder is a root that has got a parent, which changes no locator.
-  [[nodiscard]] bool is_adding_level() const;
   [[nodiscard]] bool can_wait() const;
 
   Context& context_;
