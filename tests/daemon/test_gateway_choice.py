@@ -17,17 +17,21 @@ def get_internet_result(router):
     return {row["result"] for row in router.get_report("doctor") if row["check"] == "internet"}
 
 
-@pytest.fixture
-def town(network):
-    """A home with a session at the nearer of two gateways without a health check."""
+def start_town(network, far_settings):
+    """Returns a home with a session at the nearer of two gateways, which has no health check."""
     near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(near, UNCHECKED_GATEWAY)
     host = add_home(network, router)
     near_uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS])
     wait_until(lambda: get_gateways(router) == {get_stable_address(near)})
-    start_announcing(far, UNCHECKED_GATEWAY)
+    start_announcing(far, far_settings)
     return router, host, near_uplink, far_uplink
+
+
+@pytest.fixture
+def town(network):
+    return start_town(network, UNCHECKED_GATEWAY)
 
 
 def cut_line(uplink, verdict="drop"):
@@ -98,10 +102,10 @@ def list_choices(router):
     }
 
 
-def test_new_connections_move_to_a_faster_gateway_and_established_ones_stay(town):
-    router, host, near_uplink, far_uplink = town
+def test_new_connections_move_to_a_faster_gateway_and_established_ones_stay(network):
+    far_settings = f'{CHECKED_GATEWAY}interface-rate = "wan2=1000000"'
+    router, host, near_uplink, far_uplink = start_town(network, far_settings)
     start_announcing(near_uplink.router, f'{UNCHECKED_GATEWAY}\ninterface-rate = "wan1=10000"')
-    start_announcing(far_uplink.router, f'{CHECKED_GATEWAY}interface-rate = "wan2=1000000"')
     assert list_choices(router) == {(get_stable_address(near_uplink.router), "nearest")}
     downloads = start_downloads(host)
     wait_until(lambda: list_choices(router) == {(get_stable_address(far_uplink.router), "better_rate")}, 90)
