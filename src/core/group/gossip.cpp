@@ -242,6 +242,11 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
     is_flushed = collect_updates(neighbor, message.updates);
   state.partial_message_count = is_flushed ? 0 : state.partial_message_count + 1;
   if (is_flushed) message.waves = waves_.take_batch(neighbor);
+  // The neighbor answers such a wave only once it has the route to the holder.
+  for (const WaveRequest& request : message.waves.requests) {
+    if (Membership* group = request.holder != 0 ? groups_.find_group(request.required_group) : nullptr)
+      group->routes.release_children(neighbor);
+  }
 
   if (!std::exchange(state.needs_clock, false) && !message.standby && !message.summary &&
       message.views.empty() && message.updates.empty() && message.waves.requests.empty() &&
@@ -257,7 +262,8 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
   return !groups_.is_synchronizing() &&
          groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(groups_.list_shared_groups(neighbor), [&](Membership* group) {
-           return group->routes.collect_updates(neighbor, updates, size);
+           // The waves of a new root reach a leaf before it has attached, so they could not release these.
+           return group->routes.collect_updates(neighbor, updates, size, group->level == 1);
          });
 }
 

@@ -34,7 +34,9 @@ Urgency SummaryChange::get_urgency(const NodeSummary& neighbor, std::optional<Gr
   if (offer) return *offer != 0 && has_new_network_ ? Urgency::kImmediate : Urgency::kNone;
   if (has_common_change_ || std::ranges::any_of(changed_groups_, is_shared)) return Urgency::kImmediate;
   // The leaves of a hub with a backlog have left the election to it.
-  if (has_new_boot_state_ && !(neighbor.is_leaf && current_.has_join_backlog)) return Urgency::kImmediate;
+  const bool has_left_election =
+      (neighbor.is_leaf && current_.has_join_backlog) || (current_.is_leaf && neighbor.has_join_backlog);
+  if (has_new_boot_state_ && !has_left_election) return Urgency::kImmediate;
   // A member of a root attaches to a new root above it once a neighbor has.
   const bool is_stub =
       neighbor.export_filter == ExportFilter::kNone && neighbor.network.id == current_.network.id;

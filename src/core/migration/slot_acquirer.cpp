@@ -34,9 +34,10 @@ void SlotAcquirer::poll(std::uint32_t node_count, const std::function<NetworkRan
   const Duration transit_time =
       std::min(kRequestRoundTrips * relay_.estimate_round_trip(path_, request_.group), 2 * kRequestTimeout) +
       kSaturatedLinkRoundTrips * relay_.get_saturated_round_trip();
-  // A hub with a backlog has the request, and a copy or a withdrawal would only delay its answer.
+  // A late hub probably has the request, and a copy or a withdrawal would only delay its answer.
   const bool is_queued = groups_.is_waiting_for_hub();
-  const Duration queue_time = is_queued && request_.replaced_grant == 0 ? kRequestTimeout : Duration{};
+  const Duration queue_time =
+      is_queued && request_.replaced_grant == 0 ? std::min(transit_time, kRequestTimeout) : Duration{};
   if (!relay_.can_send(path_)) {
     withdraw_request();
     next_request_ = context_.now + kRetryInterval / 4;

@@ -58,9 +58,9 @@ bool FounderElection::poll_election() {
   const Incarnation own_rank = context_.self >> 1 | Incarnation{neighbor_count <= 1} << 63;
   Incarnation founder = boot_.founder_rank != 0 ? std::min(boot_.founder_rank, own_rank) : own_rank;
   const auto networks = groups_.get_global_routes().list_routes(DestinationKind::kNetwork);
-  // The hub would only get its own state back.
-  const BootState adjacent =
-      groups_.is_waiting_for_hub() ? BootState{} : groups_.get_summary_index().get_boot_state();
+  BootState adjacent = groups_.get_summary_index().get_boot_state();
+  // The hub would get its own silence back, and late.
+  if (groups_.is_waiting_for_hub()) adjacent.silence_proximity = 0;
   if (adjacent.founder_rank != 0) founder = std::min(founder, adjacent.founder_rank);
   const int silence_proximity =
       std::max(links_.has_silent_interface() ? kSilenceRadius : 0, adjacent.silence_proximity - 1);

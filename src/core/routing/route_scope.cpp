@@ -578,13 +578,15 @@ void RouteScope::remove_entry(Destination destination) {
   }
 }
 
-bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size) {
+bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size,
+                                 bool may_delay_children) {
   constexpr std::size_t kRouteOverhead = 22;
   const auto found = peers_.find(neighbor);
   if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
-  peer.awaits_children = (peer.awaits_children || !peer.is_complete) && context_.has_join_backlog &&
-                         forwards_group_here(neighbor, peer) && peer.dirty.size() <= kMaxDestinationsPerScope;
+  peer.awaits_children = may_delay_children && (peer.awaits_children || !peer.is_complete) &&
+                         context_.has_join_backlog && forwards_group_here(neighbor, peer) &&
+                         peer.dirty.size() <= kMaxDestinationsPerScope;
   // The children sort first, and are sent last.
   const auto is_flushed = [&] {
     return peer.dirty.empty() ||

@@ -180,6 +180,10 @@ class RouteScope {
   void select_all_routes();
   /// Returns whether `neighbor` was a peer.
   bool remove_peer(NeighborId neighbor);
+  /// Ends Peer::awaits_children, so that the next message to `neighbor` has the routes to the children.
+  void release_children(NeighborId neighbor) {
+    if (const auto peer = peers_.find(neighbor); peer != peers_.end()) peer->second.awaits_children = false;
+  }
   /// Has no effect unless `neighbor` is a peer.
   void set_export_filter(NeighborId neighbor, ExportFilter filter);
   /// Reads the cost and the suspicion of the link to `neighbor`.
@@ -211,7 +215,8 @@ class RouteScope {
   /// its earlier cost. Sends the queries as needed.
   bool confirm_route(Destination destination);
   /// Appends pending updates and adds their size to `size`. Returns false if some did not fit.
-  bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size);
+  bool collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& updates, std::size_t& size,
+                       bool may_delay_children = false);
   void poll();
   /// Returns the positions of the children whose next hop, holder or suspicion has changed since the last
   /// call.
