@@ -17,6 +17,11 @@ class FairQueue {
     Value value;
   };
 
+  FairQueue() = default;
+  /// The positions of a copy would point into the original.
+  FairQueue(FairQueue&&) noexcept = default;
+  FairQueue& operator=(FairQueue&&) noexcept = default;
+
   /// Adds `value`, unless `key` is queued. Returns the queued value. A lower `rank` is served first.
   Value& try_push(const Client& client, const Key& key, Value value = {}, int rank = 0) {
     const auto [position, is_new] = positions_.try_emplace(key);

@@ -24,6 +24,7 @@ bool Resolver::adopt_route(StableId id, const Ipv6Address& locator) {
     install_route(id, *entry);
     return true;
   }
+  unresolved_ids_.erase(id);
   entry->locator = locator;
   entry->route_expiry = context_.now + kTunnelRouteLifetime;
   entry->expiry = context_.now + kCorrespondentLifetime;
