@@ -77,7 +77,7 @@ class LinkLayer {
   /// the kernel of each.
   std::vector<PeerAddress> take_silent_neighbors();
   /// Reports whether the kernel of a silent neighbor answers and has a daemon. If so, the link does not
-  /// become suspect and the adjacency stays up, for a few more probes.
+  /// become suspect, and retries back off.
   void report_stall(Instant now, const PeerAddress& address, bool is_stalled);
   /// Ends the current flap damping of the peer at `address`, if any.
   void end_damping(Instant now, const PeerAddress& address);

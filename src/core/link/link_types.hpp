@@ -42,7 +42,8 @@ struct LinkConfig {
   /// that years of idle time are cheap. Silent cuts and heals of idle links are then detected as much later,
   /// unless the host calls report_user_traffic (cut) or toggles the carrier (heal).
   std::uint32_t idle_interval_scale = 1;
-  /// The longest silence of a neighbor that LinkLayer::report_stall can excuse. 0 if the host never calls it.
+  /// How long a neighbor may leave packets unanswered, unless the link calls for more. 0 also turns
+  /// LinkLayer::take_silent_neighbors off.
   Duration max_stall_time{};
 };
 

@@ -2,9 +2,9 @@
 //
 // Only a new acknowledgment counts as progress, because it proves both directions. The state is *quiet* while
 // no packet awaits one, and *waiting* otherwise. Failure needs both a timeout and a number of unanswered
-// probes, so a node that was itself stalled does not drop its neighbors. A neighbor whose kernel still
-// answers is stalled, and gets more time. Probes are frequent while either end has user traffic to send,
-// except on a stub link.
+// probes, so a node that was itself stalled does not drop its neighbors. The timeout outlasts a stall of the
+// neighbor or of the link, since Suspicion has moved the routes long before. Probes are frequent while either
+// end has user traffic to send, except on a stub link.
 //
 // A burst of user traffic can put seconds of queue in front of the next link packet. The receiving end then
 // gets that traffic but no acknowledgment, and says so in its probes. Both ends wait while that lasts.
@@ -76,8 +76,7 @@ class Liveness {
   void record_probe(Instant now);
   /// Returns whether the host should probe the neighbor's kernel now.
   bool take_kernel_probe() { return std::exchange(is_kernel_probe_due_, false); }
-  /// Postpones the suspicion, and the failure until after the next kernel probes, but not beyond
-  /// `max_stall_time_` after the first unanswered packet.
+  /// Postpones the suspicion and the next retry.
   void record_kernel_answer(Instant now);
   /// See LinkLayer::report_echo_support.
   void record_echo_support() { has_kernel_answered_ = true; }

@@ -123,9 +123,9 @@ void print_table() {
   print_row("Fast: first 200 kB, ms", fast, [](Network& network) { return measure_transfer(network, 200); });
   print_row("Fast: 50 kB offered over 2 s, with process stalls of up to 100 ms, ms", fast,
             measure_overloaded_host);
-  print_row("Fast: silent cut detected, busy, ms", fast,
+  print_row("Fast: silent cut ends the adjacency, busy, ms", fast,
             [](Network& network) { return measure_cut(network, true); });
-  print_row("Fast: silent cut detected, idle, ms", fast,
+  print_row("Fast: silent cut ends the adjacency, idle, ms", fast,
             [](Network& network) { return measure_cut(network, false); });
   print_row("Fast: end of a cut of up to 90 s to first message, ms", fast, measure_heal);
   print_row("89% multicast loss: carrier-up to first message, ms", {.multicast_loss_percent = 89},
