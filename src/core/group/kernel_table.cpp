@@ -15,8 +15,6 @@ constexpr auto kGetPrefix = [](const auto& entry) -> const Ipv6Prefix& { return 
 /// Returns whether `route` to a child of `parent` is that of an own locator.
 bool is_local(const Prefix& parent, const Route& route) { return parent.level == 1 && route.next_hop == 0; }
 
-bool has_exports(const RouteScope& scope) { return !scope.list_routes(DestinationKind::kExport).empty(); }
-
 }  // namespace
 
 KernelTable::KernelTable(Context& context, const DaemonState& daemon, const LinkLayer& links,
@@ -45,6 +43,21 @@ KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route
           route.next_hop};
 }
 
+void KernelTable::append_exports(std::vector<Entry>& entries) const {
+  const auto add_export = [&](const std::optional<Prefix>& prefix, const Route& route, GroupId scope) {
+    if (prefix && route.next_hop != 0) entries.push_back(make_entry(prefix->to_ipv6(), route, scope));
+  };
+  for (const Route* route : groups_.get_global_routes().list_routes(DestinationKind::kExport))
+    add_export(parse_global_export_route(*route), *route, 0);
+  for (const auto& [id, group] : groups_.get_memberships()) {
+    if (!group.is_forwarding()) continue;
+    for (const Route* route : group.routes.list_routes(DestinationKind::kExport)) {
+      for (const GroupAddress& address : group.addresses)
+        add_export(parse_export_route(*route, address.prefix), *route, id);
+    }
+  }
+}
+
 std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
   std::vector<Entry> entries;
   entries.reserve(entries_.size());
@@ -55,17 +68,11 @@ std::vector<KernelTable::Entry> KernelTable::compute_routes() const {
     if (const auto prefix = parse_gateway_route(*route); prefix && route->next_hop != 0)
       entries.push_back(make_entry(*prefix, *route, 0));
   }
-  const auto add_export = [&](const std::optional<Prefix>& prefix, const Route& route, GroupId scope) {
-    if (prefix && route.next_hop != 0) entries.push_back(make_entry(prefix->to_ipv6(), route, scope));
-  };
-  for (const Route* route : global_routes.list_routes(DestinationKind::kExport))
-    add_export(parse_global_export_route(*route), *route, 0);
+  append_exports(entries);
   for (const auto& [id, group] : groups_.get_memberships()) {
     if (!group.is_forwarding()) continue;
-    for (const GroupAddress& address : group.addresses) {
-      for (const Route* route : group.routes.list_routes(DestinationKind::kExport))
-        add_export(parse_export_route(*route, address.prefix), *route, id);
-      for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
+    for (const Route* route : group.routes.list_routes(DestinationKind::kChild)) {
+      for (const GroupAddress& address : group.addresses) {
         const Prefix child = address.prefix.get_child(static_cast<Position>(route->destination.id));
         if (!is_local(address.prefix, *route)) entries.push_back(make_entry(child.to_ipv6(), *route, id));
       }
@@ -110,11 +117,13 @@ bool KernelTable::update_entries() {
     const PositionSet changed = group.routes.take_changed_children();
     if (needs_full_update || !group.is_forwarding() || changed.none()) continue;
     has_changed = true;
-    needs_full_update = has_exports_;
     for (std::size_t position = 0; !needs_full_update && position < changed.size(); ++position) {
       if (!changed[position]) continue;
-      for (const GroupAddress& address : group.addresses)
-        update_child(address.prefix, static_cast<Position>(position));
+      for (const GroupAddress& address : group.addresses) {
+        const Ipv6Prefix child = address.prefix.get_child(static_cast<Position>(position)).to_ipv6();
+        needs_full_update |= std::ranges::binary_search(export_prefixes_, child);
+        if (!needs_full_update) update_child(address.prefix, static_cast<Position>(position));
+      }
     }
   }
   if (needs_full_update) update_all_routes();
@@ -268,9 +277,11 @@ void KernelTable::update_all_routes() {
   const std::vector<Entry> current_entries = compute_routes();
   const std::vector<ForwardingEntry> previous_entries = std::exchange(entries_, {});
   entries_.reserve(current_entries.size());
-  has_exports_ = has_exports(groups_.get_global_routes()) ||
-                 std::ranges::any_of(groups_.get_memberships(),
-                                     [](const auto& entry) { return has_exports(entry.second.routes); });
+  std::vector<Entry> exports;
+  append_exports(exports);
+  export_prefixes_.clear();
+  std::ranges::transform(exports, back_inserter(export_prefixes_), kGetPrefix);
+  std::ranges::sort(export_prefixes_);
   const auto withdraw_entry = [&](ForwardingEntry entry) {
     if (retain_entry(entry)) entries_.push_back(entry);
   };

@@ -53,6 +53,7 @@ class KernelTable {
   };
 
   [[nodiscard]] Entry make_entry(const Ipv6Prefix& prefix, const Route& route, GroupId scope) const;
+  void append_exports(std::vector<Entry>& entries) const;
   /// Returns whether the entries or the default hops may have changed.
   bool update_entries();
   /// Returns whether the locators of this node have changed.
@@ -91,8 +92,8 @@ class KernelTable {
   std::vector<Input> inputs_;
   std::vector<SelectedRoute> locators_;
   std::uint64_t global_version_ = 0;
-  /// An export may have the prefix of a child, so the table is then updated only as a whole.
-  bool has_exports_ = false;
+  /// Sorted. The table is updated as a whole if a child with such a prefix changes.
+  std::vector<Ipv6Prefix> export_prefixes_;
   Instant next_expiry_{};
 };
 

@@ -1,5 +1,6 @@
 #include "routing/permit_table.hpp"
 
+#include <boost/container/small_vector.hpp>
 #include <numeric>
 
 namespace vento {
@@ -80,7 +81,10 @@ std::optional<Rank> PermitTable::Entry::select_rank(Rank bound, Rank step) const
 
 PermitTable::Peer& PermitTable::add_peer(const PeerAddress& address) {
   const auto [peer, is_new] = peers_.try_emplace(address);
-  if (is_new) peer->second = {.address = address, .expiry = context_.now + kLostPeerLifetime};
+  if (is_new) {
+    peer->second = {.address = address, .expiry = context_.now + kLostPeerLifetime};
+    next_update_ = std::min(next_update_, peer->second.expiry);
+  }
   return peer->second;
 }
 
@@ -96,20 +100,22 @@ PermitTable::Target PermitTable::make_target(const KernelRoute& route) {
 
 void PermitTable::adopt_routes(std::span<const KernelRoute> routes) {
   has_inherited_routes_ = !routes.empty();
+  needs_full_update_ = true;
   for (const KernelRoute& route : routes) entries_[route.prefix].installed = make_target(route);
 }
 
 void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
-  const auto deselect_entry = [&](Entry& entry) {
+  const auto deselect_entry = [&](const Ipv6Prefix& prefix, Entry& entry) {
     if (!entry.is_selected()) return;
     entry.selected = {};
     entry.selection_end = context_.now;
-    needs_update_ = true;
+    changed_prefixes_.push_back(prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   };
   auto item = entries_.begin();
   for (const auto& [route, is_local, scope, is_optional] : routes) {
-    for (; item != entries_.end() && item->first < route.prefix; ++item) deselect_entry(item->second);
+    for (; item != entries_.end() && item->first < route.prefix; ++item)
+      deselect_entry(item->first, item->second);
     if (item == entries_.end() || item->first != route.prefix)
       item = entries_.try_emplace(item, route.prefix);
     Entry& entry = (item++)->second;
@@ -120,10 +126,10 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
       continue;
     const Target target = is_local ? Target{Action::kDeliver} : make_target(route);
     if (std::exchange(entry.selected, target) == target) continue;
-    needs_update_ = true;
+    changed_prefixes_.push_back(route.prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   }
-  for (; item != entries_.end(); ++item) deselect_entry(item->second);
+  for (; item != entries_.end(); ++item) deselect_entry(item->first, item->second);
 }
 
 void PermitTable::set_hub(NeighborId neighbor) {
@@ -134,7 +140,7 @@ void PermitTable::set_hub(NeighborId neighbor) {
     neighbor = 0;
   if (std::exchange(hub_, neighbor) == neighbor) return;
   hub_change_time_ = context_.now;
-  needs_update_ = true;
+  needs_full_update_ = true;
 }
 
 void PermitTable::add_neighbor(NeighborId neighbor) {
@@ -149,7 +155,7 @@ void PermitTable::add_neighbor(NeighborId neighbor) {
   if (neighbors_.size() == 1) neighbors_.begin()->second->may_be_exempt = true;
   peer.may_be_exempt = !neighbors_.empty();
   neighbors_[neighbor] = &peer;
-  needs_update_ = true;
+  needs_full_update_ = true;
   // Another daemon may be running, which has to learn what its kernel is used for.
   for (auto item = entries_.begin(); item != entries_.end() && peer.record_count > 0; ++item)
     remove_record(item->second.claims, peer);
@@ -160,6 +166,7 @@ void PermitTable::remove_neighbor(NeighborId neighbor) {
   if (peer == nullptr) return;
   neighbors_.erase(neighbor);
   delayed_neighbors_.erase(neighbor);
+  needs_full_update_ = true;
   *peer = {peer->address, peer->record_count, PeerState::kLost, context_.now + kLostPeerLifetime};
   remove_users(*peer, [](User& user) {
     user = {.peer = user.peer, .rank = user.rank, .is_retained = true};
@@ -168,7 +175,6 @@ void PermitTable::remove_neighbor(NeighborId neighbor) {
 }
 
 void PermitTable::remove_users(Peer& peer, bool (*is_removed)(User&)) {
-  needs_update_ = true;
   for (auto item = entries_.begin(); item != entries_.end() && peer.record_count > 0; ++item) {
     User* user = find_record(item->second.users, peer);
     if (user != nullptr && is_removed(*user)) remove_user(item->first, item->second, peer);
@@ -178,6 +184,7 @@ void PermitTable::remove_users(Peer& peer, bool (*is_removed)(User&)) {
 void PermitTable::remove_user(const Ipv6Prefix& prefix, Entry& entry, Peer& peer) {
   remove_record(entry.users, peer);
   peer.permits.erase(prefix);
+  changed_prefixes_.push_back(prefix);
 }
 
 void PermitTable::drop_routes(const Peer& peer, bool keeps_exempt) {
@@ -206,7 +213,6 @@ void PermitTable::handle_batch(NeighborId neighbor, const std::optional<PermitBa
   if (peer == nullptr) return;
   if (!peer->has_received_batch) accept_first_batch(*peer, batch);
   if (!batch || peer->state != PeerState::kConnected) return;
-  needs_update_ = true;
   peer->received_sequence = std::max(peer->received_sequence, batch->sequence);
   for (const PrefixRank& release : decode_permit_records(batch->releases))
     accept_release(release.prefix, *peer, batch->acknowledged_sequence);
@@ -222,7 +228,7 @@ void PermitTable::handle_batch(NeighborId neighbor, const std::optional<PermitBa
 }
 
 void PermitTable::accept_first_batch(Peer& peer, const std::optional<PermitBatch>& batch) {
-  needs_update_ = true;
+  needs_full_update_ |= !batch || peer.has_history;
   if (!batch) {
     remove_users(peer, [](User&) { return true; });
     peer = {peer.address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
@@ -237,6 +243,7 @@ void PermitTable::accept_release(const Ipv6Prefix& prefix, Peer& peer, std::uint
   User* user = entry != entries_.end() ? find_record(entry->second.users, peer) : nullptr;
   if (user == nullptr) return;
   user->bound.reset();
+  changed_prefixes_.push_back(prefix);
   // The peer uses a permit that has crossed the release, or releases it again.
   if (user->sequence <= acknowledged_sequence) remove_user(prefix, entry->second, peer);
 }
@@ -244,6 +251,7 @@ void PermitTable::accept_release(const Ipv6Prefix& prefix, Peer& peer, std::uint
 void PermitTable::accept_request(const PrefixRank& request, Peer& peer, bool is_renewal) {
   Entry& entry = entries_[request.prefix];
   User& user = add_record(entry.users, peer);
+  changed_prefixes_.push_back(request.prefix);
   user.bound = request.rank;
   user.is_retained = false;
   if (!is_renewal) return;
@@ -254,8 +262,11 @@ void PermitTable::accept_request(const PrefixRank& request, Peer& peer, bool is_
 
 void PermitTable::accept_permit(const PrefixRank& permit, Peer& peer) {
   for (RecordQueue* queue : {&peer.releases, &peer.requests, &peer.renewals}) queue->erase(permit.prefix);
-  add_record(entries_[permit.prefix].claims, peer) = {
-      .peer = &peer, .rank = permit.rank, .expiry = context_.now + kOfferLifetime};
+  // Many permits expire in one update.
+  const Instant expiry =
+      context_.now + kOfferLifetime - context_.now.time_since_epoch() % (kOfferLifetime / 2);
+  add_record(entries_[permit.prefix].claims, peer) = {.peer = &peer, .rank = permit.rank, .expiry = expiry};
+  changed_prefixes_.push_back(permit.prefix);
 }
 
 PermitTable::Target PermitTable::find_installed_target(const Ipv6Prefix& prefix) const {
@@ -284,7 +295,7 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
   if (!permits.empty()) batch.sequence = ++peer->sent_sequence;
   for (const PrefixRank& permit : permits)
     find_record(entries_.at(permit.prefix).users, *peer)->sequence = batch.sequence;
-  if (!needs_update_ && peer->renewals.empty())
+  if (!needs_full_update_ && peer->renewals.empty())
     batch.is_complete = !std::exchange(peer->has_sent_completion, true);
   const bool is_first = !std::exchange(peer->has_sent_batch, true);
   batch.voids_permits = is_first && !peer->has_history && !has_inherited_routes_;
@@ -293,9 +304,12 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
   return is_first || has_records || batch.is_complete ? std::optional(std::move(batch)) : std::nullopt;
 }
 
+bool PermitTable::must_delay(Instant start) const {
+  return std::ranges::any_of(first_permit_waits_, [&](const auto& wait) { return wait.second <= start; });
+}
+
 bool PermitTable::delays_confirmation(NeighborId neighbor) {
-  if (oldest_pending_time_ <= delayed_neighbors_.try_emplace(neighbor, context_.now).first->second)
-    return true;
+  if (must_delay(delayed_neighbors_.try_emplace(neighbor, context_.now).first->second)) return true;
   delayed_neighbors_.erase(neighbor);
   return false;
 }
@@ -306,15 +320,15 @@ bool PermitTable::has_reached(Instant deadline) {
 }
 
 bool PermitTable::poll() {
-  if (needs_update_ || next_update_ <= context_.now) {
-    next_update_ = kNever;
-    expire_peers();
-    update_entries();
-    needs_update_ = false;
+  if (needs_full_update_ || next_update_ <= context_.now ||
+      (!changed_prefixes_.empty() && has_exempt_routes())) {
+    update_all_entries();
+  } else if (!changed_prefixes_.empty()) {
+    update_changed_entries();
   }
   context_.has_reached(next_update_);
   for (const auto& [neighbor, start] : delayed_neighbors_) {
-    if (start < oldest_pending_time_) links_.request_transmission(neighbor);
+    if (!must_delay(start)) links_.request_transmission(neighbor);
   }
   return std::exchange(has_changed_routes_, false);
 }
@@ -325,24 +339,56 @@ bool PermitTable::has_exempt_routes() {
          !has_reached(hub_change_time_ + kMaxPermitDelay);
 }
 
-void PermitTable::update_entries() {
-  const Peer* hub = find_peer(hub_);
-  oldest_pending_time_ = kNever;
+void PermitTable::update_all_entries() {
+  next_update_ = kNever;
+  expire_peers();
   has_legacy_peer_ = false;
-  std::vector<Peer*> peers;
+  offer_peers_.clear();
   std::vector<Peer*> new_peers;
   for (const auto& [neighbor, peer] : neighbors_) {
     has_legacy_peer_ |= peer->state == PeerState::kLegacy;
     // Until its first batch, the routes that lead to a former neighbor may be void.
     if (peer->state != PeerState::kConnected || (peer->has_history && !peer->has_received_batch)) continue;
-    peers.push_back(peer);
+    offer_peers_.push_back(peer);
     if (!std::exchange(peer->has_offers, true)) new_peers.push_back(peer);
   }
-  // The first element stands for the whole locator space.
-  std::vector<Enclosure> enclosures(1);
   const bool has_exempt = has_exempt_routes();
-  for (auto item = entries_.begin(); item != entries_.end();) {
+  update_entries({}, {}, new_peers, has_exempt);
+  if (has_exempt && !has_exempt_routes()) update_entries({}, {}, new_peers, false);
+  changed_prefixes_.clear();
+  needs_full_update_ = false;
+}
+
+void PermitTable::update_changed_entries() {
+  std::ranges::sort(changed_prefixes_);
+  std::optional<Ipv6Prefix> root;
+  for (const Ipv6Prefix& changed : std::exchange(changed_prefixes_, {})) {
+    if (root && root->contains(changed)) continue;
+    root = changed;
+    Enclosure enclosure;
+    const Prefix prefix = Prefix::from_ipv6(changed).value_or(Prefix{});
+    for (int level = kTopLevel; level > prefix.level; --level) {
+      const auto item = entries_.find(prefix.get_ancestor(level).to_ipv6());
+      if (item == entries_.end()) continue;
+      Entry& entry = item->second;
+      // Such an entry depends on the longer ones, and they on it.
+      if (entry.is_pending() || entry.waiting_since != kNever) {
+        root = item->first;
+        break;
+      }
+      if (entry.installed.action != Action::kNone) enclosure = enclosure.add_entry(item->first, entry);
+    }
+    update_entries(*root, enclosure, {}, false);
+  }
+}
+
+void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
+                                 std::span<Peer* const> new_peers, bool has_exempt) {
+  const Peer* hub = find_peer(hub_);
+  boost::container::small_vector<Enclosure, kTopLevel + 2> enclosures{outer};
+  for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first);) {
     auto& [prefix, entry] = *item;
+    first_permit_waits_.erase(prefix);
     while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
     if (!kLocatorSpace.contains(prefix)) {
       install_target(entry, entry.selected);
@@ -360,7 +406,7 @@ void PermitTable::update_entries() {
     if (entry.is_selected() && entry.is_pending() && entry.installed.peer == nullptr && !entry.is_yielding &&
         target.peer != nullptr && !links_.is_suspect(target.peer->neighbor) &&
         !has_reached(entry.pending_since + kMaxPermitDelay))
-      oldest_pending_time_ = std::min(oldest_pending_time_, entry.pending_since);
+      first_permit_waits_[prefix] = entry.pending_since;
     ++item;
     const bool has_longer_entry = item != entries_.end() && prefix.contains(item->first);
     if (!has_exempt || !has_longer_entry) {
@@ -369,11 +415,10 @@ void PermitTable::update_entries() {
         yield_to_users(prefix, entry);
         answer_requests(prefix, entry);
       }
-      offer_permits(prefix, entry, entry.has_offered ? new_peers : peers);
+      offer_permits(prefix, entry, entry.has_offered ? new_peers : offer_peers_);
     }
-    enclosures.push_back({&prefix, &entry, entry.is_selected() ? target : enclosure.target, has_users});
+    enclosures.push_back(enclosure.add_entry(prefix, entry));
   }
-  if (has_exempt && !has_exempt_routes()) update_entries();
 }
 
 template <typename Predicate>

@@ -28,7 +28,7 @@ class PermitTable {
   /// A route that is no longer selected waits this long for its users to leave. Then it takes the next hop
   /// of the enclosing route, which costs requests along that path.
   static constexpr Duration kDrainTime = 100ms;
-  /// An unused permit is kept this long, since the first route to a new prefix is often not the best.
+  /// An unused permit is kept up to this long, since the first route to a new prefix is often not the best.
   static constexpr Duration kOfferLifetime = 500ms;
   /// The longest time for which a confirmation, or a longer route, waits for the permit of a route.
   static constexpr Duration kMaxPermitDelay = 1s;
@@ -173,10 +173,15 @@ class PermitTable {
   /// What the shorter prefixes imply for an entry.
   struct Enclosure {
     const Ipv6Prefix* prefix = nullptr;
-    Entry* entry = nullptr;
+    const Entry* entry = nullptr;
     /// That of the longest selected route.
     Target target{Action::kDrop};
     bool has_users = false;
+
+    [[nodiscard]] Enclosure add_entry(const Ipv6Prefix& inner_prefix, const Entry& inner) const {
+      return {&inner_prefix, &inner, inner.is_selected() ? inner.selected : target,
+              has_users || !inner.users.empty()};
+    }
   };
 
   Peer& add_peer(const PeerAddress& address);
@@ -196,7 +201,14 @@ class PermitTable {
   /// Returns where the kernel sends the packets that match no prefix longer than `prefix`.
   [[nodiscard]] Target find_installed_target(const Ipv6Prefix& prefix) const;
 
-  void update_entries();
+  /// Returns whether a route that was selected by `start` waits for its first permit.
+  [[nodiscard]] bool must_delay(Instant start) const;
+  void update_all_entries();
+  void update_changed_entries();
+  /// Updates `root` and the longer entries, and offers older routes to `new_peers`. With `has_exempt`, no
+  /// enclosing route gives permits. See has_exempt_routes.
+  void update_entries(const Ipv6Prefix& root, const Enclosure& outer, std::span<Peer* const> new_peers,
+                      bool has_exempt);
   /// Returns whether a route from the time as a leaf could return the packets of a further neighbor.
   bool has_exempt_routes();
   /// Returns whether `deadline` has passed. If not, the entries are updated when it does.
@@ -234,12 +246,16 @@ class PermitTable {
   Instant hub_change_time_{};
   /// When an entry or a peer next changes without an input.
   Instant next_update_ = kNever;
-  /// Since when the oldest selected route waits for its first permit.
-  Instant oldest_pending_time_ = kNever;
+  /// Since the last poll. Unsorted, and with duplicates.
+  std::vector<Ipv6Prefix> changed_prefixes_;
+  /// Those that may be offered permits, as of the last full update.
+  std::vector<Peer*> offer_peers_;
+  /// Since when each selected route waits for its first permit.
+  boost::container::flat_map<Ipv6Prefix, Instant> first_permit_waits_;
   /// Since when the confirmations for each neighbor wait.
   boost::container::flat_map<NeighborId, Instant> delayed_neighbors_;
   bool has_inherited_routes_ = false;
-  bool needs_update_ = false;
+  bool needs_full_update_ = false;
   bool has_changed_routes_ = false;
   bool has_legacy_peer_ = false;
 };
