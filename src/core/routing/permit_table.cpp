@@ -228,7 +228,7 @@ void PermitTable::handle_batch(NeighborId neighbor, const std::optional<PermitBa
 }
 
 void PermitTable::accept_first_batch(Peer& peer, const std::optional<PermitBatch>& batch) {
-  needs_full_update_ |= !batch || peer.has_history;
+  needs_full_update_ |= !batch || peer.has_history || neighbors_.size() == 1;
   if (!batch) {
     remove_users(peer, [](User&) { return true; });
     peer = {peer.address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
@@ -295,7 +295,7 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
   if (!permits.empty()) batch.sequence = ++peer->sent_sequence;
   for (const PrefixRank& permit : permits)
     find_record(entries_.at(permit.prefix).users, *peer)->sequence = batch.sequence;
-  if (!needs_full_update_ && peer->renewals.empty())
+  if (!needs_full_update_ && peer->renewals.empty() && (!peer->has_history || peer->has_received_batch))
     batch.is_complete = !std::exchange(peer->has_sent_completion, true);
   const bool is_first = !std::exchange(peer->has_sent_batch, true);
   batch.voids_permits = is_first && !peer->has_history && !has_inherited_routes_;
@@ -491,7 +491,10 @@ void PermitTable::install_target(Entry& entry, Target target) {
 }
 
 void PermitTable::request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer) {
-  if (peer.state != PeerState::kConnected) return;
+  // The first message of the only neighbor may show that it is a hub.
+  if (peer.state != PeerState::kConnected ||
+      (neighbors_.size() == 1 && !peer.has_received_batch && entry.users.empty()))
+    return;
   Claim& claim = add_record(entry.claims, peer);
   const Rank bound = entry.get_bound();
   if (claim.request_count == kMaxUnansweredRequests || (claim.request_count > 0 && bound >= claim.bound))
@@ -550,7 +553,9 @@ void PermitTable::answer_requests(const Ipv6Prefix& prefix, Entry& entry) {
 
 void PermitTable::offer_permits(const Ipv6Prefix& prefix, Entry& entry, std::span<Peer* const> peers) {
   // A hub that used a leaf for a whole group would end the exemption of all its routes.
-  if (peers.empty() || !entry.is_selected() || (entry.installed.action == Action::kDrop && hub_ != 0)) return;
+  if (peers.empty() || !entry.is_selected() ||
+      (entry.installed.action == Action::kDrop && neighbors_.size() == 1))
+    return;
   const std::optional<Rank> rank = entry.select_rank(kInfiniteRank, kOfferStep);
   if (!rank) return;
   entry.has_offered = true;

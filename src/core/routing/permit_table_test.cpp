@@ -274,7 +274,7 @@ TEST_F(PermitTableTest, ARebootedNeighborGetsNoPermitWhileARouteLeadsToIt) {
   deliver_batch({1, 2});
   EXPECT_EQ(get_next_hop(2), kDrop);
   deliver_batches();
-  EXPECT_EQ(get_next_hop(1), kDrop);
+  EXPECT_EQ(walk_routes(1), kDrop);
   EXPECT_EQ(nodes[1].kernel_routes.front().gateway, get_address(2));
 }
 
@@ -291,6 +291,22 @@ TEST_F(PermitTableTest, ALeafNeedsPermitsOnlyInsideAPrefixThatItsHubSendsToIt) {
   deliver_batches();
   EXPECT_EQ(nodes[1].kernel_routes.front().gateway, get_address(0));
   EXPECT_EQ(walk_routes(0), kDrop);
+}
+
+TEST_F(PermitTableTest, ALeafRenewsNothingAtAHubThatReturns) {
+  connect_nodes({{0, 1}});
+  nodes[0].hub = 1;
+  select_route(0, kGroup, kDrop);
+  select_route(0, kLocator, 1);
+  disconnect_nodes(0, 1);
+  nodes[0].hub = kNoRoute;
+  connect_nodes({{0, 1}});
+  nodes[0].hub = 1;
+  deliver_batch({1, 0});
+  for (const Bytes& bytes : channels.at({0, 1})) {
+    const PermitBatch batch = decode_message<PermitBatch>(bytes).value_or(PermitBatch{});
+    EXPECT_TRUE(batch.renewals.empty() && batch.permits.empty());
+  }
 }
 
 TEST_F(PermitTableTest, TwoNodesThatBecomeLeavesTogetherAreNotBothExempt) {
