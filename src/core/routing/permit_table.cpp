@@ -467,7 +467,8 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
     if (entry.installed.action == Action::kDeliver) install_target(entry, {Action::kDrop});
     // The selection of a new route often changes before its first permit has arrived.
     const auto claim = std::ranges::min_element(entry.claims, {}, &Claim::rank);
-    if (claim != entry.claims.end() && claim->rank < limit)
+    if (claim != entry.claims.end() && claim->rank < limit && entry.is_selected() &&
+        find_installed_target(prefix).peer == nullptr)
       install_target(entry, {Action::kForward, claim->peer});
   }
   entry.pending_since = entry.installed != target ? std::min(entry.pending_since, context_.now) : kNever;

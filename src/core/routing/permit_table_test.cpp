@@ -223,6 +223,16 @@ TEST_F(PermitTableTest, ANewOriginDropsNoPacketWhileItsLongerRoutesWait) {
   EXPECT_EQ(nodes[0].kernel_routes.front(), KernelRoute{kGroup});
 }
 
+TEST_F(PermitTableTest, AnOfferThatIsNotSelectedReplacesNoWorkingRoute) {
+  connect_nodes({{0, 1}, {0, 2}});
+  install_path(kGroup, {0, 1}, kDrop);
+  stalled_nodes = {1};
+  select_route(1, kLocator, kLocal);
+  select_route(0, kLocator, 1);
+  install_path(kLocator, {2}, kDrop);
+  EXPECT_EQ(walk_routes(0), kLocal);
+}
+
 TEST_F(PermitTableTest, TheUsersOfAFormerHolderReachTheNextOne) {
   connect_nodes({{0, 1}, {1, 2}});
   install_path(kGroup, {1, 2}, kDrop);
