@@ -412,7 +412,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
     if (!has_exempt || !has_longer_entry) {
       answer_requests(prefix, entry);
       if (has_longer_entry && target.peer != nullptr) {
-        yield_to_users(prefix, entry);
+        yield_to_users(prefix, entry, *target.peer);
         answer_requests(prefix, entry);
       }
       offer_permits(prefix, entry, entry.has_offered ? new_peers : offer_peers_);
@@ -524,10 +524,13 @@ void PermitTable::release_claims(const Ipv6Prefix& prefix, Entry& entry, const P
   });
 }
 
-void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry) {
-  // The packets of a user that has a permit may still arrive.
-  if (std::ranges::count(entry.users, kInfiniteRank, &User::rank) == 0 ||
-      (entry.is_selected() && !entry.is_optional)) {
+void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const Peer& next_hop) {
+  // A route that works is given up only if its next hop is the user, since the delay may have another cause.
+  const auto is_blocked = [&](const User& user) {
+    return user.rank == kInfiniteRank &&
+           (user.peer == &next_hop || find_installed_target(prefix).peer == nullptr);
+  };
+  if ((entry.is_selected() && !entry.is_optional) || std::ranges::none_of(entry.users, is_blocked)) {
     entry.waiting_since = kNever;
     return;
   }

@@ -229,7 +229,7 @@ class PermitTable {
   /// Selected routes can form a cycle that only the addresses outside all longer prefixes would take. If
   /// users wait for long, a node with such longer routes therefore drops the other packets, and can then
   /// answer.
-  void yield_to_users(const Ipv6Prefix& prefix, Entry& entry);
+  void yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const Peer& next_hop);
   void answer_requests(const Ipv6Prefix& prefix, Entry& entry);
   /// Gives permits to the `peers` that may want the route, so that they need no request.
   void offer_permits(const Ipv6Prefix& prefix, Entry& entry, std::span<Peer* const> peers);

@@ -344,6 +344,18 @@ TEST_F(PermitTableTest, ACycleOfDefaultHopsDoesNotHideTheLongerRoutes) {
   EXPECT_EQ(walk_routes(0), kLocal);
 }
 
+TEST_F(PermitTableTest, ASlowNextHopEndsNoWorkingRoute) {
+  makes_offers = false;
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(Prefix{100}.to_ipv6(), {1, 2}, kDrop);
+  install_path(kLocator, {1});
+  stalled_nodes = {2};
+  select_route(0, kGroup, 1);
+  deliver_batches();
+  advance_time(PermitTable::kMaxPermitDelay);
+  EXPECT_EQ(nodes[1].kernel_routes.size(), 1U);
+}
+
 TEST_F(PermitTableTest, ANeighborWithoutPermitsIsUsedAtOnceAndMayBeAUser) {
   PermitTable& table = *nodes[0].table;
   table.add_neighbor(get_neighbor(0, 1));
