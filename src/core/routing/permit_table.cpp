@@ -108,7 +108,7 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
   const auto deselect_entry = [&](const Ipv6Prefix& prefix, Entry& entry) {
     if (!entry.is_selected()) return;
     entry.selected = {};
-    entry.selection_end = context_.now;
+    entry.selection_time = context_.now;
     changed_prefixes_.push_back(prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   };
@@ -126,6 +126,7 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
       continue;
     const Target target = is_local ? Target{Action::kDeliver} : make_target(route);
     if (std::exchange(entry.selected, target) == target) continue;
+    entry.selection_time = context_.now;
     changed_prefixes_.push_back(route.prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   }
@@ -305,7 +306,7 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
 }
 
 bool PermitTable::must_delay(Instant start) const {
-  return std::ranges::any_of(first_permit_waits_, [&](const auto& wait) { return wait.second <= start; });
+  return std::ranges::any_of(awaited_routes_, [&](const auto& wait) { return wait.second <= start; });
 }
 
 bool PermitTable::delays_confirmation(NeighborId neighbor) {
@@ -388,7 +389,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
   boost::container::small_vector<Enclosure, kTopLevel + 2> enclosures{outer};
   for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first);) {
     auto& [prefix, entry] = *item;
-    first_permit_waits_.erase(prefix);
+    awaited_routes_.erase(prefix);
     while (enclosures.size() > 1 && !enclosures.back().prefix->contains(prefix)) enclosures.pop_back();
     if (!kLocatorSpace.contains(prefix)) {
       install_target(entry, entry.selected);
@@ -403,10 +404,8 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
       item = entry.claims.empty() ? entries_.erase(item) : std::next(item);
       continue;
     }
-    if (entry.is_selected() && entry.is_pending() && entry.installed.peer == nullptr && !entry.is_yielding &&
-        target.peer != nullptr && !links_.is_suspect(target.peer->neighbor) &&
-        !has_reached(entry.pending_since + kMaxPermitDelay))
-      first_permit_waits_[prefix] = entry.pending_since;
+    if (const Instant start = get_wait_start(entry, target, enclosure); start != kNever)
+      awaited_routes_[prefix] = start;
     ++item;
     const bool has_longer_entry = item != entries_.end() && prefix.contains(item->first);
     if (!has_exempt || !has_longer_entry) {
@@ -440,16 +439,30 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
          });
 }
 
+Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure) {
+  if (entry.is_selected()) {
+    const bool lacks_route = target.peer != nullptr && entry.installed.peer == nullptr &&
+                             !entry.is_yielding && !links_.is_suspect(target.peer->neighbor);
+    return lacks_route && !has_reached(entry.pending_since + kMaxPermitDelay) ? entry.pending_since : kNever;
+  }
+  // A draining route would hide a part of the next holder of the enclosing prefix.
+  const bool hides_new_route = entry.installed.action != Action::kNone &&
+                               entry.installed != enclosure.target && enclosure.entry != nullptr &&
+                               enclosure.entry->selection_time > entry.selection_time;
+  return hides_new_route && !has_reached(entry.selection_time + 2 * kDrainTime) ? entry.selection_time
+                                                                                : kNever;
+}
+
 PermitTable::Target PermitTable::select_unused_target(const Entry& entry, const Enclosure& enclosure) {
   const bool is_forwarding = entry.installed.action == Action::kForward;
   // The enclosing route may still be one that relies on this one.
   if (entry.users.empty() && is_forwarding && enclosure.entry != nullptr && enclosure.entry->is_pending() &&
-      !has_reached(entry.selection_end + kMaxPermitDelay))
+      !has_reached(entry.selection_time + kMaxPermitDelay))
     return entry.installed;
   // A neighbor with version 0.3.0 may be a user without a permit.
   const bool may_have_users = !entry.users.empty() || has_legacy_peer_;
   if (may_have_users && entry.installed.action != Action::kNone && !entry.has_waiting_user() &&
-      !has_reached(entry.selection_end + kDrainTime))
+      !has_reached(entry.selection_time + kDrainTime))
     return is_forwarding ? entry.installed : Target{Action::kDrop};
   return entry.users.empty() ? Target{} : enclosure.target;
 }

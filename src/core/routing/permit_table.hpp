@@ -144,8 +144,8 @@ class PermitTable {
     GroupId scope = 0;
     /// Since when it waits for a permit to change `installed`, or kNever.
     Instant pending_since = kNever;
-    /// When it was last selected.
-    Instant selection_end = Instant::min();
+    /// When `selected` last changed.
+    Instant selection_time = Instant::min();
     /// `installed` has no permit. See set_hub.
     bool is_exempt = false;
     /// Since when a user waits, or kNever.
@@ -201,7 +201,7 @@ class PermitTable {
   /// Returns where the kernel sends the packets that match no prefix longer than `prefix`.
   [[nodiscard]] Target find_installed_target(const Ipv6Prefix& prefix) const;
 
-  /// Returns whether a route that was selected by `start` waits for its first permit.
+  /// Returns whether a confirmation that was due at `start` has to wait.
   [[nodiscard]] bool must_delay(Instant start) const;
   void update_all_entries();
   void update_changed_entries();
@@ -219,6 +219,8 @@ class PermitTable {
   /// Returns whether the kernel forwards `prefix`, and new longer routes rely on that until they have
   /// permits.
   bool awaits_longer_routes(const Ipv6Prefix& prefix);
+  /// Returns since when a confirmation has to wait for `entry`, which approaches `target`, or kNever.
+  Instant get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure);
   /// Returns what an entry that is not selected should do. kNone removes it.
   Target select_unused_target(const Entry& entry, const Enclosure& enclosure);
   void approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt);
@@ -250,8 +252,8 @@ class PermitTable {
   std::vector<Ipv6Prefix> changed_prefixes_;
   /// Those that may be offered permits, as of the last full update.
   std::vector<Peer*> offer_peers_;
-  /// Since when each selected route waits for its first permit.
-  boost::container::flat_map<Ipv6Prefix, Instant> first_permit_waits_;
+  /// The routes that confirmations wait for, each with the start of that wait.
+  boost::container::flat_map<Ipv6Prefix, Instant> awaited_routes_;
   /// Since when the confirmations for each neighbor wait.
   boost::container::flat_map<NeighborId, Instant> delayed_neighbors_;
   bool has_inherited_routes_ = false;

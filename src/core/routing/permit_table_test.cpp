@@ -386,6 +386,20 @@ TEST_F(PermitTableTest, AConfirmationWaitsOnlyForOlderRoutesAndNotForever) {
   EXPECT_FALSE(table.delays_confirmation(parent));
 }
 
+TEST_F(PermitTableTest, AConfirmationWaitsForADrainingRouteInsideANewOne) {
+  connect_nodes({{0, 1}, {1, 2}, {1, 3}});
+  install_path(kLocator, {0, 1, 2});
+  advance_time(PermitTable::kOfferLifetime);
+  select_route(1, kLocator, kNoRoute);
+  EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+  advance_time(1ms);
+  install_path(kGroup, {1, 3}, kDrop);
+  EXPECT_TRUE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+  select_route(0, kLocator, kNoRoute);
+  deliver_batches();
+  EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+}
+
 TEST_F(PermitTableTest, TooManyRequestsEndTheAdjacency) {
   connect_nodes({{0, 1}});
   PermitBatch batch;
