@@ -459,6 +459,10 @@ PermitTable::Target PermitTable::select_unused_target(const Entry& entry, const 
   if (entry.users.empty() && is_forwarding && enclosure.entry != nullptr && enclosure.entry->is_pending() &&
       !has_reached(entry.selection_time + kMaxPermitDelay))
     return entry.installed;
+  // The previous route may still deliver what the enclosing one would drop.
+  if (!entry.users.empty() && is_forwarding && enclosure.target.action == Action::kDrop &&
+      !has_reached(entry.selection_time + kStaleRouteLifetime))
+    return entry.installed;
   // A neighbor with version 0.3.0 may be a user without a permit.
   const bool may_have_users = !entry.users.empty() || has_legacy_peer_;
   if (may_have_users && entry.installed.action != Action::kNone && !entry.has_waiting_user() &&

@@ -233,6 +233,17 @@ TEST_F(PermitTableTest, AnOfferThatIsNotSelectedReplacesNoWorkingRoute) {
   EXPECT_EQ(walk_routes(0), kLocal);
 }
 
+TEST_F(PermitTableTest, AWithdrawnRouteServesItsUsersIfTheEnclosingOneDrops) {
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(kGroup, {1}, kDrop);
+  install_path(kLocator, {0, 1, 2});
+  select_route(1, kLocator, kNoRoute);
+  advance_time(kStaleRouteLifetime / 2);
+  EXPECT_EQ(walk_routes(0), kLocal);
+  advance_time(kStaleRouteLifetime / 2);
+  EXPECT_EQ(walk_routes(0), kDrop);
+}
+
 TEST_F(PermitTableTest, TheUsersOfAFormerHolderReachTheNextOne) {
   connect_nodes({{0, 1}, {1, 2}});
   install_path(kGroup, {1, 2}, kDrop);
