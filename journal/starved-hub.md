@@ -54,3 +54,5 @@ B also harms a hub that is only busy. With the last build and no quota, a cold s
 A fix needs a cheaper packet, and an admission rule that tells a lack of quota from a burst of work.
 
 `tests/mesh/test_starved_hub.py` is expected to fail. It enforces the quota with SIGSTOP, which needs no root. Its pauses are longer than those of a cgroup.
+
+[overload-pacing.md](overload-pacing.md) has the later changes to the link layer, and what is still missing.
