@@ -37,7 +37,7 @@ The next table includes the changes above the link layer, and lower costs of a p
 | 600, 10 s, 40 | | Not within 60 s (an earlier build) |
 
 **The targets of 3 s and 30 s are missed.** In a run at 400 MIPS the hub computed for three quarters of the time and once for 3 s without sending, so the passes are the limit.
-At 40 MIPS it first has to read the 4,096 hellos that arrive while it starts, and 600 idle leaves then take about half of that CPU.
+At 40 MIPS it first has to read the 4,096 hellos that arrive while it starts, and 600 idle leaves then take an estimated half of that CPU.
 `tests/mesh/test_starved_hub.py` still fails: its hub handled 7,000 packets with its 0.15 s, of which 70% was in the kernel.
 
 ## A layer 2 loop
@@ -57,7 +57,7 @@ Real daemons on two cores, with 4% of a core for the router, for 30 s:
 |---|---|---|
 | 8 Mbit/s | Held; 21,000 packets dropped at the socket | Held; none dropped |
 | 16 Mbit/s | Held in 2 of 2; 330,000 and 360,000 dropped | Held in 3 of 4; none dropped. The fourth lost adjacencies but no packet |
-| 30 Mbit/s | Failed; 1,070,000 dropped | Builds before the last fix held in 1 of 9; at most 10,500 dropped, except under a profiler |
+| 30 Mbit/s | Failed; 1,070,000 dropped | Failed in its one run, and earlier builds held in 1 of 9; at most 10,500 dropped, except under a profiler |
 
 **At 30 Mbit/s the test still fails.** There, 92% of the daemon's CPU time is the software interrupts of the test's own bridge, and it completed 54 iterations in 25 s.
 Version 0.3.0 also fails if a firewall drops all of the loop's link packets, so the socket is not the limit. A daemon that is that late should still postpone its MTU probes,
