@@ -27,6 +27,7 @@ A dash was not run. The last row also has other changes of routing, links and mo
 | One end confirms, every 60 s, without its key | - | 12.0 | 0; 6,300 | 1,420; 1.13 |
 | The fixes below | 1.38, 1.45, 1.62 | 11.2, 11.8, 11.4 | 0, 0, 0; 6,000 to 6,400 | 1,590, 1,530, 1,260; 1.2 to 1.3 |
 
+Only in the peak case do packets to stable addresses take airtime. With it, the slow flows alone would fill 89% of the bridge; that was not run.
 Bytes are those of both directions, which carry 64,000 B/s together. Without local lookups the last case has 316 B/s, so they take 1.5 to 2.0%.
 A contact now costs 510 to 530 bytes in the large case, against 790 to 830. The limit for its 350 bytes of messages alone is 5.5 s per 1,000.
 
