@@ -1,0 +1,76 @@
+# A hub admits its leaves
+
+## Problem
+
+A hub with 600 leaves and 400 MIPS did not settle after a cold start or a return. Even without a CPU limit it sent 87 to 190 packets per leaf.
+A budget of 3 s is 1,200 million instructions, which is about 12 packets per leaf. Figures are simulated unless they say otherwise, on radio links.
+
+| What the hub sent in 5 s, without a CPU limit | Cold start | Return after 70 s |
+|---|--:|--:|
+| Gossip messages | 28,010 | 74,884 |
+| Summaries | 16,815 | 12,554 |
+| Requests of Confirm waves | 932 | 35,328 |
+| Orders to move, after divisions | 555 | 556 |
+
+A late hub got more: its leaves published their networks after 2 s, founded further ones after 6 s, asked for exports after 1 s, and repeated their requests.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A stub has no child routes at all | Not built. Rendezvous, voters, health and repair all read them. Sending them late needs no case in any of these |
+| Leaves scale their timeouts by the hub's queue length | Not built. A crowd behind a stalled group has a long queue too, and has to time out |
+| The hub runs the timeout, and does not count the time in which it is late | Chosen: `JoinBacklog` |
+| The hub passes a request on to another of its groups | Not built. Retries and withdrawals would have to follow it, and 0.3.0 accepts no such grant |
+| Each leaf gets a summary with one joinable group | Chosen: `LeafPlacer`. It needs no new request, and works for leaves with 0.3.0 |
+| One request for the slots of all leaves | Not built. The hub coordinates the new groups itself, so no request crosses another link |
+
+## Gains
+
+Gossip messages of the hub in its first 10 s (5 s in the first row), without a CPU limit. One run each; each row adds to the previous.
+
+| Change | Cold start | Return after 70 s |
+|---|--:|--:|
+| Before | 28,010 | 74,884 |
+| Deferred routes, views and summaries | 14,043 | 72,975 |
+| Offers; no Confirm for a leaf that was alone | 9,137 | 39,550 |
+| The hub never moves to a leaf; leaves do not echo the election | 7,873 | 8,837 |
+
+With 400 MIPS and the link layer's pacing, a return after 70 s then took 6.4 s. Postponing the directory cut the hub's packets in the first 6 s from 9,886 to 9,096 and left
+6.6 s, because one lost packet sets the end. Delaying the child routes took it from 6.2 to 5.6 s. These too are single runs.
+
+The final state, with the routing, link and directory changes of the same day, against 0.3.0's protocol. The hub has 400 MIPS from its return on.
+
+| `reachable_s` | 0.3.0, seed 11 | Now, seeds 11, 12, 13 | Instructions until then, millions | Target |
+|---|---|---|--:|--:|
+| 150 leaves, 10 s | 1.75 | 1.27 (seed 11) | 511; 723 before | |
+| 150 leaves, 70 s | 4.96 | 1.00 (seed 11) | 349; 2,003 before | |
+| 600 leaves, 10 s | 581 networks after 20 s | 10.4, 9.7, 10.1, each with violations | 4,000 | 3 |
+| 600 leaves, 70 s | 587 networks after 20 s | 5.6, 5.7, 5.6 | 2,000 | 3 |
+| 600 leaves, 400 s | | 5.6 (seed 11) | 1,990 | 3 |
+| 600 leaves, 40 MIPS, 10 and 70 s | | 601 and 487 networks after 60 s | | 30 |
+| 2,000 leaves, 70 s | | 1,990 networks after 35 s | | 4 times the instructions of 600 |
+
+A cold start of 1,000 nodes with the peak profile took 7.8 and 7.1 s, against 6.5 and 6.0 s with 0.3.0's protocol. It is worse, and we have not split that among
+the day's changes. Few of its hubs have 32 leaves. Its time goes to about 20 divisions; in the one trace that we read, one central node ran the first four.
+
+One run with 601 real daemons, on ideal links and a busy server without a CPU limit: the lab saw the mesh settled 4.8 s after the cold start and 4.2 s after an outage of 10 s.
+The hub's peak RSS was 11.3 and 11.4 MiB, of which 6.7 and 7.1 MiB were anonymous memory at the end. The target of 8 MiB is missed, and we have not profiled the heap.
+
+## Failures
+
+- The hub left a summary out of a message to a leaf that had an offer. A leaf that a division redirected then dropped the routes of its group, and
+  a cold start of 1,500 nodes never settled. No unit test or small campaign has a hub of 16 leaves; `hub_test.cpp` now has.
+- A leaf answers Confirm only with the route to the holder, which the hub was delaying. Cold starts of 500 nodes took 3.6 to 6.0 s instead of 1.5 to 2.1 s, and now take 2.0 s.
+- Offers for every hub with 32 leaves split a mesh of 56 nodes into two groups. They now begin only if the hub's own group lacks the slots.
+- Every leaf outside the hub's network counted as waiting, so each merge would have made a backlog. Only leaves that have never been inside count.
+
+## What stands in the way
+
+- **The work is 2,000 million instructions,** so 400 MIPS take 5 s, and 40 MIPS at least 50 s. The hub sends about 14 packets per leaf until then.
+- **Everything is one queue.** The hub reads up to 2,048 packets and then answers all leaves, so each of the five round trips of a join takes as long as the
+  whole backlog. At 40 MIPS that is 8 to 12 s, and adjacencies and moves time out. We expect the same at 2,000 leaves, but did not trace it. **The next step** is a window:
+  offer groups to 64 leaves at a time, and to the next when one has arrived. `LeafPlacer::make_offers` is the place.
+- **After 10 s the leaves' groups still exist,** and all leaves must return before any group has a quorum. Permits for the stale child routes of the leaves were 28% of the
+  core's time. A leaf that coordinates its group makes the group's prefix unreachable before it has the child routes, which causes the violations. It should forward to its hub instead.
+- `test_starved_hub.py` still fails with real daemons. In the simulator, 60 leaves settle after 13 s with 16 MIPS and not within 60 s with 8; 0.3.0, whose packets cost more, needed 32.
