@@ -220,14 +220,16 @@ void Host::exit_daemon() {
   call_core([&] { node_.reset(); });
   cpu_.clear_work();
   shutdown_timer_.set_deadline(Duration::max());
-  // A deferred start is already in the record, so the next daemon would appear to have these identities.
-  if (!std::exchange(recorded_identities_, {}).empty() && !operations_after_exit_.empty())
-    recorder_.record_entry(IdentitiesEntry{index_, {}});
+  recorded_identities_.clear();
   failed_removals_ = {};
   unread_packets_.clear();
   unread_carrier_changes_.clear();
-  for (const auto& [kind, clone_source] : std::exchange(operations_after_exit_, {}))
+  for (const auto& [kind, clone_source] : std::exchange(operations_after_exit_, {})) {
+    // The record has had a clone_state since it was given, with its source node.
+    if (!defers_entry(kind) && kind != OperationKind::kCloneState)
+      recorder_.record_entry(Operation{kind, {index_}});
     apply_operation(kind, clone_source);
+  }
 }
 
 void Host::handle_packet(ReceivedPacket packet) {

@@ -37,6 +37,10 @@ class Host final : public NetworkListener {
   /// Applies a node operation. `clone_source` is read only by kCloneState. As with a service manager, `start`
   /// and the state operations wait until a stopping daemon has exited.
   void apply_operation(OperationKind kind, const ModelDisk& clone_source = {});
+  /// Returns whether an operation must wait for a stopping daemon, and this host records it when it runs.
+  [[nodiscard]] bool defers_entry(OperationKind kind) const {
+    return state_ == ProcessState::kStopping && kind != OperationKind::kCloneState;
+  }
   void handle_packet(ReceivedPacket packet) override;
   [[nodiscard]] EchoAnswer get_echo_answer() const override;
   void handle_echo_answer(const PeerAddress& peer, EchoAnswer answer) override;

@@ -56,7 +56,9 @@ void Mesh::start_hosts() {
 }
 
 void Mesh::apply_operation(const Operation& operation) {
-  get_recorder().record_entry(operation);
+  Operation immediate = operation;
+  std::erase_if(immediate.nodes, [&](NodeIndex node) { return hosts_[node].defers_entry(operation.kind); });
+  if (!immediate.nodes.empty() || operation.nodes.empty()) get_recorder().record_entry(std::move(immediate));
   if (is_link_operation(operation.kind)) {
     network_.apply_operation(operation);
     return;

@@ -17,7 +17,7 @@ class Mesh {
 
   /// Records the interfaces and schedules the start of every node that is initially up.
   void start_hosts();
-  /// Records `operation` and applies it.
+  /// Records `operation` and applies it. See Host::defers_entry.
   void apply_operation(const Operation& operation);
   void run_until(Duration time) { executor_.run_until(time); }
   /// See Executor::visit_in_parallel.

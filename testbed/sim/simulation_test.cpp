@@ -73,19 +73,23 @@ TEST_F(ChainOfThree, StateOperationsApplyAfterAStoppingDaemonExits) {
   EXPECT_EQ(get_node_id(1), get_node_id(0));
 }
 
-TEST_F(ChainOfThree, IdentitiesOfAStoppingDaemonEndBeforeADeferredStart) {
-  bool has_identity = false;
+TEST_F(ChainOfThree, DeferredOperationsAreRecordedWhenTheyRun) {
+  std::vector<OperationKind> kinds;
   mesh.get_recorder().add_observer([&](const RecordEntry& entry) {
-    const auto* identities = std::get_if<IdentitiesEntry>(&entry.body);
-    if (identities != nullptr && identities->node == 1) has_identity = !identities->identities.empty();
+    const auto* operation = std::get_if<Operation>(&entry.body);
+    if (operation == nullptr) return;
+    kinds.push_back(operation->kind);
+    // The checker clears a node's identities at its start, so the previous daemon must log none after it.
+    EXPECT_EQ(mesh.get_host(1).get_state() == ProcessState::kExited, operation->kind == kStart);
   });
-  apply_to_middle({kPowerOff});
+  mesh.apply_operation({kStop, {1}});
   mesh.apply_operation({kStart, {1}});
-  while (!has_identity && mesh.get_time() < 1min) run_for(10us);
-  ASSERT_TRUE(has_identity);
+  EXPECT_EQ(kinds, std::vector{kStop});
+  run_for(3s);
+  EXPECT_EQ(kinds, (std::vector{kStop, kStart}));
   // The kill ends the shutdown at once, and then the next daemon.
   apply_to_middle({kStop, kStart, kKill});
-  EXPECT_FALSE(has_identity);
+  EXPECT_EQ(kinds, (std::vector{kStop, kStart, kStop, kStart, kKill}));
 }
 
 std::string record_merge(std::uint64_t seed, bool dumps_state, std::uint32_t thread_count = 1) {
