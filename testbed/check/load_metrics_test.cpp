@@ -110,6 +110,14 @@ TEST_F(LoadMetricsTest, FirstContactsExcludePairsThatALaterFaultSeparates) {
   EXPECT_EQ(report["stable_reachable_s"], 2);
 }
 
+TEST_F(LoadMetricsTest, FirstContactsHaveNoTimeIfAllPairsAreSeparated) {
+  apply_to_link(10s, kLinkUp, 5);
+  add_entry(10s, StableProbeEntry{0, 3});
+  apply_to_node(11s, kPowerOff, 3);
+  finish_run(15s);
+  EXPECT_FALSE(report.contains("stable_reachable_s"));
+}
+
 TEST_F(LoadMetricsTest, StableOutageShowsAGapThatNoFaultExplains) {
   for (Duration time = 4s; time < 60s; time += 500ms)
     add_entry(time, FlowEntry{.lost_count = time >= 40s && time < 53s ? 1U : 0U, .is_stable = true});

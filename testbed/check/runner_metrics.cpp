@@ -18,13 +18,13 @@ void RunnerMetrics::add_stable_probe(Duration time, const StableProbeEntry& entr
 }
 
 void RunnerMetrics::finish_run(const MeshState& mesh, Report& report) const {
-  Duration last_arrival_time = link_up_time_;
+  std::optional<Duration> last_arrival_time;
   for (const auto& [ends, time] : arrival_times_) {
     if (time != Duration::max() || mesh.are_connected(ends.first, ends.second))
-      last_arrival_time = std::max(last_arrival_time, time);
+      last_arrival_time = std::max(last_arrival_time.value_or(link_up_time_), time);
   }
-  if (!arrival_times_.empty() && last_arrival_time != Duration::max())
-    report["stable_reachable_s"] = to_seconds(last_arrival_time - link_up_time_);
+  if (last_arrival_time && last_arrival_time != Duration::max())
+    report["stable_reachable_s"] = to_seconds(*last_arrival_time - link_up_time_);
   for (const auto& [name, value] : metrics_) report.emplace(name, value);
   if (!counters_.empty()) report["counters"] = counters_;
 }

@@ -155,6 +155,8 @@ Scenario parse_scenario(std::string_view text) {
   std::set<std::pair<std::uint32_t, std::pair<NodeIndex, NodeIndex>>> segment_pairs;
   for (const JsonField& field : root["links"].get_elements(kMaxLinkCount)) {
     const ScenarioLink& link = scenario.links.emplace_back(parse_link(node_index, field));
+    if (link.background_percent > 0 && link.rate_kbit == 0)
+      field["background_percent"].throw_error("needs a rate_kbit");
     if (link.segment != 0 &&
         !segment_pairs.emplace(link.segment, std::minmax(link.source, link.target)).second)
       field["segment"].throw_error("has another link between the same nodes");

@@ -44,7 +44,7 @@ TEST(ScenarioTest, FormattedScenarioRoundTrips) {
 TEST(ScenarioTest, LoadKeysSurviveFormatting) {
   const Scenario scenario = parse_scenario(format_scenario(parse_scenario(R"({
     "nodes": [{"id": 10, "cpu_mips": 400, "gateway": true}, {"id": 11}],
-    "links": [{"source": 10, "target": 11, "segment": 3, "background_percent": 20}],
+    "links": [{"source": 10, "target": 11, "segment": 3, "rate_kbit": 900, "background_percent": 20}],
     "segments": [{"id": 3, "rate_kbit": 40000, "background_percent": 50}],
     "flows": [{"source": 11, "internet": true, "start_s": 2.5}]})")));
   EXPECT_EQ(scenario.nodes[0].cpu_mips, 400);
@@ -80,6 +80,8 @@ TEST(ScenarioTest, ErrorsNameTheField) {
       {R"({"nodes": [{"id": 1, "cpu_mips": 0}]})", "nodes[0].cpu_mips: must be at least"},
       {R"({"nodes": [{"id": 1, "cpu_mips": -5}]})", "nodes[0].cpu_mips: expected"},
       {R"({"nodes": [{"id": 1, "gateway": 1}]})", "nodes[0].gateway: expected true or false"},
+      {nodes + R"("links": [{"source": 0, "target": 1, "background_percent": 5}]})",
+       "links[0].background_percent: needs"},
       {nodes + R"("segments": [{"id": 0, "rate_kbit": 1}]})", "segments[0].id: expected"},
       {nodes + R"("segments": [{"id": 1}]})", "segments[0].rate_kbit: is missing"},
       {nodes + R"("segments": [{"id": 1, "rate_kbit": 0}]})", "segments[0].rate_kbit: must be"},
