@@ -84,7 +84,8 @@ The model has the collapse, and is too pessimistic near its edge. One likely rea
 ## What the model lacks
 
 - Cache misses and a slow flash: every instruction takes the same time, and the state file costs nothing.
-- Gateway sessions and their echo requests, and the probers' own packets on the air.
+- Gateway sessions and their echo requests, and the probers' own packets on the air. This is the largest known error: with 0.3.0, all nine real gateways were saturated, and homes kept changing
+  between them ([peak-merge-table.md](peak-merge-table.md)). The next step is to run the daemon's `GatewaySelector` in the model.
 - Collisions and priorities on a sector. Background frames delay control packets, which a radio with WMM would send first.
 - The kernel's work for a packet that a full socket drops.
 
