@@ -1,5 +1,7 @@
 # Loops after false suspicions
 
+[loop-free-routing.md](loop-free-routing.md) has replaced the mechanism and the tests that this entry describes.
+
 **Fixed in part.** The model that ran 6,000 daemons on 1,000 machines found it: that run had 635 violations, with loops of up to 7.6 s.
 It needs no large mesh. In a ring of 33 nodes in groups of four, a third of the links hold back their control packets for 0.6 s, once in 10 s.
 All figures here are **simulated**.

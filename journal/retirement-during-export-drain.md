@@ -1,5 +1,7 @@
 # An identity left while its export was still in use
 
+[loop-free-routing.md](loop-free-routing.md) has replaced the mechanism and the tests that this entry describes.
+
 | | |
 |---|---|
 | Found by | The simulated campaign, `mixed` seed 30204796. `radio` seed 30100904 has the same symptom |

@@ -1,5 +1,7 @@
 # A slot had a new holder while the export of its former holder was draining
 
+[loop-free-routing.md](loop-free-routing.md) has replaced the mechanism and the tests that this entry describes.
+
 | | |
 |---|---|
 | Found by | The simulated campaign, `mixed` seed 40109939 |
