@@ -120,13 +120,14 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
       item = entries_.try_emplace(item, route.prefix);
     Entry& entry = (item++)->second;
     entry.scope = scope;
-    entry.is_optional = is_optional;
+    const bool was_withdrawn = std::exchange(entry.is_optional, is_optional) || !entry.is_selected();
     if (const Peer* peer = entry.selected.peer;
         peer != nullptr && peer->address == PeerAddress(route.interface_index, route.gateway))
       continue;
     const Target target = is_local ? Target{Action::kDeliver} : make_target(route);
     if (std::exchange(entry.selected, target) == target) continue;
     entry.selection_time = context_.now;
+    entry.is_obsolete |= was_withdrawn && !is_optional;
     changed_prefixes_.push_back(route.prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   }
@@ -441,8 +442,9 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
 
 Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure) {
   if (entry.is_selected()) {
-    const bool lacks_route = target.peer != nullptr && entry.installed.peer == nullptr &&
-                             !entry.is_yielding && !links_.is_suspect(target.peer->neighbor);
+    const bool lacks_route = target.peer != nullptr &&
+                             (entry.installed.peer == nullptr || entry.is_obsolete) && !entry.is_yielding &&
+                             !links_.is_suspect(target.peer->neighbor);
     return lacks_route && !has_reached(entry.pending_since + kMaxPermitDelay) ? entry.pending_since : kNever;
   }
   // A draining route would hide a part of the next holder of the enclosing prefix.
@@ -489,6 +491,7 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
       install_target(entry, {Action::kForward, claim->peer});
   }
   entry.pending_since = entry.installed != target ? std::min(entry.pending_since, context_.now) : kNever;
+  entry.is_obsolete &= entry.is_pending();
   entry.is_yielding &=
       entry.is_pending() && entry.installed.peer == nullptr && (entry.is_optional || !entry.is_selected());
   if (target.peer != nullptr && !is_exempt && entry.get_rank(*target.peer) >= entry.get_bound() &&

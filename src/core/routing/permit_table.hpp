@@ -153,6 +153,8 @@ class PermitTable {
     /// While it yields, it sends no request before this time.
     Instant next_request_time{};
     bool is_optional = false;
+    /// `installed` is from before a withdrawal, and may lead to a previous holder of the prefix.
+    bool is_obsolete = false;
     /// It drops the packets although it has selected a next hop. See yield_to_users.
     bool is_yielding = false;
     bool has_offered = false;

@@ -411,6 +411,18 @@ TEST_F(PermitTableTest, AConfirmationWaitsForADrainingRouteInsideANewOne) {
   EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
 }
 
+TEST_F(PermitTableTest, AConfirmationWaitsWhileAStaleRouteLeadsToThePreviousHolder) {
+  makes_offers = false;
+  connect_nodes({{0, 1}, {0, 2}});
+  install_path(kLocator, {0, 1});
+  select_route(0, kLocator, 1, true);
+  select_route(2, kLocator, kLocal);
+  select_route(0, kLocator, 2);
+  EXPECT_TRUE(nodes[0].table->delays_confirmation(get_neighbor(0, 2)));
+  deliver_batches();
+  EXPECT_FALSE(nodes[0].table->delays_confirmation(get_neighbor(0, 2)));
+}
+
 TEST_F(PermitTableTest, TooManyRequestsEndTheAdjacency) {
   connect_nodes({{0, 1}});
   PermitBatch batch;
