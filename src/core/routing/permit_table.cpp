@@ -451,8 +451,9 @@ Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enc
   const bool hides_new_route = entry.installed.action != Action::kNone &&
                                entry.installed != enclosure.target && enclosure.entry != nullptr &&
                                enclosure.entry->selection_time > entry.selection_time;
-  return hides_new_route && !has_reached(entry.selection_time + 2 * kDrainTime) ? entry.selection_time
-                                                                                : kNever;
+  if (!hides_new_route) return kNever;
+  const Instant start = enclosure.entry->selection_time;
+  return has_reached(start + 2 * kDrainTime) ? kNever : start;
 }
 
 PermitTable::Target PermitTable::select_unused_target(const Entry& entry, const Enclosure& enclosure) {

@@ -403,8 +403,10 @@ TEST_F(PermitTableTest, AConfirmationWaitsForADrainingRouteInsideANewOne) {
   advance_time(PermitTable::kOfferLifetime);
   select_route(1, kLocator, kNoRoute);
   EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
-  advance_time(1ms);
-  install_path(kGroup, {1, 3}, kDrop);
+  advance_time(1s);
+  select_route(3, kGroup, kDrop);
+  deliver_batches();
+  select_route(1, kGroup, 3);
   EXPECT_TRUE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
   select_route(0, kLocator, kNoRoute);
   deliver_batches();
