@@ -77,13 +77,13 @@ Thirty real daemons with two silent cuts had no loop; with half of them on 0.3.0
 | Packets dropped that 0.3.0 delivered | Selected routes may form a cycle that every *assigned* address leaves by a longer prefix | A node with longer routes drops the rest, and answers |
 | That rule lost packets in restarts | A slow next hop looked like a cycle | A working route yields only to its own next hop |
 | A new coordinator dropped its children for a round trip | Its `unreachable` route needs no permit, and theirs do | It waits for them |
-| A slot's next holder was hidden | The old host routes were still draining | Its waves wait for them |
+| A slot's next holder was hidden | The old host routes were still draining | Its waves wait for them, and for the replacement of a stale route |
 | The table took a fifth of a cold start | Every message evaluated every entry | Only changed prefixes are evaluated |
 
 ## Open, in order
 
-1. **Slow links.** Offers go to every member and are then released, and bounded requests are not batched. Try neither on a slow or unmeasured link. A cold start of 80 nodes whose rates were not yet measured also waited for permits in the pacers.
-2. **A reboot** within the lifetime of the old adjacencies can loop until each former user has heard the new daemon. `ventod` forwards only the frames of its neighbors, which should close most of that; the simulator does not model it.
+1. **Slow links.** Offers go to every member and are then released, and bounded requests are not batched. Try neither on a slow or unmeasured link. A cold start of 80 nodes in groups of 8 and 4, whose rates were not yet measured, took 2.2 to 4.5 s instead of 1.5 to 2.2 s (6 seeds): permits waited in the pacers.
+2. **A reboot** within the lifetime of the old adjacencies can loop until each former user has heard the new daemon. `ventod` forwards only the frames of its neighbors, which should close most of that; the simulator does not model it. A reboot also changes the link-local address, so `voids_permits` misses the old routes: a ring of real daemons looped for 101 ms. Peers should be found by MAC address.
 3. **Stalls still cause brief drops,** and so violations of `route_convergence`, because the *selection* passes through states without a route. They are not traced.
 4. A hub failure needs a request to the owner's coordinator when a part changes from its default hop to an outside route. That may be the longer worst outage.
 5. A permit or release leaves even if the kernel has refused the route. The host has to report that, as it does for locators.

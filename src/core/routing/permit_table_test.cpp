@@ -99,6 +99,7 @@ class PermitTableTest : public testing::Test {
     Node& node = nodes.at(index);
     node.context->now = now;
     std::vector<SelectedRoute> routes;
+    routes.reserve(node.selected_routes.size());
     for (const auto& [prefix, route] : node.selected_routes) routes.push_back(route);
     node.table->select_routes(routes);
     node.table->set_hub(get_neighbor(index, node.hub));
