@@ -31,11 +31,6 @@ bool is_leaving_group(const GroupSet& groups, const Membership& group) {
   return has_leaving_child;
 }
 
-bool is_stub(const RouteScope& scope, NeighborId neighbor, const RouteScope::Peer& peer) {
-  return peer.export_filter == ExportFilter::kNone && peer.is_complete &&
-         !scope.has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
-}
-
 std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
@@ -299,7 +294,7 @@ void Waves::poll_network_wave(Wave& wave) {
 void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
   for (const auto& [neighbor, peer] : scope.get_peers()) {
     if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
-    if (wave.request.skips_stubs && is_stub(scope, neighbor, peer)) continue;
+    if (wave.request.skips_stubs && scope.is_stub(neighbor)) continue;
     if (enqueue_request(neighbor, wave.request)) {
       wave.neighbors.insert(neighbor);
     } else {
