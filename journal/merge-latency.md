@@ -42,7 +42,7 @@ merge was not repeated with real daemons. The limit of 0.25 s counted the round 
 
 ## Not built
 
-The larger network could forward the request to its new root instead of redirecting it. The reference merge has no redirect.
+The larger network could forward the request to its new root instead of redirecting it. We assumed that the reference merge has no redirect, but most do: see [the merge at peak load](merge-at-peak.md).
 
 ## A coordinator that dies in mid-merge
 

@@ -76,3 +76,9 @@ smaller part, which is the likely cause of campaign seed 42374 (8 against 9 node
 |---|---|---|
 | 90 terms in 130 s (seed 2172) | Voters interrupted each hand-over to a distant node | Progress restarts the election timer, and the backoff decays slowly |
 | Grants took 5 to 8 s along a chain (seed 14753, 14 of 14 runs failed) | Each join sent the whole table to six voters, two or three times | Retries follow the round-trip time: 9 of 14. Only changed bytes are sent: 6 of 14 |
+
+## The hold counts from the suspicion
+
+An adjacency now ends 9.5 s after a silent failure, instead of 1.1 s on a busy link. A hold of 10 s from then on would have delayed every repair by 8 s.
+The time for which a part has reached its quorum only over suspect links therefore counts towards its hold, which still lasts at least 3 s. A suspicion never starts one.
+A part that has the quorum but is the minority still counts from the end of the adjacencies, since the reports of its children carry no suspicion.
