@@ -174,7 +174,7 @@ def test_losses_within_20_s_add_up(tmp_path, fault):
         assert [line for line in lines if line.split()[1:2] == ["violated"]] == [], f"seed is {seed}"
 
 
-@mark_known_issue("nodes that join just before a split are not counted")
+@mark_known_issue("nodes that join just before a split are not counted", is_intermittent=True)
 def test_new_nodes_behind_a_split_count_for_their_part(tmp_path):
     # The part of node 6 has 10 of 16 nodes, but only after 9 have started.
     stars = {0: range(1, 7), 6: range(7, 16)}
