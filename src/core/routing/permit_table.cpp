@@ -435,7 +435,7 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
          has_longer_route(prefix, [&](const Entry& entry) {
            const Peer* peer = entry.selected.peer;
            return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
-                  entry.get_rank(*peer) == kInfiniteRank &&
+                  entry.get_rank(*peer) == kInfiniteRank && !links_.is_suspect(peer->neighbor) &&
                   !has_reached(std::min(entry.pending_since, context_.now) + kMaxPermitDelay);
          });
 }
