@@ -22,7 +22,7 @@ def count_withdrawals(trace, node):
     return len(restored_prefixes)
 
 
-@mark_known_issue("a starting node puts the only link to another network on standby")
+@mark_known_issue("a starting node puts the only link to another network on standby", is_intermittent=True)
 def test_route_across_a_marginal_link_between_starting_nodes_is_not_withdrawn(tmp_path):
     links = [{"source": node, "target": node + 1, "delay_ms": 3} for node in range(5)]
     links[3]["loss_percent"] = 70

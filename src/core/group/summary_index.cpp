@@ -4,7 +4,8 @@ namespace vento {
 
 void SummaryIndex::count_summary(const NodeSummary& summary, int count) {
   const auto count_key = [count](auto& counts, const auto& key) {
-    if ((counts[key] += count) == 0) counts.erase(key);
+    const auto total = counts[key] += count;
+    if (total == 0) counts.erase(key);
   };
   count_key(networks_, summary.network);
   if (summary.boot.founder_rank != 0) count_key(founder_ranks_, summary.boot.founder_rank);
