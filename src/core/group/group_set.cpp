@@ -55,7 +55,9 @@ Membership* GroupSet::attach_group(GroupId id, int level, Duration pin_time) {
 
 Membership* GroupSet::found_group(GroupId id, int level) {
   Membership* group = attach_group(id, level, kGrantPinTime);
-  if (group != nullptr && !std::exchange(group->is_ready, true)) group->routes.enable_advertising();
+  if (group == nullptr) return nullptr;
+  group->is_founded_here = true;
+  if (!std::exchange(group->is_ready, true)) group->routes.enable_advertising();
   return group;
 }
 

@@ -82,6 +82,7 @@ struct Membership {
   std::optional<Binding> removed_root;
   /// The routes and prefixes are known, so the node advertises and forwards in this group. Never reset.
   bool is_ready = false;
+  bool is_founded_here = false;
   MemberRole role = MemberRole::kIdentity;
   GroupHealth health = GroupHealth::kWorking;
   QuorumState quorum_state = QuorumState::kReachable;

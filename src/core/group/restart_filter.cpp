@@ -94,6 +94,13 @@ bool RestartFilter::has_rejoined() {
 bool RestartFilter::is_postponed(const KernelRoute& route, NeighborId origin) const {
   if (state_ == State::kFinished || route.prefix.length == 128 || !kLocatorSpace.contains(route.prefix))
     return false;
+  // No inherited route serves a sibling that this daemon has founded, and its neighbors need a permit for it.
+  const bool is_new_sibling = std::ranges::any_of(groups_.get_memberships(), [&](const auto& entry) {
+    const Membership& group = entry.second;
+    return group.is_founded_here && !group.view.holder.is_root() && !group.addresses.empty() &&
+           group.addresses.front().prefix.to_ipv6() == route.prefix;
+  });
+  if (is_new_sibling) return false;
   // The members of a group that this node is rejoining may still forward through it.
   // If they did, the kernel has a route inside that group.
   const auto is_inside = [&](const KernelRoute& inherited) {
