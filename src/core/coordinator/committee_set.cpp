@@ -103,9 +103,13 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 void CommitteeSet::poll() {
   sibling_founder_.poll();
   leaf_placer_.poll();
+  // The timeouts of elections and requests depend on it.
+  const Duration round_trip = services_.relay.get_saturated_round_trip();
+  const bool has_new_round_trip = std::exchange(saturated_round_trip_, round_trip) != round_trip;
   for (auto& [id, entry] : entries_) {
     const Membership* group = services_.groups.find_group(id);
-    if (services_.daemon.is_shutting_down || (entry.coordinator && !entry.coordinator->is_steady()))
+    if (has_new_round_trip || services_.daemon.is_shutting_down ||
+        (entry.coordinator && !entry.coordinator->is_steady()))
       entry.gate.open();
     const auto get_state = [&, &entry = entry] {
       return std::tuple(entry.member.get_replica().get_term(), entry.member.is_coordinator(),

@@ -53,6 +53,7 @@ class CommitteeSet final : public CoordinatorHost {
   Services services_;
   Context& context_;
   std::map<GroupId, Entry> entries_;
+  Duration saturated_round_trip_{};
   SiblingFounder sibling_founder_{services_, *this};
   LeafPlacer leaf_placer_{services_, *this};
 };
