@@ -50,7 +50,45 @@ The model has no disk time. The movers waited for Confirm (31% of that time), An
   one, so some have far more than the mean of 250. That, and not the merge, probably explains most of the lost round trips.
 - **Half of the nodes have a route after 0.2 s,** within twice the limit. Everything after that waits for waves that need the slowest node.
 
+## After the redesign of links, hubs, routing, moves and lookups
+
+The baseline and `f3fc6d1` ran alternately on a quiet machine, with `--threads 16`. Threads order simultaneous actions differently, so the baseline's figures are new draws. Signatures cost
+a third in the new build, as on the router.
+
+| Seeds 1 to 5 | Baseline | Median | `f3fc6d1` | Median |
+|---|---|--:|---|--:|
+| `main_reachable_s` (limit 0.13) | 7.90, 1.16, 0.53, 2.12, 0.76 | 1.16 | 0.66, 0.42, 0.37, 0.64, 0.38 | 0.42 |
+| `main_settled_s` (limit about 0.5) | 7.90, 4.80, 5.34, 5.32, 4.72 | 5.32 | 1.84, 1.61, 1.88, 1.81, 1.71 | 1.81 |
+| 100 first contacts, s | 38.9, 8.8, 8.3, 11.5, 19.5 | 11.5 | 1.6, 2.0, 2.0, 2.2, 2.1 | 2.0 |
+| Last old locator removed, s | 30.9, 32.2, 33.3, 33.0, 32.1 | 32.2 | 7.0, 5.6, 5.9, 7.6, 9.3 | 7.0 |
+| `cpu_busy_max_percent` | 40, 100, 100, 100, 100 | 100 | 32, 24, 23, 22, 23 | 23 |
+| `internet_outage_p99_s` | 1.0, 4.5, 6.7, 6.0, 7.9 | 6.0 | 0, 0, 0, 0, 0 | 0 |
+| Lost round trips, first lookups included | 3,774, 22,513, 27,834, 36,916, 46,988 | 27,834 | 89, 44, 62, 110, 44 | 62 |
+| Bridge, kB | 122, 126, 121, 112, 113 | 121 | 73, 59, 67, 69, 67 | 67 |
+| `max_loop_s` | 0.53, 1.16, 0.02, 0.39, 0.02 | 0.39 | 0, 0, 0, 0, 0 | 0 |
+| `cold_start_s` | 30, 27, 28, 25, 19 | 27 | 24, 30, 21, 19, 19 | 21 |
+| Violations | 1,734, 3, 0, 0, 0 | | 0, 0, 0, 0, 0 | |
+
+| Phase in `f3fc6d1`: 50% / 90% / last node, s | Seed 1 | Seed 2 | Seed 3 | Seed 4 | Seed 5 |
+|---|---|---|---|---|---|
+| Route to the other network | 0.22 / 0.27 / 0.66 | 0.20 / 0.23 / 0.42 | 0.20 / 0.23 / 0.37 | 0.23 / 0.27 / 0.64 | 0.21 / 0.28 / 0.38 |
+| New locator installed | 0.56 / 0.62 / 1.38 | 0.42 / 0.50 / 1.04 | 0.67 / 0.70 / 0.81 | 0.66 / 0.68 / 0.87 | 0.45 / 0.48 / 1.04 |
+| New locator preferred | 1.64 / 1.66 / 1.84 | 1.55 / 1.57 / 1.61 | 1.71 / 1.73 / 1.88 | 1.66 / 1.68 / 1.81 | 1.50 / 1.52 / 1.71 |
+
+| Seed 5, percent of the 1.52 s until 90% prefer it | Computing | Sending | Netlink | Waiting |
+|---|--:|--:|--:|--:|
+| Mean mover | 5.8 | 0.6 | 0.4 | 93.1 |
+| Hub with 114 neighbors | 64.4 | 9.7 | 3.3 | 22.5 |
+| Busiest node before the merge, a hub with 134 | 17.1 | 5.5 | 0 | 77.3 |
+
+Both medians are now 3 to 4 times the limit. **What stands in the way is the CPU time of one hub in Announce,** which takes 58% of the merge in seed 5. 90% of the movers had their locator after 0.48 s.
+The hub with 114 neighbors got its own 221 ms after its neighbor, and its last leaf 451 ms later, with the hub at 99%. All others wait for that wave. The hub computes seven times as long as it sends,
+so the next step is a profile of its polls during Announce. The cold start has hardly improved.
+
 ## The simulator's own speed
+
+With 16 threads and `--duration-s 60`, the five runs took 57, 72, 42, 44 and 38 s, and those of the baseline 66, 68, 52, 56 and 37 s. The aim was 60 s. Two runs shared a machine of 32 virtual CPUs,
+except the baseline's last, and during the first two seeds they waited 5% of the time for its host. Writing the record raised 38 s to 58 s.
 
 One thread took 540 to 910 CPU seconds for these runs, on a busy host. In a profile of 900 nodes, 77% was the protocol core and its libraries, and no function had more than 5%. The two largest
 only touch the first cache line of an event or a node, so the cost is mostly memory latency.
