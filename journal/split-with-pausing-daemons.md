@@ -41,3 +41,6 @@ Within 60 s, no kernel of the larger part can thus get a route to a new locator 
 and would be reachable at neither. We keep the traffic: the members of such a group are still physically connected, and it stays routable inside.
 
 **Test.** In `tests/campaign/test_split_limits.py`, the repair is an expected failure, and `test_alternating_pauses_lose_no_traffic` guards the flows.
+
+**Seed 5300402.** That scenario was shrunk from this `move-timeouts` seed, which later passed without a fix, and now fails again. A replay of it failed under 7 of 10 simulator seeds
+with 0.3.0, and under 8 of 10 today. It is an open replay until the cause is gone.

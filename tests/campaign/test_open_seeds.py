@@ -21,6 +21,7 @@ OPEN_SEEDS = [
         "a hub's many small networks wait for a stopped daemon behind a marginal link",
     ),
     (5223217, "for over 12 s", "150 clones start at once, and the flow crosses a link with 85% loss"),
+    (5300402, "was not repaired within 60 s", "two daemons on one path never run at the same time"),
     (30106553, "at none of its locators", "an export is missing briefly after its origin changes"),
     (30108532, "only a detour connects", "a restarted node takes inherited exports for a membership"),
     (30300171, "for over 12 s", "a node keeps an unrouted inherited locator while Notify waits"),
