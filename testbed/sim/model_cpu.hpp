@@ -5,7 +5,8 @@
 // CPU, every step runs at once and takes no time.
 #pragma once
 
-#include <boost/container/deque.hpp>
+#include <array>
+#include <deque>
 
 #include "sim/recorder.hpp"
 #include "sim/work_counter.hpp"
@@ -79,9 +80,8 @@ class ModelCpu {
   Scheduler::Action poll_core_;
 
   Duration busy_until_{};
-  /// Unlike std::deque, these allocate nothing while they are unused.
-  std::array<boost::container::deque<Scheduler::Action>, 4> inputs_;
-  boost::container::deque<std::pair<Duration, Scheduler::Action>> outputs_;
+  std::array<std::deque<Scheduler::Action>, 4> inputs_;
+  std::deque<std::pair<Duration, Scheduler::Action>> outputs_;
   /// The queue that this iteration has reached, and the inputs that it has read there.
   std::size_t queue_index_ = 0;
   std::size_t read_count_ = 0;
