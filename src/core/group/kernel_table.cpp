@@ -133,6 +133,13 @@ bool KernelTable::update_entries() {
 
 bool KernelTable::update_locators() {
   std::vector<SelectedRoute> locators;
+  // A late joiner installs its locator only after Confirm, which waits for the permits of the routes to it.
+  const Binding* announced = groups_.get_own_state().find_binding(BindingState::kAnnounced);
+  const Membership* destination = announced != nullptr ? groups_.find_group(announced->parent) : nullptr;
+  if (destination != nullptr && groups_.get_own_addresses().empty()) {
+    for (const GroupAddress& address : destination->addresses)
+      locators.push_back({{address.prefix.get_child(announced->position).to_ipv6()}, false, destination->id});
+  }
   for (const GroupAddress& address : groups_.get_own_addresses())
     locators.push_back({{address.prefix.to_ipv6()}, true, address.group_ids.front()});
   for (const Prefix& locator : groups_.get_inherited_locators())

@@ -64,6 +64,24 @@ TEST(KernelTable, RestartPostponesAnUnreachableRoute) {
   EXPECT_TRUE(removed_routes.empty());
 }
 
+TEST(KernelTable, ALateJoinerHasARouteToItsLocatorBeforeItInstallsIt) {
+  LegacyLayers node;
+  Membership& group = node.add_working_group(1, 1, {.network_id = 100});
+  group.routes.set_origins(DestinationKind::kVoter, {});
+  group.routes.set_peer(node.neighbor, 1);
+  node.groups.set_summary(node.neighbor, {{{1, 1, 1, true}}});
+  node.groups.get_own_state().add_binding(
+      {.parent = 1, .position = 3, .grant = 2, .state = BindingState::kAnnounced, .deadline = Instant(100h)});
+  node.groups.poll();
+  ASSERT_TRUE(node.groups.get_own_addresses().empty());
+  KernelTable table(node.context, node.daemon, node.links, node.groups, {});
+  std::vector<KernelRoute> replaced_routes;
+  std::vector<Ipv6Prefix> removed_routes;
+  table.collect_changes(replaced_routes, removed_routes);
+  const KernelRoute expected_route{Prefix{100}.get_ancestor(1).get_child(3).to_ipv6()};
+  EXPECT_TRUE(contains(node.groups.get_permits().list_routes(), expected_route));
+}
+
 TEST(KernelTable, AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt) {
   LegacyLayers node;
   const Prefix group = Prefix{100}.get_ancestor(2).get_child(3);
