@@ -78,6 +78,7 @@ Thirty real daemons with two silent cuts had no loop; with half of them on 0.3.0
 | That rule lost packets in restarts | A slow next hop looked like a cycle | A working route yields only to its own next hop |
 | A new coordinator dropped its children for a round trip | Its `unreachable` route needs no permit, and theirs do | It waits for them |
 | A slot's next holder was hidden | The old host routes were still draining | Its waves wait for them, and for the replacement of a stale route |
+| The same over lossy links | The permit took 1.5 s, the wave waited 1 s, and the previous holder left the group meanwhile | Both wait up to 4 s for an outdated route. After that, a wave still succeeds |
 | The table took a fifth of a cold start | Every message evaluated every entry | Only changed prefixes are evaluated |
 
 ## Open, in order

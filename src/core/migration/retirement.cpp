@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "routing/permit_table.hpp"
+
 namespace vento {
 namespace {
 
@@ -118,7 +120,8 @@ void Retirement::poll() {
       identity.solicit_time =
           context_.now + context_.random.add_jitter(identity.solicit_backoff.get_interval());
     }
-    if (poll_identity(group, identity) && !has_unready_peer(groups_, group)) {
+    if (poll_identity(group, identity) && !has_unready_peer(groups_, group) &&
+        !groups_.get_permits().delays_retirement()) {
       context_.log_event("identity_retired", fmt::format("level {} group {:016x}", group.level, id));
       retired.push_back(id);
     } else {

@@ -310,6 +310,15 @@ bool PermitTable::must_delay(Instant start) const {
   return std::ranges::any_of(awaited_routes_, [&](const auto& wait) { return wait.second <= start; });
 }
 
+bool PermitTable::has_outdated_route() const {
+  return std::ranges::any_of(awaited_routes_, [&](const auto& wait) {
+    const Entry& entry = entries_.at(wait.first);
+    return entry.is_selected() && entry.installed.action != Action::kNone;
+  });
+}
+
+bool PermitTable::delays_retirement() { return is_retirement_delayed_ = has_outdated_route(); }
+
 bool PermitTable::delays_confirmation(NeighborId neighbor) {
   if (must_delay(delayed_neighbors_.try_emplace(neighbor, context_.now).first->second)) return true;
   delayed_neighbors_.erase(neighbor);
@@ -332,6 +341,7 @@ bool PermitTable::poll() {
   for (const auto& [neighbor, start] : delayed_neighbors_) {
     if (!must_delay(start)) links_.request_transmission(neighbor);
   }
+  if (is_retirement_delayed_ && !delays_retirement()) context_.request_pass();
   return std::exchange(has_changed_routes_, false);
 }
 
@@ -445,7 +455,8 @@ Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enc
     const bool lacks_route = target.peer != nullptr &&
                              (entry.installed.peer == nullptr || entry.is_obsolete) && !entry.is_yielding &&
                              !links_.is_suspect(target.peer->neighbor);
-    return lacks_route && !has_reached(entry.pending_since + kMaxPermitDelay) ? entry.pending_since : kNever;
+    const Duration timeout = entry.installed.action != Action::kNone ? kMaxReplacementDelay : kMaxPermitDelay;
+    return lacks_route && !has_reached(entry.pending_since + timeout) ? entry.pending_since : kNever;
   }
   // A draining route would hide a part of the next holder of the enclosing prefix.
   const bool hides_new_route = entry.installed.action != Action::kNone &&

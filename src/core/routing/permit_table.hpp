@@ -32,6 +32,8 @@ class PermitTable {
   static constexpr Duration kOfferLifetime = 500ms;
   /// The longest time for which a confirmation, or a longer route, waits for the permit of a route.
   static constexpr Duration kMaxPermitDelay = 1s;
+  /// The same for a confirmation or a retirement, while the kernel has an outdated route for the prefix.
+  static constexpr Duration kMaxReplacementDelay = 4s;
   /// The permits of a lost neighbor last this long, since its kernel may still forward by them.
   static constexpr Duration kLostPeerLifetime = 30s;
   /// A neighbor that causes more records loses its adjacency.
@@ -65,6 +67,9 @@ class PermitTable {
   /// Returns whether a message to `neighbor` must not yet confirm that the selected routes are installed. If
   /// so, a transmission is requested when that ends.
   bool delays_confirmation(NeighborId neighbor);
+  /// Returns whether the node must stay in its groups, so that their waves wait until it has replaced a route
+  /// that may lead to the previous holder of a prefix. If so, a pass is requested when that ends.
+  bool delays_retirement();
 
  private:
   using RecordQueue = boost::container::flat_map<Ipv6Prefix, Rank>;
@@ -205,6 +210,7 @@ class PermitTable {
 
   /// Returns whether a confirmation that was due at `start` has to wait.
   [[nodiscard]] bool must_delay(Instant start) const;
+  [[nodiscard]] bool has_outdated_route() const;
   void update_all_entries();
   void update_changed_entries();
   /// Updates `root` and the longer entries, and offers older routes to `new_peers`. With `has_exempt`, no
@@ -261,6 +267,7 @@ class PermitTable {
   bool has_inherited_routes_ = false;
   bool needs_full_update_ = false;
   bool has_changed_routes_ = false;
+  bool is_retirement_delayed_ = false;
   bool has_legacy_peer_ = false;
 };
 

@@ -426,6 +426,21 @@ TEST_F(PermitTableTest, AConfirmationWaitsWhileAStaleRouteLeadsToThePreviousHold
   EXPECT_FALSE(nodes[0].table->delays_confirmation(get_neighbor(0, 2)));
 }
 
+TEST_F(PermitTableTest, APreviousHolderNeitherConfirmsNorRetiresWhileItDropsThePackets) {
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(kGroup, {1, 0}, kDrop);
+  stalled_nodes = {2};
+  install_path(kGroup, {0, 1, 2}, kDrop);
+  PermitTable& table = *nodes[0].table;
+  advance_time(2 * PermitTable::kMaxPermitDelay);
+  EXPECT_TRUE(table.delays_confirmation(get_neighbor(0, 1)));
+  EXPECT_TRUE(table.delays_retirement());
+  stalled_nodes = {};
+  deliver_batches();
+  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 1)));
+  EXPECT_FALSE(table.delays_retirement());
+}
+
 TEST_F(PermitTableTest, TooManyRequestsEndTheAdjacency) {
   connect_nodes({{0, 1}});
   PermitBatch batch;
