@@ -441,12 +441,15 @@ bool PermitTable::has_longer_route(const Ipv6Prefix& prefix, const Predicate& pr
 }
 
 bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
-  return find_installed_target(prefix).action == Action::kForward &&
-         has_longer_route(prefix, [&](const Entry& entry) {
+  const Target installed = find_installed_target(prefix);
+  return installed.action == Action::kForward && has_longer_route(prefix, [&](const Entry& entry) {
            const Peer* peer = entry.selected.peer;
+           // The installed route already takes these packets to their next hop, which may be behind a slow
+           // link.
+           const Duration timeout = peer == installed.peer ? kMoveTimeout : kMaxPermitDelay;
            return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
                   entry.get_rank(*peer) == kInfiniteRank && !links_.is_suspect(peer->neighbor) &&
-                  !has_reached(std::min(entry.pending_since, context_.now) + kMaxPermitDelay);
+                  !has_reached(std::min(entry.pending_since, context_.now) + timeout);
          });
 }
 

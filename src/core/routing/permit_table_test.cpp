@@ -219,6 +219,9 @@ TEST_F(PermitTableTest, ANewOriginDropsNoPacketWhileItsLongerRoutesWait) {
   install_path(kLocator, {1});
   select_route(0, kLocator, 1);
   select_route(0, kGroup, kDrop);
+  stalled_nodes = {1};
+  advance_time(2 * PermitTable::kMaxPermitDelay);
+  stalled_nodes = {};
   EXPECT_EQ(walk_routes(0), kLocal);
   deliver_batches([&] { EXPECT_EQ(walk_routes(0), kLocal); });
   EXPECT_EQ(nodes[0].kernel_routes.front(), KernelRoute{kGroup});
