@@ -76,3 +76,13 @@ and waits for 1 s of unchanged routes. Handled publications with 150 leaves, one
   Not traced. Queries to a known locator and repeated updates are still datagrams, which no queue of lookups limits.
 - Names still have their own search, since they need a reply from every group. They share only the fair queue and the exemption from the pacer.
 - The delay of first packets in a settled mesh of 6,000 was not measured.
+
+## Three campaign failures
+
+| Simulated run | Cause | Fix | Longest outage |
+|---|---|---|---|
+| `mixed` 5207670 | A slow link dropped the attempts that a route to the owner's network had caused, because one without that network had just crossed. The next followed after 3.7 s | An attempt that lists a further network passes | Over 12 s; now 7.7 |
+| `move-timeouts` 13 | Searches followed a route through a paused daemon until its adjacency ended after 9.5 s. The replica's datagram to the owner was then lost, and its relayed copy ignored below 30% loss | The copy of a query counts from 5% | Over 12 s; now 10.8 |
+| `clone-succeeds-before-yielding`, seed 21 | The query to the original was lost, and the clone's answer replaced it after 35 ms | An incarnation with a route in the requester's level 1 group gets 3 s | One packet; now none |
+
+The second still leaves little margin: a search cannot avoid a paused daemon whose kernel forwards. The third helps only inside one group; see [the open case](clone-after-a-lost-answer.md).

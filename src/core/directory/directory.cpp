@@ -89,7 +89,8 @@ void Directory::handle_relayed_copy(LookupForwarder::Arrival arrival) {
     forwarder_.send_datagram(std::move(arrival.datagram), arrival.sender);
   } else if (datagram.is_only_copy) {
     handle_message(datagram.message, Transport::kRelayed);
-  } else if (datagram.has_crossed_lossy_link) {
+  } else if (datagram.has_crossed_lossy_link &&
+             !(datagram.message.is_bare_query() && resolver_.has_answered(*datagram.message.query))) {
     handle_message(datagram.message, Transport::kBoth);
   }
 }
@@ -115,10 +116,21 @@ void Directory::receive_unreachable_error(const Ipv6Prefix& prefix) {
     resolver_.handle_unreachable_locator(*id);
 }
 
+bool Directory::is_group_member(Incarnation incarnation) const {
+  const Membership* group = find_own_group(groups_, 1);
+  return group != nullptr &&
+         std::ranges::any_of(group->routes.list_routes(DestinationKind::kChild), [&](const Route* route) {
+           return route->value == incarnation && !route->is_last_resort();
+         });
+}
+
 void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative) {
   if (answer.get_owner() != get_id()) {
     if (locator_monitor_.is_premature(answer)) return;
-    resolver_.handle_answer(answer, echoed_timestamp, is_tentative);
+    const Incarnation predecessor = resolver_.find_incarnation(answer.get_owner());
+    resolver_.handle_answer(
+        answer, echoed_timestamp, is_tentative,
+        is_tentative && predecessor != answer.incarnation && is_group_member(predecessor));
     move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
     // The owner knows this node only by its previous key.
     if (echoed_timestamp > 0s && echoed_timestamp <= key_change_uptime_)

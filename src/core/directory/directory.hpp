@@ -62,6 +62,8 @@ class Directory {
   void handle_relayed_copy(LookupForwarder::Arrival arrival);
   /// Handles the searches for this node, which may cause further ones.
   void handle_searches();
+  /// Returns whether the daemon `incarnation` has a working route in this node's level 1 group.
+  [[nodiscard]] bool is_group_member(Incarnation incarnation) const;
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative);
   /// Estimates how many nodes change their locators when this one changes to `locator`.
   [[nodiscard]] std::uint32_t count_movers(const Prefix& locator) const;

@@ -95,6 +95,8 @@ inline constexpr int kFirstRelayedAttempt = 2;
 inline constexpr Duration kRelayedCopyInterval = 1s;
 /// A link counts as lossy from this round-trip loss on, which is 16% in each direction.
 inline constexpr float kMinLossyRoundTripLoss = 0.3F;
+/// The same for a query. Its answer is still a datagram, so a firewall would be found all the same.
+inline constexpr float kMinLossyQueryRoundTripLoss = 0.05F;
 /// In front of any other link, a copy is dropped if it would wait longer.
 inline constexpr Duration kMaxRelayedCopyDelay = 100ms;
 

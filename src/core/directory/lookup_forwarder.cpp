@@ -117,12 +117,14 @@ void LookupForwarder::send_datagram(RelayedDatagram datagram, Incarnation sender
   }
   if (!has_next_hop) return;
   if (!datagram.is_only_copy) {
-    const bool is_lossy = links_.get_round_trip_loss(*neighbor) >= kMinLossyRoundTripLoss;
+    const float loss = links_.get_round_trip_loss(*neighbor);
+    const bool is_lossy = loss >= kMinLossyRoundTripLoss;
     const Duration max_queue_delay = is_lossy ? kLookupTimeout : kMaxRelayedCopyDelay;
     if (links_.is_saturated(*neighbor) ||
         links_.get_queue_delay(*neighbor, Priority::kDirectory) > max_queue_delay)
       return;
-    datagram.has_crossed_lossy_link |= is_lossy;
+    datagram.has_crossed_lossy_link |=
+        is_lossy || (datagram.message.is_bare_query() && loss >= kMinLossyQueryRoundTripLoss);
   }
   LinkQueue& queue = queues_[receiver];
   RelayedDatagram& queued = queue.datagrams.try_push(datagram.locator, subject);
@@ -167,8 +169,17 @@ bool LookupForwarder::admit_search(NeighborId neighbor, const RoutedSearch& sear
       return false;
     answer_time = std::max(answer_time, has_backlog ? kBackloggedAnswerTime : kSlowLinkAnswerTime);
   }
-  return answer_time == 0s ||
-         attempt_filter_.admit_attempt(context_.now, neighbor, {query.nonce, query.attempt}, answer_time);
+  if (answer_time == 0s) return true;
+  bool is_admitted =
+      attempt_filter_.admit_attempt(context_.now, neighbor, {query.nonce, query.attempt}, answer_time);
+  // The requester repeats a search at once when it gets a route to a further network.
+  for (const SearchBranch& branch : search.branches) {
+    for (const NetworkId network : branch.networks) {
+      is_admitted |= network_filter_.admit_attempt(context_.now, neighbor,
+                                                   {query.nonce ^ network, query.attempt}, answer_time);
+    }
+  }
+  return is_admitted;
 }
 
 LookupBatch LookupForwarder::take_batch(NeighborId neighbor, LinkQueue& queue) {

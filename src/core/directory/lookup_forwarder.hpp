@@ -86,6 +86,8 @@ class LookupForwarder {
   std::deque<Search> own_searches_;
   std::vector<Arrival> arrivals_;
   RetryFilter attempt_filter_;
+  /// The same for each network that a search lists.
+  RetryFilter network_filter_;
   RetryFilter copy_filter_;
   std::uint64_t copy_count_ = 0;
 };

@@ -151,6 +151,29 @@ TEST_F(LookupForwarderTest, LeafRelaysAnAnswerWithoutARoute) {
   EXPECT_EQ(take_envelopes(1s).size(), 1U);
 }
 
+TEST_F(LookupForwarderTest, EarlyAttemptCrossesASlowLinkForAFurtherNetwork) {
+  set_low_rate();
+  Search search{.query = make_search(1, 1).query, .networks = {101}};
+  for (const auto& [network, expected_count] : {std::pair{102, 1U}, {103, 1U}, {102, 0U}}) {
+    search.networks = {101, static_cast<NetworkId>(network)};
+    ++search.query.attempt;
+    forwarder.send_search({peer}, search);
+    EXPECT_EQ(take_searches(100ms).size(), expected_count);
+  }
+}
+
+TEST_F(LookupForwarderTest, CopyOfAQueryCountsAfterALinkWithLittleLoss) {
+  network.left.conditions.loss_percent = network.right.conditions.loss_percent = 7;
+  network.run_busy_for(120s);
+  RelayedDatagram answer = make_answer(1);
+  answer.is_only_copy = false;
+  forwarder.send_datagram(answer);
+  forwarder.send_datagram({answer.locator, {.query = make_search(1, 2).query}});
+  const auto batch = decode_message<LookupBatch>(take_envelopes(1s).at(0).payload).value_or(LookupBatch{});
+  EXPECT_FALSE(batch.datagrams.at(0).has_crossed_lossy_link);
+  EXPECT_TRUE(batch.datagrams.at(1).has_crossed_lossy_link);
+}
+
 TEST_F(LookupForwarderTest, SlowLinkCarriesOneAttemptPerAnswerTime) {
   set_low_rate();
   for (const auto& [attempt, expected_count] : {std::pair{1, 1U}, {2, 0U}, {3, 1U}}) {

@@ -181,6 +181,7 @@ struct DirectMessage {
   std::optional<Ticket> issued_ticket;
   std::optional<Ticket> returned_ticket;
 
+  [[nodiscard]] bool is_bare_query() const { return query && get_answered_nonce() == 0; }
   /// Returns 0 if the message has no answer.
   [[nodiscard]] std::uint64_t get_answered_nonce() const {
     if (tagged_answer) return tagged_answer->nonce;

@@ -231,7 +231,8 @@ void Resolver::repeat_answer(StableId id, DirectMessage& message) {
   message.is_tentative = context_.now < endpoint_.tentative_end;
 }
 
-void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative) {
+void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative,
+                             bool is_predecessor_routed) {
   const auto found = entries_.find(answer.get_owner());
   if (found == entries_.end()) return;
   auto& [id, entry] = *found;
@@ -262,7 +263,7 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
              (!entry.lookup->successor || verified.start_time < entry.lookup->successor->start_time)) {
     const Instant query_time = context_.now - verified.round_trip.value_or(Duration{});
     entry.lookup->successor = std::make_unique<Answer>(verified);
-    const bool is_clone = verified.start_time < entry.proof_time;
+    const bool is_clone = verified.start_time < entry.proof_time || is_predecessor_routed;
     entry.lookup->succession_time = query_time + (is_clone ? kLookupTimeout : entry.succession_delay);
     schedule_poll(entry, entry.lookup->succession_time);
   }
@@ -679,6 +680,16 @@ std::optional<Ipv6Address> Resolver::find_locator(StableId id) const {
 std::optional<Ipv6Address> Resolver::find_unproven_locator(StableId id) const {
   const Entry& entry = entries_.at(id);
   return entry.has_claimed_move ? std::optional(entry.claimed_locator) : std::nullopt;
+}
+
+Incarnation Resolver::find_incarnation(StableId id) const {
+  const auto found = entries_.find(id);
+  return found == entries_.end() ? 0 : found->second.incarnation;
+}
+
+bool Resolver::has_answered(const Query& query) const {
+  const auto found = entries_.find(query.requester);
+  return found != entries_.end() && is_answered(found->second, query);
 }
 
 std::vector<StableId> Resolver::list_correspondents() const {

@@ -46,7 +46,9 @@ class Resolver {
   void repeat_answer(StableId id, DirectMessage& message);
   /// Sets the answer, update and query of `message` from the short forms that a pairwise key verifies.
   void expand_tagged_fields(DirectMessage& message, Transport transport);
-  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false);
+  /// With `is_predecessor_routed`, the routes show that the proven incarnation of the owner still runs.
+  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false,
+                     bool is_predecessor_routed = false);
   /// `transport` has brought `update`, and takes the acknowledgment.
   void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
   /// Starts a lookup unless the result is cached.
@@ -71,6 +73,10 @@ class Resolver {
   /// Returns the locator from which the proven incarnation of `id` has queried, if that is not the proven
   /// one.
   [[nodiscard]] std::optional<Ipv6Address> find_unproven_locator(StableId id) const;
+  /// Returns the proven incarnation of `id`, or 0.
+  [[nodiscard]] Incarnation find_incarnation(StableId id) const;
+  /// Returns whether this node has answered that attempt of the query, or one that is as good.
+  [[nodiscard]] bool has_answered(const Query& query) const;
   [[nodiscard]] std::vector<StableId> list_correspondents() const;
   /// Returns whether `id` has sent a message since its last failed lookup, or a recent query.
   [[nodiscard]] bool is_responsive(StableId id) const;

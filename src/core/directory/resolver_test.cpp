@@ -681,6 +681,14 @@ TEST_F(SuccessionTest, CloneThatHasYieldedDoesNotReplaceAnOriginalWhoseAnswerIsL
   EXPECT_TRUE(client.poll(1s).routes.empty());
 }
 
+TEST_F(SuccessionTest, IncarnationThatStillHasARouteGetsTimeForRetries) {
+  const RecordSigner& signer = later_incarnation.endpoint.signer;
+  client.resolver.handle_answer(signer.sign_answer(later_incarnation.context.now, nonces.at(make_locator(9))),
+                                {}, true, true);
+  EXPECT_TRUE(client.poll(kMaxSuccessionDelay).routes.empty());
+  EXPECT_EQ(client.poll(kLookupTimeout).routes.at(get_stable_prefix(server.id)), make_locator(9));
+}
+
 TEST_F(SuccessionTest, SilentIncarnationIsReplacedUntilItAnswers) {
   answer_query(later_incarnation);
   EXPECT_EQ(client.poll(kSuccessionMargin).routes.at(get_stable_prefix(server.id)), make_locator(9));
