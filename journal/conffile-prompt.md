@@ -9,3 +9,5 @@
 **Fix.** The file is that of 0.2.0 again. Its comments were imprecise but harmless, and the manual has the exact statements.
 
 **Test.** `test_default_configuration_is_that_of_the_release`.
+
+**Later.** The sample must also have every key, so `deny-clients` could satisfy only one of the two tests. The file stays frozen, and the test of the keys lists the later ones itself.

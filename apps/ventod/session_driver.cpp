@@ -591,6 +591,7 @@ void SessionDriver::update_sessions(Instant now, Client& client, const std::vect
   const GatewaySelector& selector = client.selector;
   const Session session =
       make_session(selector.is_confirmed() ? selector.get_gateway() : 0, selector.get_ipv4_address());
+  client.review.set_gateway(now, session.gateway_id);
   const Session former_session =
       make_session(selector.get_former_gateway().id, selector.get_former_gateway().ipv4_address);
   has_changed_ |= std::exchange(client.former_session, former_session) != former_session;

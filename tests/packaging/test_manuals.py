@@ -9,6 +9,8 @@ from daemon_network import VENTOD, generate_key
 from vento_lab import get_program_path
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
+# The sample is a conffile, whose change would stop unattended upgrades. Only the manuals have these keys.
+LATER_SETTINGS = 'deny-clients = ["fc57:875f:a414:a0ed::1"]\n'
 
 
 def list_help_entries(program):
@@ -27,6 +29,7 @@ def test_manual_page_names_every_option_and_command(path):
 
 def test_sample_configuration_has_a_valid_value_for_every_key(tmp_path):
     text = re.sub(r"^#(?=[a-z])", "", (PACKAGING_DIRECTORY / "ventod.toml").read_text(), flags=re.MULTILINE)
+    text += LATER_SETTINGS
     keys = set(re.findall(r"^([a-z-]+) =", text, re.MULTILINE))
     assert keys == list_help_entries("ventod") - {"config", "check-config", "check-reload"}
 

@@ -39,7 +39,7 @@ std::uint64_t compute_transfer_time(std::uint32_t cost, const GatewayReport& rep
 }  // namespace
 
 std::optional<GatewayId> GatewayReview::poll(Instant now, const Input& input) {
-  if (input.gateway != gateway_) record_change(now, input.gateway);
+  set_gateway(now, input.gateway);
   former_gateway_ = input.former_gateway;
   update_candidates(now, input);
   if (gateway_ == 0) return std::nullopt;
@@ -89,6 +89,7 @@ void GatewayReview::record_change(Instant now, GatewayId gateway) {
   if (gateway_ == 0 && now > selection_time_ + kReportLifetime) next_reason_ = {};
   if (gateway != 0) reason_ = next_reason_.empty() ? "nearest" : std::exchange(next_reason_, {});
   gateway_ = gateway;
+  if (gateway != 0) candidates_.try_emplace(gateway);
   selection_time_ = former_traffic_time_ = now;
   next_review_ = now + (is_voluntary ? kMinSelectionTime : Duration{}) +
                  kReviewInterval * static_cast<int>(seed_ % 1024) / 1024;

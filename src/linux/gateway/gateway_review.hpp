@@ -48,6 +48,10 @@ class GatewayReview {
   /// `seed` spreads the reviews.
   explicit GatewayReview(std::uint64_t seed) : seed_(seed) {}
 
+  /// Call whenever the confirmed gateway may have changed. `gateway` may be 0.
+  void set_gateway(Instant now, GatewayId gateway) {
+    if (gateway != gateway_) record_change(now, gateway);
+  }
   /// Returns the gateway to which a session request is due.
   std::optional<GatewayId> poll(Instant now, const Input& input);
   /// Returns true if the client must change to `sender`.

@@ -142,6 +142,14 @@ TEST_F(GatewayReviewTest, ThirdGatewayDoesNotDisplaceConnectionsExceptInADrain) 
   EXPECT_EQ(homes[0].review.get_reason(), "drained");
 }
 
+TEST_F(GatewayReviewTest, ReasonNeedsNoPoll) {
+  add_homes(1, 1);
+  homes[0].review.set_gateway(now, 1);
+  EXPECT_EQ(homes[0].review.get_reason(), "nearest");
+  homes[0].review.set_gateway(now, 2);
+  EXPECT_EQ(homes[0].review.get_reason(), "failover");
+}
+
 TEST(ClientTableTest, CountsEachActiveClientOnce) {
   ClientTable table;
   const Instant start{1h};
