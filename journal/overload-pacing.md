@@ -25,6 +25,8 @@ are still in the socket. Admitting only a few neighbors at a time was not built 
 One wrong guess: a peer doubled the interval for as long as it heard nothing. A hub that had caught up is silent too, so one lost packet
 waited 2 s. Only handshakes double now.
 
+Postponing the trials does not slow a cold start. With and without it, 1,000 simulated nodes took 2.8, 2.7 and 3.1 s, and 2.8, 2.4 and 3.0 s.
+
 The next table includes the changes above the link layer, and lower costs of a packet in the model, so it does not show the gain of pacing by itself.
 
 | Leaves, outage, MIPS | 0.3.0: reachable after | Now |
@@ -57,7 +59,7 @@ Real daemons on two cores, with 4% of a core for the router, for 30 s:
 |---|---|---|
 | 8 Mbit/s | Held; 21,000 packets dropped at the socket | Held; none dropped |
 | 16 Mbit/s | Held in 2 of 2; 330,000 and 360,000 dropped | Held in 3 of 4; none dropped. The fourth lost adjacencies but no packet |
-| 30 Mbit/s | Failed; 1,070,000 dropped | Failed in its one run, and earlier builds held in 1 of 9; at most 10,500 dropped, except under a profiler |
+| 30 Mbit/s | Failed; 1,070,000 dropped | Failed in 3 of 3, and earlier builds held in 1 of 9; at most 10,500 dropped, except under a profiler |
 
 **At 30 Mbit/s the test still fails.** There, 92% of the daemon's CPU time is the software interrupts of the test's own bridge, and it completed 54 iterations in 25 s.
 Version 0.3.0 also fails if a firewall drops all of the loop's link packets, so the socket is not the limit. A daemon that is that late should still postpone its MTU probes,
