@@ -93,4 +93,5 @@ The model has the collapse, and is too pessimistic near its edge. One likely rea
 
 `vento-sim campaign --kind slow-cpus` failed 10 of the seeds 1 to 100 with the protocol of 0.3.0, none with a duplicate address. In the two that were shrunk and read, the node that became unreachable had
 20 MIPS. With pairwise keys and cheaper hubs, 2 seeds failed. Both lost one packet when the control frames of up to 12 nodes
-that all hear each other overflowed their segment. It does not gate CI yet. That is the next step, once the seeds pass.
+that all hear each other overflowed their segment. After the other redesigns, 1 of the fresh seeds 301 to 400 failed, again by one packet at a full queue.
+The kind does not gate CI yet. The next step is to shrink those bursts on dense segments, and then to add it to `tools/run-campaign`.

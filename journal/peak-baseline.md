@@ -84,6 +84,7 @@ a third in the new build, as on the router.
 Both medians are now 3 to 4 times the limit. **What stands in the way is the CPU time of one hub in Announce,** which takes 58% of the merge in seed 5. 90% of the movers had their locator after 0.48 s.
 The hub with 114 neighbors got its own 221 ms after its neighbor, and its last leaf 451 ms later, with the hub at 99%. All others wait for that wave. The hub computes seven times as long as it sends,
 so the next step is a profile of its polls during Announce. The cold start has hardly improved.
+Real daemons did worse than this table in two of three runs, whose cold start had not finished: see [peak-merge-table.md](peak-merge-table.md#real-and-simulated).
 
 ## The simulator's own speed
 
