@@ -33,6 +33,19 @@ TEST_F(RestartFilterTest, PostponesAnUnreachableRouteUntilTheInheritedRouteIsSta
   EXPECT_FALSE(filter.is_postponed(unreachable, 0));
 }
 
+TEST_F(RestartFilterTest, DoesNotPostponeTheRouteOfASiblingThatThisDaemonHasFounded) {
+  add_working_group(kGroup + 1, kTopLevel, {.network_id = 9, .grant = 1});
+  Membership& sibling =
+      add_working_group(kGroup, kTopLevel - 1, {.parent = kGroup + 1, .position = 1, .grant = 2});
+  groups.poll();
+  filter.poll();
+  const KernelRoute unreachable{.prefix = group_prefix.to_ipv6()};
+  EXPECT_FALSE(filter.is_postponed(unreachable, 0));
+  EXPECT_TRUE(filter.is_postponed({.prefix = network_prefix.to_ipv6()}, 0));
+  sibling.is_founded_here = false;
+  EXPECT_TRUE(filter.is_postponed(unreachable, 0));
+}
+
 TEST_F(RestartFilterTest, PostponesTheRouteOfAPeerUntilTheirGroupIsReady) {
   groups.attach_group(kGroup, kTopLevel - 1);
   groups.set_summary(neighbor, {{{kGroup, kTopLevel - 1, 1}}});
