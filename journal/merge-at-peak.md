@@ -56,6 +56,8 @@ Change 5 by itself, 380 + 160 nodes at peak, seeds 91 to 98:
 
 One run of 2,500 + 1,200 nodes at peak, before change 5 and the permits, was reachable after 0.36 s and settled after 1.40 s, and lost no packet.
 The order took 0.29 s, Commit 0.35 s, Attach 0.13 s, the waves 0.39 s and the switch 0.24 s.
+[Five other seeds](peak-baseline.md) with both took 1.6 to 1.9 s, and removed the old locators after 5.6 to 9.3 s. Their Announce waits for the CPU of the village's largest hub.
+The gains at a few hundred nodes therefore do not carry over: smaller islands have no such hub.
 
 ## Which leaves a wave may skip
 
@@ -69,8 +71,8 @@ Omitting Confirm, and confirming only the path to the coordinator, both lost pac
 
 `models/move.pml` fails without either of the last two.
 
-Announce still waits for leaves. Otherwise a member could prefer its new locator before a leaf accepts packets to its own. It would gain at most 0.15 s,
-and only once Confirm is shorter too.
+Announce still waits for leaves. Otherwise a member could prefer its new locator before a leaf accepts packets to its own. From the small meshes we expected at most 0.15 s of skipping them,
+and left it. That was the wrong guess: at full size, the leaves of one hub take 0.45 s.
 
 ## Old locators
 
@@ -103,7 +105,8 @@ Nine in ten movers of the last five seeds prefer their new locator within 3.1 s.
 
 | Step | Expected gain |
 |---|---|
+| Profile the largest hub during Announce. Each leaf exchanges a view, summaries, the new root's routes and a permit with it; one message should do | Up to 0.6 s at full size |
+| Trace the Switch wave at full size | 3 s for the old locators |
 | The grant carries the route, so that the town's half of Confirm overlaps the village's commit | 0.1 to 0.2 s |
-| Announce does not wait for leaves | Up to 0.15 s after that |
-| A leaf's lost packet is repeated sooner | The same, and 0.15 s for the last node's switch |
+| A leaf's lost packet is repeated sooner | 0.15 s each in Announce and for the last node's switch |
 | The root's voters avoid the coordinator's own leaves | Fewer lost quorums |
