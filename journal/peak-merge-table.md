@@ -92,8 +92,10 @@ time is an upper bound, and three pairs cannot separate small differences. The h
 
 - **0.3.0 is limited by CPU time.** Its gateways are saturated from the start of the flows to the merge and beyond. In seed 7403, Confirm took 90% of the merge.
 - **The new build's cold start is worse, or at least no better.** In two seeds it had not settled when the flows and the CPU limits began. Confirm took 7 to 15 s for some level-2 groups, and
-  in seed 7401, 110 nodes founded networks 24 to 28 s after the start. The largest hub was then at 100% until the merge, and stable flows were out for over 12 s. The cause is not traced. These two runs measure
+  in seed 7401, 110 nodes founded networks 24 to 28 s after the start. The largest hub was then at 100% until the merge, and stable flows were out for over 12 s. These two runs measure
   a merge into an overloaded mesh.
+- The median Confirm of a single node's move in the cold start took 0.21, 0.13 and 0.15 s with 0.3.0, and 1.21, 1.52 and 0.32 s with the new build. The share that took 1.0 to 1.5 s rose from 1 or 2% to 18 to 27%.
+  That points at waves that wait for a permit until `kMaxPermitDelay`, 1 s, but is not proven. The simulator settles these two scenarios in 11.4 and 12.8 s without CPU limits; 0.3.0 took 9.7 s for the first.
 - In seed 7403 the two violations are one lost packet each, to one node, 0.1 s after the link came up, on a path whose routes delivered. They are not traced either.
 - `cpu_busy_max_percent` hides two peaks of that run. Two gateways were at 99% for 8 s while the flows started, and all nine at 41 to 91% after the merge, also those that did not move.
 
@@ -191,6 +193,6 @@ The simulator blames one saturated hub for Announce. In the real run two CPUs we
 
 The merge takes 4 times the limit, and the mean mover waits for 92% of it, so the coordination has to change: Announce still waits for every mover. Before that:
 
-1. Trace the cold start of 3,700 real daemons. The simulator does not show it getting worse.
+1. Find which permits the waves of a cold start wait for on real daemons.
 2. Cheapen a gateway's first contact and its work after a merge, and run the real gateway selection in the simulator.
 3. Repeat this table on hosts without other guests, with a cold start that may take 60 s.
