@@ -72,6 +72,7 @@ and waits for 1 s of unchanged routes. Handled publications with 150 leaves, one
 
 ## Open
 
+- An entry stays marked as behind a slow link after a faster path appears, so it keeps the confirmation interval of 60 s.
 - A bridge that returns after 40 s, with 300 existing pairs, is still offered 240 to 260% of its rate (0.3.0: 230 to 280%), and two of three seeds lose flow packets.
   Not traced. Queries to a known locator and repeated updates are still datagrams, which no queue of lookups limits.
 - Names still have their own search, since they need a reply from every group. They share only the fair queue and the exemption from the pacer.

@@ -27,9 +27,10 @@ The conversion costs as much as the agreement because libsodium checks the subgr
 | Static keys, from the first message on (chosen) | 2.5 once | A first contact costs 27% more than before, and its two agreements are in series: 20 ms at 250 MIPS instead of 8 |
 
 Static keys need no handshake, so the rules for nonces, incarnations and clones did not change. They allow impersonation towards a node whose key is stolen, which signatures did not.
-Nobody but the author has reviewed the construction.
+A second model read the construction and found no fault. It has had no other review, and tickets have not run on real daemons.
 
 Returning traffic is no confirmation: the kernel counts no packets per route, and a source address proves nothing. The other end's confirmation counts instead.
+That query is not authenticated, so a member that forges it can keep a stale route, though it can create none.
 
 ## A server
 
