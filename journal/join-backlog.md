@@ -62,6 +62,8 @@ The hub's peak RSS was 11.3 and 11.4 MiB, of which 6.7 and 7.1 MiB were anonymou
 - The hub left a summary out of a message to a leaf that had an offer. A leaf that a division redirected then dropped the routes of its group, and
   a cold start of 1,500 nodes never settled. No unit test or small campaign has a hub of 16 leaves; `hub_test.cpp` now has.
 - A leaf answers Confirm only with the route to the holder, which the hub was delaying. Cold starts of 500 nodes took 3.6 to 6.0 s instead of 1.5 to 2.1 s, and now take 2.0 s.
+- At first every leaf that was alone skipped Confirm. With 100 ms of delay, real daemons then preferred a locator 0.4 s before it was routed. Only a hub's backlog allows that now,
+  where the same gap can remain.
 - Offers for every hub with 32 leaves split a mesh of 56 nodes into two groups. They now begin only if the hub's own group lacks the slots.
 - Every leaf outside the hub's network counted as waiting, so each merge would have made a backlog. Only leaves that have never been inside count.
 
@@ -73,4 +75,7 @@ The hub's peak RSS was 11.3 and 11.4 MiB, of which 6.7 and 7.1 MiB were anonymou
   offer groups to 64 leaves at a time, and to the next when one has arrived. `LeafPlacer::make_offers` is the place.
 - **After 10 s the leaves' groups still exist,** and all leaves must return before any group has a quorum. Permits for the stale child routes of the leaves were 28% of the
   core's time. A leaf that coordinates its group makes the group's prefix unreachable before it has the child routes, which causes the violations. It should forward to its hub instead.
+- **A joint restart on slow segments has become worse.** Of 24 seeds of `test_segment_restart.py`, 23 have an outage of over 12 s and 7 another violation, against 6 and none
+  with 0.3.0. The pacer limits those segments for 25 s in both. A build with only the new lookup queues had the outage in 7 of 8 seeds. Neither a lower priority
+  for lookups on segments (14 seeds failed after 30 s instead of 5) nor omitting the offers of permits there (5) helped.
 - `test_starved_hub.py` still fails with real daemons. In the simulator, 60 leaves settle after 13 s with 16 MIPS and not within 60 s with 8; 0.3.0, whose packets cost more, needed 32.

@@ -129,7 +129,7 @@ class Mover {
   Instant deadline_{};
   /// The timeout of each later step. It grows with the round-trip time of the grant.
   Duration move_timeout_ = kMoveTimeout;
-  /// The holder was alone, so that no packet can reach its old locator. It joins as a starting node does.
+  /// The holder is alone and waits for its hub. No packet reaches its old locator, so it joins as a new node.
   bool skips_confirmation_ = false;
   DrainState drain_state_ = DrainState::kNone;
   Instant drain_start_{};
