@@ -79,6 +79,7 @@ Thirty real daemons with two silent cuts had no loop; with half of them on 0.3.0
 | A new coordinator dropped its children for a round trip | Its `unreachable` route needs no permit, and theirs do | It waits for them |
 | A slot's next holder was hidden | The old host routes were still draining | Its waves wait for them, and for the replacement of a stale route |
 | The same over lossy links | The permit took 1.5 s, the wave waited 1 s, and the previous holder left the group meanwhile | Both wait up to 4 s for an outdated route. After that, a wave still succeeds |
+| A mover that was paused for 5 s switched before its prefix was routed | The members' results had stopped waiting after 1 s | Confirm waits for the mover's own prefix. A longer wait for every route would delay unrelated moves |
 | The table took a fifth of a cold start | Every message evaluated every entry | Only changed prefixes are evaluated |
 
 ## Open, in order

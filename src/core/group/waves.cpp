@@ -128,7 +128,12 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   // Surveys can fill a link for longer than a move may wait. The newest of them is the likeliest to be of
   // use.
   std::ranges::stable_partition(results, [](const WaveResult& result) { return !result.contacts.empty(); });
-  for (record_count = 0; !is_delayed && !results.empty() && record_count < kMaxContacts; results.pop_back()) {
+  const auto is_held = [&](const WaveResult& result) {
+    return is_delayed || (result.holder_prefix &&
+                          groups_.get_permits().delays_confirmation(neighbor, *result.holder_prefix));
+  };
+  const std::size_t held_count = results.size() - std::ranges::stable_partition(results, is_held).size();
+  for (record_count = 0; results.size() > held_count && record_count < kMaxContacts; results.pop_back()) {
     encoded_size += get_encoded_size(results.back());
     if (encoded_size > kMaxEncodedResultSize) break;
     taken_size += sizeof(WaveResult) + get_heap_size(results.back());
@@ -310,6 +315,9 @@ void Waves::finish_wave(Wave& wave) {
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);
+  if (const Membership* parent = groups_.find_group(wave.request.required_group);
+      parent != nullptr && wave.request.holder != 0 && !parent->addresses.empty())
+    wave.result.holder_prefix = parent->addresses.front().prefix.get_child(wave.request.position).to_ipv6();
   send_result(wave.parent, std::move(wave.result));
 }
 

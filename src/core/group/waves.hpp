@@ -92,6 +92,8 @@ struct WaveResult {
   std::uint32_t joiner_count = 0;
   /// Some node has not applied the wave yet, and a second result follows.
   bool is_provisional = false;
+  /// Not on the wire. The prefix of WaveRequest::holder, whose route has to be installed first.
+  std::optional<Ipv6Prefix> holder_prefix;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
                former_holder_count, joiner_count, is_provisional)

@@ -310,6 +310,22 @@ bool PermitTable::must_delay(Instant start) const {
   return std::ranges::any_of(awaited_routes_, [&](const auto& wait) { return wait.second <= start; });
 }
 
+bool PermitTable::lacks_permit(const Ipv6Prefix& prefix) {
+  const auto item = entries_.find(prefix);
+  if (item == entries_.end()) return false;
+  const Entry& entry = item->second;
+  const Peer* peer = entry.selected.peer;
+  return peer != nullptr && entry.installed.peer == nullptr && !entry.is_optional && entry.is_pending() &&
+         peer->state == PeerState::kConnected && !links_.is_suspect(peer->neighbor) &&
+         !context_.has_reached(entry.pending_since + kMoveTimeout);
+}
+
+bool PermitTable::delays_confirmation(NeighborId neighbor, const Ipv6Prefix& prefix) {
+  if (!lacks_permit(prefix)) return false;
+  delayed_prefixes_.emplace(neighbor, prefix);
+  return true;
+}
+
 bool PermitTable::has_outdated_route() const {
   return std::ranges::any_of(awaited_routes_, [&](const auto& wait) {
     const Entry& entry = entries_.at(wait.first);
@@ -341,6 +357,12 @@ bool PermitTable::poll() {
   for (const auto& [neighbor, start] : delayed_neighbors_) {
     if (!must_delay(start)) links_.request_transmission(neighbor);
   }
+  std::erase_if(delayed_prefixes_, [&](const auto& item) {
+    if (!neighbors_.contains(item.first)) return true;
+    if (lacks_permit(item.second)) return false;
+    links_.request_transmission(item.first);
+    return true;
+  });
   if (is_retirement_delayed_ && !delays_retirement()) context_.request_pass();
   return std::exchange(has_changed_routes_, false);
 }
@@ -446,7 +468,7 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
            const Peer* peer = entry.selected.peer;
            // The installed route already takes these packets to their next hop, which may be behind a slow
            // link.
-           const Duration timeout = peer == installed.peer ? kMoveTimeout : kMaxPermitDelay;
+           const Duration timeout = peer == installed.peer ? kMoveTimeout : kMaxReplacementDelay;
            return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
                   entry.get_rank(*peer) == kInfiniteRank && !links_.is_suspect(peer->neighbor) &&
                   !has_reached(std::min(entry.pending_since, context_.now) + timeout);

@@ -15,6 +15,7 @@
 #include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
@@ -30,7 +31,8 @@ class PermitTable {
   static constexpr Duration kDrainTime = 100ms;
   /// An unused permit is kept up to this long, since the first route to a new prefix is often not the best.
   static constexpr Duration kOfferLifetime = 500ms;
-  /// The longest time for which a confirmation, or a longer route, waits for the permit of a route.
+  /// The longest time for which an unrelated confirmation, or a withdrawn longer route, waits for the permit
+  /// of a route.
   static constexpr Duration kMaxPermitDelay = 1s;
   /// The same for a confirmation or a retirement, while the kernel has an outdated route for the prefix.
   static constexpr Duration kMaxReplacementDelay = 4s;
@@ -67,6 +69,8 @@ class PermitTable {
   /// Returns whether a message to `neighbor` must not yet confirm that the selected routes are installed. If
   /// so, a transmission is requested when that ends.
   bool delays_confirmation(NeighborId neighbor);
+  /// The same for the confirmation of one new `prefix`, which waits for as long as a move may take.
+  bool delays_confirmation(NeighborId neighbor, const Ipv6Prefix& prefix);
   /// Returns whether the node must stay in its groups, so that their waves wait until it has replaced a route
   /// that may lead to the previous holder of a prefix. If so, a pass is requested when that ends.
   bool delays_retirement();
@@ -211,6 +215,7 @@ class PermitTable {
   /// Returns whether a confirmation that was due at `start` has to wait.
   [[nodiscard]] bool must_delay(Instant start) const;
   [[nodiscard]] bool has_outdated_route() const;
+  bool lacks_permit(const Ipv6Prefix& prefix);
   void update_all_entries();
   void update_changed_entries();
   /// Updates `root` and the longer entries, and offers older routes to `new_peers`. With `has_exempt`, no
@@ -264,6 +269,7 @@ class PermitTable {
   boost::container::flat_map<Ipv6Prefix, Instant> awaited_routes_;
   /// Since when the confirmations for each neighbor wait.
   boost::container::flat_map<NeighborId, Instant> delayed_neighbors_;
+  std::set<std::pair<NeighborId, Ipv6Prefix>> delayed_prefixes_;
   bool has_inherited_routes_ = false;
   bool needs_full_update_ = false;
   bool has_changed_routes_ = false;

@@ -444,6 +444,20 @@ TEST_F(PermitTableTest, APreviousHolderNeitherConfirmsNorRetiresWhileItDropsTheP
   EXPECT_FALSE(table.delays_retirement());
 }
 
+TEST_F(PermitTableTest, TheConfirmationOfAPrefixWaitsForItsPausedOrigin) {
+  connect_nodes({{0, 1}, {0, 2}});
+  deliver_batches();
+  stalled_nodes = {1};
+  install_path(kGroup, {0, 1}, kDrop);
+  advance_time(5s);
+  PermitTable& table = *nodes[0].table;
+  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 2)));
+  EXPECT_TRUE(table.delays_confirmation(get_neighbor(0, 2), kGroup));
+  stalled_nodes = {};
+  deliver_batches();
+  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 2), kGroup));
+}
+
 TEST_F(PermitTableTest, TooManyRequestsEndTheAdjacency) {
   connect_nodes({{0, 1}});
   PermitBatch batch;
