@@ -464,6 +464,8 @@ bool PermitTable::has_longer_route(const Ipv6Prefix& prefix, const Predicate& pr
 
 bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
   const Target installed = find_installed_target(prefix);
+  // Without a route of its own, the entry can give no permit meanwhile, which hides all longer routes.
+  const bool has_own_route = entries_.at(prefix).installed.action == Action::kForward;
   return installed.action == Action::kForward && has_longer_route(prefix, [&](const Entry& entry) {
            const Peer* peer = entry.selected.peer;
            // The installed route already takes these packets to their next hop, which may be behind a slow
@@ -471,7 +473,8 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
            const Duration timeout = peer == installed.peer ? kMoveTimeout : kMaxReplacementDelay;
            return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
                   entry.get_rank(*peer) == kInfiniteRank && !links_.is_suspect(peer->neighbor) &&
-                  !has_reached(std::min(entry.pending_since, context_.now) + timeout);
+                  !has_reached(std::min(entry.pending_since, context_.now) +
+                               (has_own_route ? timeout : kMaxPermitDelay));
          });
 }
 

@@ -227,6 +227,17 @@ TEST_F(PermitTableTest, ANewOriginDropsNoPacketWhileItsLongerRoutesWait) {
   EXPECT_EQ(nodes[0].kernel_routes.front(), KernelRoute{kGroup});
 }
 
+TEST_F(PermitTableTest, OneSlowLongerRouteDoesNotHideANewPrefixForLong) {
+  connect_nodes({{0, 1}, {0, 2}});
+  install_path(Prefix{100}.to_ipv6(), {0, 1}, kDrop);
+  stalled_nodes = {1};
+  select_route(0, Prefix{100}.get_ancestor(1).get_child(4).to_ipv6(), 1);
+  select_route(0, kLocator, kLocal);
+  install_path(kGroup, {2, 0}, kDrop);
+  advance_time(PermitTable::kMaxPermitDelay);
+  EXPECT_EQ(walk_routes(2), kLocal);
+}
+
 TEST_F(PermitTableTest, AnOfferThatIsNotSelectedReplacesNoWorkingRoute) {
   connect_nodes({{0, 1}, {0, 2}});
   install_path(kGroup, {0, 1}, kDrop);
