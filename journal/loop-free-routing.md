@@ -67,6 +67,9 @@ The last column also has the other changes of this release, above all adjacencie
 Permits alone, with the old failure detection, took one run with stalls of 4 s from 284 undelivered packets and 2,165 loops to 12 and none.
 Thirty real daemons with two silent cuts had no loop; with half of them on 0.3.0, one of 4 ms. Both are single runs on a saturated host.
 
+With all changes of links, hubs, moves and lookups, none of 1,560 fresh campaign seeds from 71000001 failed, and 77 were inconclusive: 1,200 `mixed`, 60 `radio`, and 100 of each other
+kind without CPU limits. 0.3.0 fails about 3 in 8,000, so this sample shows only that failures have not become frequent.
+
 ## What went wrong on the way
 
 | Symptom | Cause | Rule since |
