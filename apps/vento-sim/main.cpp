@@ -177,7 +177,10 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
     add_graph_options(command, options.graph);
   }
   add_choice_option(command, "--link-profile", options.link_profile,
-                    {{"radio", LinkProfile::kRadio}, {"ideal", LinkProfile::kIdeal}},
+                    {{"radio", LinkProfile::kRadio},
+                     {"ideal", LinkProfile::kIdeal},
+                     {"random-rates", LinkProfile::kRandomRates},
+                     {"fast-backbone", LinkProfile::kFastBackbone}},
                     "Attributes of the links that have no rate and no delay (default radio)");
   add_choice_option(command, "--load-profile", options.load_profile,
                     {{"light", LoadProfile::kLight}, {"peak", LoadProfile::kPeak}},
@@ -186,6 +189,8 @@ void add_generate_options(CLI::App& command, const ScenarioKind& kind, Generator
       .add_option("--background-percent", options.background_percent,
                   "Load on the busiest tenth of the links and sectors, bridges excepted (default 0)")
       ->check(create_range_validator(0.0, 100.0));
+  add_integer_option(command, "--gateway-count", options.gateway_count, 0, kMaxNodeCount,
+                     "Gateways to add, among the tenth of the nodes with the most links (default 0)");
   add_integer_option(command, "--marginal-links", options.marginal_link_count, 0, kMaxNodeCount,
                      "Redundant links with 60 to 85% loss to add (default 0)");
   add_integer_option(command, "--segments", options.segment_count, 0, kMaxNodeCount,

@@ -128,6 +128,32 @@ TEST(ScenarioKinds, RadioProfileChangesOnlyLinkAttributes) {
             format_scenario(generate_scenario("crowd", {.link_profile = LinkProfile::kIdeal})));
 }
 
+TEST(ScenarioKinds, FastBackboneGivesTheHighRatesToLinksBetweenHubs) {
+  const auto compute_backbone_rate_kbit = [](LinkProfile profile) {
+    const Scenario scenario =
+        generate_scenario("cold-start", {.graph = {.node_count = 6000}, .link_profile = profile});
+    const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+    std::vector<double> rates_kbit;
+    for (const ScenarioLink& link : scenario.links) {
+      EXPECT_EQ(link.rate_kbit, std::clamp(link.rate_kbit, 5000.0, 500'000.0));
+      if (adjacency[link.source].size() >= 8 && adjacency[link.target].size() >= 8)
+        rates_kbit.push_back(link.rate_kbit);
+    }
+    std::ranges::sort(rates_kbit);
+    return rates_kbit.at(rates_kbit.size() / 2);
+  };
+  EXPECT_NEAR(compute_backbone_rate_kbit(LinkProfile::kRandomRates), 50'000, 25'000);
+  EXPECT_GT(compute_backbone_rate_kbit(LinkProfile::kFastBackbone), 250'000);
+}
+
+TEST(ScenarioKinds, GatewayCountAddsGatewaysAtHubs) {
+  const Scenario scenario = generate_scenario("cold-start", {.gateway_count = 10});
+  const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+  EXPECT_EQ(list_gateways(scenario).size(), 10);
+  for (const NodeIndex gateway : list_gateways(scenario)) EXPECT_GE(adjacency[gateway].size(), 3);
+  EXPECT_THROW(generate_scenario("cold-start", {.gateway_count = 1001}), InputError);
+}
+
 TEST(ScenarioKinds, MarginalLinksAreAddedInsideTheIslands) {
   Scenario scenario = generate_scenario("merge", {.marginal_link_count = 20, .island_sizes = {90, 50}});
   for (int count = 0; count < 20; ++count) {

@@ -160,6 +160,17 @@ void apply_peak_profile(Scenario& scenario, Random& random) {
   for (ScenarioEvent& event : scenario.events) event.at += delay;
 }
 
+void add_hub_gateways(Scenario& scenario, std::size_t gateway_count, Random& random) {
+  if (gateway_count == 0) return;
+  if (gateway_count > scenario.nodes.size())
+    throw InputError("--gateway-count: expected at most the number of nodes");
+  NodeList hubs = list_all_nodes(scenario);
+  sort_by_degree(build_adjacency_lists(extract_graph(scenario)), hubs);
+  hubs.resize(std::max(gateway_count, hubs.size() / 10));
+  hubs = shuffle_nodes(hubs, random);
+  for (const NodeIndex node : std::span(hubs).first(gateway_count)) scenario.nodes[node].is_gateway = true;
+}
+
 void add_background_load(Scenario& scenario, double percent) {
   if (percent == 0) return;
   std::map<Edge, double> rates_pps = sum_flow_rates(scenario);

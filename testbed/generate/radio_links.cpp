@@ -13,9 +13,11 @@ namespace {
 
 constexpr std::size_t kAttemptsPerLink = 100;
 
+double draw_radio_delay_ms(Random& random) { return draw_between(random, 10, 60) / 10.0; }
+
 void draw_radio_attributes(ScenarioLink& link, Random& random) {
   constexpr std::array<double, 5> kLossPercents{0, 0, 0, 1, 3};
-  link.delay_ms = draw_between(random, 10, 60) / 10.0;
+  link.delay_ms = draw_radio_delay_ms(random);
   link.rate_kbit = std::round(std::clamp(12'000 * std::exp(draw_normal(random)), 1000.0, 100'000.0));
   link.loss_percent = std::max(link.loss_percent, draw_element(random, kLossPercents));
 }
@@ -37,6 +39,23 @@ void apply_radio_profile(Scenario& scenario, Random& random) {
   for (ScenarioLink& link : scenario.links) {
     if (link.rate_kbit == 0 && link.delay_ms == 0) draw_radio_attributes(link, random);
   }
+}
+
+void apply_wide_rate_profile(Scenario& scenario, bool has_fast_backbone, Random& random) {
+  constexpr double kRankDeviation = 0.7;
+  const AdjacencyLists adjacency = build_adjacency_lists(extract_graph(scenario));
+  std::multimap<double, ScenarioLink*> links_by_rank;
+  std::multiset<double> rates_kbit;
+  for (ScenarioLink& link : scenario.links) {
+    if (link.rate_kbit != 0 || link.delay_ms != 0) continue;
+    link.delay_ms = draw_radio_delay_ms(random);
+    rates_kbit.insert(std::round(5000 * std::pow(100, draw_fraction(random))));
+    const std::size_t degree = std::min(adjacency[link.source].size(), adjacency[link.target].size());
+    links_by_rank.emplace((has_fast_backbone ? std::log(degree) : 0) + kRankDeviation * draw_normal(random),
+                          &link);
+  }
+  auto rate_kbit = rates_kbit.begin();
+  for (const auto& [rank, link] : links_by_rank) link->rate_kbit = *rate_kbit++;
 }
 
 void add_marginal_links(Scenario& scenario, std::size_t link_count, Random& random) {

@@ -240,8 +240,11 @@ Scenario generate_scenario(std::string_view kind_name, const GeneratorOptions& o
   Scenario scenario = kind->build_scenario(options, random);
   add_segments(scenario, options.segment_count, options.max_segment_size, random);
   if (options.link_profile == LinkProfile::kRadio) apply_radio_profile(scenario, random);
+  if (options.link_profile == LinkProfile::kRandomRates || options.link_profile == LinkProfile::kFastBackbone)
+    apply_wide_rate_profile(scenario, options.link_profile == LinkProfile::kFastBackbone, random);
   add_marginal_links(scenario, options.marginal_link_count, random);
   if (options.load_profile == LoadProfile::kPeak) apply_peak_profile(scenario, random);
+  add_hub_gateways(scenario, options.gateway_count, random);
   add_background_load(scenario, options.background_percent);
   scenario.duration = options.duration.value_or(get_default_duration(scenario));
   std::erase_if(scenario.events, [&](const ScenarioEvent& event) { return event.at > scenario.duration; });

@@ -21,6 +21,9 @@ enum class LinkProfile : std::uint8_t {
   kRadio,
   /// Links without attributes keep an unlimited rate, no delay and no loss.
   kIdeal,
+  /// See apply_wide_rate_profile.
+  kRandomRates,
+  kFastBackbone,
 };
 
 enum class LoadProfile : std::uint8_t {
@@ -39,6 +42,8 @@ struct GeneratorOptions {
   LoadProfile load_profile = LoadProfile::kLight;
   /// See add_background_load.
   double background_percent = 0;
+  /// See add_hub_gateways.
+  std::uint32_t gateway_count = 0;
   std::uint32_t marginal_link_count = 0;
   std::uint32_t segment_count = 0;
   std::uint32_t max_segment_size = 8;
