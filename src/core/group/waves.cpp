@@ -31,6 +31,21 @@ bool is_leaving_group(const GroupSet& groups, const Membership& group) {
   return has_leaving_child;
 }
 
+/// Returns the routes that the initiator of `request` relies on: those to a new network, or to and inside the
+/// prefix that a mover has in `required_group`.
+std::optional<ConfirmedRoutes> find_confirmed_routes(const GroupSet& groups, const WaveRequest& request,
+                                                     Instant now) {
+  if (request.kind == WaveKind::kNetworkChange) return {{Prefix{request.change.new_network}.to_ipv6()}};
+  const Membership* group = groups.find_group(request.group);
+  if (request.kind != WaveKind::kBarrier || group == nullptr) return std::nullopt;
+  for (const GroupAddress& address : group->addresses) {
+    if (request.holder != 0) return {{address.prefix.get_child(request.position).to_ipv6(), now}};
+    if (request.required_group != 0 && contains(address.group_ids, request.required_group))
+      return {{address.prefix.to_ipv6(), now}};
+  }
+  return std::nullopt;
+}
+
 std::size_t get_heap_size(const WaveResult& result) {
   std::size_t size = 0;
   for (const Contact& contact : result.contacts)
@@ -123,14 +138,11 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
     batch.requests.push_back(requests.back());
   std::size_t taken_size = batch.requests.size() * sizeof(WaveRequest);
   std::size_t encoded_size = 0;
-  // A result confirms that the routes are installed.
-  const bool is_delayed = !results.empty() && groups_.get_permits().delays_confirmation(neighbor);
   // Surveys can fill a link for longer than a move may wait. The newest of them is the likeliest to be of
   // use.
   std::ranges::stable_partition(results, [](const WaveResult& result) { return !result.contacts.empty(); });
   const auto is_held = [&](const WaveResult& result) {
-    return is_delayed || (result.holder_prefix &&
-                          groups_.get_permits().delays_confirmation(neighbor, *result.holder_prefix));
+    return result.routes && groups_.get_permits().delays_confirmation(neighbor, *result.routes);
   };
   const std::size_t held_count = results.size() - std::ranges::stable_partition(results, is_held).size();
   for (record_count = 0; results.size() > held_count && record_count < kMaxContacts; results.pop_back()) {
@@ -315,9 +327,7 @@ void Waves::finish_wave(Wave& wave) {
   const Membership* group = groups_.find_group(wave.request.group);
   if (group != nullptr && wave.request.kind == WaveKind::kSurvey)
     add_local_contacts(*group, wave.result.contacts);
-  if (const Membership* parent = groups_.find_group(wave.request.required_group);
-      parent != nullptr && wave.request.holder != 0 && !parent->addresses.empty())
-    wave.result.holder_prefix = parent->addresses.front().prefix.get_child(wave.request.position).to_ipv6();
+  wave.result.routes = find_confirmed_routes(groups_, wave.request, context_.now);
   send_result(wave.parent, std::move(wave.result));
 }
 

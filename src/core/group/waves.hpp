@@ -19,6 +19,7 @@
 
 #include "group/group_set.hpp"
 #include "protocol/daemon_state.hpp"
+#include "routing/selected_route.hpp"
 
 namespace vento {
 
@@ -92,8 +93,8 @@ struct WaveResult {
   std::uint32_t joiner_count = 0;
   /// Some node has not applied the wave yet, and a second result follows.
   bool is_provisional = false;
-  /// Not on the wire. The prefix of WaveRequest::holder, whose route has to be installed first.
-  std::optional<Ipv6Prefix> holder_prefix;
+  /// Not on the wire. The result is sent only once these routes are installed.
+  std::optional<ConfirmedRoutes> routes;
 
   VENTO_FIELDS(id, has_failed, contacts, has_established_member, kReservedField, holder_count,
                former_holder_count, joiner_count, is_provisional)

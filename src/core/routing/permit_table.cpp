@@ -167,7 +167,6 @@ void PermitTable::remove_neighbor(NeighborId neighbor) {
   Peer* peer = find_peer(neighbor);
   if (peer == nullptr) return;
   neighbors_.erase(neighbor);
-  delayed_neighbors_.erase(neighbor);
   needs_full_update_ = true;
   *peer = {peer->address, peer->record_count, PeerState::kLost, context_.now + kLostPeerLifetime};
   remove_users(*peer, [](User& user) {
@@ -306,8 +305,12 @@ std::optional<PermitBatch> PermitTable::take_batch(NeighborId neighbor) {
   return is_first || has_records || batch.is_complete ? std::optional(std::move(batch)) : std::nullopt;
 }
 
-bool PermitTable::must_delay(Instant start) const {
-  return std::ranges::any_of(awaited_routes_, [&](const auto& wait) { return wait.second <= start; });
+bool PermitTable::must_delay(const ConfirmedRoutes& routes) {
+  for (auto wait = awaited_routes_.lower_bound(routes.prefix);
+       wait != awaited_routes_.end() && routes.prefix.contains(wait->first); ++wait) {
+    if (wait->first == routes.prefix || wait->second <= routes.selection_time) return true;
+  }
+  return lacks_permit(routes.prefix);
 }
 
 bool PermitTable::lacks_permit(const Ipv6Prefix& prefix) {
@@ -320,9 +323,10 @@ bool PermitTable::lacks_permit(const Ipv6Prefix& prefix) {
          !context_.has_reached(entry.pending_since + kMoveTimeout);
 }
 
-bool PermitTable::delays_confirmation(NeighborId neighbor, const Ipv6Prefix& prefix) {
-  if (!lacks_permit(prefix)) return false;
-  delayed_prefixes_.emplace(neighbor, prefix);
+bool PermitTable::delays_confirmation(NeighborId neighbor, const ConfirmedRoutes& routes) {
+  if (!must_delay(routes)) return false;
+  if (const std::pair item(neighbor, routes); !contains(delayed_confirmations_, item))
+    delayed_confirmations_.push_back(item);
   return true;
 }
 
@@ -334,12 +338,6 @@ bool PermitTable::has_outdated_route() const {
 }
 
 bool PermitTable::delays_retirement() { return is_retirement_delayed_ = has_outdated_route(); }
-
-bool PermitTable::delays_confirmation(NeighborId neighbor) {
-  if (must_delay(delayed_neighbors_.try_emplace(neighbor, context_.now).first->second)) return true;
-  delayed_neighbors_.erase(neighbor);
-  return false;
-}
 
 bool PermitTable::has_reached(Instant deadline) {
   if (deadline > context_.now) next_update_ = std::min(next_update_, deadline);
@@ -354,12 +352,9 @@ bool PermitTable::poll() {
     update_changed_entries();
   }
   context_.has_reached(next_update_);
-  for (const auto& [neighbor, start] : delayed_neighbors_) {
-    if (!must_delay(start)) links_.request_transmission(neighbor);
-  }
-  std::erase_if(delayed_prefixes_, [&](const auto& item) {
+  std::erase_if(delayed_confirmations_, [&](const auto& item) {
     if (!neighbors_.contains(item.first)) return true;
-    if (lacks_permit(item.second)) return false;
+    if (must_delay(item.second)) return false;
     links_.request_transmission(item.first);
     return true;
   });

@@ -15,7 +15,6 @@
 #include <boost/container/flat_map.hpp>
 #include <functional>
 #include <map>
-#include <set>
 
 #include "link/link_layer.hpp"
 #include "protocol/context.hpp"
@@ -31,8 +30,8 @@ class PermitTable {
   static constexpr Duration kDrainTime = 100ms;
   /// An unused permit is kept up to this long, since the first route to a new prefix is often not the best.
   static constexpr Duration kOfferLifetime = 500ms;
-  /// The longest time for which an unrelated confirmation, or a withdrawn longer route, waits for the permit
-  /// of a route.
+  /// The longest time for which a withdrawn longer route, or the confirmation of an enclosing prefix, waits
+  /// for the permit of a route.
   static constexpr Duration kMaxPermitDelay = 1s;
   /// The same for a confirmation or a retirement, while the kernel has an outdated route for the prefix.
   static constexpr Duration kMaxReplacementDelay = 4s;
@@ -66,11 +65,9 @@ class PermitTable {
   void handle_batch(NeighborId neighbor, const std::optional<PermitBatch>& batch);
   /// The kernel must have the routes of the latest poll before the result is sent.
   std::optional<PermitBatch> take_batch(NeighborId neighbor);
-  /// Returns whether a message to `neighbor` must not yet confirm that the selected routes are installed. If
-  /// so, a transmission is requested when that ends.
-  bool delays_confirmation(NeighborId neighbor);
-  /// The same for the confirmation of one new `prefix`, which waits for as long as a move may take.
-  bool delays_confirmation(NeighborId neighbor, const Ipv6Prefix& prefix);
+  /// Returns whether a message to `neighbor` must not yet confirm that `routes` are installed. If so, a
+  /// transmission is requested when that ends.
+  bool delays_confirmation(NeighborId neighbor, const ConfirmedRoutes& routes);
   /// Returns whether the node must stay in its groups, so that their waves wait until it has replaced a route
   /// that may lead to the previous holder of a prefix. If so, a pass is requested when that ends.
   bool delays_retirement();
@@ -212,8 +209,7 @@ class PermitTable {
   /// Returns where the kernel sends the packets that match no prefix longer than `prefix`.
   [[nodiscard]] Target find_installed_target(const Ipv6Prefix& prefix) const;
 
-  /// Returns whether a confirmation that was due at `start` has to wait.
-  [[nodiscard]] bool must_delay(Instant start) const;
+  bool must_delay(const ConfirmedRoutes& routes);
   [[nodiscard]] bool has_outdated_route() const;
   bool lacks_permit(const Ipv6Prefix& prefix);
   void update_all_entries();
@@ -267,9 +263,7 @@ class PermitTable {
   std::vector<Peer*> offer_peers_;
   /// The routes that confirmations wait for, each with the start of that wait.
   boost::container::flat_map<Ipv6Prefix, Instant> awaited_routes_;
-  /// Since when the confirmations for each neighbor wait.
-  boost::container::flat_map<NeighborId, Instant> delayed_neighbors_;
-  std::set<std::pair<NeighborId, Ipv6Prefix>> delayed_prefixes_;
+  std::vector<std::pair<NeighborId, ConfirmedRoutes>> delayed_confirmations_;
   bool has_inherited_routes_ = false;
   bool needs_full_update_ = false;
   bool has_changed_routes_ = false;

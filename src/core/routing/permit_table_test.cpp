@@ -159,6 +159,10 @@ class PermitTableTest : public testing::Test {
     return node >= 0 ? kLoop : node;
   }
 
+  bool delays_confirmation(NodeIndex node, const Ipv6Prefix& prefix) {
+    return nodes.at(node).table->delays_confirmation(get_neighbor(node, node == 0 ? 1 : 0), {prefix, now});
+  }
+
   void TearDown() override { EXPECT_FALSE(has_looped); }
 
   link_test::Network network{1, {}, kNodeCount};
@@ -395,21 +399,17 @@ TEST_F(PermitTableTest, ANeighborWithoutPermitsIsUsedAtOnceAndMayBeAUser) {
   EXPECT_EQ(get_next_hop(0), kDrop);
 }
 
-TEST_F(PermitTableTest, AConfirmationWaitsOnlyForOlderRoutesAndNotForever) {
+TEST_F(PermitTableTest, AConfirmationWaitsOnlyForOlderRoutesInsideItsPrefixAndNotForever) {
   connect_nodes({{0, 1}, {0, 2}});
   deliver_batches();
-  PermitTable& table = *nodes[0].table;
-  const NeighborId parent = get_neighbor(0, 2);
-  select_route(0, kLocator, 1);
-  EXPECT_TRUE(table.delays_confirmation(parent));
+  const Instant earlier_time = now;
   advance_time(1ms);
-  select_route(0, kGroup, 2);
-  stalled_nodes = {2};
-  install_path(kLocator, {1});
-  EXPECT_FALSE(table.delays_confirmation(parent));
-  EXPECT_TRUE(table.delays_confirmation(parent));
+  select_route(0, kLocator, 1);
+  EXPECT_TRUE(delays_confirmation(0, kGroup));
+  EXPECT_FALSE(delays_confirmation(0, Prefix{2}.to_ipv6()));
+  EXPECT_FALSE(nodes[0].table->delays_confirmation(get_neighbor(0, 2), {kGroup, earlier_time}));
   advance_time(PermitTable::kMaxPermitDelay);
-  EXPECT_FALSE(table.delays_confirmation(parent));
+  EXPECT_FALSE(delays_confirmation(0, kGroup));
 }
 
 TEST_F(PermitTableTest, AConfirmationWaitsForADrainingRouteInsideANewOne) {
@@ -417,15 +417,15 @@ TEST_F(PermitTableTest, AConfirmationWaitsForADrainingRouteInsideANewOne) {
   install_path(kLocator, {0, 1, 2});
   advance_time(PermitTable::kOfferLifetime);
   select_route(1, kLocator, kNoRoute);
-  EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+  EXPECT_FALSE(delays_confirmation(1, kGroup));
   advance_time(1s);
   select_route(3, kGroup, kDrop);
   deliver_batches();
   select_route(1, kGroup, 3);
-  EXPECT_TRUE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+  EXPECT_TRUE(delays_confirmation(1, kGroup));
   select_route(0, kLocator, kNoRoute);
   deliver_batches();
-  EXPECT_FALSE(nodes[1].table->delays_confirmation(get_neighbor(1, 3)));
+  EXPECT_FALSE(delays_confirmation(1, kGroup));
 }
 
 TEST_F(PermitTableTest, AConfirmationWaitsWhileAStaleRouteLeadsToThePreviousHolder) {
@@ -435,9 +435,9 @@ TEST_F(PermitTableTest, AConfirmationWaitsWhileAStaleRouteLeadsToThePreviousHold
   select_route(0, kLocator, 1, true);
   select_route(2, kLocator, kLocal);
   select_route(0, kLocator, 2);
-  EXPECT_TRUE(nodes[0].table->delays_confirmation(get_neighbor(0, 2)));
+  EXPECT_TRUE(delays_confirmation(0, kLocator));
   deliver_batches();
-  EXPECT_FALSE(nodes[0].table->delays_confirmation(get_neighbor(0, 2)));
+  EXPECT_FALSE(delays_confirmation(0, kLocator));
 }
 
 TEST_F(PermitTableTest, APreviousHolderNeitherConfirmsNorRetiresWhileItDropsThePackets) {
@@ -447,11 +447,11 @@ TEST_F(PermitTableTest, APreviousHolderNeitherConfirmsNorRetiresWhileItDropsTheP
   install_path(kGroup, {0, 1, 2}, kDrop);
   PermitTable& table = *nodes[0].table;
   advance_time(2 * PermitTable::kMaxPermitDelay);
-  EXPECT_TRUE(table.delays_confirmation(get_neighbor(0, 1)));
+  EXPECT_TRUE(delays_confirmation(0, kGroup));
   EXPECT_TRUE(table.delays_retirement());
   stalled_nodes = {};
   deliver_batches();
-  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 1)));
+  EXPECT_FALSE(delays_confirmation(0, kGroup));
   EXPECT_FALSE(table.delays_retirement());
 }
 
@@ -461,12 +461,11 @@ TEST_F(PermitTableTest, TheConfirmationOfAPrefixWaitsForItsPausedOrigin) {
   stalled_nodes = {1};
   install_path(kGroup, {0, 1}, kDrop);
   advance_time(5s);
-  PermitTable& table = *nodes[0].table;
-  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 2)));
-  EXPECT_TRUE(table.delays_confirmation(get_neighbor(0, 2), kGroup));
+  EXPECT_FALSE(delays_confirmation(0, kLocator));
+  EXPECT_TRUE(delays_confirmation(0, kGroup));
   stalled_nodes = {};
   deliver_batches();
-  EXPECT_FALSE(table.delays_confirmation(get_neighbor(0, 2), kGroup));
+  EXPECT_FALSE(delays_confirmation(0, kGroup));
 }
 
 TEST_F(PermitTableTest, TooManyRequestsEndTheAdjacency) {

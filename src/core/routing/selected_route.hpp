@@ -17,4 +17,14 @@ struct SelectedRoute {
   bool operator==(const SelectedRoute&) const = default;
 };
 
+/// The routes that the result of a wave reports as installed.
+struct ConfirmedRoutes {
+  /// The route to this prefix is waited for as long as a move may take.
+  Ipv6Prefix prefix;
+  /// The longer routes inside `prefix` that were selected by this time are included.
+  Instant selection_time = Instant::min();
+
+  bool operator==(const ConfirmedRoutes&) const = default;
+};
+
 }  // namespace vento
