@@ -1,7 +1,6 @@
 #include "daemon.hpp"
 
 #include <fmt/format.h>
-#include <sodium.h>
 #include <sys/signalfd.h>
 #include <sys/utsname.h>
 
@@ -14,6 +13,7 @@
 #include "mesh_reports.hpp"
 #include "node/bootstrap.hpp"
 #include "os/clock.hpp"
+#include "os/random_seed.hpp"
 
 namespace vento {
 namespace {
@@ -46,12 +46,6 @@ Config resolve_lan_name(Config config, const std::string& name) {
   NetlinkClient client(NETLINK_ROUTE);
   config.lan_interface = find_link(client, name.c_str()).value_or(LinkEntry{.name = name}).name;
   return config;
-}
-
-Random::Seed draw_seed() {
-  Random::Seed seed{};
-  randombytes_buf(seed.data(), seed.size());
-  return seed;
 }
 
 }  // namespace

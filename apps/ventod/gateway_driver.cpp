@@ -47,13 +47,13 @@ GatewayDriver::GatewayDriver(Node& node, const Config& config, const NodeKey& no
 void GatewayDriver::apply_config(Instant now, const Config& next_config) {
   monitor_.set_targets(now, next_config);
   node_.set_gateway_policy(next_config.gateway_policy);
-  session_driver_.remove_leases(next_config.denied_client_ids);
+  session_driver_.apply_config(next_config);
   needs_tables_ = needs_firewall_ = true;
 }
 
 void GatewayDriver::set_draining(Instant now, bool is_draining) {
-  if (!is_default_gateway() || is_draining == session_driver_.is_draining()) return;
-  session_driver_.set_draining(now, is_draining);
+  if (!is_default_gateway() || is_draining == session_driver_.get_server().is_draining()) return;
+  session_driver_.get_server().set_draining(now, is_draining);
   logger_.log_event({"gateway", is_draining ? "draining" : "no longer draining"});
   needs_announcement_ = true;
 }
@@ -161,7 +161,7 @@ std::string_view GatewayDriver::get_internet_state(bool is_ipv4) const {
   if (is_ipv4 && !has_lan) return {};
   if (uplink_table_.find_route(is_ipv4 ? kIpv4Space : kDefaultPrefix) != nullptr) return "own_route";
   if (!config_.gateway_policy.accepts_prefix(kDefaultPrefix)) return {};
-  const std::string_view state = session_driver_.get_internet_state(read_clock(), is_ipv4);
+  const std::string_view state = session_driver_.get_client(is_ipv4).get_internet_state(read_clock());
   if (state != "no_gateway") return state;
   // A gateway without sessions announces only the route.
   if (!is_ipv4 && kernel_.get_route_table().has_route(kDefaultPrefix)) return "untested";
@@ -242,12 +242,10 @@ void GatewayDriver::poll(Instant now) {
   }
   update_availability(now);
   apply_routes(now);
-  if (!config_.announced_prefixes.empty()) {
-    const std::uint32_t epoch = session_driver_.compute_epoch(now);
-    needs_announcement_ |= std::exchange(epoch_, epoch) != epoch;
-  }
-  if (std::exchange(needs_announcement_, false)) update_announcements(now);
-  if (offer_mover_.poll(now, announcements_)) node_.set_announcements(announcements_);
+  const bool needs_announcement = std::exchange(needs_announcement_, false);
+  if (needs_announcement) update_announcements();
+  if (session_driver_.get_server().poll_announcements(now, announcements_) || needs_announcement)
+    node_.set_announcements(announcements_);
 }
 
 bool GatewayDriver::poll_probe(Instant now, bool is_ipv4) {
@@ -382,42 +380,38 @@ void GatewayDriver::update_availability(Instant now) {
       availability = Availability::kFailingHealthCheck;
     if (found != announcements.end() && found->lacks_probe_result() && monitor_.is_starting(now))
       availability = Availability::kUnknown;
-    session_driver_.set_availability(is_ipv4, availability);
+    GatewayService service{availability};
     if (const IpRoute* route =
             availability == Availability::kAvailable ? uplink_table_.find_route(found->prefix) : nullptr)
-      session_driver_.set_uplink_rate(
-          is_ipv4, find_interface_setting(config_.interface_rates_kbit,
-                                          kernel_.get_links().at(route->interface_index).name));
+      service.rate_kbit = find_interface_setting(config_.interface_rates_kbit,
+                                                 kernel_.get_links().at(route->interface_index).name);
     const std::vector<Ipv6Address> targets = monitor_.list_answering_targets(now, is_ipv4);
     const auto target = std::ranges::find_if(targets, [this](const Ipv6Address& address) {
       return firewall_ && firewall_->is_on_internet(address);
     });
-    session_driver_.set_echo_address(is_ipv4,
-                                     target == targets.end() ? std::nullopt : std::optional(*target));
+    if (target != targets.end()) service.echo_address = *target;
+    session_driver_.set_service(is_ipv4, service);
   }
 }
 
-void GatewayDriver::update_announcements(Instant now) {
-  GatewayAnnouncements announcements{.gateway_id = id_,
-                                     .epoch = epoch_,
-                                     .needs_locator = !has_tunnel_,
-                                     .offer_offset = announcements_.offer_offset,
-                                     .is_moving_offers = announcements_.is_moving_offers};
+void GatewayDriver::update_announcements() {
+  GatewayAnnouncements& announcements = announcements_;
+  announcements.gateway_id = id_;
+  announcements.needs_locator = !has_tunnel_;
+  announcements.prefixes.clear();
+  announcements.offers_ipv4 = announcements.offers_ipv6 = false;
   for (const Announcement& announcement : monitor_.get_announcements()) {
     const bool is_ipv4 = announcement.prefix == kIpv4Space;
     logger_.log_event(
         {"gateway", fmt::format("{} {}", is_ipv4 ? "0.0.0.0/0" : format_prefix(announcement.prefix),
                                 announcement.state)});
     if (!announcement.is_announced() ||
-        (session_driver_.is_draining() && (is_ipv4 || announcement.prefix == kDefaultPrefix)))
+        (session_driver_.get_server().is_draining() && (is_ipv4 || announcement.prefix == kDefaultPrefix)))
       continue;
     if (!is_ipv4) announcements.prefixes.push_back(announcement.prefix);
     announcements.offers_ipv4 |= is_ipv4;
     announcements.offers_ipv6 |= announcement.prefix == kDefaultPrefix && has_tunnel_;
   }
-  if (announcements.offers_ipv6 || announcements.offers_ipv4) offer_mover_.schedule_move(now);
-  announcements_ = std::move(announcements);
-  node_.set_announcements(announcements_);
 }
 
 Instant GatewayDriver::get_next_deadline() const {
@@ -428,8 +422,7 @@ Instant GatewayDriver::get_next_deadline() const {
   if (firewall_error_.empty() && (needs_firewall_ || needs_counters())) return {};
   const Instant check_time = firewall_ && firewall_->has_translations() ? next_check_ : kNever;
   return std::min({check_time, monitor_.get_next_deadline(), session_driver_.get_next_deadline(),
-                   repair_time_, offer_mover_.get_next_deadline(), probes_[0].get_next_deadline(),
-                   probes_[1].get_next_deadline()});
+                   repair_time_, probes_[0].get_next_deadline(), probes_[1].get_next_deadline()});
 }
 
 }  // namespace vento

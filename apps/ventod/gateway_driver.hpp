@@ -11,7 +11,6 @@
 #include "gateway/forwarding_probe.hpp"
 #include "gateway/gateway_monitor.hpp"
 #include "gateway/ipv4_settings.hpp"
-#include "gateway/offer_mover.hpp"
 #include "session_driver.hpp"
 
 namespace vento {
@@ -40,7 +39,7 @@ class GatewayDriver {
   [[nodiscard]] const std::vector<Announcement>& get_announcements() const {
     return monitor_.get_announcements();
   }
-  /// Returns "own_route", or SessionDriver::get_internet_state. It is empty if the node does not use that IP
+  /// Returns "own_route", or SessionClient::get_internet_state. It is empty if the node does not use that IP
   /// version of the Internet.
   [[nodiscard]] std::string_view get_internet_state(bool is_ipv4) const;
   /// Says why the edge firewall is not installed.
@@ -65,7 +64,7 @@ class GatewayDriver {
   /// Returns true if the probe applies and has not passed recently.
   bool poll_probe(Instant now, bool is_ipv4);
   void update_availability(Instant now);
-  void update_announcements(Instant now);
+  void update_announcements();
   [[nodiscard]] bool needs_counters() const;
   [[nodiscard]] StableId get_id() const { return tunnel_driver_.get_directory().get_id(); }
   [[nodiscard]] Ipv6Address get_mesh_address() const;
@@ -84,7 +83,6 @@ class GatewayDriver {
   AdvertisementListener advertisement_listener_;
   SessionDriver session_driver_;
   GatewayAnnouncements announcements_;
-  OfferMover offer_mover_;
   std::array<ForwardingProbe, 2> probes_{ForwardingProbe(false), ForwardingProbe(true)};
   std::array<CarrierAddress, 2> carrier_addresses_{CarrierAddress(false), CarrierAddress(true)};
   Ipv4Forwarding ipv4_forwarding_{kernel_.get_links()};
@@ -101,7 +99,6 @@ class GatewayDriver {
   KernelCounters kernel_counters_;
   std::uint64_t uplink_version_ = 0;
   StableId id_ = 0;
-  std::uint32_t epoch_ = 0;
   bool has_tunnel_ = false;
   bool has_locator_translations_ = false;
   bool has_counters_ = false;

@@ -22,7 +22,7 @@ std::string_view describe_candidate(Instant now, const GatewaySelector& selector
 Json describe_gateways(Instant now, const SessionDriver& sessions) {
   Json rows = Json::array();
   for (const bool is_ipv4 : {false, true}) {
-    const GatewayReview& review = sessions.get_review(is_ipv4);
+    const GatewayReview& review = sessions.get_client(is_ipv4).get_review();
     for (const auto& [id, candidate] : review.get_candidates()) {
       const std::string_view state = describe_candidate(now, sessions.get_selector(is_ipv4), id, candidate);
       if (!candidate.cost && state != "selected" && state != "former") continue;
@@ -41,7 +41,7 @@ Json describe_gateways(Instant now, const SessionDriver& sessions) {
   return rows;
 }
 
-Json describe_clients(const SessionDriver& sessions) {
+Json describe_clients(const SessionServer& sessions) {
   std::map<StableId, std::string_view> states;
   for (const auto& [id, lease] : sessions.get_leases()) states[id] = "idle";
   for (const auto& [id, client] : sessions.get_client_table().get_clients())
@@ -60,7 +60,7 @@ Json describe_clients(const SessionDriver& sessions) {
 }
 
 Json describe_drain(Instant now, const GatewayDriver& driver) {
-  const SessionDriver& sessions = driver.get_session_driver();
+  const SessionServer& sessions = driver.get_session_driver().get_server();
   const ClientTable& clients = sessions.get_client_table();
   std::string_view state = sessions.is_drained(now) ? "drained" : "draining";
   if (!sessions.is_draining()) state = driver.is_default_gateway() ? "serving" : "no_gateway";
@@ -74,7 +74,7 @@ Json describe_drain(Instant now, const GatewayDriver& driver) {
 std::optional<std::string> handle_gateway_request(std::string_view request, GatewayDriver& driver) {
   const Instant now = read_clock();
   if (request == "gateways") return serialize_json(describe_gateways(now, driver.get_session_driver()));
-  if (request == "clients") return serialize_json(describe_clients(driver.get_session_driver()));
+  if (request == "clients") return serialize_json(describe_clients(driver.get_session_driver().get_server()));
   if (request == "drain" || request == "cancel-drain") {
     driver.set_draining(now, request == "drain");
   } else if (request != "drain-status") {

@@ -1,1 +1,1 @@
-vento_add_module(gateway vento_config vento_tunnel)
+vento_add_module(gateway vento_config vento_sessions vento_tunnel)

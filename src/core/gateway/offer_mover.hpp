@@ -6,12 +6,14 @@
 #pragma once
 
 #include "address/announcement.hpp"
-#include "base/types.hpp"
+#include "base/random.hpp"
 
 namespace vento {
 
 class OfferMover {
  public:
+  explicit OfferMover(Random& random) : random_(random) {}
+
   /// Schedules a move. Call when an offer begins, and when the node moves.
   void schedule_move(Instant now);
   /// Returns true if it has changed `announcements`.
@@ -19,6 +21,7 @@ class OfferMover {
   [[nodiscard]] Instant get_next_deadline() const { return std::min(move_start_, move_end_); }
 
  private:
+  Random& random_;
   Instant move_start_ = kNever;
   Instant move_end_ = kNever;
 };

@@ -1,19 +1,15 @@
 #include "gateway/offer_mover.hpp"
 
-#include <sodium.h>
-
 namespace vento {
 namespace {
 
 /// The time in which an offer crosses the mesh.
 constexpr Duration kOfferPropagationTime = 2s;
-constexpr std::uint32_t kMaxOfferJitterMilliseconds = 4000;
 
 }  // namespace
 
 void OfferMover::schedule_move(Instant now) {
-  move_start_ = now + kOfferPropagationTime +
-                std::chrono::milliseconds(randombytes_uniform(kMaxOfferJitterMilliseconds));
+  move_start_ = now + kOfferPropagationTime + Duration(random_.draw_below(2 * kOfferPropagationTime.count()));
 }
 
 bool OfferMover::poll(Instant now, GatewayAnnouncements& announcements) {
@@ -21,7 +17,7 @@ bool OfferMover::poll(Instant now, GatewayAnnouncements& announcements) {
   announcements.is_moving_offers = now < move_end_;
   move_end_ = kNever;
   if (announcements.is_moving_offers) {
-    announcements.offer_offset += 1 + randombytes_uniform(kOfferDestinationCount - 1);
+    announcements.offer_offset += 1 + random_.draw_below(kOfferDestinationCount - 1);
     move_start_ = kNever;
     move_end_ = now + kOfferPropagationTime;
   }

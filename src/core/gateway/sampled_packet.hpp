@@ -3,8 +3,8 @@
 
 #include <optional>
 
+#include "address/ipv4.hpp"
 #include "base/types.hpp"
-#include "os/special_prefixes.hpp"
 
 namespace vento {
 

@@ -5,8 +5,8 @@
 #include <optional>
 #include <set>
 
+#include "address/ipv4.hpp"
 #include "gateway/session_message.hpp"
-#include "os/special_prefixes.hpp"
 
 namespace vento {
 

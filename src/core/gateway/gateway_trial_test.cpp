@@ -5,7 +5,6 @@
 #include <map>
 #include <set>
 
-#include "gateway/connection_limiter.hpp"
 #include "gateway/gateway_selector.hpp"
 
 namespace vento {
@@ -97,16 +96,6 @@ TEST(SampledPacketTest, CopyHasTheNewSourceAndValidChecksums) {
                    2,    198, 51, 100, 1, 4, 0, 0, 53, 0,  9,    0x66, 0x30, 7}));
   for (std::size_t size = 0; size < bytes.size(); ++size)
     EXPECT_FALSE(parse_sampled_packet(ByteSpan(bytes).first(size)));
-}
-
-TEST(ConnectionLimiterTest, LimitsOnlyClientsAboveTheirShare) {
-  const auto make_client = [](std::uint8_t index) { return make_ipv4_prefix({100, 64, 0, index}, 32); };
-  std::vector<std::optional<Ipv6Prefix>> sample(100);
-  sample.insert(sample.end(), 300, make_client(0));
-  for (std::uint8_t index = 1; index <= 100; ++index) sample.emplace_back(make_client(index));
-  EXPECT_TRUE(select_limited_clients(sample, 6'000, 10'000).empty());
-  for (const std::size_t entry_count : {7'000, 10'000})
-    EXPECT_EQ(select_limited_clients(sample, entry_count, 10'000), std::set{make_client(0)});
 }
 
 }  // namespace

@@ -1,0 +1,50 @@
+#include "gateway/gateway_sessions.hpp"
+
+namespace vento {
+
+void GatewaySessions::set_config(SessionConfig config) {
+  endpoint_.config = std::move(config);
+  server_.remove_denied_leases();
+}
+
+void GatewaySessions::receive_message(Instant now, StableId sender, ByteSpan payload) {
+  const auto message = decode_message<SessionMessage>(payload);
+  if (!message) return;
+  if (message->kind == SessionMessageKind::kRequest) {
+    server_.answer_request(now, sender, *message);
+  } else if (!message->is_ipv4 || message->kind == SessionMessageKind::kRefusal ||
+             kIpv4LeaseSpace.contains(make_ipv4_host_prefix(message->ipv4_address))) {
+    if (get_client(message->is_ipv4).handle_reply(now, sender, *message)) next_poll_ = now;
+  }
+}
+
+bool GatewaySessions::poll(Instant now, const InputReader& read_input) {
+  server_.poll(now);
+  if (now < next_poll_) return false;
+  next_poll_ = now + kSelectorPollInterval;
+  for (SessionClient& client : clients_) {
+    const ClientInput input = read_input(client.is_ipv4());
+    GatewayView view = input.is_enabled ? node_.find_gateways(client.is_ipv4()) : GatewayView{};
+    if (!client.is_ipv4() && input.is_enabled) routed_gateway_ = view.routed_gateway;
+    client.poll(now, input, std::move(view));
+  }
+  return true;
+}
+
+void GatewaySessions::handle_moves(Instant now, const std::vector<StableId>& moved_ids) {
+  // The selector must tell the packets before a change of the hop-by-hop route from those after it.
+  if (has_seen_gateway() && !clients_[0].get_selector().is_confirmed()) {
+    const std::optional<GatewayId> id = node_.find_gateways(false).routed_gateway;
+    if (std::exchange(routed_gateway_, id) != id) next_poll_ = {};
+  }
+  if (moved_ids.empty()) return;
+  for (const StableId id : moved_ids) server_.handle_move(now, id);
+  for (SessionClient& client : clients_) client.update_sessions(now, moved_ids);
+}
+
+Instant GatewaySessions::get_next_deadline() const {
+  const bool is_idle = clients_[0].get_selector().is_idle() && clients_[1].get_selector().is_idle();
+  return std::min(server_.get_next_deadline(), is_idle && next_poll_ != Instant{} ? kNever : next_poll_);
+}
+
+}  // namespace vento
