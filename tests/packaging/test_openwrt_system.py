@@ -16,6 +16,8 @@ INITIAL_VALUES = {
     "dhcp.cfg01": "dhcp",
     "dhcp.cfg01.interface": "home",
     "dhcp.cfg01.ra_default": "1",
+    "firewall.cfg03": "defaults",
+    "firewall.cfg03.flow_offloading": "1",
     "firewall.cfg02": "zone",
     "firewall.cfg02.name": "lan",
     "firewall.cfg02.network": "guest home",
@@ -74,6 +76,14 @@ def test_ipv4_passes_only_through_the_tunnel(router):
     )
     assert values["firewall.vento_ipv4_from_lan.src"] == "lan"
     assert values["firewall.vento_ipv4_uplink.dest"] == "wan"
+
+
+@pytest.mark.parametrize("options", [("announce", "lan_interface"), ("lan_interface", "announce")])
+def test_only_a_relay_keeps_flow_offloading(router, options):
+    for option, expected_value in zip(options, "01"):
+        (router.uci_directory / f"vento.main.{option}").unlink()
+        router.run_script("apply")
+        assert router.read_values()["firewall.cfg03.flow_offloading"] == expected_value
 
 
 def test_odhcpd_agrees_with_the_daemon(router):

@@ -11,12 +11,14 @@ PKG_FILE_DEPENDS := $(VENTO_ROOT)/build/dist/$(ARCH)
 
 include $(INCLUDE_DIR)/package.mk
 
+# Stable addresses need lightweight tunnels, for which OpenWrt has no other option than that of segment routing.
 define Package/vento
   SECTION := net
   CATEGORY := Network
   SUBMENU := Routing and Redirection
   TITLE := Hierarchical mesh addressing and routing daemon
-  DEPENDS := @IPV6 @(mips||mipsel||arm_v7||aarch64) +kmod-nf-conntrack-netlink +kmod-nft-core +kmod-nft-fib +kmod-nft-nat +kmod-tun +kmod-vxlan
+  DEPENDS := @IPV6 @(mips||mipsel||arm_v7||aarch64) +@KERNEL_IPV6_SEG6_LWTUNNEL \
+    +kmod-nf-conntrack-netlink +kmod-nft-core +kmod-nft-fib +kmod-nft-nat +kmod-tun +kmod-vxlan
 endef
 
 define Package/vento/description
@@ -33,11 +35,12 @@ define Build/Compile
 endef
 
 define Package/vento/install
-	$(INSTALL_DIR) $(1)/usr/sbin $(1)/etc/config $(1)/etc/init.d $(1)/etc/vento $(1)/usr/libexec/vento
+	$(INSTALL_DIR) $(1)/usr/sbin $(1)/etc/config $(1)/etc/init.d $(1)/etc/sysctl.d $(1)/etc/vento $(1)/usr/libexec/vento
 	chmod 0700 $(1)/etc/vento
 	$(INSTALL_BIN) $(PKG_BUILD_DIR)/ventod $(PKG_BUILD_DIR)/ventoctl $(1)/usr/sbin/
 	$(INSTALL_BIN) ./files/vento.init $(1)/etc/init.d/vento
 	$(INSTALL_CONF) ./files/vento.config $(1)/etc/config/vento
+	$(INSTALL_DATA) ./files/vento.sysctl $(1)/etc/sysctl.d/20-vento.conf
 	$(INSTALL_BIN) ./files/configure-system $(1)/usr/libexec/vento/
 endef
 
