@@ -18,6 +18,7 @@ TEST_PACKAGES := libgtest-dev libgmock-dev python3-pytest python3-pytest-xdist \
 ROUTER_PACKAGES := clang-$(CLANG_VERSION) lld-$(CLANG_VERSION) llvm-$(CLANG_VERSION) dpkg-dev autoconf automake \
 	libtool gcc-mipsel-linux-gnu linux-libc-dev-mips-cross linux-libc-dev-mipsel-cross linux-libc-dev-armel-cross \
 	linux-libc-dev-arm64-cross
+RADIO_PACKAGES := qemu-system-x86 cpio kmod libnl-genl-3-200 libnl-route-3-200 libpcsclite1 libdbus-1-3
 MODEL_PACKAGES := spin gcc libc6-dev
 BENCH_PACKAGES := babeld bird2 yggdrasil
 
@@ -34,7 +35,7 @@ CTEST := ctest --output-on-failure --no-tests=error -j $(JOBS) --test-dir
 
 .NOTPARALLEL:
 .PHONY: build demo bench package router-build format lint fuzz clean build-packages configure-fuzz build-tests \
-	router-packages test test-unit test-campaign test-sanitize test-models test-system
+	router-packages test test-unit test-campaign test-sanitize test-models test-system test-radio radio-guest
 
 build: build-packages
 	$(call configure,build) -DBUILD_TESTING=OFF
@@ -74,7 +75,7 @@ lint: configure-fuzz
 # The tests of real daemons depend on timing, and run alone.
 test:
 	@tools/install-packages $(sort $(BUILD_PACKAGES) $(CLANG_PACKAGES) $(FORMAT_PACKAGES) $(LINT_PACKAGES) \
-		$(TEST_PACKAGES) $(ROUTER_PACKAGES) $(MODEL_PACKAGES))
+		$(TEST_PACKAGES) $(ROUTER_PACKAGES) $(RADIO_PACKAGES) $(MODEL_PACKAGES))
 	mkdir -p build
 	printf '%s\n' 'lint fuzz' 'test-unit test-campaign' 'test-sanitize test-models' router-build | \
 		xargs -L 1 -P 0 sh -c '$(MAKE) "$$@" JOBS=$$((($(JOBS) + 1) / 2)) FUZZ_SECONDS=10 >build/$$1.log 2>&1 \
@@ -101,8 +102,18 @@ test-models:
 	@tools/install-packages $(MODEL_PACKAGES)
 	models/check
 
-test-system: package router-build build-tests
+test-system: package router-build build-tests radio-guest
 	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 $(PYTEST_OPTIONS)
+
+test-radio: build radio-guest
+	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 -m '' tests/radio $(PYTEST_OPTIONS)
+
+radio-guest: build/guest/vmlinuz
+	@tools/install-packages $(TEST_PACKAGES) $(RADIO_PACKAGES)
+
+build/guest/vmlinuz: tests/radio/fetch-guest
+	@tools/install-packages $(RADIO_PACKAGES)
+	tests/radio/fetch-guest build/guest
 
 clean:
 	rm -rf build

@@ -1,0 +1,36 @@
+"""VLANs and WireGuard."""
+
+import time
+
+import pytest
+from daemon_network import wait_until
+from edge_network import get_stable_address
+from radio_network import EchoFlow, start_daemons
+
+pytestmark = pytest.mark.long_radio
+
+
+def measure_failover(first, second, device):
+    """Returns the outage of a flow between two hosts with two links, when `device` silently fails."""
+    wait_until(lambda: len(first.get_report("neighbors")) == len(second.get_report("neighbors")) == 2)
+    flow = EchoFlow(first, get_stable_address(second))
+    time.sleep(5)
+    for host in (first, second):
+        host.run_command(f"tc qdisc add dev {device} root netem loss 100%")
+    time.sleep(1)
+    return flow.stop_and_measure_outage()
+
+
+def test_vlans_of_one_trunk_are_separate_links(network):
+    hosts = [network.add_host(), network.add_host()]
+    network.add_vlans(*hosts, [10, 20])
+    start_daemons(hosts, "--interface-cost", "mesh-vlan10=16,mesh-vlan20=64")
+    assert 0 < measure_failover(*hosts, "mesh-vlan10") < 1
+
+
+def test_wireguard_link_fails_over_to_a_radio(network):
+    hosts = network.add_mesh_points(2, [(0, 1)])
+    network.add_wireguard_link(*hosts)
+    start_daemons(hosts, "--interface-cost", "mesh-wg=16,mesh-radio=64")
+    assert hosts[0].list_doctor_problems() == []
+    assert 0 < measure_failover(*hosts, "mesh-wg") < 1
