@@ -1,6 +1,6 @@
 """Runs a command in a virtual machine with Debian's kernel, under QEMU's software emulation.
 
-The guest's clock counts instructions and skips idle time, and all its files are in the initramfs. It therefore
+The guest's clock counts instructions and skips idle time, and all its files are in the initramfs. So it
 never waits for the host, whose speed does not affect any timeout in the guest.
 """
 
