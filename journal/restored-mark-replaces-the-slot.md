@@ -19,4 +19,4 @@ while the bug needs a rule that the manual forbids, so we removed them.
 
 **Fix to try.** Use disjoint bits for the two marks. That needs more bits than the daemon reserves.
 
-**Tests.** `test_connection_survives_an_outage_beside_a_rule_that_restores_marks` and `test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks` are expected to fail.
+**Tests.** `test_connection_survives_an_outage_beside_a_rule_that_restores_marks` is expected to fail. Since IPv4 connections are [pinned by their lease](udp-pins.md), new ones work, and `test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks` passes.

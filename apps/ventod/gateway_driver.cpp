@@ -271,7 +271,7 @@ void GatewayDriver::apply_routes(Instant now) {
   // Before its first poll, the tunnel driver has not adopted the devices that the inherited routes use.
   if (now < route_retry_time_ || !has_polled_) return;
   poll_fixed_prefixes();
-  if (needs_routes_ || needs_forwarding_) update_pins();
+  if (needs_routes_ || needs_forwarding_) update_pins(now);
   try {
     if (route_table_.is_stale() && repair_time_ == kNever) repair_time_ = now + kRouteRepairDelay;
     if (needs_routes_ || now >= repair_time_) {
@@ -287,14 +287,14 @@ void GatewayDriver::apply_routes(Instant now) {
   }
 }
 
-void GatewayDriver::update_pins() {
+void GatewayDriver::update_pins(Instant now) {
   const std::optional<ConnectionPinner::State> state = session_driver_.get_slots();
   if (!state || (!pinner_ && !session_driver_.has_seen_gateway())) return;
   try {
     if (!pinner_) pinner_.emplace();
     std::set<std::string> mesh_bridges;
     if (firewall_ && firewall_->get_policy()) mesh_bridges = firewall_->get_policy()->mesh_bridges;
-    pinner_->set_state(*state, get_stable_prefix(id_), mesh_bridges);
+    pinner_->set_state(now, *state, {get_stable_prefix(id_), mesh_bridges, !config_.lan_interface.empty()});
   } catch (const std::system_error& error) {
     logger_.log_warning(error.what());
   }
@@ -329,6 +329,7 @@ void GatewayDriver::update_routes() {
   }
   if (!is_lan_in_mesh_ && advertisement_listener_.append_lan_routes(get_stable_prefix(id_), routes))
     rules.push_back(make_edge_rule(kUniqueLocalSpace, config_.lan_interface, kLanRouterTable));
+  if (is_lan_in_mesh_) rules.push_back(make_own_prefix_rule(get_stable_prefix(id_), config_.lan_interface));
   if (session_driver_.get_selector(false).is_bypassed()) rules.push_back(make_bypass_rule());
   if (firewall_ && firewall_->get_policy())
     append_closing_routes(*firewall_->get_policy(), kernel_.get_links(), uplink_table_, routes, rules);

@@ -57,7 +57,7 @@ class GatewayDriver {
   /// Logs a failure, which is repeated after a delay.
   void apply_routes(Instant now);
   /// Logs a failure, which the next check repeats.
-  void update_pins();
+  void update_pins(Instant now);
   void update_routes();
   void update_carrier_addresses();
   void update_ipv4_address();

@@ -814,10 +814,11 @@ def test_restart_of_a_withdrawn_gateway_keeps_the_route_to_its_former_gateway(ne
 @pytest.mark.parametrize("hook", ["prerouting", "output"])
 def test_connection_survives_an_outage_beside_a_rule_that_restores_marks(network, hook):
     _, client, connections = fail_gateway_of_connections(network, hook, "meta mark set ct mark")
+    assert transfer_bytes(client, IPV4_SERVER, 100_000, 10)
     with expect_known_issue():
         for ends in connections:
             exchange_bytes(*ends)
-        assert all(transfer_bytes(client, server, 100_000, 10) for server in SERVERS)
+        assert transfer_bytes(client, SERVER, 100_000, 10)
 
 
 @mark_known_issue("without its rule, a pinned packet takes the present gateway")
@@ -862,11 +863,11 @@ def test_routing_rule_for_the_lan_applies_beside_a_former_gateway(network):
     assert all(transfer_bytes(host, server, 1, 10) for server in SERVERS)
     run_script(router, *(f"ip -{v} rule add iif lan-{host.name} blackhole priority 32765" for v in (4, 6)))
     assert not any(send_datagram(host, server) for server in SERVERS)
+    assert not transfer_bytes(host, IPV4_SERVER)
     with expect_known_issue():
-        assert not any(transfer_bytes(host, server) for server in SERVERS)
+        assert not transfer_bytes(host, SERVER)
 
 
-@mark_known_issue("a restored connection mark makes packets count as those of a former gateway")
 def test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks(network):
     near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, near)
@@ -876,8 +877,7 @@ def test_ipv4_failover_is_quick_beside_a_late_rule_that_restores_marks(network):
     add_mark_rule(router, "forward", "meta mark set ct mark")
     assert transfer_bytes(host, IPV4_SERVER, 1, 10)
     drop_tunnel_packets(near)
-    with expect_known_issue():
-        wait_until(lambda: transfer_bytes(host, IPV4_SERVER), 6)
+    wait_until(lambda: transfer_bytes(host, IPV4_SERVER), 6)
 
 
 def test_routing_rule_for_a_restored_mark_applies_beside_a_former_gateway(network):

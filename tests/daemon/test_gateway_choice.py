@@ -7,8 +7,9 @@ import pytest
 from daemon_network import EQUAL_COST_FLAGS, wait_until
 from edge_network import get_stable_address, list_sources, transfer_bytes
 from edge_traffic import CHECKED_GATEWAY, SERVERS, UdpFlow, Uplink, open_socket, start_announcing
-from test_daemon_sessions import finish_downloads, get_gateways, start_downloads
+from test_daemon_sessions import drop_tunnel_packets, finish_downloads, get_gateways, start_downloads
 from test_gateway_delivery import add_home
+from transport_peer import PORT
 
 UNCHECKED_GATEWAY = 'announce = "default"'
 
@@ -133,6 +134,57 @@ def test_drain_ends_when_the_last_connection_has_left(town):
 
     assert near.get_report("drain", "--cancel")["state"] == "serving"
     wait_until(lambda: all(row["cost"] for row in router.get_report("gateways")))
+
+
+@pytest.mark.parametrize("fault", ["line", "tunnel"])
+def test_udp_flows_stay_with_a_draining_gateway_until_it_returns_nothing(town, fault):
+    router, host, near_uplink, far_uplink = town
+    near = near_uplink.router
+    flows = [UdpFlow(client, server) for client in (host, router) for server in SERVERS]
+    # An unconnected socket of the router would take the next lease as its source, and so start another flow.
+    flows[-1].socket.connect((SERVERS[1], PORT))
+    near_uplink.wait_for_flows(flows)
+    near.start_process([*near.files.get_ventoctl_command(), "drain"])
+    wait_until(lambda: list_choices(router) == {(get_stable_address(far_uplink.router), "drained")})
+    far_uplink.wait_for_flows([UdpFlow(host, server) for server in SERVERS], 5)
+    for is_restart in (False, True):
+        if is_restart:
+            router.stop_daemon()
+            router.start_daemon(*EQUAL_COST_FLAGS)
+        deadline = time.monotonic() + 2
+        while time.monotonic() < deadline:
+            assert [flow.query_source(5) for flow in flows] == 2 * list(near_uplink.addresses.values())
+            time.sleep(0.05)
+
+    if fault == "line":
+        cut_line(near_uplink, "reject with icmpx type no-route")
+    else:
+        drop_tunnel_packets(near)
+    far_uplink.wait_for_flows(flows, 10)
+
+
+def test_udp_flows_leave_a_silent_gateway_and_do_not_return(town):
+    router, host, near_uplink, far_uplink = town
+    flows = [UdpFlow(client, server) for client in (host, router) for server in SERVERS]
+    near_uplink.wait_for_flows(flows)
+    drop_tunnel_packets(near_uplink.router)
+    far_uplink.wait_for_flows(flows, 10)
+    near_uplink.router.run_command("nft delete table inet test")
+    time.sleep(1.5)
+    assert all(flow.query_source(5) == far_uplink.addresses[flow.address] for flow in flows)
+
+
+def test_udp_flow_gets_a_lease_that_changed_without_a_daemon(town):
+    router, host, near_uplink, far_uplink = town
+    flow = UdpFlow(host, SERVERS[1])
+    near_uplink.wait_for_flows([flow])
+    router.stop_daemon()
+    router.run_command("ip link delete vento-stable")
+    router.run_command("ip route flush table all proto 120")
+    router.run_command("ip -6 route flush table all proto 120")
+    assert near_uplink.router.reload_daemon() is None
+    router.start_daemon(*EQUAL_COST_FLAGS)
+    far_uplink.wait_for_flows([flow])
 
 
 def test_denied_home_gets_nothing_through_its_gateway_and_takes_another(town):

@@ -69,7 +69,6 @@ def test_site_packets_do_not_loop_at_a_source_specific_default_route(network, ch
         assert f"dev {device} " not in route
 
 
-@mark_known_issue("the packets of a LAN that is a mesh interface count as transit", is_intermittent=True)
 def test_lan_that_matches_interfaces_stays_with_its_gateway(network):
     near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     host, setting = add_lan(network, router)
@@ -89,6 +88,4 @@ def test_lan_that_matches_interfaces_stays_with_its_gateway(network):
     far_uplink.wait_for_flows([flow])
     start_announcing(near)
     wait_until(lambda: f"mesh-{near.name} " in router.run_command("ip -6 route show table 118").stdout)
-    source = wait_until(flow.query_source)
-    with expect_known_issue():
-        assert source == far_uplink.addresses[SERVER]
+    assert wait_until(flow.query_source) == far_uplink.addresses[SERVER]

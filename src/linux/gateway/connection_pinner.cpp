@@ -1,43 +1,207 @@
 #include "gateway/connection_pinner.hpp"
 
 #include <linux/fib_rules.h>
-#include <linux/netfilter/nfnetlink_conntrack.h>
 
 #include "gateway/edge_matches.hpp"
 #include "gateway/gateway_route_table.hpp"
 #include "gateway/ipv4_lease_table.hpp"
+#include "gateway/tracked_connections.hpp"
 #include "kernel/route_table.hpp"
 #include "tunnel/devices.hpp"
 
 namespace vento {
 namespace {
 
-/// The bits of a connection's mark. A connection that predates the table is in slot 0.
+using enum AddressField;
+
+/// The slot in the mark of an IPv6 TCP connection. One that predates the table is in slot 0. The mark of a
+/// UDP flow has the packet mark of its slot instead, and one without either bit is not pinned.
 constexpr std::uint32_t kSlotBit = 1U << 24;
-constexpr std::uint32_t kHandshakeBit = 1U << 25;
-constexpr std::uint32_t kIpv4Bit = 1U << 26;
 /// The packet mark that selects the hop-by-hop default route.
 constexpr std::uint32_t kBypassMark = 1U << 29;
 /// Directly before the transit rules.
 constexpr std::uint32_t kSlotRulePriority = 32763;
 /// Before the masquerading of the edge firewall, whose connections end with the leased address.
 constexpr int kPinnedTranslationPriority = 109;
+/// The connections of a former gateway are released this long after so many of its UDP packets have left,
+/// unless a packet returns.
+constexpr Duration kReleaseDelay = 500ms;
+constexpr std::uint64_t kMinUnansweredCount = 3;
+
+constexpr const char* kOutputChain = "output";
+constexpr std::array kHookChains{kPreroutingChain, kOutputChain};
+/// For IPv6 and IPv4.
+constexpr std::array kFormerSentCounters{"former_sent_ipv6", "former_sent_ipv4"};
+constexpr std::array kFormerReceivedCounters{"former_received_ipv6", "former_received_ipv4"};
 
 constexpr std::uint32_t get_packet_mark(std::uint32_t slot) { return kSlotBit << slot; }
+constexpr std::uint32_t kSlotMarks = get_packet_mark(0) | get_packet_mark(1);
 
 /// Returns whether some connections take another route than the session's.
-bool has_second_route(const ConnectionPinner::State& state) {
-  return state[0].is_bypassed || state[0].has_former_gateway || state[1].has_former_gateway;
+bool has_second_route(const GatewaySlots& slots) { return slots.is_bypassed || slots.has_former_gateway; }
+
+RuleWriter match_protocol(RuleWriter rule, std::uint8_t protocol) {
+  return rule.match_metadata(NFT_META_L4PROTO, protocol);
+}
+
+RuleWriter match_internet_packet(RuleWriter rule, const Ipv6Prefix& stable_prefix) {
+  return rule.match_prefix(kSource, stable_prefix).match_prefix(kDestination, kGlobalSpace);
+}
+
+RuleWriter mark_slot(RuleWriter rule, const GatewaySlots& slots, std::uint32_t slot) {
+  return rule.set_packet_mark(kSlotMarks | kFormerGatewayMark,
+                              get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
+}
+
+void mark_former_reply(RuleWriter rule, bool is_ipv4) {
+  rule.match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
+      .set_packet_mark(kFormerGatewayMark, kFormerGatewayMark)
+      // The modem of a dead line answers with errors.
+      .match_connection_states(kEstablishedState)
+      .count_packet(kFormerReceivedCounters.at(is_ipv4 ? 1 : 0));
 }
 
 /// Passes the packets that `add_rule` matches to `chain`, if their route is that of a session.
 void queue_session_jumps(const std::function<RuleWriter(const char*)>& add_rule, const char* chain) {
   for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
-    add_rule("prerouting")
-        .load_route_interface(AddressField::kDestination)
+    add_rule(kPreroutingChain)
+        .load_route_interface(kDestination)
         .compare_value(NFT_CMP_EQ, pad_name(device))
         .set_verdict(NFT_GOTO, chain);
-    add_rule("output").match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
+    add_rule(kOutputChain).match_metadata(NFT_META_OIFNAME, pad_name(device)).set_verdict(NFT_GOTO, chain);
+  }
+}
+
+/// The kernel passes only the first packet of a connection through these chains.
+void queue_recording_chains(NftablesTable& table, const ConnectionPinner::State& state,
+                            const Ipv6Prefix& stable_prefix) {
+  constexpr const char* kRecordChain = "record";
+  constexpr const char* kTranslateChain = "translate";
+  // Another program's translation would skip a later chain.
+  table.queue_base_chain(kRecordChain, NF_INET_POST_ROUTING, kMarkingPriority, "nat");
+  const auto add_rule = [&](std::uint8_t protocol) {
+    return match_internet_packet(match_protocol(table.queue_rule(kRecordChain), protocol), stable_prefix);
+  };
+  // With a second route, the chain that selects the route of a SYN also records it.
+  if (state[0].slot != 0 && !has_second_route(state[0]))
+    add_rule(IPPROTO_TCP).set_connection_mark(kSlotBit, kSlotBit);
+  for (const char* device : {kTunnelDeviceName, kLookupDeviceName}) {
+    add_rule(IPPROTO_UDP)
+        .match_metadata(NFT_META_OIFNAME, pad_name(device))
+        .set_connection_mark(kSlotMarks, get_packet_mark(state[0].slot));
+  }
+  const std::uint32_t lease = state[1].ipv4_addresses.at(state[1].slot);
+  if (lease == 0) return;
+  table.queue_base_chain(kTranslateChain, NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
+  for (const std::uint8_t protocol : {IPPROTO_TCP, IPPROTO_UDP}) {
+    RuleWriter rule = match_protocol(
+        match_ipv4_interface(table.queue_rule(kTranslateChain), NFT_META_OIFNAME, kTunnelDeviceName),
+        protocol);
+    // The edge firewall then renews the translation if the flow gets another route.
+    if (protocol == IPPROTO_UDP) rule.set_connection_mark(kTranslatedBit, kTranslatedBit);
+    rule.translate_source(make_ipv4_host_prefix(lease).address);
+  }
+}
+
+void queue_ipv4_marks(NftablesTable& table, const GatewaySlots& slots) {
+  const auto add_rule = [&](const char* chain, std::uint32_t slot, std::uint8_t direction) {
+    return RuleWriter(table.queue_rule(chain)
+                          .match_connection_source(
+                              IP_CT_DIR_REPLY, make_ipv4_host_prefix(slots.ipv4_addresses.at(slot)).address)
+                          .match_connection_direction(direction)
+                          .match_connection_status(IPS_CONFIRMED, IPS_CONFIRMED));
+  };
+  const std::uint32_t former_slot = slots.slot ^ 1;
+  for (const char* chain : kHookChains) {
+    // The default route changes after this table, and one segment through the wrong gateway draws a reset.
+    mark_slot(match_protocol(add_rule(chain, slots.slot, IP_CT_DIR_ORIGINAL), IPPROTO_TCP), slots,
+              slots.slot);
+    match_protocol(mark_slot(add_rule(chain, former_slot, IP_CT_DIR_ORIGINAL), slots, former_slot),
+                   IPPROTO_UDP)
+        .count_packet(kFormerSentCounters[1]);
+  }
+  mark_former_reply(add_rule(kPreroutingChain, former_slot, IP_CT_DIR_REPLY), true);
+}
+
+void queue_ipv6_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv6Prefix& stable_prefix) {
+  constexpr const char* kTcpChain = "pin_tcp";
+  constexpr const char* kUdpChain = "pin_udp";
+  const std::uint32_t former_slot = slots.slot ^ 1;
+  table.queue_chain(kTcpChain);
+  table.queue_rule(kTcpChain).match_tcp_syn().set_connection_mark(kSlotBit, slots.slot * kSlotBit);
+  // During a change, a SYN passes chains of both states. The last one must decide both of its marks.
+  for (const std::uint32_t slot : {0, 1})
+    mark_slot(table.queue_rule(kTcpChain).match_connection_mark(kSlotBit, slot * kSlotBit), slots, slot);
+  table.queue_chain(kUdpChain);
+  mark_slot(table.queue_rule(kUdpChain), slots, former_slot).count_packet(kFormerSentCounters[0]);
+
+  const auto add_tcp_rule = [&](const char* chain) {
+    return match_protocol(table.queue_rule(chain).match_family(NFPROTO_IPV6), IPPROTO_TCP);
+  };
+  const auto add_former_udp_rule = [&](const char* chain) {
+    return RuleWriter(match_protocol(table.queue_rule(chain).match_family(NFPROTO_IPV6), IPPROTO_UDP)
+                          .match_connection_mark(kSlotMarks, get_packet_mark(former_slot)));
+  };
+  mark_former_reply(add_tcp_rule(kPreroutingChain).match_connection_mark(kSlotBit, former_slot * kSlotBit),
+                    false);
+  mark_former_reply(add_former_udp_rule(kPreroutingChain), false);
+  // Before its session is confirmed, a connection follows the hop-by-hop route to the same gateway.
+  for (const char* chain : kHookChains) {
+    if (slots.slot != 0)
+      match_internet_packet(table.queue_rule(chain).match_tcp_syn(), stable_prefix)
+          .set_connection_mark(kSlotBit, kSlotBit);
+  }
+  queue_session_jumps(
+      [&](const char* chain) { return match_internet_packet(add_tcp_rule(chain), stable_prefix); },
+      kTcpChain);
+  queue_session_jumps(
+      [&](const char* chain) { return match_internet_packet(add_former_udp_rule(chain), stable_prefix); },
+      kUdpChain);
+}
+
+void queue_bypass_marks(NftablesTable& table, const GatewaySlots& slots, const Ipv6Prefix& stable_prefix) {
+  constexpr const char* kChain = "bypass";
+  table.queue_chain(kChain);
+  table.queue_rule(kChain).match_tcp_syn().set_connection_mark(kSlotBit, (slots.slot ^ 1) * kSlotBit);
+  match_protocol(table.queue_rule(kChain), IPPROTO_TCP)
+      .match_connection_mark(kSlotBit, slots.slot * kSlotBit)
+      .accept_packet();
+  table.queue_rule(kChain).set_packet_mark_bits(kBypassMark);
+  queue_session_jumps(
+      [&](const char* chain) { return match_internet_packet(table.queue_rule(chain), stable_prefix); },
+      kChain);
+}
+
+void queue_chains(NftablesTable& table, const ConnectionPinner::State& state,
+                  const Ipv6Prefix& stable_prefix) {
+  queue_recording_chains(table, state, stable_prefix);
+  if (std::ranges::none_of(state, has_second_route)) return;
+  table.queue_base_chain(kPreroutingChain, NF_INET_PRE_ROUTING, kMarkingPriority);
+  table.queue_base_chain(kOutputChain, NF_INET_LOCAL_OUT, kMarkingPriority, "route");
+  table.queue_unmarking_chain(kSlotMarks | kBypassMark);
+  for (const char* chain : kHookChains)
+    match_untracked_locator_packet(table.queue_rule(chain)).accept_packet();
+  for (const auto& counters : {kFormerSentCounters, kFormerReceivedCounters}) {
+    for (const char* counter : counters) table.queue_counter(counter);
+  }
+  if (state[1].has_former_gateway) queue_ipv4_marks(table, state[1]);
+  if (state[0].is_bypassed) {
+    queue_bypass_marks(table, state[0], stable_prefix);
+  } else if (state[0].has_former_gateway) {
+    queue_ipv6_marks(table, state[0], stable_prefix);
+  }
+}
+
+bool needs_table(const ConnectionPinner::State& state, const ConnectionPinner::Site& site) {
+  return site.has_lan || state != ConnectionPinner::State{};
+}
+
+void release_connections(bool is_ipv4, const GatewaySlots& slots) {
+  const std::uint32_t former_slot = slots.slot ^ 1;
+  if (!is_ipv4) {
+    remove_marked_ipv6_flows(get_packet_mark(former_slot));
+  } else if (const std::uint32_t lease = slots.ipv4_addresses.at(former_slot); lease != 0) {
+    remove_lease_connections(lease, true);
   }
 }
 
@@ -51,157 +215,76 @@ RuleEntry make_bypass_rule() {
           .mark_mask = kBypassMark};
 }
 
-void remove_marked_connections(std::uint32_t mask, std::uint32_t value) {
-  NetlinkClient client(NETLINK_NETFILTER);
-  nlmsghdr& message = client.queue_request(NFNL_SUBSYS_CTNETLINK << 8 | IPCTNL_MSG_CT_DELETE, 0, nfgenmsg{});
-  put_attribute(message, CTA_MARK, htonl(value));
-  put_attribute(message, CTA_MARK_MASK, htonl(mask));
-  // Without CONFIG_NF_CT_NETLINK, the connections time out instead.
-  client.send_requests();
-}
-
 ConnectionPinner::ConnectionPinner()
     : table_("vento_pins",
              "cannot keep connections on their gateway (needs CONFIG_NFT_CT, _NAT and _FIB_INET)") {}
 
-void ConnectionPinner::set_state(const State& state, const Ipv6Prefix& stable_prefix,
-                                 const std::set<std::string>& mesh_bridges) {
-  if (state != state_ || stable_prefix != stable_prefix_ ||
-      (state != State{} && (mesh_bridges != mesh_bridges_ || table_.has_changed()))) {
-    stable_prefix_.reset();
-    mesh_bridges_ = mesh_bridges;
-    replace_table(state, stable_prefix);
-    if (has_second_route(state)) {
-      guard_table_.replace_content([&](NftablesTable& table) { queue_chains(table, state, stable_prefix); });
-    } else {
-      guard_table_.remove_table();
-    }
-    if (state[1] != state_[1]) remove_stale_connections(state[1]);
+void ConnectionPinner::set_state(Instant now, const State& state, const Site& site) {
+  if (state != state_ || site != site_ || (needs_table(state, site) && table_.has_changed())) {
+    site_.reset();
+    replace_tables(state, site);
+    for (const bool is_ipv4 : {false, true}) apply_change(is_ipv4, state.at(is_ipv4 ? 1 : 0));
     state_ = state;
-    stable_prefix_ = stable_prefix;
-  }
-  set_rules(false, state[0].has_former_gateway);
-  set_rules(true, state[1].has_former_gateway);
-}
-
-void ConnectionPinner::replace_table(const State& state, const Ipv6Prefix& stable_prefix) {
-  const bool is_present = table_.is_present();
-  if (!is_present && state == State{}) return;
-  if (is_present) has_rules_.fill(true);
-  table_.begin_transaction();
-  if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
-  if (state != State{}) {
-    table_.queue_creation();
-    queue_fragment_exemption(table_, mesh_bridges_);
-    queue_chains(table_, state, stable_prefix);
-  }
-  table_.commit_transaction();
-  table_.record_content();
-}
-
-void ConnectionPinner::queue_chains(NftablesTable& table, const State& state,
-                                    const Ipv6Prefix& stable_prefix) {
-  table.queue_base_chain("prerouting", NF_INET_PRE_ROUTING, kMarkingPriority);
-  table.queue_base_chain("output", NF_INET_LOCAL_OUT, kMarkingPriority, "route");
-  const bool marks_packets = has_second_route(state);
-  if (marks_packets) table.queue_unmarking_chain(get_packet_mark(0) | get_packet_mark(1) | kBypassMark);
-  for (const char* chain : {"prerouting", "output"}) {
-    if (!state[0].is_bypassed)
-      table.queue_rule(chain)
-          .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}, NFT_CMP_NEQ)
-          .accept_packet();
-    if (!marks_packets)
-      table.queue_rule(chain)
-          .match_tcp_syn(NFT_CMP_NEQ)
-          .match_connection_mark(kHandshakeBit, 0)
-          .accept_packet();
+    site_ = site;
   }
   for (const bool is_ipv4 : {false, true}) {
-    const GatewaySlots& slots = state.at(is_ipv4 ? 1 : 0);
-    if (slots == GatewaySlots{}) continue;
-    const char* chain = is_ipv4 ? "pin_ipv4" : "pin_ipv6";
-    if (slots.is_bypassed) {
-      queue_bypass_rules(table, slots, stable_prefix);
-      continue;
-    }
-    queue_slot_chain(table, chain, is_ipv4, slots);
-    queue_reply_rules(table, is_ipv4, slots);
-    const auto add_rule = [&](const char* hook_chain) {
-      return RuleWriter(table.queue_rule(hook_chain)
-                            .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
-                            .match_prefix(AddressField::kSource, is_ipv4 ? kIpv4Space : stable_prefix)
-                            .match_prefix(AddressField::kDestination, is_ipv4 ? kIpv4Space : kGlobalSpace));
-    };
-    // Before its session is confirmed, a connection follows the hop-by-hop route to the same gateway.
-    if (!is_ipv4 && slots.slot != 0) {
-      for (const char* hook_chain : {"prerouting", "output"})
-        add_rule(hook_chain).match_tcp_syn().set_connection_mark(kSlotBit, kSlotBit);
-    }
-    queue_session_jumps(add_rule, chain);
+    set_rules(is_ipv4, state.at(is_ipv4 ? 1 : 0).has_former_gateway);
+    poll_retention(now, is_ipv4);
   }
 }
 
-void ConnectionPinner::queue_bypass_rules(NftablesTable& table, const GatewaySlots& slots,
-                                          const Ipv6Prefix& stable_prefix) {
-  constexpr const char* kChain = "bypass";
-  table.queue_chain(kChain);
-  table.queue_rule(kChain).match_tcp_syn().set_connection_mark(kSlotBit, (slots.slot ^ 1) * kSlotBit);
-  table.queue_rule(kChain)
-      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP})
-      .match_connection_mark(kSlotBit, slots.slot * kSlotBit)
-      .accept_packet();
-  table.queue_rule(kChain).set_packet_mark_bits(kBypassMark);
-  const auto add_rule = [&](const char* hook_chain) {
-    return RuleWriter(table.queue_rule(hook_chain)
-                          .match_prefix(AddressField::kSource, stable_prefix)
-                          .match_prefix(AddressField::kDestination, kGlobalSpace));
-  };
-  queue_session_jumps(add_rule, kChain);
-}
-
-void ConnectionPinner::queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots) {
-  const auto add_rule = [&] {
-    return RuleWriter(table.queue_rule("prerouting")
-                          .match_metadata(NFT_META_IIFNAME, pad_name(kTunnelDeviceName))
-                          .match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6)
-                          .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}));
-  };
-  if (slots.has_former_gateway)
-    add_rule()
-        .match_connection_mark(kSlotBit, (slots.slot ^ 1) * kSlotBit)
-        .set_packet_mark_bits(kFormerGatewayMark);
-  add_rule().accept_packet();
-}
-
-void ConnectionPinner::queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
-                                        const GatewaySlots& slots) {
-  table.queue_chain(chain);
-  table.queue_rule(chain).set_connection_mark(kHandshakeBit, 0);
-  if (is_ipv4) {
-    // A repeated SYN keeps its translation, and so the slot by which remove_stale_connections finds it.
-    table.queue_rule(chain)
-        .match_tcp_syn()
-        .match_connection_mark(kIpv4Bit, 0)
-        .set_connection_mark(kSlotBit | kIpv4Bit, slots.slot * kSlotBit | kIpv4Bit);
-    table.queue_rule(chain).match_tcp_syn().set_connection_mark(kHandshakeBit, kHandshakeBit);
+void ConnectionPinner::replace_tables(const State& state, const Site& site) {
+  if (const bool is_present = table_.is_present(); is_present || needs_table(state, site)) {
+    if (is_present) has_rules_.fill(true);
+    table_.begin_transaction();
+    if (is_present) table_.queue_request(NFT_MSG_DELTABLE);
+    if (needs_table(state, site)) {
+      table_.queue_creation();
+      queue_fragment_exemption(table_, site.mesh_bridges);
+      queue_chains(table_, state, site.stable_prefix);
+    }
+    table_.commit_transaction();
+    table_.record_content();
+  }
+  if (std::ranges::any_of(state, has_second_route)) {
+    guard_table_.replace_content(
+        [&](NftablesTable& table) { queue_chains(table, state, site.stable_prefix); });
   } else {
-    table.queue_rule(chain).match_tcp_syn().set_connection_mark(kSlotBit | kIpv4Bit, slots.slot * kSlotBit);
+    guard_table_.remove_table();
   }
-  // During a change, a SYN passes chains of both states. The last one must decide both of its marks.
-  for (const std::uint32_t slot : {0, 1}) {
-    if (slots.has_former_gateway)
-      table.queue_rule(chain)
-          .match_connection_mark(kSlotBit, slot * kSlotBit)
-          .set_packet_mark(get_packet_mark(0) | get_packet_mark(1) | kFormerGatewayMark,
-                           get_packet_mark(slot) | (slot == slots.slot ? 0 : kFormerGatewayMark));
+}
+
+void ConnectionPinner::apply_change(bool is_ipv4, const GatewaySlots& slots) {
+  const GatewaySlots previous = state_ ? state_->at(is_ipv4 ? 1 : 0) : slots;
+  for (const std::uint32_t lease : previous.ipv4_addresses) {
+    if (lease != 0 && std::ranges::count(slots.ipv4_addresses, lease) == 0)
+      remove_lease_connections(lease, false);
   }
-  const std::uint32_t address = slots.ipv4_addresses.at(slots.slot);
-  if (address == 0) return;
-  table.queue_base_chain("translate", NF_INET_POST_ROUTING, kPinnedTranslationPriority, "nat");
-  table.queue_rule("translate")
-      .match_connection_mark(kIpv4Bit, kIpv4Bit)
-      .match_metadata(NFT_META_OIFNAME, pad_name(kTunnelDeviceName))
-      .translate_source(make_ipv4_host_prefix(address).address);
+  std::optional<Retention>& retention = retentions_.at(is_ipv4 ? 1 : 0);
+  const bool is_new_gateway = slots.slot != previous.slot;
+  // What a previous daemon has not released stays. The new table's counters are 0.
+  if (slots.has_former_gateway &&
+      (!state_ || (is_new_gateway ? slots.is_voluntary : retention.has_value()))) {
+    retention.emplace();
+  } else if (std::exchange(retention, std::nullopt) || is_new_gateway) {
+    release_connections(is_ipv4, slots);
+  }
+}
+
+void ConnectionPinner::poll_retention(Instant now, bool is_ipv4) {
+  const int family = is_ipv4 ? 1 : 0;
+  std::optional<Retention>& retention = retentions_.at(family);
+  if (!retention) return;
+  const Retention counts{table_.read_packet_count(kFormerSentCounters.at(family)),
+                         table_.read_packet_count(kFormerReceivedCounters.at(family))};
+  if (counts.received_count != retention->received_count) {
+    retention = counts;
+  } else if (now >= retention->release_time) {
+    release_connections(is_ipv4, state_->at(family));
+    retention.reset();
+  } else if (counts.sent_count >= retention->sent_count + kMinUnansweredCount) {
+    retention->release_time = std::min(retention->release_time, now + kReleaseDelay);
+  }
 }
 
 void ConnectionPinner::set_rules(bool is_ipv4, bool are_present) {
@@ -220,17 +303,6 @@ void ConnectionPinner::set_rules(bool is_ipv4, bool are_present) {
     put_attribute(message, FRA_FWMASK, get_packet_mark(slot));
   }
   execute_requests(client, "cannot set the rules of a former gateway", are_present ? EEXIST : ENOENT);
-}
-
-void ConnectionPinner::remove_stale_connections(const GatewaySlots& slots) const {
-  for (const std::uint32_t slot : {0, 1}) {
-    const std::uint32_t previous_address = state_[1].ipv4_addresses.at(slot);
-    const bool is_address_kept = previous_address == slots.ipv4_addresses.at(slot);
-    if (previous_address == 0 || (is_address_kept && slot == slots.slot)) continue;
-    // The next SYN of an unanswered handshake must get the translation of the present gateway.
-    const std::uint32_t required_bits = kIpv4Bit | (is_address_kept ? kHandshakeBit : 0);
-    remove_marked_connections(required_bits | kSlotBit, required_bits | slot * kSlotBit);
-  }
 }
 
 }  // namespace vento

@@ -1,10 +1,14 @@
-// Keeps each TCP connection on the gateway through which it was opened.
+// Keeps each connection on the gateway through which it was opened.
 //
 // The present and the former gateway of an IP version have one of two slots each. The nftables table
-// `inet vento_pins` stores the slot in the mark of a new connection. While there is a former gateway, it
-// copies the slot to the packets, and a rule selects the routing table of that slot. While the
-// IPv6 gateway is bypassed, it marks all packets but those of that gateway's connections for the hop-by-hop
-// route.
+// `inet vento_pins` records the slot of a connection at its first packet: for IPv4 by a translation to that
+// gateway's lease, and for IPv6 in the connection mark. Later packets pass the table only while there is a
+// second route. With a former gateway, it copies the slot to the packets, and a rule selects the routing
+// table of that slot. While the IPv6 gateway is bypassed, it marks all packets but those of that gateway's
+// TCP connections for the hop-by-hop route.
+//
+// Answered TCP connections stay while their gateway has a slot. The others can survive another public
+// address, so they are *released* to the present gateway if the former one has failed, or returns nothing.
 #pragma once
 
 #include <set>
@@ -20,9 +24,6 @@ constexpr std::uint32_t get_slot_table(std::uint32_t slot) { return 121 + slot; 
 /// Returns the rule that a bypass needs.
 RuleEntry make_bypass_rule();
 
-/// Deletes the tracked connections whose mark has `value` in the bits of `mask`.
-void remove_marked_connections(std::uint32_t mask, std::uint32_t value);
-
 /// The state of one IP version.
 struct GatewaySlots {
   /// That of the present gateway: 0 or 1.
@@ -32,6 +33,8 @@ struct GatewaySlots {
   bool is_bypassed = false;
   /// The IPv4 lease of each slot, or 0.
   std::array<std::uint32_t, 2> ipv4_addresses{};
+  /// The former gateway worked when the client left it.
+  bool is_voluntary = false;
 
   bool operator==(const GatewaySlots&) const = default;
 };
@@ -42,30 +45,42 @@ class ConnectionPinner {
   /// IPv6 and IPv4.
   using State = std::array<GatewaySlots, 2>;
 
+  struct Site {
+    Ipv6Prefix stable_prefix;
+    std::set<std::string> mesh_bridges;
+    /// Without a LAN, a node that has always had slot 0 needs no table, and so no connection tracking.
+    bool has_lan = false;
+
+    bool operator==(const Site&) const = default;
+  };
+
   ConnectionPinner();
 
-  /// Also restores whatever another program has changed, so call it periodically.
-  void set_state(const State& state, const Ipv6Prefix& stable_prefix,
-                 const std::set<std::string>& mesh_bridges);
+  /// Also restores whatever another program has changed, and releases connections, so call it periodically.
+  void set_state(Instant now, const State& state, const Site& site);
 
  private:
-  void replace_table(const State& state, const Ipv6Prefix& stable_prefix);
-  static void queue_chains(NftablesTable& table, const State& state, const Ipv6Prefix& stable_prefix);
-  static void queue_reply_rules(NftablesTable& table, bool is_ipv4, const GatewaySlots& slots);
-  static void queue_slot_chain(NftablesTable& table, const char* chain, bool is_ipv4,
-                               const GatewaySlots& slots);
-  static void queue_bypass_rules(NftablesTable& table, const GatewaySlots& slots,
-                                 const Ipv6Prefix& stable_prefix);
+  /// The traffic of a former gateway whose connections are not released.
+  struct Retention {
+    /// The counters when a packet had last returned.
+    std::uint64_t sent_count = 0;
+    std::uint64_t received_count = 0;
+    Instant release_time = kNever;
+  };
+
+  void replace_tables(const State& state, const Site& site);
+  void apply_change(bool is_ipv4, const GatewaySlots& slots);
+  void poll_retention(Instant now, bool is_ipv4);
   void set_rules(bool is_ipv4, bool are_present);
-  /// Removes the IPv4 connections whose translation `slots` makes useless.
-  void remove_stale_connections(const GatewaySlots& slots) const;
 
   NftablesTable table_;
   GuardTable guard_table_{"vento_pins_guard "};
-  State state_{};
-  std::set<std::string> mesh_bridges_;
+  /// No value before the first change.
+  std::optional<State> state_;
   /// No value until the table is known to match `state_`.
-  std::optional<Ipv6Prefix> stable_prefix_;
+  std::optional<Site> site_;
+  /// For each IP version.
+  std::array<std::optional<Retention>, 2> retentions_;
   /// For each IP version, whether the kernel may have the rules.
   std::array<bool, 2> has_rules_{};
 };

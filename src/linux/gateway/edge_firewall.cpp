@@ -4,11 +4,11 @@
 #include <netinet/tcp.h>
 #include <netinet/udp.h>
 
-#include "gateway/connection_pinner.hpp"
 #include "gateway/edge_filter.hpp"
 #include "gateway/ipv4_lease_table.hpp"
 #include "gateway/resolution_limit.hpp"
 #include "gateway/source_translation.hpp"
+#include "gateway/tracked_connections.hpp"
 #include "os/special_prefixes.hpp"
 #include "tunnel/devices.hpp"
 
@@ -241,7 +241,10 @@ void EdgeFirewall::queue_probe_chain(const EdgePolicy& policy) {
     const Ipv6Prefix source = get_probe_source(is_ipv4, policy.stable_prefix);
     table_.queue_counter(counter);
     table_.queue_rule(kChain).match_prefix(kSource, source).count_packet(counter).drop_packet();
-    table_.queue_rule(kChain).match_original_source(source.address).count_packet(counter).drop_packet();
+    table_.queue_rule(kChain)
+        .match_connection_source(IP_CT_DIR_ORIGINAL, source.address)
+        .count_packet(counter)
+        .drop_packet();
   }
   // A probe is an empty datagram.
   table_.queue_rule(kPostroutingChain)

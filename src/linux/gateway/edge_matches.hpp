@@ -24,7 +24,7 @@ inline constexpr const char* kInputChain = "input";
 /// It follows the source translation.
 inline constexpr const char* kPostroutingChain = "postrouting";
 
-/// The bits of a connection's mark. ConnectionPinner has bits 24 to 26.
+/// The bits of a connection's mark. ConnectionPinner has bits 24 and 25.
 /// The first packet came from the mesh, so its source address proves nothing.
 inline constexpr std::uint32_t kMeshOriginBit = 1U << 27;
 /// The first packet passed between other networks without a check of its source address.

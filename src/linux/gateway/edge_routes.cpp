@@ -1,6 +1,7 @@
 #include "gateway/edge_routes.hpp"
 
 #include "gateway/gateway_route_table.hpp"
+#include "kernel/transit_rules.hpp"
 
 namespace vento {
 namespace {
@@ -150,6 +151,12 @@ RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_
           .input_interface = interface_name,
           .table = table,
           .protocol = kGatewayRouteProtocol};
+}
+
+RuleEntry make_own_prefix_rule(const Ipv6Prefix& stable_prefix, const std::string& lan_interface) {
+  RuleEntry rule = make_edge_rule(stable_prefix, lan_interface, RT_TABLE_MAIN);
+  rule.priority = kTransitExceptionPriority;
+  return rule;
 }
 
 std::vector<RuleEntry> list_fixed_prefix_rules(const std::vector<IpRoute>& fixed_prefix_routes,

@@ -35,6 +35,8 @@ std::pair<std::vector<GatewayPrefix>, Ipv6Address> parse_translation_records(
     const std::vector<IpRoute>& routes);
 /// Returns the rule that selects `table` for packets from `source` that arrive on `interface_name`.
 RuleEntry make_edge_rule(const Ipv6Prefix& source, const std::string& interface_name, std::uint8_t table);
+/// Returns the rule that keeps the LAN's own packets from the transit rules, if it is a mesh interface.
+RuleEntry make_own_prefix_rule(const Ipv6Prefix& stable_prefix, const std::string& lan_interface);
 /// Returns the rules for kFixedPrefixTable. They match fc00::/7, or only the mesh spaces if another routing
 /// protocol has IPv6 routes through a mesh interface, since the table would override even its longer routes.
 /// A static route counts only if one of `fixed_prefix_routes` covers it. With `has_source_check`, they do not

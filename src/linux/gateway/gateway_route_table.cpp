@@ -65,7 +65,8 @@ void GatewayRouteTable::set_rules(const std::vector<RuleEntry>& rules) {
   if (const auto installed = rtnetlink.dump_entries<RuleEntry>()) {
     replace_rules(rtnetlink, *installed, rules, [](const RuleEntry& rule) {
       return rule.protocol == kGatewayRouteProtocol &&
-             (rule.priority == kEdgeRulePriority || rule.priority == kClosingRulePriority);
+             (rule.priority == kEdgeRulePriority || rule.priority == kClosingRulePriority ||
+              rule.priority == kTransitExceptionPriority);
     });
   }
   if (const auto failure = rtnetlink.take_failure()) throw std::system_error(*failure);

@@ -1,5 +1,5 @@
-// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules of the two priorities below, equal to
-// the desired ones.
+// Keeps the kernel's routes of kGatewayRouteProtocol, and its rules except those of ConnectionPinner,
+// equal to the desired ones.
 #pragma once
 
 #include <map>

@@ -169,8 +169,18 @@ void queue_valid_source_rules(NftablesTable& table, const EdgePolicy& policy) {
     }
   }
   accept_source(policy.stable_prefix, kTunnelDeviceName);
-  // A gateway accepts only a lease, whichever table has translated the packet.
-  accept_source(kIpv4LeaseSpace, kTunnelDeviceName);
+  // A gateway accepts only a lease, whichever table has translated the packet. One that ended while no daemon
+  // ran is not local.
+  const auto add_lease_rule = [&] {
+    return RuleWriter(table.queue_rule(kCheckChain)
+                          .match_prefix(AddressField::kSource, kIpv4LeaseSpace)
+                          .match_metadata(NFT_META_OIFNAME, pad_name(kTunnelDeviceName)));
+  };
+  add_lease_rule()
+      .match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}, NFT_CMP_NEQ)
+      .match_local_address(AddressField::kSource)
+      .accept_packet();
+  add_lease_rule().match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_TCP}).accept_packet();
 }
 
 std::vector<TranslationCase> list_translation_cases(const EdgePolicy& policy) {

@@ -7,9 +7,7 @@
 namespace vento {
 namespace {
 
-/// The rules directly precede the one for the main table, at 32766, so that an operator's rules come first.
-constexpr std::uint32_t kSpecificRoutePriority = 32764;
-constexpr std::uint32_t kTransitPriority = 32765;
+constexpr std::uint32_t kTransitPriority = kTransitExceptionPriority + 1;
 /// Each source takes one rule per interface.
 constexpr std::size_t kMaxSourceCount = 8;
 /// The kernel's initial rules, without which no route or address has any effect.
@@ -51,12 +49,13 @@ void reconcile_transit_rules(Rtnetlink& rtnetlink, const std::vector<std::string
     const RuleEntry initial{.priority = priority, .table = table, .protocol = RTPROT_KERNEL};
     // An operator may have moved or restricted the rule.
     const bool is_installed = std::ranges::any_of(*installed, [&](const RuleEntry& rule) {
-      return !rule.is_ipv4 && rule.table == initial.table && rule.protocol != kRouteProtocol;
+      return !rule.is_ipv4 && rule.table == initial.table && rule.protocol != kRouteProtocol &&
+             (rule.priority != kTransitExceptionPriority || rule.input_interface.empty());
     });
     if (!is_installed) missing.push_back(initial);
   }
   if (!interface_names.empty()) {
-    missing.push_back({.priority = kSpecificRoutePriority,
+    missing.push_back({.priority = kTransitExceptionPriority,
                        .source = kUniqueLocalSpace,
                        .max_ignored_length = kMaxDefaultRouteLength});
   }

@@ -10,6 +10,9 @@
 
 namespace vento {
 
+/// These rules and the transit rules directly precede the one for the main table, at 32766, so that an
+/// operator's rules come first.
+inline constexpr std::uint32_t kTransitExceptionPriority = 32764;
 /// VPNs override a default route with its halves, with 2000::/3, or with the halves of that.
 inline constexpr std::uint8_t kMaxDefaultRouteLength = 4;
 

@@ -127,6 +127,13 @@ RuleWriter& RuleWriter::match_sizes(std::uint32_t min_size, std::uint32_t max_si
 
 RuleWriter& RuleWriter::match_udp_ports(std::uint16_t first_port, std::uint16_t last_port) {
   match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_UDP});
+  // The kernel calls memcmp for each end of a range, and no function for a mask of four bytes.
+  if (first_port % 2 == 0 && last_port == first_port + 1) {
+    const std::uint32_t mask = htonl(0xfffe);
+    return load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, sizeof(mask))
+        .apply_mask(&mask, sizeof(mask))
+        .compare_value(NFT_CMP_EQ, htonl(first_port));
+  }
   load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, kDestinationPortOffset, 2);
   if (first_port == last_port) return compare_value(NFT_CMP_EQ, htons(first_port));
   return compare_value(NFT_CMP_GTE, htons(first_port)).compare_value(NFT_CMP_LTE, htons(last_port));
@@ -153,13 +160,15 @@ RuleWriter& RuleWriter::match_connection_status(std::uint32_t mask, std::uint32_
   return apply_mask(&mask, sizeof(mask)).compare_value(NFT_CMP_EQ, value);
 }
 
-RuleWriter& RuleWriter::match_original_source(const Ipv6Address& address) {
+RuleWriter& RuleWriter::match_connection_source(std::uint8_t direction, const Ipv6Address& address) {
   const bool is_ipv4 = is_ipv4_prefix({address, 128});
   const ByteSpan bytes = ByteSpan(address).last(is_ipv4 ? 4 : 16);
   match_family(is_ipv4 ? NFPROTO_IPV4 : NFPROTO_IPV6);
-  start_expression("ct",
-                   {{NFTA_CT_KEY, is_ipv4 ? NFT_CT_SRC_IP : NFT_CT_SRC_IP6}, {NFTA_CT_DREG, NFT_REG_1}});
-  put_attribute(message_, NFTA_CT_DIRECTION, std::uint8_t{IP_CT_DIR_ORIGINAL});
+  const std::uint32_t source_key = is_ipv4 ? NFT_CT_SRC_IP : NFT_CT_SRC_IP6;
+  const std::uint32_t destination_key = is_ipv4 ? NFT_CT_DST_IP : NFT_CT_DST_IP6;
+  start_expression("ct", {{NFTA_CT_KEY, direction == IP_CT_DIR_ORIGINAL ? source_key : destination_key},
+                          {NFTA_CT_DREG, NFT_REG_1}});
+  put_attribute(message_, NFTA_CT_DIRECTION, direction);
   start_expression("cmp", {{NFTA_CMP_SREG, NFT_REG_1}, {NFTA_CMP_OP, NFT_CMP_EQ}});
   return put_data(NFTA_CMP_DATA, bytes.data(), bytes.size());
 }

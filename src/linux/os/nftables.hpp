@@ -79,8 +79,9 @@ class RuleWriter {
   RuleWriter& match_connection_mark(std::uint32_t mask, std::uint32_t value);
   /// `mask` and `value` are unions of IPS_ values.
   RuleWriter& match_connection_status(std::uint32_t mask, std::uint32_t value);
-  /// Matches the source address of the connection's first packet, before any translation.
-  RuleWriter& match_original_source(const Ipv6Address& address);
+  /// Matches the source address of the connection's first packet: before any translation for
+  /// IP_CT_DIR_ORIGINAL, and after it for IP_CT_DIR_REPLY.
+  RuleWriter& match_connection_source(std::uint8_t direction, const Ipv6Address& address);
   /// `direction` is IP_CT_DIR_ORIGINAL or IP_CT_DIR_REPLY.
   RuleWriter& match_connection_direction(std::uint8_t direction);
   /// Matches if a route to the source address leads through the input interface. `lookup_flags` is as in

@@ -1,0 +1,16 @@
+// Removes entries of the kernel's connection tracking. The next packet of such a connection is its first one
+// again. Without CONFIG_NF_CT_NETLINK, the entries only time out.
+#pragma once
+
+#include <cstdint>
+
+namespace vento {
+
+/// Removes the connections whose mark has `value` in the bits of `mask`.
+void remove_marked_connections(std::uint32_t mask, std::uint32_t value);
+/// Removes the IPv6 UDP flows whose mark has `bit`.
+void remove_marked_ipv6_flows(std::uint32_t bit);
+/// Removes the connections whose source is `lease` after its translation.
+void remove_lease_connections(std::uint32_t lease, bool spares_answered_tcp);
+
+}  // namespace vento
