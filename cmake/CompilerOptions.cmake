@@ -18,4 +18,10 @@ endif()
 if(CMAKE_CXX_COMPILER_ID STREQUAL Clang)
   # Clang 19 reports a deprecated call inside std::stable_sort of libstdc++ 12.
   add_compile_options(-Wno-deprecated-declarations)
+  # The router builds. With -Os, Clang still inlines each function that is declared inline as it would with -O2.
+  # See journal/router-toolchain.md.
+  if(CMAKE_BUILD_TYPE STREQUAL MinSizeRel)
+    add_compile_options(-fno-sized-deallocation -fnew-infallible "SHELL:-mllvm -inlinehint-threshold=50")
+    add_link_options(LINKER:-mllvm,-inlinehint-threshold=50)
+  endif()
 endif()

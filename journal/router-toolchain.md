@@ -49,6 +49,29 @@ On ARMv7, Clang needs 0.54 and 1.31 million, and stays.
 throughout (2.85 MB), since the daemon's own loop was a large part of the cost. What remained in that run: `memcpy`, `memcmp` and `memset` 21%, which Clang
 rarely inlines on MIPS, SipHash 7%, and software floating point and 64-bit division at least 6%.
 
+## Size
+
+At `d19d5ba` the MIPS daemon had 2.965 of its 3 MB. Of its symbols, 1.0 MB are Vento's functions, 0.7 MB containers of its types, 0.15 MB locales and 0.11 MB CLI11.
+
+| Big-endian `ventod` | MB |
+|---|--:|
+| `d19d5ba` | 2.965 |
+| A: `-Oz` also for DNS, names, consensus and placement | 2.942 |
+| A, `-fno-sized-deallocation` and `--icf=all`, which may merge functions whose addresses are compared | 2.910 |
+| A, `-fno-sized-deallocation` and `-fnew-infallible`, with which a failed allocation aborts instead of unwinding | 2.894 |
+| A, `-fno-sized-deallocation` and `-inlinehint-threshold=100` instead of 325 | 2.838 |
+| libc++ without wide characters | Did not compile |
+
+The chosen build has `-Oz` for migration too, both `-f` options and a threshold of 50. Little-endian, it has 2.765 MB instead of 2.942. The guess that more `-Oz` modules
+would suffice was wrong. The hub with 20 leaves, in thousands of instructions per received packet, three runs side by side:
+
+| | Busy leaves | Return after 10 s |
+|---|--:|--:|
+| Before | 64.6, 63.7, 64.4 | 94.7, 100.8, 94.0 |
+| Chosen | 101.7 (with two signature checks), 68.3, 64.7 | 100.3, 95.8, 99.0 |
+
+The next saving is CLI11. The locales would stay, since toml++ parses numbers with a stream.
+
 ## Other limits of qemu-user
 
 These come from reading `linux-user/fd-trans.c` and `syscall.c`.

@@ -29,4 +29,5 @@ endif()
 # The router builds use -Os. These modules are large and run rarely. See journal/router-toolchain.md.
 cmake_language(DEFER DIRECTORY ${PROJECT_SOURCE_DIR} CALL set_property
   TARGET vento_config vento_control vento_gateway vento_sessions vento_state vento_topology vento_tunnel vento_ventoctl
+    vento_dns vento_names vento_consensus vento_placement vento_migration
   APPEND PROPERTY COMPILE_OPTIONS $<$<CONFIG:MinSizeRel>:-Oz>)
