@@ -24,6 +24,7 @@ include(cmake/Modules.cmake)
 if(BUILD_TESTING)
   enable_testing()
   find_package(GTest REQUIRED)
+  include(GoogleTest)
 endif()
 
 file(GLOB module_files CONFIGURE_DEPENDS

@@ -102,8 +102,9 @@ test-models:
 	@tools/install-packages $(MODEL_PACKAGES)
 	models/check
 
+# loadgroup distributes single tests. The default scheduler distributes ranges, and ends with a few busy workers.
 test-system: package router-build build-tests radio-guest
-	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 $(PYTEST_OPTIONS)
+	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 --dist loadgroup $(PYTEST_OPTIONS)
 
 test-radio: build radio-guest
 	$(PYTHON) -m pytest --numprocesses $(JOBS) --maxprocesses 16 -m '' tests/radio $(PYTEST_OPTIONS)

@@ -48,7 +48,12 @@ function(vento_add_module name)
     set_target_properties(${name}_test PROPERTIES UNITY_BUILD OFF)
     target_link_libraries(${name}_test PRIVATE vento_${name} GTest::gmock_main)
     target_compile_definitions(${name}_test PRIVATE VENTO_SCHEMA_DIRECTORY="${PROJECT_SOURCE_DIR}/docs")
-    add_test(NAME ${name}_test COMMAND ${name}_test)
+    # These tests share no files or sockets, so CTest can run them in parallel.
+    if(layer_directory MATCHES "/src/core$" OR name STREQUAL sim)
+      gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 NO_PRETTY_VALUES)
+    else()
+      add_test(NAME ${name}_test COMMAND ${name}_test)
+    endif()
   endif()
 
   if(VENTO_FUZZ)

@@ -16,6 +16,9 @@ from selenium.webdriver.common.keys import Keys
 from selenium.webdriver.support.ui import Select
 from vento_lab import get_program_path
 
+# One worker runs these tests, so that they share one browser.
+pytestmark = pytest.mark.xdist_group("browser")
+
 VENTO_SIM = get_program_path("vento-sim")
 LARGE_ID = 2**53 + 1
 SCENARIO = {
