@@ -134,7 +134,7 @@ void SessionDriver::adopt_route(Instant now, SessionClient& client, const IpRout
 }
 
 void SessionDriver::apply_config(const Config& config) {
-  sessions_.set_config({config.gateway_policy, config.denied_client_ids});
+  sessions_.set_config({config.gateway_policy, config.denied_client_ids, config.max_client_count});
   apply_output();
 }
 

@@ -204,3 +204,21 @@ def test_denied_home_gets_nothing_through_its_gateway_and_takes_another(town):
     near.network.add_host().run_command("nft -f -", stdin_text=ruleset)
     start_announcing(near, UNCHECKED_GATEWAY)
     near_uplink.wait_for_flows(flows)
+
+
+def test_full_gateway_refuses_a_further_home_which_takes_another(network):
+    further_router, near, router, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
+    start_announcing(near, f"{UNCHECKED_GATEWAY}\nmax-clients = 1")
+    host = add_home(network, router)
+    flows = [UdpFlow(host, server) for server in SERVERS]
+    near_uplink.wait_for_flows(flows)
+
+    further_host = add_home(network, further_router)
+    further_flows = [UdpFlow(further_host, server) for server in SERVERS]
+    assert further_flows[1].query_source(1) is None
+    assert [row["address"] for row in near.get_report("clients")] == [get_stable_address(router)]
+
+    start_announcing(far, UNCHECKED_GATEWAY)
+    far_uplink.wait_for_flows(further_flows)
+    near_uplink.wait_for_flows(flows)

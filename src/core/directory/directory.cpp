@@ -100,7 +100,7 @@ void Directory::handle_message(DirectMessage message, Transport transport) {
   resolver_.expand_tagged_fields(message, transport);
   if (message.publication_token != 0) publisher_.handle_acknowledgment(message.publication_token);
   // An answer may carry the reverse query, whose requester is then already resolved.
-  if (message.answer) handle_answer(*message.answer, message.echoed_timestamp, message.is_tentative);
+  if (message.answer) handle_answer(message);
   if (message.acknowledgment) move_notifier_.handle_acknowledgment(*message.acknowledgment);
   // The host may have no ingress filter either, so only replies to this node's messages count.
   if (!endpoint_.signer.is_address_active()) return;
@@ -124,13 +124,16 @@ bool Directory::is_group_member(Incarnation incarnation) const {
          });
 }
 
-void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative) {
+void Directory::handle_answer(const DirectMessage& message) {
+  const LocatorRecord& answer = *message.answer;
+  const Duration echoed_timestamp = message.echoed_timestamp;
   if (answer.get_owner() != get_id()) {
     if (locator_monitor_.is_premature(answer)) return;
     const Incarnation predecessor = resolver_.find_incarnation(answer.get_owner());
     resolver_.handle_answer(
-        answer, echoed_timestamp, is_tentative,
-        is_tentative && predecessor != answer.incarnation && is_group_member(predecessor));
+        answer, echoed_timestamp, message.is_tentative,
+        message.is_tentative && predecessor != answer.incarnation && is_group_member(predecessor),
+        message.interval_factor);
     move_notifier_.handle_answer(answer.get_owner(), echoed_timestamp);
     // The owner knows this node only by its previous key.
     if (echoed_timestamp > 0s && echoed_timestamp <= key_change_uptime_)
@@ -143,6 +146,11 @@ void Directory::handle_answer(const LocatorRecord& answer, Duration echoed_times
 Resolution Directory::resolve_id(Instant now, StableId id) {
   context_.now = now;
   return resolver_.resolve_id(id);
+}
+
+Resolution Directory::route_id(Instant now, StableId id, const std::optional<Ipv6Address>& hint) {
+  context_.now = now;
+  return resolver_.route_id(id, hint);
 }
 
 void Directory::handle_searches() {

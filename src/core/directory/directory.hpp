@@ -43,6 +43,8 @@ class Directory {
   /// Reports an ICMPv6 Destination Unreachable error for an encapsulated packet to `prefix`.
   void receive_unreachable_error(const Ipv6Prefix& prefix);
   Resolution resolve_id(Instant now, StableId id);
+  /// Call before sending a packet to `id`. See Resolver::route_id.
+  Resolution route_id(Instant now, StableId id, const std::optional<Ipv6Address>& hint);
 
   /// Call after a stall of the daemon, during which it has answered no search for clones.
   void handle_stall();
@@ -55,6 +57,7 @@ class Directory {
 
   [[nodiscard]] StableId get_id() const { return endpoint_.signer.get_id(); }
   [[nodiscard]] const RecordSigner& get_signer() const { return endpoint_.signer; }
+  [[nodiscard]] std::size_t get_correspondent_count() const { return resolver_.get_correspondent_count(); }
   [[nodiscard]] DirectoryStatus get_status() const;
 
  private:
@@ -64,7 +67,7 @@ class Directory {
   void handle_searches();
   /// Returns whether the daemon `incarnation` has a working route in this node's level 1 group.
   [[nodiscard]] bool is_group_member(Incarnation incarnation) const;
-  void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative);
+  void handle_answer(const DirectMessage& message);
   /// Estimates how many nodes change their locators when this one changes to `locator`.
   [[nodiscard]] std::uint32_t count_movers(const Prefix& locator) const;
   /// Call while `group_ids_` are those of the previous network.

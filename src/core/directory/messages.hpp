@@ -27,6 +27,10 @@ struct Query {
   bool has_pairwise_key = false;
   bool has_ticket = false;
   std::optional<Ticket> ticket;
+  /// The requester asks for this DirectMessage::interval_factor.
+  std::uint8_t interval_factor = 0;
+  /// In a confirmation: PairwiseKeys::tag_query, with which it serves both ends.
+  std::optional<Tag> tag;
 
   [[nodiscard]] bool is_valid() const {
     return nonce != 0 && (target | requester) >> 56 == 0 && is_locator_address(requester_locator);
@@ -37,7 +41,8 @@ struct Query {
     return attempt >= kFirstRelayedAttempt && target != requester;
   }
   VENTO_FIELDS(target, nonce, attempt, requester, requester_incarnation, requester_locator, timestamp,
-               has_crossed_slow_link, is_confirmation, requester_key, has_pairwise_key, has_ticket, ticket)
+               has_crossed_slow_link, is_confirmation, requester_key, has_pairwise_key, has_ticket, ticket,
+               interval_factor, tag)
 };
 
 /// Carries a query down the hierarchy to the replicas of its target.
@@ -180,6 +185,9 @@ struct DirectMessage {
   /// With `tagged_answer`: a ticket for the receiver to keep, and one that the receiver has issued.
   std::optional<Ticket> issued_ticket;
   std::optional<Ticket> returned_ticket;
+  /// With an answer: its sender keeps the requester for this multiple of kCorrespondentLifetime. 0 counts
+  /// as 1.
+  std::uint8_t interval_factor = 0;
 
   [[nodiscard]] bool is_bare_query() const { return query && get_answered_nonce() == 0; }
   /// Returns 0 if the message has no answer.
@@ -189,7 +197,7 @@ struct DirectMessage {
   }
   VENTO_FIELDS(query, answer, update, acknowledgment, clone_hint, echoed_timestamp, correspondents,
                correspondents_owner, publication_token, is_tentative, tagged_answer, tagged_update,
-               reverse_query, issued_ticket, returned_ticket)
+               reverse_query, issued_ticket, returned_ticket, interval_factor)
 };
 
 /// A datagram that the daemons pass along their routes to `locator`.

@@ -5,7 +5,6 @@
 namespace vento {
 namespace {
 
-using Tag = decltype(TaggedRecord::tag);
 static_assert(sizeof(Ticket) == crypto_secretbox_MACBYTES + crypto_box_BEFORENMBYTES);
 
 Tag compute_tag(const SecretKey& key, const PublicKey& receiver, const LocatorRecord& record) {
@@ -78,6 +77,16 @@ std::optional<LocatorRecord> PairwiseKeys::open_record(const TaggedRecord& tagge
                              .tagged_owner = peer->first};
   const Tag tag = compute_tag(peer->second.shared_key, signer_.get_record().public_key, record);
   return crypto_verify_16(tag.data(), tagged.tag.data()) == 0 ? std::optional(record) : std::nullopt;
+}
+
+Tag PairwiseKeys::tag_query(StableId receiver, Duration timestamp) const {
+  const LocatorRecord& own = signer_.get_record();
+  return tag_record(receiver, {own.public_key, own.incarnation, 0, own.locator, 0, timestamp}, false).tag;
+}
+
+bool PairwiseKeys::verify_query(StableId sender, Incarnation incarnation, const Ipv6Address& locator,
+                                Duration timestamp, const Tag& tag) const {
+  return open_record({std::nullopt, sender, incarnation, 0, locator, 0, timestamp, tag}).has_value();
 }
 
 std::optional<Ticket> PairwiseKeys::issue_ticket(StableId receiver) const {

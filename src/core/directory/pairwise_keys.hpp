@@ -17,6 +17,8 @@
 namespace vento {
 
 using Ticket = std::array<std::uint8_t, 48>;
+/// Keyed BLAKE2b.
+using Tag = std::array<std::uint8_t, 16>;
 
 /// A LocatorRecord for one receiver.
 struct TaggedRecord {
@@ -28,11 +30,12 @@ struct TaggedRecord {
   Ipv6Address locator{};
   std::uint64_t nonce = 0;
   Duration uptime{};
-  /// Keyed BLAKE2b.
-  std::array<std::uint8_t, 16> tag{};
+  Tag tag{};
 
   [[nodiscard]] StableId get_owner() const { return public_key ? derive_stable_id(*public_key) : owner; }
-  [[nodiscard]] bool is_valid() const { return incarnation != 0 && is_locator_address(locator); }
+  [[nodiscard]] bool is_valid() const {
+    return incarnation != 0 && sequence != 0 && is_locator_address(locator);
+  }
   VENTO_FIELDS(public_key, owner, incarnation, sequence, locator, nonce, uptime, tag)
 };
 
@@ -59,6 +62,11 @@ class PairwiseKeys {
                                         bool includes_public_key) const;
   /// Returns no value if the owner has no key or the tag is wrong.
   [[nodiscard]] std::optional<LocatorRecord> open_record(const TaggedRecord& tagged) const;
+  /// Returns the tag of this node's query to `receiver`, sent at the uptime `timestamp`. It is that of a
+  /// record with the sequence number 0, which no other record has.
+  [[nodiscard]] Tag tag_query(StableId receiver, Duration timestamp) const;
+  [[nodiscard]] bool verify_query(StableId sender, Incarnation incarnation, const Ipv6Address& locator,
+                                  Duration timestamp, const Tag& tag) const;
 
   /// Returns no value while this node has few keys.
   [[nodiscard]] std::optional<Ticket> issue_ticket(StableId receiver) const;

@@ -9,6 +9,10 @@ namespace {
 /// Bounds a claimed uptime, so that subtracting it cannot overflow.
 constexpr Duration kMaxUptime = 100 * 365 * 24h;
 
+std::uint8_t clamp_interval_factor(std::uint8_t factor) {
+  return std::clamp<std::uint8_t>(factor, 1, kMaxIntervalFactor);
+}
+
 Duration to_retry_timeout(Duration round_trip) {
   const Duration margin = std::clamp(kQueueMarginFactor * (round_trip - kMaxUnqueuedRoundTrip),
                                      Duration::zero(), kMaxQueueMargin);
@@ -104,6 +108,22 @@ bool Resolver::is_answered(const Entry& entry, const Query& query) const {
   return query.nonce == entry.answered_nonce && (!is_later_attempt || is_early);
 }
 
+bool Resolver::is_proven_confirmation(const Entry& entry, const Query& query) const {
+  const Duration age = context_.now - entry.incarnation_start_time - query.timestamp;
+  return query.tag && std::chrono::abs(age) < kMaxRetryTimeout &&
+         endpoint_.keys.verify_query(entry.id, entry.incarnation, query.requester_locator, query.timestamp,
+                                     *query.tag);
+}
+
+std::uint8_t Resolver::get_own_interval_factor() const {
+  const std::size_t factor = 1 + get_correspondent_count() / kCorrespondentsPerIntervalFactor;
+  return factor == 1 ? 0 : std::min<std::size_t>(factor, kMaxIntervalFactor);
+}
+
+void Resolver::extend_entry(Entry& entry) {
+  entry.expiry = std::max(entry.expiry, context_.now + kCorrespondentLifetime * entry.interval_factor);
+}
+
 std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query, bool is_second_copy) {
   entry.is_silent = false;
   if (std::exchange(entry.answered_nonce, query.nonce) != query.nonce) entry.answer_count = 0;
@@ -116,13 +136,18 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
       entry.incarnation == query.requester_incarnation && entry.locator != query.requester_locator;
   if (entry.has_claimed_move && previous_locator != query.requester_locator)
     endpoint_.relocated_ids.push_back(query.requester);
-  entry.claim_expiry = context_.now + kMaxConfirmInterval;
+  // Version 0.3.0 sends no key, and keeps its intervals.
+  const bool has_key = query.requester_key || query.has_pairwise_key;
+  entry.interval_factor =
+      clamp_interval_factor(has_key ? std::max(query.interval_factor, get_own_interval_factor()) : 0);
+  entry.claim_expiry = context_.now + kMaxConfirmInterval * entry.interval_factor;
   if (!entry.is_stored) store_correspondent(query.requester);
   if (entry.incarnation == query.requester_incarnation && entry.locator == query.requester_locator) {
-    entry.expiry = context_.now + kCorrespondentLifetime;
     // One end's confirmations serve both.
-    if (query.is_confirmation && query.attempt == 0)
-      entry.next_confirmation = context_.now + get_confirm_interval(entry, false) * 3 / 2;
+    const bool is_proven = is_proven_confirmation(entry, query);
+    if (is_proven) entry.next_confirmation = context_.now + get_confirm_interval(entry, false) * 3 / 2;
+    // Any member can forge another query, so it keeps no locator that has failed a confirmation.
+    if (is_proven || entry.failure_backoff.get_interval() <= kLookupTimeout) extend_entry(entry);
     return std::nullopt;
   }
   // The round trip was that of another incarnation, at another locator.
@@ -148,6 +173,7 @@ void Resolver::handle_query(const Query& query) {
   }
   DirectMessage message{.echoed_timestamp = query.timestamp,
                         .is_tentative = context_.now < endpoint_.tentative_end};
+  if (entry != nullptr && entry->interval_factor > 1) message.interval_factor = entry->interval_factor;
   if (entry != nullptr &&
       (answer_count < kMaxTaggedAnswerCount || !signature_limiter_.take_token(context_.now)) &&
       (query.requester_key ? keys.add_key(query.requester, *query.requester_key, query.ticket)
@@ -202,7 +228,8 @@ void Resolver::expand_tagged_fields(DirectMessage& message, Transport transport)
                    .has_crossed_slow_link = transport == Transport::kRelayed,
                    .requester_key = answer->public_key,
                    .has_pairwise_key = true,
-                   .has_ticket = message.reverse_query->has_ticket};
+                   .has_ticket = message.reverse_query->has_ticket,
+                   .interval_factor = message.interval_factor};
 }
 
 Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt) const {
@@ -213,7 +240,11 @@ Query Resolver::make_query(StableId id, const Entry& entry, std::uint8_t attempt
                           attempt < kConfirmationAttemptCount;
   query.has_pairwise_key = endpoint_.keys.has_key(id);
   query.has_ticket = ticket.has_value();
-  if (query.is_confirmation && query.has_pairwise_key && attempt == 0) return query;
+  query.interval_factor = get_own_interval_factor();
+  if (query.is_confirmation && query.has_pairwise_key && attempt == 0) {
+    query.tag = endpoint_.keys.tag_query(id, query.timestamp);
+    return query;
+  }
   query.requester_key = endpoint_.signer.get_record().public_key;
   query.ticket = ticket;
   return query;
@@ -232,7 +263,7 @@ void Resolver::repeat_answer(StableId id, DirectMessage& message) {
 }
 
 void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timestamp, bool is_tentative,
-                             bool is_predecessor_routed) {
+                             bool is_predecessor_routed, std::uint8_t interval_factor) {
   const auto found = entries_.find(answer.get_owner());
   if (found == entries_.end()) return;
   auto& [id, entry] = *found;
@@ -246,6 +277,7 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   if (!endpoint_.verify_record(answer)) return;
   Answer verified{answer, context_.now - std::clamp(answer.uptime, Duration::zero(), kMaxUptime)};
+  verified.interval_factor = interval_factor;
   if (echoed_timestamp > 0s) {
     const Duration round_trip = endpoint_.signer.get_uptime(context_.now) - echoed_timestamp;
     verified.round_trip = std::clamp(round_trip, Duration::zero(), kMaxRetryTimeout / kRetryRoundTripCount);
@@ -297,20 +329,22 @@ void Resolver::handle_first_answer(StableId id, Entry& entry, const Answer& answ
 
 Duration Resolver::get_confirm_interval(const Entry& entry, bool is_first) {
   const Duration min_interval = entry.is_behind_slow_link ? kMaxConfirmInterval : kConfirmInterval;
-  return std::clamp(kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
-                    is_first ? kFirstConfirmInterval : min_interval, kMaxConfirmInterval);
+  return entry.interval_factor * std::clamp(kConfirmTimeoutCount * to_retry_timeout(entry.round_trip),
+                                            is_first ? kFirstConfirmInterval : min_interval,
+                                            kMaxConfirmInterval);
 }
 
 void Resolver::accept_answer(StableId id, Entry& entry, const Answer& answer) {
   end_lookup(entry);
   entry.failure_backoff.reset();
+  entry.interval_factor = clamp_interval_factor(answer.interval_factor);
   entry.round_trip = answer.round_trip.value_or(entry.round_trip);
   entry.incarnation_start_time = answer.start_time;
   entry.proof_time = answer.query_time;
   entry.succession_delay = std::min(entry.round_trip * 3 / 2 + kSuccessionMargin, kMaxSuccessionDelay);
   entry.next_confirmation = context_.now + context_.random.add_jitter(get_confirm_interval(
                                                entry, answer.record.incarnation != entry.incarnation));
-  entry.expiry = context_.now + kCorrespondentLifetime;
+  extend_entry(entry);
   accept_record(id, entry, answer.record);
   if (std::exchange(entry.updating_incarnation, 0) == entry.incarnation)
     send_acknowledgment(answer.record,
@@ -385,7 +419,7 @@ void Resolver::accept_record(StableId id, Entry& entry, const LocatorRecord& rec
 void Resolver::install_route(StableId id, Entry& entry) {
   endpoint_.output.routes[get_stable_prefix(id)] = entry.locator;
   if (entry.route_expiry != kNever) return;
-  entry.route_expiry = context_.now + kTunnelRouteLifetime;
+  entry.route_expiry = context_.now + kTunnelRouteLifetime * entry.interval_factor;
   schedule_poll(entry, entry.next_confirmation);
 }
 
@@ -396,6 +430,15 @@ Resolution Resolver::resolve_id(StableId id) {
   const Entry* entry = request_entry(id, {});
   if (entry != nullptr && entry->locator) return {State::kResolved, *entry->locator};
   return {entry != nullptr && entry->lookup ? State::kPending : State::kUnknown};
+}
+
+Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hint) {
+  Entry* entry = request_entry(id, {}, hint && is_locator_address(*hint) ? hint : std::nullopt);
+  if (entry != nullptr && entry->locator) {
+    if (entry->route_expiry == kNever) install_route(id, *entry);
+    entry->route_expiry = context_.now + kTunnelRouteLifetime * entry->interval_factor;
+  }
+  return resolve_id(id);
 }
 
 void Resolver::confirm_locator(StableId id) {
@@ -485,7 +528,8 @@ void Resolver::erase_entry(Entry& entry) {
   entries_.erase(id);
 }
 
-Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client) {
+Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client,
+                                         const std::optional<Ipv6Address>& hint) {
   const bool is_new = !entries_.contains(id);
   if (is_new && unresolved_ids_.size() >= kMaxUnresolvedAddresses) {
     Entry& victim = entries_.at(unresolved_ids_.pop_excess().key);
@@ -498,7 +542,7 @@ Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client)
     return entry;
   if (is_new) unresolved_ids_.try_push(client, id);
   if (!entry->lookup) entry->client = client;
-  start_lookup(*entry, entry->lookup ? entry->lookup->hint : std::nullopt);
+  start_lookup(*entry, entry->lookup ? entry->lookup->hint : hint);
   return entry;
 }
 

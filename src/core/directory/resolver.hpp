@@ -48,11 +48,13 @@ class Resolver {
   void expand_tagged_fields(DirectMessage& message, Transport transport);
   /// With `is_predecessor_routed`, the routes show that the proven incarnation of the owner still runs.
   void handle_answer(const LocatorRecord& answer, Duration echoed_timestamp = {}, bool is_tentative = false,
-                     bool is_predecessor_routed = false);
+                     bool is_predecessor_routed = false, std::uint8_t interval_factor = 0);
   /// `transport` has brought `update`, and takes the acknowledgment.
   void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
+  /// Like resolve_id, but a new lookup asks `hint` before it searches, and a known locator gets its route.
+  Resolution route_id(StableId id, const std::optional<Ipv6Address>& hint);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
   void confirm_locator(StableId id);
   /// Confirms the locator of `id` soon. Call repeatedly while packets to it find no route.
@@ -86,6 +88,9 @@ class Resolver {
   /// Returns when this node last answered a query of the correspondent `id`.
   [[nodiscard]] Instant get_answer_time(StableId id) const { return entries_.at(id).answer_time; }
   [[nodiscard]] bool is_behind_slow_link(StableId id) const { return entries_.at(id).is_behind_slow_link; }
+  [[nodiscard]] std::size_t get_correspondent_count() const {
+    return entries_.size() - unresolved_ids_.size();
+  }
   [[nodiscard]] bool is_empty() const { return entries_.empty(); }
   /// Returns the measured round trip to the correspondent `id`, or an estimate before its first answer.
   [[nodiscard]] Duration get_round_trip(StableId id) const;
@@ -103,6 +108,7 @@ class Resolver {
     std::optional<Duration> round_trip;
     /// When the answered query left, if `round_trip` has a value.
     Instant query_time = Instant::min();
+    std::uint8_t interval_factor = 0;
   };
 
   struct BufferedPacket {
@@ -170,6 +176,8 @@ class Resolver {
     Instant search_time{};
     /// The latest attempt, until `search_interval_` has passed.
     std::unique_ptr<Query> postponed_search;
+    /// DirectMessage::interval_factor of the latest answer in either direction.
+    std::uint8_t interval_factor = 1;
     bool is_silent = false;
     bool is_stored = false;
     /// An unproven incarnation that has sent an update. Its answer is acknowledged instead.
@@ -185,7 +193,12 @@ class Resolver {
   Entry* find_or_add_entry(StableId id);
   void erase_entry(Entry& entry);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
-  Entry* request_entry(StableId id, const Ipv6Address& client);
+  Entry* request_entry(StableId id, const Ipv6Address& client, const std::optional<Ipv6Address>& hint = {});
+  /// Returns the DirectMessage::interval_factor that this node's load calls for, or 0 for the least.
+  [[nodiscard]] std::uint8_t get_own_interval_factor() const;
+  void extend_entry(Entry& entry);
+  /// Returns whether `query` is a recent confirmation that the proven incarnation of `entry` has tagged.
+  [[nodiscard]] bool is_proven_confirmation(const Entry& entry, const Query& query) const;
   [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
   /// Stores what the requester claims, and returns the query for its proof if one is due.

@@ -158,16 +158,61 @@ TEST_F(ResolverTest, ScanOfOneHostTakesNothingFromAnother) {
   EXPECT_TRUE(client.endpoint.overloads.describe_overloads(client.context.now + 1min).empty());
 }
 
-TEST_F(ResolverTest, ConfirmationsOfTheOtherEndReplaceTheOwn) {
-  client.resolver.handle_answer(client.request_answer(server));
-  Query confirmation = server.endpoint.make_query(client.id, 1, 0);
-  confirmation.is_confirmation = true;
-  for (; confirmation.nonce <= 3; ++confirmation.nonce) {
-    client.resolver.handle_query(confirmation);
+struct ConfirmationTest : ResolverTest {
+  void SetUp() override {
+    ASSERT_TRUE(client.endpoint.keys.add_key(server.id, server.endpoint.signer.get_record().public_key));
+    ASSERT_TRUE(server.endpoint.keys.add_key(client.id, client.endpoint.signer.get_record().public_key));
+    client.resolver.handle_answer(client.request_answer(server));
+  }
+
+  Query make_confirmation(std::uint64_t nonce) {
+    server.context.now = client.context.now;
+    Query query = server.endpoint.make_query(client.id, nonce, 0);
+    query.is_confirmation = query.has_pairwise_key = true;
+    query.tag = server.endpoint.keys.tag_query(client.id, query.timestamp);
+    return query;
+  }
+};
+
+TEST_F(ConfirmationTest, ThoseOfTheOtherEndReplaceTheOwn) {
+  for (std::uint64_t nonce = 1; nonce <= 3; ++nonce) {
+    client.resolver.handle_query(make_confirmation(nonce));
     // Only the answer.
     EXPECT_EQ(client.count_datagrams(kConfirmInterval), 1U);
   }
   EXPECT_GT(client.count_datagrams(kConfirmInterval - 1s), 0U);
+}
+
+TEST_F(ConfirmationTest, ForgedAndReplayedOnesKeepNoRoute) {
+  const Query recorded = make_confirmation(1);
+  for (std::uint64_t nonce = 1; nonce <= 20; ++nonce) {
+    Query query = recorded;
+    query.nonce = nonce;
+    if (nonce % 2 == 0) query.timestamp = make_confirmation(nonce).timestamp;
+    client.resolver.handle_query(query);
+    client.resolver.route_id(server.id, std::nullopt);
+    client.count_datagrams(10s);
+  }
+  EXPECT_NE(client.resolver.resolve_id(server.id).state, State::kResolved);
+}
+
+TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
+  Query query = make_confirmation(1);
+  query.interval_factor = kMaxIntervalFactor;
+  client.resolver.handle_query(query);
+  const auto answer = decode_message<DirectMessage>(client.poll().datagrams.at(0).payload);
+  EXPECT_EQ(answer->interval_factor, kMaxIntervalFactor);
+  EXPECT_EQ(client.count_datagrams(kMaxIntervalFactor * kCorrespondentLifetime - 1s), 0U);
+  EXPECT_TRUE(client.resolver.find_locator(server.id));
+}
+
+TEST_F(ResolverTest, HintReplacesTheFirstSearchAndCreatesNoRoute) {
+  EXPECT_EQ(client.resolver.route_id(server.id, make_locator(9)).state, State::kPending);
+  const DirectoryOutput output = client.poll();
+  EXPECT_EQ(output.datagrams.at(0).locator, make_locator(9));
+  EXPECT_TRUE(output.routes.empty() && client.endpoint.searches.empty());
+  client.poll(kLookupRetryInterval);
+  EXPECT_EQ(client.endpoint.searches.size(), 1U);
 }
 
 TEST_F(ResolverTest, IdleEntryExpiresAlthoughItsOwnerAnswers) {

@@ -1,43 +1,41 @@
 #include "gateway/client_table.hpp"
 
+#include "directory/limits.hpp"
+
 namespace vento {
-namespace {
-
-/// A client renews every 5 s while it has traffic, and every 40 s while it sees no offer.
-constexpr Duration kClientLifetime = 45s;
-constexpr Duration kExpiryCheckInterval = 5s;
-constexpr std::size_t kMaxClientCount = 8192;
-
-bool is_unused(const ClientTable::Sessions& sessions) {
-  return !has_use(sessions, SessionUse::kSelected) && !has_use(sessions, SessionUse::kConnections);
-}
-
-}  // namespace
 
 bool has_use(const ClientTable::Sessions& sessions, SessionUse use) {
   return std::ranges::count(sessions, use, &ClientTable::Session::use) != 0;
 }
 
-void ClientTable::record_request(Instant now, std::uint64_t client_id, const SessionMessage& request) {
-  if (clients_.size() >= kMaxClientCount && !clients_.contains(client_id)) return;
+void ClientTable::record_request(std::uint64_t client_id, const SessionMessage& request, Instant expiry) {
+  if (clients_.size() < kMaxCorrespondents || clients_.contains(client_id))
+    set_session(client_id, request.is_ipv4, {request.use, expiry});
+}
+
+void ClientTable::set_session(std::uint64_t client_id, bool is_ipv4, Session session) {
   Sessions& sessions = clients_[client_id];
   if (has_use(sessions, SessionUse::kSelected)) --load_;
-  sessions.at(request.is_ipv4 ? 1 : 0) = {request.use, now};
-  if (has_use(sessions, SessionUse::kSelected)) ++load_;
-  if (is_unused(sessions)) clients_.erase(client_id);
+  expiries_.erase({std::exchange(sessions.at(is_ipv4 ? 1 : 0), session).expiry, client_id, is_ipv4});
+  if (session.use == SessionUse::kSelected || session.use == SessionUse::kConnections)
+    expiries_.emplace(session.expiry, client_id, is_ipv4);
+  if (has_use(sessions, SessionUse::kSelected)) {
+    ++load_;
+  } else if (!has_use(sessions, SessionUse::kConnections)) {
+    clients_.erase(client_id);
+  }
 }
 
 void ClientTable::remove_expired_sessions(Instant now) {
-  if (now < next_expiry_check_) return;
-  next_expiry_check_ = now + kExpiryCheckInterval;
-  load_ = 0;
-  for (auto& [id, sessions] : clients_) {
-    for (Session& session : sessions) {
-      if (now > session.request_time + kClientLifetime) session.use = SessionUse::kProbe;
-    }
-    if (has_use(sessions, SessionUse::kSelected)) ++load_;
+  while (!expiries_.empty() && std::get<Instant>(*expiries_.begin()) < now) {
+    const auto [expiry, client_id, is_ipv4] = *expiries_.begin();
+    set_session(client_id, is_ipv4, {});
   }
-  std::erase_if(clients_, [](const auto& entry) { return is_unused(entry.second); });
+}
+
+bool ClientTable::is_active(std::uint64_t client_id) const {
+  const auto found = clients_.find(client_id);
+  return found != clients_.end() && has_use(found->second, SessionUse::kSelected);
 }
 
 }  // namespace vento

@@ -22,8 +22,6 @@ constexpr Duration kFormerUseTime = 20s;
 constexpr std::size_t kMaxCandidateCount = 4 * kOfferDestinationCount;
 /// A clean, fast link has the cost 16, and counts as 100 Mbit/s.
 constexpr std::uint64_t kMicrosecondsPerCost = 625;
-/// One in this many active clients transfers data at any moment.
-constexpr std::uint64_t kClientsPerTransfer = 10;
 
 /// Returns the microseconds that a megabit takes on an uplink with `other_count` further clients.
 std::uint64_t compute_uplink_time(std::uint32_t rate_kbit, std::uint64_t other_count) {
@@ -52,7 +50,10 @@ std::optional<GatewayId> GatewayReview::poll(Instant now, const Input& input) {
   }
   if (asked_gateway_ != 0) return asked_gateway_;
   if (now < next_review_ && !is_draining(gateway_)) return std::nullopt;
-  next_review_ = now + kReviewInterval;
+  // Each client that asks a new gateway costs it a key agreement, so many clients take longer.
+  const Duration extension =
+      candidates_[gateway_].report.value_or(GatewayReport{}).get_renewal_interval() - kMinRenewalInterval;
+  next_review_ = now + kReviewInterval + 2 * extension * static_cast<int>(seed_ % 1024) / 1024;
   const GatewayId id =
       std::exchange(has_sent_, false) || is_draining(gateway_) ? find_better_gateway(now) : 0;
   // The cost of a path can be high for a moment.
@@ -70,6 +71,10 @@ void GatewayReview::update_candidates(Instant now, const Input& input) {
                   [&](const auto& entry) { return !entry.second.cost && entry.first != gateway_; });
   for (const auto& [id, cost] : input.costs) {
     Candidate& candidate = candidates_[id];
+    const auto details = input.details.find(id);
+    candidate.announced_report = details == input.details.end()
+                                     ? GatewayReport{.rate_kbit = UINT32_MAX}
+                                     : GatewayReport{details->second.rate_kbit, details->second.client_count};
     if (std::exchange(candidate.cost, cost)) continue;
     candidate.stable_time = now + kMinOfferAge;
     if (id != gateway_) candidate.report_time = {};
@@ -128,7 +133,7 @@ GatewayId GatewayReview::find_better_gateway(Instant now) const {
     // If either gateway reports no load, only the paths differ.
     const bool has_reports = present.report && (candidate.report || !is_recent);
     GatewayReport report;
-    if (has_reports) report = is_recent ? *candidate.report : GatewayReport{.rate_kbit = UINT32_MAX};
+    if (has_reports) report = is_recent ? *candidate.report : candidate.announced_report;
     const std::uint64_t time = compute_transfer_time(*candidate.cost, report, false);
     const bool is_better =
         must_leave ||

@@ -2,8 +2,8 @@
 //
 // The client estimates the time that a megabit takes through each gateway: on the mesh path, from the cost of
 // the offer, and on the uplink, from the rate and the load in the gateway's last acceptance. It asks only a
-// gateway that could be better by a quarter, and decides on that fresh answer. The reviews of different
-// clients are spread in time, so each sees the load that the earlier ones have moved.
+// gateway whose offer promises to be better by a quarter, and decides on that fresh answer. The reviews of
+// different clients are spread in time, so each sees the load that the earlier ones have moved.
 #pragma once
 
 #include <map>
@@ -24,6 +24,7 @@ class GatewayReview {
     bool has_sent = false;
     bool has_received = false;
     bool has_former_traffic = false;
+    std::map<GatewayId, OfferDetails> details;
   };
 
   struct Candidate {
@@ -32,6 +33,8 @@ class GatewayReview {
     /// From its last acceptance, at `report_time`. Version 0.3.0 sends none.
     std::optional<GatewayReport> report;
     Instant report_time{};
+    /// From the details of its offer. Without those, the best possible one.
+    GatewayReport announced_report;
     /// That acceptance showed a passing health check, or other clients.
     bool has_evidence = false;
     /// Replies have returned through it.
@@ -71,7 +74,7 @@ class GatewayReview {
   void update_candidates(Instant now, const Input& input);
   void record_change(Instant now, GatewayId gateway);
   [[nodiscard]] bool is_draining(GatewayId id) const;
-  /// Returns the best gateway that is worth a change, assuming the best of one without a recent report, or 0.
+  /// Returns the best gateway that is worth a change, or 0.
   [[nodiscard]] GatewayId find_better_gateway(Instant now) const;
 
   std::uint64_t seed_;

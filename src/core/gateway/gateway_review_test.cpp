@@ -34,7 +34,7 @@ class GatewayReviewTest : public testing::Test {
   bool exchange_messages(Home& home, GatewayId id, SessionUse use) {
     Gateway& gateway = gateways.at(id);
     SessionMessage message{.use = use};
-    gateway.clients.record_request(now, &home - homes.data(), message);
+    gateway.clients.record_request(&home - homes.data(), message, now + 45s);
     if (gateway.is_health_checked) message.echo_address.emplace();
     if (gateway.sends_reports)
       message.report = {gateway.rate_kbit, gateway.clients.get_load(), gateway.is_draining};
@@ -153,10 +153,10 @@ TEST_F(GatewayReviewTest, ReasonNeedsNoPoll) {
 TEST(ClientTableTest, CountsEachActiveClientOnce) {
   ClientTable table;
   const Instant start{1h};
-  table.record_request(start, 1, {.is_ipv4 = false});
-  table.record_request(start, 1, {.is_ipv4 = true});
-  table.record_request(start, 2, {.use = SessionUse::kProbe});
-  table.record_request(start + 40s, 3, {.use = SessionUse::kConnections});
+  table.record_request(1, {.is_ipv4 = false}, start + 45s);
+  table.record_request(1, {.is_ipv4 = true}, start + 45s);
+  table.record_request(2, {.use = SessionUse::kProbe}, start + 45s);
+  table.record_request(3, {.use = SessionUse::kConnections}, start + 40s + 45s);
   EXPECT_EQ(table.get_load(), 1U);
   EXPECT_EQ(table.get_clients().size(), 2U);
   table.remove_expired_sessions(start + 1min);

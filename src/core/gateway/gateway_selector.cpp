@@ -11,10 +11,8 @@ constexpr Duration kIdleTimeout = 10s;
 /// Other gateways are probed this long before the timeout. One must have answered for half of that time, so
 /// that the end of the client's own outage causes no change.
 constexpr Duration kSearchLeadTime = 600ms;
-/// Traffic from a gateway does not show that it is healthy.
-constexpr Duration kBusyRenewalInterval = 5s;
-/// While packets leave, the nearest other gateway is probed at this interval, so that a failover needs no
-/// directory lookup.
+/// While packets leave, the nearest other gateway is probed at this interval, or three of its renewal
+/// intervals. A failover then needs no key agreement, lookup or new route.
 constexpr Duration kStandbyProbeInterval = 60s;
 /// A silent gateway keeps its connections for this long: an outage of 30 s, and the time in which the mesh
 /// reconnects, merges and finds the new locators.
@@ -27,6 +25,12 @@ constexpr Duration kFormerGatewayProbeInterval = 20s;
 constexpr int kProbeBackoffDivisor = 8;
 /// A translator keeps an idle TCP connection for this long (RFC 5382).
 constexpr Duration kSessionIdleLifetime = 124min;
+/// The part of a busy gateway's renewal interval over which its clients spread the requests that one event
+/// causes, and the part after which they repeat one.
+constexpr int kSpreadDivisor = 4;
+constexpr int kRetryDivisor = 20;
+/// The first probes of a standby gateway cost a key agreement each, so they are spread this much further.
+constexpr int kFirstStandbyFactor = 24;
 /// The nearest alternatives are in every search, and the others take turns.
 constexpr std::size_t kNearestAlternativeCount = 2;
 
@@ -87,7 +91,10 @@ void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
   state_ = state;
   last_sample_.reset();
   echo_address_.reset();
-  next_renewal_ = now;
+  // All clients of a failed gateway change at once, so its interval applies until the next one answers.
+  if (state != State::kConfirmed) renewal_interval_ = kMinRenewalInterval;
+  next_renewal_ = now + get_spread();
+  is_renewal_pending_ = true;
   clear_suspicion();
 }
 
@@ -105,6 +112,14 @@ void GatewaySelector::clear_suspicion() {
 
 Duration GatewaySelector::get_timeout() const { return kTrafficTimeout + 2 * round_trip_; }
 
+Duration GatewaySelector::get_spread() const {
+  return (renewal_interval_ - kMinRenewalInterval) / kSpreadDivisor * static_cast<int>(nonce_ % 1024) / 1024;
+}
+
+Duration GatewaySelector::get_retry_interval() const {
+  return (renewal_interval_ - kMinRenewalInterval) / kRetryDivisor;
+}
+
 std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (input.has_sent || input.is_required || (input.has_former_traffic && !is_idle()))
     last_traffic_time_ = now;
@@ -116,9 +131,14 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
     return {};
   }
   const bool is_new_epoch = std::exchange(epoch_, input.epoch) != input.epoch;
-  if (is_new_epoch || has_gateway(candidates_, gateway_) != has_gateway(input.candidates, gateway_)) {
-    next_renewal_ = now;
+  const bool has_offer_changed =
+      has_gateway(candidates_, gateway_) != has_gateway(input.candidates, gateway_);
+  if (is_new_epoch || has_offer_changed) {
+    // After a withdrawal, the refusal is urgent.
+    const bool is_withdrawn = !has_gateway(input.candidates, gateway_);
+    next_renewal_ = std::min(next_renewal_, is_withdrawn ? now : now + get_spread());
     repetition_end_ = now + get_timeout();
+    is_renewal_pending_ = true;
   }
   if (!std::ranges::is_permutation(candidates_, input.candidates)) next_probe_ = {};
   candidates_ = input.candidates;
@@ -129,14 +149,20 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
   if (now >= failure_time_) handle_failure(now, input);
   std::vector<GatewayId> targets = list_probe_targets(now);
-  const auto standby = std::ranges::find_if(candidates_, [this](GatewayId id) { return id != gateway_; });
-  if (input.has_sent && now >= next_standby_probe_ && standby != candidates_.end()) {
-    next_standby_probe_ = now + kStandbyProbeInterval;
-    if (!has_gateway(targets, *standby)) targets.push_back(*standby);
-  }
+  if (input.has_sent && poll_standby(now) && !has_gateway(targets, standby_)) targets.push_back(standby_);
   if (poll_former_gateway(now, input.has_sent, is_new_epoch) && !has_gateway(targets, former_gateway_.id))
     targets.push_back(former_gateway_.id);
   return targets;
+}
+
+bool GatewaySelector::poll_standby(Instant now) {
+  const auto nearest = std::ranges::find_if(candidates_, [this](GatewayId id) { return id != gateway_; });
+  if (!is_confirmed() || nearest == candidates_.end()) return false;
+  if (next_standby_probe_ == Instant{}) next_standby_probe_ = now + kFirstStandbyFactor * get_spread();
+  if (now < next_standby_probe_) return false;
+  next_standby_probe_ = now + kStandbyProbeInterval;
+  standby_ = *nearest;
+  return true;
 }
 
 bool GatewaySelector::has_offer(GatewayId id) const {
@@ -174,15 +200,16 @@ void GatewaySelector::update_provisional_gateway(Instant now, const Input& input
 
 void GatewaySelector::observe_traffic(Instant now, const Input& input) {
   if (input.has_sent || input.has_received)
-    next_renewal_ = std::min(next_renewal_, last_reply_time_ + kBusyRenewalInterval);
+    next_renewal_ = std::min(next_renewal_, last_reply_time_ + renewal_interval_);
   if (input.has_received && !has_refused_ && !is_bypassed_) {
     clear_suspicion();
   } else if (input.has_sent || (now >= next_renewal_ && input.is_required && !is_confirmed())) {
     if (failure_time_ > now + get_timeout()) next_probe_ = {};
     failure_time_ = std::min(failure_time_, now + get_timeout());
   } else if (now >= next_renewal_) {
-    failure_time_ = std::min(failure_time_, now + kIdleTimeout);
+    failure_time_ = std::min(failure_time_, now + kIdleTimeout + 4 * get_retry_interval());
   }
+  if (now >= next_renewal_) is_renewal_pending_ = true;
 }
 
 void GatewaySelector::handle_failure(Instant now, const Input& input) {
@@ -211,24 +238,45 @@ std::vector<GatewayId> GatewaySelector::list_probe_targets(Instant now) {
     if (now < next_renewal_) return {};
     // Traffic arrives, so an unanswered renewal is no failure.
     last_reply_time_ = now;
-    next_renewal_ = now < repetition_end_ ? now : now + kBusyRenewalInterval;
+    next_renewal_ = now + (now < repetition_end_ ? Duration{} : kMinRenewalInterval) + get_retry_interval();
     return {gateway_};
   }
-  if (now < next_probe_) return {};
+  const bool is_searching = now + kSearchLeadTime >= failure_time_;
+  if (now < next_probe_ || (!is_searching && (needs_kernel_probe() || now < next_retry_))) return {};
+  next_retry_ = now + get_retry_interval();
   next_probe_ = now + std::min((now - failure_time_) / kProbeBackoffDivisor,
-                               has_refused_ ? kBusyRenewalInterval : kUnlistedRenewalInterval);
-  std::vector<GatewayId> targets;
-  if (now + kSearchLeadTime >= failure_time_) {
-    targets = candidates_;
-    std::erase(targets, gateway_);
-    if (targets.size() > kNearestAlternativeCount) {
-      const std::size_t index = search_count_++ % (targets.size() - kNearestAlternativeCount);
-      targets[kNearestAlternativeCount] = targets[kNearestAlternativeCount + index];
-      targets.resize(kNearestAlternativeCount + 1);
-    }
-  }
+                               has_refused_ ? renewal_interval_ : kUnlistedRenewalInterval);
+  std::vector<GatewayId> targets = is_searching ? list_alternatives(now) : std::vector<GatewayId>();
   targets.push_back(gateway_);
   return targets;
+}
+
+std::vector<GatewayId> GatewaySelector::list_alternatives(Instant now) {
+  std::vector<GatewayId> ids = candidates_;
+  std::erase(ids, gateway_);
+  // The other gateways would need a key agreement with each client of a busy one.
+  if (is_gateway_busy() && has_gateway(ids, standby_) && now < failure_time_ + kSearchLeadTime)
+    ids = {standby_};
+  if (ids.size() > kNearestAlternativeCount) {
+    const std::size_t index = search_count_++ % (ids.size() - kNearestAlternativeCount);
+    ids[kNearestAlternativeCount] = ids[kNearestAlternativeCount + index];
+    ids.resize(kNearestAlternativeCount + 1);
+  }
+  // An answer counts for the timeout.
+  std::erase_if(ids, [&](GatewayId id) {
+    const auto found = alternatives_.find(id);
+    return found != alternatives_.end() && now < found->second.last_reply_time + kSearchLeadTime;
+  });
+  return ids;
+}
+
+bool GatewaySelector::needs_kernel_probe() const {
+  return is_gateway_busy() && is_confirmed() && failure_time_ != kNever && !is_renewal_pending_ &&
+         !has_refused_ && !is_bypassed_;
+}
+
+void GatewaySelector::handle_kernel_reply() {
+  if (needs_kernel_probe()) clear_suspicion();
 }
 
 bool GatewaySelector::needs_echo_request(Instant now) const {
@@ -268,10 +316,13 @@ bool GatewaySelector::handle_refusal(Instant now, bool is_temporary) {
 bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionMessage& reply) {
   if (is_idle() || reply.nonce != nonce_) return false;
   const bool is_accepted = reply.kind == SessionMessageKind::kAcceptance;
+  const Duration interval = reply.report.value_or(GatewayReport{}).get_renewal_interval();
+  if (sender == standby_ && sender != gateway_)
+    next_standby_probe_ = std::max(next_standby_probe_, now + 3 * interval);
   if (sender == former_gateway_.id && !reply.is_temporary) {
-    former_gateway_ = is_accepted
-                          ? FormerGateway{sender, reply.ipv4_address, now + kFormerGatewayProbeInterval}
-                          : FormerGateway{};
+    former_gateway_ = is_accepted ? FormerGateway{sender, reply.ipv4_address,
+                                                  now + std::max(kFormerGatewayProbeInterval, interval)}
+                                  : FormerGateway{};
   }
   if (sender == former_gateway_.id) former_gateway_.has_accepted = is_accepted;
   if (sender != gateway_) {
@@ -293,8 +344,11 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   ipv4_address_ = reply.ipv4_address;
   echo_address_ = reply.echo_address;
   last_reply_time_ = now;
-  const Duration interval = has_offer(gateway_) ? kSessionRenewalInterval : kUnlistedRenewalInterval;
-  next_renewal_ = previous_sample ? now + interval : now;
+  renewal_interval_ = interval;
+  is_renewal_pending_ = false;
+  next_renewal_ =
+      now + (has_offer(gateway_) ? kSessionRenewalInterval : std::max(kUnlistedRenewalInterval, interval));
+  if (!previous_sample) next_renewal_ = now + get_spread();
   clear_suspicion();
   return false;
 }

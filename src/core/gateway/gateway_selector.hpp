@@ -13,6 +13,9 @@
 // when the other session ends. If only a routed gateway without sessions is left, the silent one stays
 // confirmed for its TCP connections, and other packets bypass it. A temporary refusal counts as a silence
 // whose timeout has passed. A provisional gateway is also confirmed when the route changes to another one.
+//
+// A gateway is busy if it asks for more than the least renewal interval. Its clients then probe its kernel
+// instead of its daemon, spread the requests that an event causes, and repeat them more slowly.
 #pragma once
 
 #include <map>
@@ -81,6 +84,9 @@ class GatewaySelector {
   /// echo request shows whether its kernel still delivers them.
   [[nodiscard]] bool needs_echo_request(Instant now) const;
   void handle_echo_reply(Instant now, GatewayId sender);
+  /// Returns whether an echo request to the stable address of a busy gateway replaces the probe.
+  [[nodiscard]] bool needs_kernel_probe() const;
+  void handle_kernel_reply();
 
   [[nodiscard]] bool is_idle() const { return state_ == State::kIdle; }
   /// Returns 0 if the selector is idle.
@@ -123,7 +129,15 @@ class GatewaySelector {
   [[nodiscard]] bool is_former_gateway_usable(Instant now) const;
   void clear_suspicion();
   std::vector<GatewayId> list_probe_targets(Instant now);
+  /// Returns the other gateways to probe.
+  std::vector<GatewayId> list_alternatives(Instant now);
+  /// Returns true if a probe of `standby_` is due.
+  bool poll_standby(Instant now);
   [[nodiscard]] Duration get_timeout() const;
+  [[nodiscard]] bool is_gateway_busy() const { return renewal_interval_ > kMinRenewalInterval; }
+  /// These two are zero unless the gateway is busy. The first is this client's random delay of a request.
+  [[nodiscard]] Duration get_spread() const;
+  [[nodiscard]] Duration get_retry_interval() const;
 
   bool is_ipv4_;
   std::uint64_t nonce_;
@@ -146,7 +160,14 @@ class GatewaySelector {
   /// After a change of the gateway's offer, an unanswered renewal is repeated at every poll until this time.
   Instant repetition_end_{};
   Instant next_probe_{};
+  /// The earliest repetition of a request before the search for another gateway begins.
+  Instant next_retry_{};
+  GatewayId standby_ = 0;
   Instant next_standby_probe_{};
+  /// GatewayReport::renewal_interval of the last acceptance.
+  Duration renewal_interval_ = kMinRenewalInterval;
+  /// Only an acceptance shows that the gateway has this session.
+  bool is_renewal_pending_ = false;
   /// When the gateway counts as failed unless it answers. kNever while it is not suspected.
   Instant failure_time_ = kNever;
   /// When the current suspicion began, or kNever.

@@ -16,8 +16,10 @@ class GatewaySelectorTest : public testing::Test {
     for (const Instant end = now + duration; now < end; now += kSelectorPollInterval) {
       for (const GatewayId id : selector.poll(now, input)) {
         ++request_count;
+        ++request_counts[id];
         SessionMessage reply = selector.make_request(now);
         reply.kind = accepting.contains(id) ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
+        reply.report = {.renewal_interval = renewal_interval};
         reply.is_temporary = is_refusal_temporary && !accepting.contains(id);
         if (accepting.contains(id) || refusing.contains(id)) selector.handle_reply(now, id, reply);
       }
@@ -37,6 +39,8 @@ class GatewaySelectorTest : public testing::Test {
   std::set<GatewayId> refusing;
   bool is_refusal_temporary = false;
   int request_count = 0;
+  std::map<GatewayId, int> request_counts;
+  Duration renewal_interval{};
 };
 
 TEST_F(GatewaySelectorTest, StaysWhenTheRouteChangesBeforeTheFirstAnswer) {
@@ -388,6 +392,67 @@ TEST_F(GatewaySelectorTest, IdleSessionIsCheapAndEnds) {
 TEST_F(GatewaySelectorTest, IgnoresAReplyWithAnotherNonce) {
   selector.handle_reply(now, 1, {SessionMessageKind::kRefusal, false, 8});
   EXPECT_TRUE(selector.is_confirmed());
+}
+
+class BusyGatewayTest : public GatewaySelectorTest {
+ protected:
+  void SetUp() override {
+    selector = {false, 500};
+    renewal_interval = kMaxRenewalInterval;
+    input = {.candidates = {1, 2, 3, 4}, .routed_gateway = 1, .has_sent = true, .has_received = true};
+    accepting = {1, 2, 3, 4};
+    run_for(15min);
+    request_counts.clear();
+  }
+};
+
+TEST_F(BusyGatewayTest, ClientKeepsTheStatedInterval) {
+  run_for(12min);
+  EXPECT_EQ(request_counts, (std::map<GatewayId, int>{{1, 6}, {2, 2}}));
+}
+
+TEST_F(BusyGatewayTest, OneWayFlowIsProbedInTheKernel) {
+  input.has_received = false;
+  for (int count = 0; count < 600; ++count) {
+    run_for(kSelectorPollInterval);
+    selector.handle_kernel_reply();
+  }
+  EXPECT_EQ(request_counts[1], 1);
+  EXPECT_EQ(selector.get_gateway(), 1U);
+}
+
+TEST_F(BusyGatewayTest, KernelReplyConfirmsNoSessionAfterARestart) {
+  ++input.epoch;
+  input.has_received = false;
+  run_for(kSelectorPollInterval);
+  EXPECT_EQ(request_counts[1], 1);
+}
+
+TEST_F(BusyGatewayTest, FailoverCostsOneRequestToTheStandby) {
+  accepting = {2, 3, 4};
+  input.has_received = false;
+  run_for(1200ms);
+  EXPECT_EQ(selector.get_gateway(), 2U);
+  input.has_received = true;
+  run_for(2s);
+  request_counts.erase(1);
+  EXPECT_EQ(request_counts, (std::map<GatewayId, int>{{2, 1}}));
+}
+
+TEST_F(BusyGatewayTest, FailoverPassesASilentStandby) {
+  accepting = {3, 4};
+  input.has_received = false;
+  run_for(2400ms);
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
+TEST_F(BusyGatewayTest, LateAnswersCauseFewRepetitions) {
+  accepting = {};
+  ++input.epoch;
+  input.has_sent = input.has_received = false;
+  run_for(40s);
+  EXPECT_LE(request_counts[1], 5);
+  EXPECT_FALSE(selector.has_failed(now));
 }
 
 TEST(Ipv4LeaseTable, AddressesAreDistinctBoundedAndEqualAfterARestart) {

@@ -7,8 +7,6 @@ namespace {
 
 constexpr std::uint32_t kFirstLeaseAddress = 100U << 24 | 64U << 16;
 constexpr std::uint32_t kLeaseAddressCount = 1U << (128 - kIpv4LeaseSpace.length);
-/// A client with traffic renews its lease much more often.
-constexpr Duration kMinLeaseIdleTime = 180s;
 
 }  // namespace
 
@@ -37,19 +35,22 @@ Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
       lease->address = kFirstLeaseAddress + boost::endian::load_big_u32(hash.data()) % kLeaseAddressCount;
     }
   }
-  lease->expiry = now + kIpv4LeaseLifetime;
+  expiries_.erase({std::exchange(lease->expiry, now + kIpv4LeaseLifetime), client_id});
+  expiries_.emplace(lease->expiry, client_id);
   return lease;
 }
 
 bool Ipv4LeaseTable::remove_idle_lease(Instant now) {
-  const auto oldest =
-      std::ranges::min_element(leases_, {}, [](const auto& entry) { return entry.second.expiry; });
-  return now >= oldest->second.expiry - kIpv4LeaseLifetime + kMinLeaseIdleTime && remove_lease(oldest->first);
+  const auto [expiry, client_id] = *expiries_.begin();
+  return now >= expiry - kIpv4LeaseLifetime + kMaxRenewalInterval * 3 / 2 && remove_lease(client_id);
 }
 
 bool Ipv4LeaseTable::remove_lease(std::uint64_t client_id) {
   const auto lease = leases_.extract(client_id);
-  return lease && addresses_.erase(lease.mapped().address) != 0;
+  if (!lease) return false;
+  addresses_.erase(lease.mapped().address);
+  expiries_.erase({lease.mapped().expiry, client_id});
+  return has_removed_lease_ = true;
 }
 
 Ipv4Lease* Ipv4LeaseTable::find_lease(std::uint64_t client_id) {
@@ -58,9 +59,8 @@ Ipv4Lease* Ipv4LeaseTable::find_lease(std::uint64_t client_id) {
 }
 
 bool Ipv4LeaseTable::remove_expired_leases(Instant now) {
-  return std::erase_if(leases_, [&](const auto& entry) {
-           return now >= entry.second.expiry && addresses_.erase(entry.second.address) != 0;
-         }) != 0;
+  while (!expiries_.empty() && expiries_.begin()->first <= now) remove_lease(expiries_.begin()->second);
+  return std::exchange(has_removed_lease_, false);
 }
 
 }  // namespace vento

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "address/ipv4.hpp"
+#include "directory/limits.hpp"
 #include "gateway/session_message.hpp"
 
 namespace vento {
@@ -14,8 +15,7 @@ namespace vento {
 inline constexpr Ipv6Prefix kIpv4LeaseSpace = make_ipv4_prefix({100, 64, 0, 0}, 10);
 /// The source of a gateway's ICMP errors (RFC 7600). Its other addresses may be those of a client too.
 inline constexpr Ipv6Prefix kIpv4ErrorSource = make_ipv4_prefix({192, 0, 0, 8}, 32);
-/// The directory keeps no more correspondents.
-inline constexpr std::size_t kMaxIpv4LeaseCount = 4096;
+inline constexpr std::size_t kMaxIpv4LeaseCount = kMaxCorrespondents;
 
 /// Returns the host prefix of `address`, which is in host byte order.
 Ipv6Prefix make_ipv4_host_prefix(std::uint32_t address);
@@ -42,7 +42,7 @@ class Ipv4LeaseTable {
   Ipv4Lease* find_lease(std::uint64_t client_id);
   /// Returns false if `client_id` has no lease.
   bool remove_lease(std::uint64_t client_id);
-  /// Returns true if it removed any.
+  /// Returns true if it has removed any, or renew_lease has since the previous call.
   bool remove_expired_leases(Instant now);
   [[nodiscard]] const std::map<std::uint64_t, Ipv4Lease>& get_leases() const { return leases_; }
   [[nodiscard]] const NodeKey& get_key() const { return key_; }
@@ -54,6 +54,9 @@ class Ipv4LeaseTable {
   NodeKey key_;
   std::map<std::uint64_t, Ipv4Lease> leases_;
   std::set<std::uint32_t> addresses_;
+  /// The expiry and client of each lease.
+  std::set<std::pair<Instant, std::uint64_t>> expiries_;
+  bool has_removed_lease_ = false;
 };
 
 }  // namespace vento

@@ -70,6 +70,7 @@ void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view
     update_sessions(now);
     return;
   }
+  details_ = std::move(view.details);
   selector_.apply_policy(now, endpoint_.config.policy);
   const TrafficChanges traffic = input.traffic.value_or(TrafficChanges{});
   const GatewaySelector::Input selector_input = make_selector_input(now, traffic, view);
@@ -80,7 +81,8 @@ void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view
                                           .costs = std::move(view.costs),
                                           .has_sent = traffic.has_sent,
                                           .has_received = selector_input.has_received,
-                                          .has_former_traffic = traffic.has_former_traffic};
+                                          .has_former_traffic = traffic.has_former_traffic,
+                                          .details = details_};
   if (const std::optional<GatewayId> id = review_.poll(now, review_input)) send_request(now, *id);
   poll_trial(now, selector_input, traffic.has_received);
   update_sessions(now);
@@ -125,7 +127,14 @@ void SessionClient::send_request(Instant now, GatewayId id) {
     const bool has_connections = id == selector_.get_former_gateway().id && review_.uses_former_gateway(now);
     request.use = has_connections ? SessionUse::kConnections : SessionUse::kProbe;
   }
+  if (endpoint_.get_locator() != Ipv6Address{}) request.locator = endpoint_.get_locator();
+  endpoint_.directory.route_id(now, id, find_announced_locator(id));
   endpoint_.send_message(id, request);
+}
+
+std::optional<Ipv6Address> SessionClient::find_announced_locator(GatewayId id) const {
+  const auto found = details_.find(id);
+  return found == details_.end() ? std::nullopt : std::optional(found->second.locator);
 }
 
 void SessionClient::update_sessions(Instant now, const std::vector<StableId>& contacted_ids) {
@@ -184,11 +193,18 @@ void SessionClient::send_trial_copies(Instant now, const GatewayTrial::Alternati
 
 std::vector<Ipv6Address> SessionClient::poll_echo_prober(Instant now, GatewayId ipv6_gateway,
                                                          const EchoProber::AddressLister& list_addresses) {
-  return echo_prober_.poll(now, {session_.gateway_id, selector_.get_echo_address(), ipv6_gateway},
-                           selector_.needs_echo_request(now), list_addresses);
+  std::vector<Ipv6Address> addresses =
+      echo_prober_.poll(now, {session_.gateway_id, selector_.get_echo_address(), ipv6_gateway},
+                        selector_.needs_echo_request(now), list_addresses);
+  if (selector_.needs_kernel_probe()) {
+    const Ipv6Address address = get_stable_address(session_.gateway_id);
+    if (std::ranges::count(addresses, address) == 0) addresses.push_back(address);
+  }
+  return addresses;
 }
 
 void SessionClient::handle_echo_reply(Instant now, const Ipv6Address& source) {
+  if (source == get_stable_address(session_.gateway_id)) selector_.handle_kernel_reply();
   if (echo_prober_.handle_reply(source)) selector_.handle_echo_reply(now, session_.gateway_id);
 }
 

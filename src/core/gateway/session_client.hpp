@@ -92,6 +92,7 @@ class SessionClient {
   /// Unlike that of `input`, `has_received` does not wait for the host to learn the gateway's locator.
   void poll_trial(Instant now, const GatewaySelector::Input& input, bool has_received);
   void send_request(Instant now, GatewayId id);
+  [[nodiscard]] std::optional<Ipv6Address> find_announced_locator(GatewayId id) const;
   /// Tells both gateways at once, so that the next client sees their new loads.
   void change_gateway(Instant now, GatewayId id, std::uint32_t ipv4_address);
   void send_trial_copies(Instant now, const GatewayTrial::Alternative& alternative);
@@ -107,6 +108,7 @@ class SessionClient {
   EchoProber echo_prober_;
   GatewaySession session_;
   GatewaySession former_session_;
+  std::map<GatewayId, OfferDetails> details_;
   Ipv6Address trial_source_{};
   /// From then on, the client needs a session because it has no hop-by-hop default route.
   Instant route_deadline_ = kNever;

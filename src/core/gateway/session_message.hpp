@@ -12,6 +12,10 @@ namespace vento {
 inline constexpr Duration kSessionRenewalInterval = 6h;
 inline constexpr Duration kIpv4LeaseLifetime = 13h;
 
+/// The bounds of GatewayReport::renewal_interval.
+inline constexpr Duration kMinRenewalInterval = 5s;
+inline constexpr Duration kMaxRenewalInterval = 120s;
+
 enum class SessionMessageKind : std::uint8_t { kRequest, kAcceptance, kRefusal };
 
 /// What a client uses the gateway for. Version 0.3.0 does not say, and so counts as kSelected.
@@ -20,6 +24,9 @@ enum class SessionUse : std::uint8_t { kSelected, kProbe, kConnections };
 /// For an uplink without `interface-rate`.
 inline constexpr std::uint32_t kDefaultUplinkRateKbit = 100'000;
 
+/// One in this many active clients transfers data at any moment.
+inline constexpr std::uint64_t kClientsPerTransfer = 10;
+
 struct GatewayReport {
   /// Of the uplink, or 0 if it is unknown.
   std::uint32_t rate_kbit = 0;
@@ -27,8 +34,14 @@ struct GatewayReport {
   std::uint32_t client_count = 0;
   /// Clients must open their new connections through another gateway.
   bool is_draining = false;
+  /// For a client with traffic. Its other intervals are multiples, so that the rate of all requests does not
+  /// grow with the number of clients.
+  Duration renewal_interval{};
 
-  VENTO_FIELDS(rate_kbit, client_count, is_draining)
+  [[nodiscard]] Duration get_renewal_interval() const {
+    return std::clamp(renewal_interval, kMinRenewalInterval, kMaxRenewalInterval);
+  }
+  VENTO_FIELDS(rate_kbit, client_count, is_draining, renewal_interval)
 };
 
 /// A reply repeats the other fields of its request.
@@ -42,15 +55,18 @@ struct SessionMessage {
   std::uint32_t ipv4_address = 0;
   /// In an acceptance, a host on the Internet that answers the gateway's health check.
   std::optional<Ipv6Address> echo_address;
-  /// In a refusal: only the health check fails, as it does on an overloaded uplink. The gateway still
-  /// forwards.
+  /// In a refusal: only the health check fails, as it does on an overloaded uplink, or the gateway has
+  /// its maximum of clients. It still forwards.
   bool is_temporary = false;
   SessionUse use{};
   /// In an acceptance.
   std::optional<GatewayReport> report;
+  /// In a request: where the gateway can ask the client to prove its locator, without a search.
+  std::optional<Ipv6Address> locator;
 
   [[nodiscard]] bool is_valid() const { return kind <= SessionMessageKind::kRefusal; }
-  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address, is_temporary, use, report)
+  VENTO_FIELDS(kind, is_ipv4, nonce, timestamp, ipv4_address, echo_address, is_temporary, use, report,
+               locator)
 };
 
 }  // namespace vento

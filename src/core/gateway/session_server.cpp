@@ -9,6 +9,18 @@ namespace {
 constexpr Duration kLeaseCheckInterval = 10min;
 /// The withdrawal of an offer crosses the mesh, and makes every client renew, within this time.
 constexpr Duration kDrainNoticeTime = 10s;
+/// Times the number of correspondents. The two IP versions thus cause at most 100 renewals a second.
+constexpr Duration kRenewalSpacing = 20ms;
+/// A client that sees no offer renews every 40 s. Twice the renewal interval is added.
+constexpr Duration kClientLifetime = 35s;
+/// Each change of the announced load is a flood, so it follows the previous one after this time.
+constexpr Duration kLoadAnnouncementInterval = 30s;
+
+/// Returns whether the shares of the uplink that two loads leave differ by over a quarter.
+bool is_large_change(std::uint32_t count, std::uint32_t other_count) {
+  return 4 * (std::max(count, other_count) + kClientsPerTransfer) >
+         5 * (std::min(count, other_count) + kClientsPerTransfer);
+}
 
 }  // namespace
 
@@ -32,30 +44,36 @@ bool SessionServer::is_drained(Instant now) const {
   return is_draining() && now >= drain_start_ + kDrainNoticeTime && client_table_.get_clients().empty();
 }
 
-Availability SessionServer::get_availability(StableId client_id, const SessionMessage& request) const {
-  if (std::ranges::count(endpoint_.config.denied_client_ids, client_id) != 0)
-    return Availability::kUnavailable;
-  return get_service(request.is_ipv4).availability;
+bool SessionServer::is_full_for(StableId client_id, const SessionMessage& request) const {
+  const std::uint32_t max_count = endpoint_.config.max_client_count;
+  return max_count != 0 && client_table_.get_load() >= max_count && request.use != SessionUse::kConnections &&
+         !client_table_.is_active(client_id);
 }
 
 void SessionServer::answer_request(Instant now, StableId client_id, SessionMessage message) {
-  const Availability availability = get_availability(client_id, message);
-  if (availability == Availability::kUnknown) return;
   const GatewayService& service = get_service(message.is_ipv4);
-  bool is_accepted = availability == Availability::kAvailable;
+  const bool is_denied = std::ranges::count(endpoint_.config.denied_client_ids, client_id) != 0;
+  const Availability availability = is_denied ? Availability::kUnavailable : service.availability;
+  if (availability == Availability::kUnknown) return;
+  const bool is_full = availability == Availability::kAvailable && is_full_for(client_id, message);
+  bool is_accepted = availability == Availability::kAvailable && !is_full;
+  const Resolution resolution =
+      endpoint_.directory.route_id(now, client_id, std::exchange(message.locator, std::nullopt));
   if (is_accepted && message.is_ipv4) {
     // The route leads only to a locator that the client has proven. Until then, the client repeats.
-    const Resolution resolution = endpoint_.directory.resolve_id(now, client_id);
     if (resolution.state != Resolution::State::kResolved) return;
     message.ipv4_address = renew_lease(now, client_id, resolution.locator);
     is_accepted = message.ipv4_address != 0;
   }
   if (is_accepted) {
-    client_table_.record_request(now, client_id, message);
-    message.report = {service.rate_kbit, client_table_.get_load(), is_draining()};
+    const Duration interval =
+        std::clamp(kRenewalSpacing * static_cast<std::int64_t>(endpoint_.directory.get_correspondent_count()),
+                   kMinRenewalInterval, kMaxRenewalInterval);
+    client_table_.record_request(client_id, message, now + kClientLifetime + 2 * interval);
+    message.report = {service.rate_kbit, client_table_.get_load(), is_draining(), interval};
   }
   message.echo_address = service.echo_address;
-  message.is_temporary = availability == Availability::kFailingHealthCheck;
+  message.is_temporary = is_full || availability == Availability::kFailingHealthCheck;
   message.kind = is_accepted ? SessionMessageKind::kAcceptance : SessionMessageKind::kRefusal;
   endpoint_.send_message(client_id, message);
 }
@@ -98,7 +116,14 @@ bool SessionServer::poll_announcements(Instant now, GatewayAnnouncements& announ
   const std::uint32_t epoch = endpoint_.compute_epoch();
   const bool has_new_epoch = std::exchange(announcements.epoch, epoch) != epoch;
   if (has_new_offers || has_new_epoch) offer_mover_.schedule_move(now);
-  return offer_mover_.poll(now, announcements) || has_new_epoch;
+  OfferDetails details{endpoint_.get_locator(), std::max(services_[0].rate_kbit, services_[1].rate_kbit),
+                       announcements.details.client_count};
+  if (now >= next_load_announcement_ && is_large_change(details.client_count, client_table_.get_load())) {
+    next_load_announcement_ = now + kLoadAnnouncementInterval;
+    details.client_count = client_table_.get_load();
+  }
+  const bool has_new_details = std::exchange(announcements.details, details) != details;
+  return offer_mover_.poll(now, announcements) || has_new_epoch || has_new_details;
 }
 
 }  // namespace vento

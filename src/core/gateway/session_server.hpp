@@ -51,7 +51,8 @@ class SessionServer {
   Ipv4Lease* find_lease(StableId client_id) { return lease_table_.find_lease(client_id); }
 
  private:
-  [[nodiscard]] Availability get_availability(StableId client_id, const SessionMessage& request) const;
+  /// Returns whether `request` would exceed SessionConfig::max_client_count.
+  [[nodiscard]] bool is_full_for(StableId client_id, const SessionMessage& request) const;
   /// Returns the leased address, or 0 if the table is full.
   std::uint32_t renew_lease(Instant now, StableId client_id, const Ipv6Address& locator);
 
@@ -65,6 +66,7 @@ class SessionServer {
   std::pair<bool, bool> offers_{};
   Instant drain_start_ = kNever;
   Instant next_lease_check_{};
+  Instant next_load_announcement_{};
 };
 
 }  // namespace vento

@@ -13,14 +13,40 @@ bool is_offer(const Route& route) {
          route.detail.size() == sizeof(GatewayAnnouncements::epoch);
 }
 
-/// Keeps the node's present destination. Otherwise it prefers one that no other gateway originates.
-void append_offers(const RouteScope& scope, const GatewayAnnouncements& announcements, bool is_ipv4,
-                   std::vector<Route>& routes) {
+/// Version 0.3.0 refuses an offer of another size, so OfferDetails has a route of its own.
+constexpr std::uint64_t kFirstDetailsDestination = 2 * kOfferDestinationCount;
+constexpr std::size_t kDetailsSize = sizeof(Ipv6Address) + 2 * sizeof(std::uint32_t);
+
+bool is_details_route(const Route& route) {
+  return route.destination.id >= kFirstDetailsDestination &&
+         route.destination.id < kFirstDetailsDestination + kOfferDestinationCount &&
+         route.detail.size() >= kDetailsSize;
+}
+
+Bytes encode_details(const OfferDetails& details) {
+  Bytes bytes(kDetailsSize);
+  boost::endian::store_big_u32(bytes.data(), details.rate_kbit);
+  boost::endian::store_big_u32(&bytes[sizeof(std::uint32_t)], details.client_count);
+  std::ranges::copy(details.locator, bytes.end() - sizeof(Ipv6Address));
+  return bytes;
+}
+
+OfferDetails decode_details(const Bytes& bytes) {
+  OfferDetails details{.rate_kbit = boost::endian::load_big_u32(bytes.data()),
+                       .client_count = boost::endian::load_big_u32(&bytes[sizeof(std::uint32_t)])};
+  std::copy_n(&bytes[2 * sizeof(std::uint32_t)], details.locator.size(), details.locator.begin());
+  return details;
+}
+
+/// Keeps the node's present destination among those from `first_id` on. Otherwise it prefers one that no
+/// other gateway originates.
+void append_offers(const RouteScope& scope, const GatewayAnnouncements& announcements, std::uint64_t first_id,
+                   const Bytes& detail, std::vector<Route>& routes) {
   const GatewayId gateway_id = announcements.gateway_id;
   const auto get_destination = [&](std::uint64_t offset) {
-    return Destination{DestinationKind::kGateway,
-                       (is_ipv4 ? kOfferDestinationCount : 0) +
-                           (gateway_id + announcements.offer_offset + offset) % kOfferDestinationCount};
+    return Destination{
+        DestinationKind::kGateway,
+        first_id + (gateway_id + announcements.offer_offset + offset) % kOfferDestinationCount};
   };
   std::vector<Destination> destinations;
   std::optional<Destination> free_destination;
@@ -32,8 +58,6 @@ void append_offers(const RouteScope& scope, const GatewayAnnouncements& announce
   if (free_destination || destinations.empty())
     destinations.push_back(free_destination.value_or(get_destination(0)));
   destinations.resize(std::min<std::size_t>(destinations.size(), announcements.is_moving_offers ? 2 : 1));
-  Bytes detail(sizeof(announcements.epoch));
-  boost::endian::store_big_u32(detail.data(), announcements.epoch);
   for (const Destination destination : destinations)
     routes.push_back({.destination = destination, .value = gateway_id, .detail = detail});
 }
@@ -82,8 +106,14 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
   for (const Ipv6Prefix& prefix : announcements.prefixes)
     routes.push_back(make_gateway_route(
         prefix, announcements.gateway_id | (announcements.needs_locator ? kNeedsLocatorBit : 0)));
-  if (announcements.offers_ipv6) append_offers(scope, announcements, false, routes);
-  if (announcements.offers_ipv4) append_offers(scope, announcements, true, routes);
+  Bytes epoch(sizeof(announcements.epoch));
+  boost::endian::store_big_u32(epoch.data(), announcements.epoch);
+  if (announcements.offers_ipv6) append_offers(scope, announcements, 0, epoch, routes);
+  if (announcements.offers_ipv4) append_offers(scope, announcements, kOfferDestinationCount, epoch, routes);
+  if ((announcements.offers_ipv6 || announcements.offers_ipv4) &&
+      announcements.details.locator != Ipv6Address{})
+    append_offers(scope, announcements, kFirstDetailsDestination, encode_details(announcements.details),
+                  routes);
   scope.set_origins(DestinationKind::kGateway, routes);
 }
 
@@ -94,7 +124,9 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
   std::vector<GatewayPrefix> prefixes;
   for (const Route* route : routes) {
     if (route->next_hop == 0) continue;
-    if (!is_offer(*route)) {
+    if (is_details_route(*route)) {
+      view.details.try_emplace(route->value, decode_details(route->detail));
+    } else if (!is_offer(*route)) {
       const std::optional<Ipv6Prefix> prefix = parse_gateway_route(*route);
       if (is_ipv4 || !prefix) continue;
       if (prefix->length == 0) view.routed_gateway = route->value & ~kNeedsLocatorBit;
@@ -111,7 +143,7 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
 }
 
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
-  if (is_offer(route)) return true;
+  if (is_offer(route) || is_details_route(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);
   return prefix && policy.accepts_prefix(*prefix) && policy.accepts_gateway(route.value & ~kNeedsLocatorBit);
 }

@@ -25,6 +25,16 @@ using GatewayId = std::uint64_t;
 /// The route destinations that the default gateways of one IP version share for their offers.
 inline constexpr std::uint64_t kOfferDestinationCount = 32;
 
+/// What a client would otherwise need a search and a first contact to learn. It is an unproven hint.
+struct OfferDetails {
+  Ipv6Address locator{};
+  /// As in the gateway's acceptances, but they follow only large changes.
+  std::uint32_t rate_kbit = 0;
+  std::uint32_t client_count = 0;
+
+  bool operator==(const OfferDetails&) const = default;
+};
+
 struct GatewayAnnouncements {
   GatewayId gateway_id = 0;
   std::vector<Ipv6Prefix> prefixes;
@@ -39,6 +49,8 @@ struct GatewayAnnouncements {
   std::uint64_t offer_offset = 0;
   /// Each offer has a second destination, which then replaces the first.
   bool is_moving_offers = false;
+  /// Not announced without a locator.
+  OfferDetails details;
 };
 
 /// A prefix that another node announces.
@@ -59,6 +71,8 @@ struct GatewayView {
   /// Of the candidates.
   std::map<GatewayId, std::uint32_t> epochs;
   std::map<GatewayId, std::uint32_t> costs;
+  /// Version 0.3.0 neither announces these nor passes them on.
+  std::map<GatewayId, OfferDetails> details;
   /// For IPv6, the learned prefixes that need a locator, and the others inside those. An inner one precedes.
   std::vector<GatewayPrefix> prefixes;
 };

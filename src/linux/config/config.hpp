@@ -47,6 +47,8 @@ struct Config {
   bool is_masquerading = true;
   GatewayPolicy gateway_policy;
   std::vector<GatewayId> denied_client_ids;
+  /// 0 sets no limit.
+  std::uint32_t max_client_count = 0;
   bool has_stable_address = true;
   std::string lan_interface;
   /// A prefix inside ::/64 is relative to the stable /64.

@@ -195,6 +195,10 @@ constexpr auto kOptions = std::to_array<Option>({
        check_value_count(values, kMaxExposeCount);
        config.denied_client_ids = parse_list<parse_gateway_id>(values);
      }},
+    {"max-clients", Kind::kScalar, "N", "Refuse the sessions of further routers while N have traffic",
+     [](Config& config, const OptionValues& values) {
+       config.max_client_count = parse_integer(values[0], 1, 1'000'000);
+     }},
     {"lan-interface", Kind::kScalar, "NAME", "Interface whose hosts get addresses in this node's stable /64",
      [](Config& config, const OptionValues& values) {
        if (values[0].size() > kMaxInterfaceNameSize)
