@@ -21,6 +21,7 @@ void apply_overrides(const SettingOverrides& overrides, Settings& settings) {
   settings.settle_timeout = overrides.settle_timeout.value_or(settings.settle_timeout);
   settings.has_unlimited_cold_start |= overrides.has_unlimited_cold_start;
   settings.configures_rates = overrides.configures_rates;
+  settings.station_rate_error_percent = overrides.station_rate_error_percent;
   settings.thread_count = overrides.thread_count;
   if (overrides.lease_seconds) settings.lease_duration = 1s * *overrides.lease_seconds;
   if (overrides.group_sizes.size() > kTopLevel) {

@@ -16,6 +16,7 @@ struct SettingOverrides {
   std::optional<Duration> settle_timeout;
   bool has_unlimited_cold_start = false;
   bool configures_rates = false;
+  std::optional<double> station_rate_error_percent;
   std::uint32_t thread_count = 1;
 };
 

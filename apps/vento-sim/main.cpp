@@ -67,6 +67,11 @@ void add_setting_options(CLI::App& command, SettingOverrides& overrides) {
                    "Apply cpu_mips only from time 0");
   command.add_flag("--configure-rates", overrides.configures_rates,
                    "Tell each daemon the rates of its links");
+  command
+      .add_option("--station-rates", overrides.station_rate_error_percent,
+                  "Links report their rates as radios do, with a random error of up to this much")
+      ->type_name("PERCENT")
+      ->check(create_range_validator(0.0, 99.0));
   add_integer_option(command, "--threads", overrides.thread_count, 1, 64,
                      "Threads that run the nodes (default 1)");
 }

@@ -62,17 +62,20 @@ void LinkDriver::update_interfaces(Instant now, const Config& config) {
 
 void LinkDriver::activate_interface(Instant now, const MeshInterface& interface, const Config& config) {
   const LinkEntry& link = interface.link;
+  const auto [entry, is_new] = active_interfaces_.try_emplace(link.index);
   const InterfaceConfig interface_config{
       .index = link.index,
       .link_local_address = interface.address,
       .mac_address = link.mac_address,
       .rate_kbit = find_interface_setting(config.interface_rates_kbit, link.name),
-      .cost = find_interface_setting(config.interface_costs, link.name)};
+      .cost = find_interface_setting(config.interface_costs, link.name),
+      // A port negotiates its speed only while it has no carrier.
+      .port_rate_kbit =
+          is_new ? read_port_rate_kbit(echo_socket_, link.name) : entry->second.config.port_rate_kbit};
   if (const int error = socket_.join_group(link.index)) {
     logger_.log_warning(
         fmt::format("cannot join the multicast group on {}: {}", link.name, describe_error(error)));
   }
-  const auto [entry, is_new] = active_interfaces_.try_emplace(link.index);
   entry->second.name = link.name;
   if (is_new) logger_.log_event({"interface_up", link.name});
   if (std::exchange(entry->second.config, interface_config) != interface_config)

@@ -78,6 +78,7 @@ Json describe_item(const NeighborStatus& neighbor, const ReportSources& sources)
           {"interface", get_interface_name(neighbor.info.interface_index, sources)},
           {"address", format_address(neighbor.info.address)},
           {"cost", neighbor.info.cost},
+          {"rate_kbit", neighbor.cost_rate == 0 ? Json() : Json(neighbor.cost_rate * 8 / 1000)},
           {"rtt_ms", to_seconds(1000 * neighbor.info.round_trip_time)},
           {"loss_percent", neighbor.loss_percent},
           {"reduced_mtu", mtu == 0 ? Json() : Json(mtu)},

@@ -18,6 +18,9 @@ constexpr Duration kMinPollInterval = 10us;
 /// Long enough for a suspicion on a link with a short round trip, and too short for a failure.
 constexpr Duration kBlockedInputTime = 500ms;
 constexpr Duration kMinFalseSuspicionGap = 2s;
+/// The interval between two reports of the stations' rates doubles from each change of an interface on.
+constexpr Duration kMinStationReportInterval = 20ms;
+constexpr Duration kMaxStationReportInterval = 5s;
 /// Up to this size, the nodes without a CPU limit run with NodeConfig::verifies_skipped_polls.
 constexpr std::size_t kMaxVerifiedNodeCount = 100;
 
@@ -284,6 +287,10 @@ void Host::update_interface(InterfaceIndex index) {
   const ModelInterface& interface = network_.get_port(index_, index).interface;
   InterfaceConfig config = get_interface_config(index_, index);
   if (settings_.configures_rates) config.rate_kbit = std::lround(std::ceil(interface.get_rate_kbit()));
+  if (settings_.station_rate_error_percent) {
+    station_report_interval_ = kMinStationReportInterval;
+    station_timer_.set_deadline(scheduler_.get_time() + station_report_interval_);
+  }
   deliver_input([this, index, config, has_carrier = interface.has_carrier()] {
     if (has_carrier) {
       node_->get_link_layer().set_interface(get_local_time(), config);
@@ -336,6 +343,22 @@ void Host::report_user_traffic() {
     });
   }
   busy_interfaces_.clear();
+}
+
+void Host::report_station_rates() {
+  station_report_interval_ = std::min(2 * station_report_interval_, kMaxStationReportInterval);
+  station_timer_.set_deadline(scheduler_.get_time() + station_report_interval_);
+  if (!is_executing()) return;
+  deliver_input([this] {
+    for (InterfaceIndex index = 1; index <= network_.get_interface_count(index_); ++index) {
+      const Port& port = network_.get_port(index_, index);
+      const double error =
+          settings_.station_rate_error_percent.value_or(0) / 100 * (2 * draw_fraction(random_) - 1);
+      node_->get_link_layer().report_station_rate(
+          get_local_time(), port.daemon_index, get_interface_config(port.peer, 0).mac_address,
+          std::llround(port.interface.get_rate_kbit() * 1000 / 8 * (1 + error)));
+    }
+  });
 }
 
 void Host::poll_node() {

@@ -86,6 +86,7 @@ class Host final : public NetworkListener {
   void handle_activation();
   void schedule_expiry();
   void report_user_traffic();
+  void report_station_rates();
   void schedule_false_suspicion();
   void inject_false_suspicion();
   [[nodiscard]] bool is_input_dropped(InterfaceIndex index) const {
@@ -142,12 +143,14 @@ class Host final : public NetworkListener {
   std::size_t reported_busy_count_ = 0;
   std::size_t daemon_interface_count_;
   Duration next_prober_time_{};
+  Duration station_report_interval_{};
   std::vector<std::pair<OperationKind, ModelDisk>> operations_after_exit_;
 
   Timer input_timer_{scheduler_, [this] { cpu_.request_poll(); }};
   Timer deadline_timer_{scheduler_, [this] { cpu_.request_poll(); }};
   Timer shutdown_timer_{scheduler_, [this] { exit_daemon(); }};
   Timer traffic_timer_{scheduler_, [this] { report_user_traffic(); }};
+  Timer station_timer_{scheduler_, [this] { report_station_rates(); }};
   Timer suspicion_timer_{scheduler_, [this] { inject_false_suspicion(); }};
   Timer activation_timer_{scheduler_, [this] { handle_activation(); }};
   Timer expiry_timer_{scheduler_, [this] {

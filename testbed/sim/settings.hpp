@@ -35,6 +35,8 @@ struct Settings {
   bool has_unlimited_cold_start = false;
   /// Tells each daemon the rates of its links, as an operator can. The default configuration has none.
   bool configures_rates = false;
+  /// If set, each host reports its neighbors' rates as nl80211 does, with a random error of up to this much.
+  std::optional<double> station_rate_error_percent;
   /// See LinkConfig::idle_interval_scale.
   std::uint32_t idle_interval_scale = 1;
   /// See Executor.

@@ -18,16 +18,41 @@ def build_triangle(network, direct_rate):
     return first, last
 
 
+def get_route_device(source, target):
+    return source.query_ip(f"route get {target.get_locator()}")[0]["dev"]
+
+
 def uses_direct_link(source, target):
-    return source.query_ip(f"route get {target.get_locator()}")[0]["dev"] == f"mesh-{target.name}"
+    return get_route_device(source, target) == f"mesh-{target.name}"
 
 
 def wait_for_detour(first, last):
     wait_until(lambda: not uses_direct_link(first, last) and not uses_direct_link(last, first))
 
 
-def test_slow_link_is_avoided(network):
-    wait_for_detour(*build_triangle(network, "256kbit"))
+@pytest.mark.parametrize("direct_rate", ["256kbit", "10mbit"])
+def test_slow_link_is_avoided(network, direct_rate):
+    wait_for_detour(*build_triangle(network, direct_rate))
+
+
+@pytest.mark.parametrize("fast_name", ["mesha", "meshb"])
+def test_both_directions_use_the_faster_parallel_link(network, fast_name):
+    first, last = network.add_host(), network.add_host()
+    directions = [(first, last), (last, first)]
+    for name in ("mesha", "meshb"):
+        network.add_link(first, last, name)
+        rate = "300mbit" if name == fast_name else "10mbit"
+        for host, peer in directions:
+            host.run_command(
+                f"tc qdisc add dev {name}-{peer.name} root tbf rate {rate} burst 4k latency 200ms"
+            )
+    start_mesh([first, last])
+
+    def uses_fast_link(host, peer):
+        rates = [neighbor["rate_kbit"] for neighbor in host.get_report("neighbors")]
+        return len(rates) == 2 and all(rates) and get_route_device(host, peer) == f"{fast_name}-{peer.name}"
+
+    wait_until(lambda: all(uses_fast_link(*direction) for direction in directions))
 
 
 @pytest.mark.parametrize(

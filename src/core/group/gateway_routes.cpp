@@ -119,7 +119,7 @@ void originate_gateway_routes(RouteScope& scope, const GatewayAnnouncements& ann
 
 GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
   std::vector<const Route*> routes = scope.list_routes(DestinationKind::kGateway);
-  std::ranges::stable_sort(routes, {}, &Route::cost);
+  std::ranges::stable_sort(routes, {}, &Route::get_fine_cost);
   GatewayView view;
   std::vector<GatewayPrefix> prefixes;
   for (const Route* route : routes) {

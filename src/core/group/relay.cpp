@@ -63,7 +63,7 @@ Duration Relay::estimate_round_trip(const Path& path, GroupId group) const {
 std::optional<NeighborId> Relay::find_neighbor(Incarnation incarnation) const {
   const auto [first, last] = neighbors_.equal_range(incarnation);
   const auto cheapest = std::ranges::min_element(
-      first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).cost; });
+      first, last, {}, [&](const auto& entry) { return links_.get_neighbor(entry.second).get_fine_cost(); });
   return cheapest == last ? std::nullopt : std::optional(cheapest->second);
 }
 

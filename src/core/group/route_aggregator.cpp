@@ -25,7 +25,7 @@ std::vector<KernelRoute> aggregate_routes(std::span<const KernelRoute> routes) {
 /// Returns whether `neighbor` is closer to `voter` than this node, and so cannot forward back to it.
 bool is_downstream(const RouteScope& routes, const Route& voter, NeighborId neighbor) {
   return std::ranges::any_of(routes.get_candidates(voter.destination), [&](const Route& candidate) {
-    return candidate.next_hop == neighbor && candidate.cost < voter.cost;
+    return candidate.next_hop == neighbor && candidate.get_fine_cost() < voter.get_fine_cost();
   });
 }
 

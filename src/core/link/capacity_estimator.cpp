@@ -37,8 +37,6 @@ constexpr int kReportRepeatCount = 2;
 /// The interval after a full trial without a result doubles this often, up to kMinFullTrialBackoff.
 constexpr int kMaxBrokenTrialCount = 8;
 constexpr int kMaxSparePacketCount = 3;
-/// The least size of a packet that has no room for a further segment.
-constexpr std::int64_t kMinFullPacketSize = 1150;
 
 std::int64_t compute_excess_rate(const TrainReport& train, Duration min_round_trip) {
   // The jitter of a link with a long delay can compress a train.

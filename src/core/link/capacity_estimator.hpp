@@ -15,6 +15,8 @@ namespace vento::link_detail {
 /// 256 kbit/s in bytes per second.
 inline constexpr std::int64_t kDefaultCapacity = 32'000;
 inline constexpr std::int64_t kMaxCapacity = 125'000'000;
+/// The least size of a packet that has no room for a further segment.
+inline constexpr std::int64_t kMinFullPacketSize = 1150;
 /// A link with a longer minimum round trip may be a slow bridge.
 inline constexpr Duration kMaxRadioRoundTrip = 20ms;
 

@@ -160,9 +160,9 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
       trial_packet_count_ == 0 && try_start_trial(now))
     ++trial_packet_count_;
   quality_.age_estimates(now);
-  rate_meter_.record_train(now, fields.train, std::countr_one(acknowledged_.arrived_mask) < kMaxTrainLength);
+  rate_meter_.record_train(now, fields.train, std::countr_one(acknowledged_.arrived_mask) < kMaxTrainLength,
+                           policy_.load);
   if (is_saturated(now)) rate_meter_.record_saturation();
-  cost_.set_rate(policy_.configured_capacity != 0 ? policy_.configured_capacity : rate_meter_.get_rate());
   if (!has_been_slow_) cost_.read_multicast_fields(fields);
   cost_.update_cost(now, backlog_end_);
   if (fields.is_probe || !fields.segments.empty())
@@ -185,6 +185,29 @@ bool Channel::receive_packet(Instant now, Instant arrived_at, const ChannelField
     flush_at_ = now;
   }
   return !has_stream_error_;
+}
+
+void Channel::record_station_rate(Instant now, std::int64_t rate) {
+  if (rate <= 0) {
+    station_rate_ = {};
+  } else {
+    station_rate_.record_sample(now, rate);
+  }
+  update_cost_rate();
+  cost_.update_cost(now, backlog_end_);
+}
+
+void Channel::update_cost_rate() {
+  const std::int64_t measured_rate = std::min(rate_meter_.get_cost_rate(), policy_.port_rate);
+  if (measured_rate > std::max(policy_.highest_rate, kReferenceRate) &&
+      !is_similar_rate(measured_rate, policy_.highest_rate))
+    policy_.highest_rate = measured_rate;
+  // A slow bridge on a fast segment has a longer round trip than the neighbor that was measured.
+  const bool is_inherited = is_shared() && quality_.get_min_round_trip() < kMaxRadioRoundTrip;
+  const std::array rates{policy_.configured_capacity, station_rate_.get_rate(), measured_rate,
+                         is_inherited ? policy_.highest_rate : 0};
+  const auto* const rate = std::ranges::find_if(rates, [](std::int64_t value) { return value != 0; });
+  if (rate != rates.end()) cost_.set_rate(*rate, rate == &rates[1]);
 }
 
 void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap) {
@@ -617,6 +640,8 @@ void Channel::fill_status(Instant now, NeighborStatus& status) const {
   const std::int64_t min_load = std::max(drain_rate_ / kLoadedRateDivisor, max_control_load);
   const bool is_draining = is_loaded_ && (status.has_queue || policy_.load >= min_load);
   status.rate = get_link_rate();
+  status.load = policy_.load;
+  status.cost_rate = cost_.get_rate();
   status.drain_rate = is_draining ? drain_rate_ : 0;
   status.full_packet_sent_at = full_packet_sent_at_;
   status.is_saturated = is_saturated(now);

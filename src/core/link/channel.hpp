@@ -23,6 +23,11 @@ struct ChannelPolicy {
   SharedBudget shared_budget;
   /// In bytes per second; 0 if no rate is configured.
   std::int64_t configured_capacity = 0;
+  /// See InterfaceConfig::port_rate_kbit. In bytes per second.
+  std::int64_t port_rate = kMaxCostRate;
+  /// The first rate above kReferenceRate that a channel has measured, or a later one that is clearly higher.
+  /// It stands for the unmeasured neighbors.
+  std::int64_t highest_rate = 0;
   /// Each channel is paced for the capacity divided by this count.
   std::int64_t share_count = 1;
   /// The bytes per second of the interface, in its busier direction; 0 if the host does not report them.
@@ -60,6 +65,10 @@ class Channel {
   void resume_pacer(Instant now, Instant full_time);
   [[nodiscard]] Instant get_pacer_full_time() const { return pacer_.get_full_time(); }
   void charge_host_packet(Instant now, std::size_t size) { pacer_.charge_packet(now, size); }
+  /// See LinkLayer::report_station_rate.
+  void record_station_rate(Instant now, std::int64_t rate);
+  /// Passes the configured, reported, measured or inherited rate to the LinkCost.
+  void update_cost_rate();
   /// Whether packets with segments must be of type kCompact. It never becomes false again.
   [[nodiscard]] bool is_compact() const { return is_compact_; }
 
@@ -156,6 +165,7 @@ class Channel {
   LinkQuality quality_;
   LinkCost cost_;
   RateMeter rate_meter_;
+  RateFilter station_rate_;
   Liveness liveness_;
   CapacityEstimator capacity_estimator_;
   TrainMeter train_meter_;

@@ -13,6 +13,7 @@ namespace {
 int count_cost_changes_in_replay(Duration delay) {
   Network network(1);
   network.run_busy_for(delay + 10s);
+  EXPECT_EQ(network.take_cost_change_count(), 2);
   std::vector<std::pair<Instant, Packet>> hellos;
   std::ranges::copy_if(network.right.sent_packets, std::back_inserter(hellos), [&](const auto& sent) {
     return sent.second.destination == kLinkMulticastGroup && sent.first + delay > network.now &&
@@ -24,7 +25,7 @@ int count_cost_changes_in_replay(Duration delay) {
     network.left.link->receive_packet(network.now, kInterface, network.right.interface.link_local_address,
                                       hellos[index].second.payload);
   }
-  return network.left.cost_change_count + network.right.cost_change_count;
+  return network.take_cost_change_count();
 }
 
 TEST(HelloFilter, ReplayedHellosDoNotChangeTheCost) {

@@ -86,6 +86,8 @@ void Interface::update_policy() {
   const std::int64_t share_count = std::max(neighbor_count_, 1U);
   policy_.share_count = share_count;
   policy_.configured_capacity = std::min(std::int64_t{config_.rate_kbit} * 1000 / 8, kMaxCapacity);
+  policy_.port_rate =
+      config_.port_rate_kbit != 0 ? std::int64_t{config_.port_rate_kbit} * 1000 / 8 : kMaxCostRate;
   policy_.probing.idle_interval = kIdleProbeInterval * idle_interval_scale_;
   policy_.probing.shared_retry_interval =
       std::min(kRetryIntervalPerNeighbor * (share_count - 1), kMaxSharedSegmentInterval);

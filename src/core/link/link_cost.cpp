@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "link/rate_meter.hpp"
+#include "link/rate_filter.hpp"
 
 namespace vento::link_detail {
 namespace {
@@ -29,11 +29,15 @@ constexpr Duration kMaxQueueDelay = 100ms;
 /// About this share of the probes of a link with constant loss is followed by an early one.
 constexpr float kMaxRecoveringRunProbability = 0.15F;
 
+bool is_significant_change(std::uint32_t first, std::uint32_t second) {
+  return 2 * std::max(first, second) >= 3 * std::min(first, second);
+}
+
 }  // namespace
 
-void LinkCost::set_rate(std::int64_t rate) {
-  if (std::exchange(rate_, rate) != 0 || rate == 0) return;
-  if (const std::uint32_t target = compute_target_cost(); 2 * target >= 3 * cost_) cost_ = target;
+void LinkCost::set_rate(std::int64_t rate, bool is_from_radio) {
+  is_rate_from_radio_ = is_from_radio;
+  if (std::exchange(rate_, rate) == 0) cost_ = compute_target_cost();
 }
 
 void LinkCost::record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded) {
@@ -110,7 +114,8 @@ void LinkCost::discard_ended_loss() {
 void LinkCost::update_loss_factor() {
   const float round_trip_delivery =
       (1 - inbound_loss_.get_ratio_lower_bound()) * (1 - outbound_loss_.get_ratio_lower_bound());
-  const float multicast_delivery = 1 - std::max(inbound_multicast_.get_loss(), outbound_multicast_loss_);
+  const float multicast_delivery =
+      is_rate_from_radio_ ? 1 : 1 - std::max(inbound_multicast_.get_loss(), outbound_multicast_loss_);
   const float delivery = std::min(round_trip_delivery * round_trip_delivery, multicast_delivery);
   const float factor = 1 / std::max(delivery * delivery * delivery, 1 / kMaxLossFactor);
   if (factor <= kMaxCleanLossFactor) {
@@ -120,15 +125,24 @@ void LinkCost::update_loss_factor() {
   }
 }
 
+// It has its own hysteresis, since the least change would multiply the cost of a fast link.
+void LinkCost::update_delay_cost() {
+  if (!quality_.has_round_trip_estimate()) return;
+  const auto target = static_cast<std::uint32_t>(std::clamp<std::int64_t>(
+      (quality_.get_min_round_trip() - kFreeRoundTrip) / kRoundTripPerCostUnit, 0, kMaxDelayCost));
+  if (target == 0 || is_significant_change(kBaseCost + delay_cost_, kBaseCost + target)) delay_cost_ = target;
+}
+
 void LinkCost::update_cost(Instant now, Instant routing_time) {
   update_marginal_flag();
   if (now - updated_at_ < kEstimateUpdateInterval) return;
   updated_at_ = now;
   discard_ended_loss();
   update_loss_factor();
+  update_delay_cost();
   const std::uint32_t target = compute_target_cost();
   const auto [lower_cost, higher_cost] = std::minmax({target, cost_});
-  const bool is_due = 2 * higher_cost >= 3 * lower_cost || (target == kBaseCost && target != cost_);
+  const bool is_due = is_significant_change(target, cost_);
   // After a mass start all costs change at once, and each change reroutes whole groups.
   const bool is_deferred = is_due && higher_cost < 3 * lower_cost &&
                            routing_time > now - kEstimateUpdateInterval &&
@@ -140,14 +154,11 @@ void LinkCost::update_cost(Instant now, Instant routing_time) {
 }
 
 std::uint32_t LinkCost::compute_target_cost() const {
-  const float rate_factor =
-      rate_ == 0 ? 1 : std::max(1.0F, static_cast<float>(kReferenceRate) / static_cast<float>(rate_));
-  const std::int64_t delay_cost =
-      quality_.has_round_trip_estimate()
-          ? (quality_.get_min_round_trip() - kFreeRoundTrip) / kRoundTripPerCostUnit
-          : 0;
-  return static_cast<std::uint32_t>(std::min(kBaseCost * rate_factor, kMaxAirtimeCost) * loss_factor_) +
-         static_cast<std::uint32_t>(std::clamp<std::int64_t>(delay_cost, 0, kMaxDelayCost));
+  const float airtime_cost =
+      std::min(kBaseCost * compute_relative_airtime(rate_ == 0 ? kReferenceRate : rate_), kMaxAirtimeCost);
+  // Loss limits TCP however fast the link is.
+  const float loss_cost = std::max<float>(airtime_cost, kBaseCost) * (loss_factor_ - 1);
+  return static_cast<std::uint32_t>((airtime_cost + loss_cost) * kCostScale) + delay_cost_ * kCostScale;
 }
 
 }  // namespace vento::link_detail

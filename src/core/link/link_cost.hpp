@@ -17,8 +17,9 @@ class LinkCost {
  public:
   LinkCost(Instant now, const LinkQuality& quality) : quality_(quality), updated_at_(now) {}
 
-  /// `rate` is in bytes per second, or 0 if it is unknown. The first rate changes the cost at once.
-  void set_rate(std::int64_t rate);
+  /// `rate` is in bytes per second, and positive. The first rate changes the cost at once.
+  /// The estimate of a radio includes its retries, which multicast loss otherwise stands for.
+  void set_rate(std::int64_t rate, bool is_from_radio);
   /// See LinkQuality::record_round_trip for `is_loaded`.
   void record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded);
   void record_inbound(const WindowChange& change);
@@ -31,7 +32,11 @@ class LinkCost {
   /// `routing_time` is when the channel last sent routes. A small change waits until they are stable.
   void update_cost(Instant now, Instant routing_time);
 
-  [[nodiscard]] std::uint32_t get_cost() const { return is_marginal_ ? kMarginalCost : cost_; }
+  /// See kCostScale.
+  [[nodiscard]] std::uint32_t get_fine_cost() const {
+    return is_marginal_ ? kMarginalCost * kCostScale : cost_;
+  }
+  [[nodiscard]] std::int64_t get_rate() const { return rate_; }
   /// Returns whether most round trips fail, other than in a queue.
   [[nodiscard]] bool is_marginal() const { return is_marginal_; }
   /// See NeighborInfo::is_unproven. It never becomes true again.
@@ -45,6 +50,7 @@ class LinkCost {
   void discard_ended_loss();
   void update_marginal_flag();
   void update_loss_factor();
+  void update_delay_cost();
   [[nodiscard]] std::uint32_t compute_target_cost() const;
 
   const LinkQuality& quality_;
@@ -55,11 +61,14 @@ class LinkCost {
   MulticastMeter inbound_multicast_;
   float outbound_multicast_loss_ = 0;
   float loss_factor_ = 1;
+  std::uint32_t delay_cost_ = 0;
   std::int64_t rate_ = 0;
   Instant updated_at_;
   int deferred_update_count_ = 0;
-  std::uint32_t cost_ = kBaseCost;
+  /// A fine cost.
+  std::uint32_t cost_ = kBaseCost * kCostScale;
   std::optional<std::uint8_t> sent_hello_index_;
+  bool is_rate_from_radio_ = false;
   bool is_marginal_ = false;
   bool is_unproven_ = quality_.get_min_round_trip() < kMaxRadioRoundTrip;
   /// The latest round trip included a queue.

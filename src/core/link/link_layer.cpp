@@ -42,6 +42,10 @@ struct LinkLayer::State {
     }
   }
 
+  void refresh_peers(InterfaceIndex index) {
+    visit_peers(index, [this](Peer& peer) { peer.refresh_state(now); });
+  }
+
   void reject_peer(const PeerKey& key, RejectionReason reason) {
     const auto entry = peers.find(key);
     if (entry == peers.end() || !entry->second.has_session()) {
@@ -124,7 +128,7 @@ void LinkLayer::set_interface(Instant now, const InterfaceConfig& interface) {
     if (old_config.link_local_address == interface.link_local_address &&
         old_config.mac_address == interface.mac_address) {
       existing->set_config(interface);
-      state_->visit_peers(interface.index, [now](Peer& peer) { peer.refresh_state(now); });
+      state_->refresh_peers(interface.index);
       return;
     }
     state_->erase_interface(interface.index, false);
@@ -157,7 +161,11 @@ bool LinkLayer::receive_packet(Instant now, InterfaceIndex index, const Ipv6Addr
   if (is_new) state_->record_link_start();
   socket_delay = std::max(socket_delay, Duration::zero());
   state_->context.load_meter.record_delay(now, socket_delay);
-  return peer->second.receive_packet(now, now - socket_delay, *fields);
+  const std::int64_t highest_rate = interface->get_policy().highest_rate;
+  const bool is_useful = peer->second.receive_packet(now, now - socket_delay, *fields);
+  // Otherwise a relay through the measured neighbor would be cheaper than the link to an unmeasured one.
+  if (interface->get_policy().highest_rate != highest_rate) state_->refresh_peers(index);
+  return is_useful;
 }
 
 bool LinkLayer::is_authentic(const PeerAddress& sender, ByteSpan payload) const {
@@ -237,6 +245,21 @@ void LinkLayer::report_load(InterfaceIndex index, std::int64_t byte_rate, std::i
     interface->get_policy().load = byte_rate;
     interface->get_policy().packet_rate = packet_rate;
   }
+}
+
+void LinkLayer::report_station_rate(Instant now, InterfaceIndex index, const MacAddress& mac_address,
+                                    std::int64_t byte_rate) {
+  state_->now = now;
+  const auto [first, last] = state_->context.neighbors_by_mac_address.equal_range({index, mac_address});
+  for (const auto& [key, peer] : std::ranges::subrange(first, last)) {
+    peer->get_channel().record_station_rate(now, byte_rate);
+    peer->refresh_state(now);
+  }
+}
+
+void LinkLayer::report_new_station(Instant now, InterfaceIndex index) {
+  state_->now = now;
+  if (Interface* interface = state_->find_interface(index)) interface->restart_discovery(now);
 }
 
 void LinkLayer::charge_host_packet(Instant now, NeighborId neighbor, std::size_t size) {

@@ -17,7 +17,7 @@ class LinkListener {
   virtual void handle_neighbor_up(NeighborId neighbor) = 0;
   /// get_neighbor still answers for `neighbor` during this call; send_message refuses it.
   virtual void handle_neighbor_down(NeighborId neighbor) = 0;
-  /// NeighborInfo::cost or NeighborInfo::is_suspect has changed.
+  /// NeighborInfo::get_fine_cost or NeighborInfo::is_suspect has changed.
   virtual void handle_cost_change(NeighborId neighbor) = 0;
   /// NeighborInfo::is_suspect has become true. handle_cost_change follows.
   virtual void handle_suspicion(NeighborId /*neighbor*/) {}
@@ -63,6 +63,12 @@ class LinkLayer {
   void report_transmit_counter(Instant now, InterfaceIndex index, std::uint64_t packet_count);
   /// Reports the recent bytes and packets per second of the interface, each in its busier direction.
   void report_load(InterfaceIndex index, std::int64_t byte_rate, std::int64_t packet_rate = 0);
+  /// Reports the throughput in bytes per second that the radio expects towards `mac_address`, or 0 if it has
+  /// no estimate. It replaces the measured rate in the cost. Call it every 2 to 10 s.
+  void report_station_rate(Instant now, InterfaceIndex index, const MacAddress& mac_address,
+                           std::int64_t byte_rate);
+  /// Reports that a station has associated, so that hellos are sent at once.
+  void report_new_station(Instant now, InterfaceIndex index);
   /// Reports a packet of the host that the transmit counter includes, and that is not user traffic.
   void report_control_packet(InterfaceIndex index);
   /// Charges `size` bytes that the host itself has sent to `neighbor` to the budget of control traffic.

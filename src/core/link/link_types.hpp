@@ -53,6 +53,17 @@ constexpr Duration get_max_stall_time(Duration lease_duration) {
   return std::min<Duration>(lease_duration / 16, 9500ms);
 }
 
+/// A cost is rounded up to a whole number, which is all that version 0.3.0 reads. Its *discount* is the
+/// excess, and its *fine cost* the exact value, both in units of 1 / kCostScale.
+inline constexpr std::uint32_t kCostScale = 128;
+constexpr std::uint64_t to_fine_cost(std::uint32_t cost, std::uint8_t discount) {
+  return std::uint64_t{cost} * kCostScale - discount;
+}
+/// Returns the cost and its discount.
+constexpr std::pair<std::uint32_t, std::uint8_t> split_fine_cost(std::uint64_t fine_cost) {
+  return {(fine_cost + kCostScale - 1) / kCostScale, -fine_cost % kCostScale};
+}
+
 /// An interface, and the link-local address of a peer on it.
 using PeerAddress = std::pair<InterfaceIndex, Ipv6Address>;
 
@@ -71,8 +82,10 @@ struct InterfaceConfig {
   MacAddress mac_address{};
   /// 0 if unknown.
   std::uint32_t rate_kbit = 0;
-  /// 0 to derive the cost from loss and round-trip time.
+  /// 0 to derive the cost from the rate, the loss and the round-trip time.
   std::uint32_t cost = 0;
+  /// The speed of an Ethernet port, or 0. It only limits a measured rate, since a radio may be behind it.
+  std::uint32_t port_rate_kbit = 0;
 
   bool operator==(const InterfaceConfig&) const = default;
 };
@@ -82,7 +95,7 @@ struct NeighborInfo {
   Incarnation incarnation = 0;
   InterfaceIndex interface_index = 0;
   Ipv6Address address{};
-  /// 16 for a clean, fast link.
+  /// 16 for a clean link of 8 Mbit/s. At least 1.
   std::uint32_t cost = 0;
   Duration round_trip_time{};
   MacAddress mac_address{};
@@ -104,6 +117,10 @@ struct NeighborInfo {
   /// Set for handle_neighbor_down: another daemon has replaced the neighbor's while the link worked.
   /// handle_neighbor_up follows at once, with the same NeighborId.
   bool is_restarting = false;
+  /// See kCostScale.
+  std::uint8_t cost_discount = 0;
+
+  [[nodiscard]] std::uint64_t get_fine_cost() const { return to_fine_cost(cost, cost_discount); }
 };
 
 struct Packet {
@@ -158,6 +175,10 @@ struct NeighborStatus {
   bool has_missed_probes = false;
   /// The configured or measured rate of the link in bytes per second, or 0.
   std::int64_t rate = 0;
+  /// The rate in bytes per second from which the cost follows, or 0.
+  std::int64_t cost_rate = 0;
+  /// The bytes per second of the interface, in its busier direction.
+  std::int64_t load = 0;
   /// If the load of the interface is near the rate of the link: the lesser, in bytes per second. Otherwise 0.
   std::int64_t drain_rate = 0;
   /// When the latest acknowledged link packet of 1,280 bytes was sent.

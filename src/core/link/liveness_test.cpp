@@ -91,10 +91,11 @@ TEST_P(LivenessTest, LossyLinkStaysUpWithAHigherStableCost) {
   EXPECT_GE(network.left.link->get_neighbors().at(0).info.cost, 24U);
   network.run_for(30min);
   EXPECT_EQ(network.get_down_count(), 0);
-  EXPECT_LE(network.left.cost_change_count, 4);
+  // One change is the first rate.
+  EXPECT_LE(network.left.cost_change_count, 1 + 4);
   network.set_loss(0);
   network.run_for(10min);
-  EXPECT_EQ(network.left.link->get_neighbors().at(0).info.cost, 16U);
+  EXPECT_LE(network.left.link->get_neighbors().at(0).info.cost, 16U);
 }
 
 TEST_P(LivenessTest, SlowLinkStaysUpWhileUserTrafficOverflowsItsQueue) {
@@ -115,6 +116,8 @@ TEST_P(LivenessTest, SlowLinkStaysUpWhileUserTrafficOverflowsItsQueue) {
 
 TEST_P(LivenessTest, ProcessStallsChangeNeitherAdjacencyNorCost) {
   Network network(GetParam());
+  network.run_for(1s);
+  EXPECT_EQ(network.take_cost_change_count(), 2);
   for (int stall_count = 0; stall_count < 200; ++stall_count) {
     network.hosts[network.random.draw_below(2)].stalled_until = network.now + network.draw_duration(900ms);
     network.run_busy_for(1s);
@@ -122,7 +125,7 @@ TEST_P(LivenessTest, ProcessStallsChangeNeitherAdjacencyNorCost) {
   network.left.stalled_until = network.right.stalled_until = network.now + 1min;
   network.run_busy_for(2min);
   EXPECT_EQ(network.get_down_count(), 0);
-  EXPECT_EQ(network.left.cost_change_count + network.right.cost_change_count, 0);
+  EXPECT_EQ(network.take_cost_change_count(), 0);
 }
 
 TEST(LivenessScenarioTest, RestartOnALongLinkNeedsNoMulticastAndLeavesItUnsaturated) {
@@ -150,11 +153,11 @@ TEST(LivenessScenarioTest, OwnStallDoesNotDelayTheNextFailureDetection) {
 TEST(LivenessScenarioTest, CostFollowsDelayUnlessConfigured) {
   Network network(1, {.delay = 100ms});
   network.run_for(2min);
-  EXPECT_EQ(network.left.link->get_neighbor(network.left.neighbor).cost, 16U + 45);
+  EXPECT_EQ(network.left.link->get_neighbor(network.left.neighbor).cost, 1U + 45);
   network.left.interface.cost = 500;
   network.left.link->set_interface(network.now, network.left.interface);
   EXPECT_EQ(network.left.link->get_neighbor(network.left.neighbor).cost, 500U);
-  EXPECT_EQ(network.left.cost_change_count, 2);
+  EXPECT_EQ(network.left.cost_change_count, 3);
 }
 
 TEST(LivenessScenarioTest, OwnPacketsDoNotMakeALinkBusy) {

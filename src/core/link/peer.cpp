@@ -238,7 +238,7 @@ void Peer::open_session(Instant now, Instant arrived_at, const HandshakeFields& 
   session_->channel.resume_pacer(now, pacer_full_time_);
   session_->interface_generation = handshake.interface_generation;
   session_->info.is_unproven = session_->channel.get_link_cost().is_unproven();
-  session_->info.cost = get_cost();
+  update_cost();
   proven_mac_address_ = handshake.mac_address;
   set_neighbor_entry(proven_mac_address_);
   context_.rejections.remove_peer(key_.first, key_.second);
@@ -404,9 +404,15 @@ HandshakeFields Peer::make_handshake(Instant now, const Tokens& tokens) const {
   return handshake;
 }
 
-std::uint32_t Peer::get_cost() const {
+bool Peer::update_cost() {
+  session_->channel.update_cost_rate();
   const std::uint32_t configured_cost = interface_->get_config().cost;
-  return configured_cost != 0 ? configured_cost : session_->channel.get_link_cost().get_cost();
+  const std::uint64_t fine_cost = configured_cost != 0 ? to_fine_cost(configured_cost, 0)
+                                                       : session_->channel.get_link_cost().get_fine_cost();
+  NeighborInfo& info = session_->info;
+  if (fine_cost == info.get_fine_cost()) return false;
+  std::tie(info.cost, info.cost_discount) = split_fine_cost(fine_cost);
+  return true;
 }
 
 StubRole Peer::get_advertised_stub_role() const {
@@ -450,11 +456,10 @@ void Peer::refresh_state(Instant now) {
     }
     const bool is_unproven = session_->channel.get_link_cost().is_unproven();
     const bool is_newly_proven = std::exchange(session_->info.is_unproven, is_unproven) != is_unproven;
+    const bool has_cost_changed = update_cost();
     if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal || is_newly_proven ||
-        session_->info.cost != get_cost() || has_suspicion_changed) {
-      session_->info.cost = get_cost();
+        has_cost_changed || has_suspicion_changed)
       context_.listener.handle_cost_change(session_->id);
-    }
   }
   update_deadline(now);
 }

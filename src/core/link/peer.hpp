@@ -167,7 +167,8 @@ class Peer {
   void send_challenge(Instant now, std::vector<Packet>& packets);
   void send_channel_packets(Instant now, std::vector<Packet>& packets);
   [[nodiscard]] HandshakeFields make_handshake(Instant now, const Tokens& tokens) const;
-  [[nodiscard]] std::uint32_t get_cost() const;
+  /// Returns whether the cost in Session::info has changed.
+  bool update_cost();
   /// Returns the value of ChannelFields::stub_role.
   [[nodiscard]] StubRole get_advertised_stub_role() const;
   void update_stub_role();

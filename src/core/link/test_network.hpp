@@ -59,7 +59,7 @@ struct Host : LinkListener {
   NeighborId neighbor = 0;
   int down_count = 0;
   int cost_change_count = 0;
-  std::map<NeighborId, std::uint32_t> costs;
+  std::map<NeighborId, std::uint64_t> costs;
   std::map<Priority, std::vector<Bytes>> messages;
   std::deque<Bytes> messages_to_produce;
   Random message_random{1};
@@ -68,14 +68,14 @@ struct Host : LinkListener {
 
   void handle_neighbor_up(NeighborId id) override {
     neighbor = id;
-    costs[id] = link->get_neighbor(id).cost;
+    costs[id] = link->get_neighbor(id).get_fine_cost();
   }
   void handle_neighbor_down(NeighborId id) override {
     neighbor = neighbor == id ? 0 : neighbor;
     ++down_count;
   }
   void handle_cost_change(NeighborId id) override {
-    const std::uint32_t cost = link->get_neighbor(id).cost;
+    const std::uint64_t cost = link->get_neighbor(id).get_fine_cost();
     cost_change_count += std::exchange(costs[id], cost) != cost ? 1 : 0;
   }
   bool handle_message(NeighborId id, Priority priority, ByteSpan message) override {
@@ -195,6 +195,11 @@ class Network {
   }
   bool wait_for_messages(Host& host, Priority priority, std::size_t count, Duration timeout) {
     return run_until(timeout, [&] { return host.messages[priority].size() >= count; });
+  }
+
+  /// Returns the changes at both ends since the last call. The first rate of a link is one at each.
+  int take_cost_change_count() {
+    return std::exchange(left.cost_change_count, 0) + std::exchange(right.cost_change_count, 0);
   }
 
   Duration draw_duration(Duration limit) { return Duration(random.draw_below(limit.count() + 1)); }

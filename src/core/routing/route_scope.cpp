@@ -17,6 +17,14 @@ std::uint32_t add_costs(std::uint32_t first, std::uint32_t second) {
   return static_cast<std::uint32_t>(std::min<std::uint64_t>(std::uint64_t{first} + second, kMaxCost));
 }
 
+/// Such a change of a path's fine cost is not advertised, so that a link's new rate spreads only as far as it
+/// matters. Costs with a penalty signal a state, and are always advertised.
+bool is_minor_change(std::uint64_t advertised_cost, std::uint64_t cost) {
+  constexpr std::uint64_t kToleranceDivisor = 16;
+  const auto [lower, higher] = std::minmax(advertised_cost, cost);
+  return higher < to_fine_cost(kStallPenalty, 0) && (higher - lower) * kToleranceDivisor < lower;
+}
+
 bool needs_route(const RouteScope::Peer& peer, const Route& route) {
   if (route.destination.kind != DestinationKind::kExport) return true;
   return peer.export_filter == ExportFilter::kGroups ? !route.is_exported_locator
@@ -72,6 +80,7 @@ bool RouteScope::set_peer(NeighborId neighbor, std::uint32_t handle) {
                                    .incarnation = info.incarnation,
                                    .previous_incarnation = previous_incarnation,
                                    .link_cost = get_routing_cost(info, is_retained),
+                                   .link_cost_discount = info.cost_discount,
                                    .is_suspect = info.is_suspect,
                                    .route_size = route_size,
                                    .preceding_query = last_query_};
@@ -131,6 +140,7 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   if (peer == peers_.end()) return;
   const NeighborInfo& info = links_.get_neighbor(neighbor);
   peer->second.link_cost = get_routing_cost(info, peer->second.previous_incarnation != 0);
+  peer->second.link_cost_discount = info.cost_discount;
   peer->second.is_suspect = info.is_suspect;
   for (const auto& [destination, entry] : entries_) {
     if (has_next_hop(entry->candidates, neighbor)) select_route(destination, *entry);
@@ -320,12 +330,13 @@ RouteScope::Entry& RouteScope::add_entry(Destination destination) {
 }
 
 RouteScope::Metric RouteScope::get_metric(const Route& route) {
-  return route.cost + (route.is_suspect ? kSuspectMetric : 0);
+  return route.get_fine_cost() + (route.is_suspect ? kSuspectMetric : 0);
 }
 
 RouteScope::Metric RouteScope::get_metric(const Route& candidate, const Peer& peer) {
-  const std::uint32_t cost = add_costs(candidate.cost, peer.link_cost);
-  return cost + (candidate.is_suspect || peer.is_suspect || cost == kMaxCost ? kSuspectMetric : 0);
+  const Metric cost = std::min(
+      candidate.get_fine_cost() + to_fine_cost(peer.link_cost, peer.link_cost_discount), kMaxFineCost);
+  return cost + (candidate.is_suspect || peer.is_suspect || cost == kMaxFineCost ? kSuspectMetric : 0);
 }
 
 void RouteScope::select_route(Destination destination, Entry& entry) {
@@ -473,18 +484,23 @@ void RouteScope::end_origination(std::uint32_t origination, const Route* route, 
 
 void RouteScope::replace_best(Destination destination, Entry& entry, const Route* best, Metric metric) {
   const bool is_suspect = metric >= kSuspectMetric;
-  const std::uint32_t cost = metric % kSuspectMetric;
+  const Metric fine_cost = metric % kSuspectMetric;
+  const auto [cost, cost_discount] = split_fine_cost(fine_cost);
   const bool has_same_hop = best != nullptr && entry.best && best->next_hop == entry.best->next_hop &&
                             best->value == entry.best->value && is_suspect == entry.best->is_suspect;
-  if (has_same_hop && cost == entry.best->cost && best->path == entry.best->path &&
-      best->detail == entry.best->detail && best->is_overlapping == entry.best->is_overlapping &&
-      (best->next_hop == 0 || best->origination == entry.best->origination))
-    return;
-  const bool can_defer = is_deferrable(destination, entry, best, metric);
-  for (auto& [neighbor, peer] : peers_) {
-    const bool was_advertised = can_advertise(entry.best, peer);
-    if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
-      mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
+  const bool has_same_path = has_same_hop && best->path == entry.best->path &&
+                             best->detail == entry.best->detail &&
+                             best->is_overlapping == entry.best->is_overlapping &&
+                             (best->next_hop == 0 || best->origination == entry.best->origination);
+  if (has_same_path && fine_cost == entry.best->get_fine_cost()) return;
+  if (!has_same_path || !is_minor_change(entry.advertised_cost, fine_cost)) {
+    entry.advertised_cost = static_cast<std::uint32_t>(std::min<Metric>(fine_cost, UINT32_MAX));
+    const bool can_defer = is_deferrable(destination, entry, best, metric);
+    for (auto& [neighbor, peer] : peers_) {
+      const bool was_advertised = can_advertise(entry.best, peer);
+      if (was_advertised || (best != nullptr && can_advertise(*best, peer)))
+        mark_dirty(neighbor, peer, destination, was_advertised, can_defer);
+    }
   }
   const bool has_same_forwarding = has_same_hop &&
                                    (cost >= kFallbackCost) == (entry.best->cost >= kFallbackCost) &&
@@ -502,6 +518,7 @@ void RouteScope::replace_best(Destination destination, Entry& entry, const Route
   if (best != nullptr) {
     entry.best = *best;
     entry.best->cost = cost;
+    entry.best->cost_discount = cost_discount;
     entry.best->is_suspect = is_suspect;
     if (is_origin) entry.best->origination = origination;
   } else {
@@ -541,7 +558,7 @@ bool RouteScope::is_deferrable(Destination destination, const Entry& entry, cons
   if (coordinator_ == nullptr) return false;
   if (destination.kind != DestinationKind::kVoter) return destination == kAnchorDestination;
   // A stub keeps the previous committee together with the routes to its voters.
-  return best != nullptr && metric < kFallbackCost &&
+  return best != nullptr && metric < to_fine_cost(kFallbackCost, 0) &&
          (!entry.best || (!entry.best->is_last_resort() &&
                           (coordinator_ != &*entry.best || VoterState::from_value(best->value).has_quorum)));
 }

@@ -67,17 +67,21 @@ struct Route {
   bool is_exported_locator = false;
   /// The route is a kExport whose origin owns the enclosing prefix again, so that prefix leads to it too.
   bool is_overlapping = false;
+  /// See kCostScale.
+  std::uint8_t cost_discount = 0;
   /// Not on the wire. 0 if this node originates the route.
   NeighborId next_hop = 0;
 
   bool operator==(const Route&) const = default;
   /// Returns whether the route is suspect, or leads to a part that does not own the prefix.
   [[nodiscard]] bool is_last_resort() const { return is_suspect || cost >= kFallbackCost; }
+  [[nodiscard]] std::uint64_t get_fine_cost() const { return to_fine_cost(cost, cost_discount); }
   [[nodiscard]] bool is_valid() const {
-    return cost <= kMaxCost && path.size() <= kMaxPathLength && detail.size() <= 64;
+    return cost <= kMaxCost && cost_discount < (cost == 0 ? 1 : kCostScale) &&
+           path.size() <= kMaxPathLength && detail.size() <= 64;
   }
   VENTO_FIELDS(destination.kind, destination.id, cost, value, path, detail, is_withdrawn, origination,
-               is_suspect, is_exported_locator, is_overlapping)
+               is_suspect, is_exported_locator, is_overlapping, cost_discount)
 };
 
 /// The exports that a node asks its neighbors for. See select_export_filter.
@@ -133,6 +137,7 @@ class RouteScope {
     /// That of the daemon whose routes were retained, or 0.
     Incarnation previous_incarnation = 0;
     std::uint32_t link_cost = 0;
+    std::uint8_t link_cost_discount = 0;
     bool is_suspect = false;
     ExportFilter export_filter = ExportFilter::kAll;
     /// The destinations to send, each with whether the peer has a route to it from this node.
@@ -271,10 +276,11 @@ class RouteScope {
   [[nodiscard]] bool has_export_overflow() const;
 
  private:
-  /// Orders routes: by suspicion, then by cost.
-  using Metric = std::uint32_t;
-  static constexpr Metric kSuspectMetric = 2 * kMaxCost;
-  static constexpr Metric kInfiniteMetric = kSuspectMetric + kMaxCost;
+  /// Orders routes: by suspicion, then by fine cost.
+  using Metric = std::uint64_t;
+  static constexpr Metric kMaxFineCost = to_fine_cost(kMaxCost, 0);
+  static constexpr Metric kSuspectMetric = 2 * kMaxFineCost;
+  static constexpr Metric kInfiniteMetric = kSuspectMetric + kMaxFineCost;
 
   struct Entry {
     /// With the cost that the peer advertised, and the peer as the first node of the path.
@@ -290,6 +296,8 @@ class RouteScope {
     Instant failure_expiry{};
     /// The number of the queries that follow the latest worsening.
     std::uint32_t query = 0;
+    /// The fine cost at the latest change that the peers were told of, up to UINT32_MAX.
+    std::uint32_t advertised_cost = 0;
     bool is_admitted = false;
     /// The origination of the latest route had ended when that route was lost.
     bool is_released = false;

@@ -56,6 +56,22 @@ class RouteScopeTest : public testing::Test {
   std::vector<NeighborStatus> peers;
 };
 
+TEST_F(RouteScopeTest, SelectsByTheFractionOfACostAndAdvertisesOnlyAChangeThatMatters) {
+  const auto advertise_cost = [&](std::size_t peer_index, std::uint64_t fine_cost) {
+    Route route{.destination = kDestination, .value = kOrigin, .path = {kOrigin}};
+    std::tie(route.cost, route.cost_discount) = split_fine_cost(fine_cost);
+    scope.apply_update(peers.at(peer_index).id, {.routes = {route}});
+  };
+  advertise_cost(0, 1270);
+  advertise_cost(1, 1260);
+  EXPECT_EQ(scope.find_route(kDestination)->next_hop, peers[1].id);
+  EXPECT_EQ(take_updates(0).at(0).routes.at(0).get_fine_cost(), 1260 + peers[1].info.get_fine_cost());
+  advertise_cost(1, 1210);
+  EXPECT_TRUE(take_updates(0).empty());
+  advertise_cost(1, 1160);
+  EXPECT_EQ(take_updates(0).at(0).routes.at(0).get_fine_cost(), 1160 + peers[1].info.get_fine_cost());
+}
+
 TEST_F(RouteScopeTest, IgnoresThePathsToAReleasedChild) {
   Route route{kDestination, 16, kOrigin, {kOrigin}};
   route.origination = 7;

@@ -165,7 +165,7 @@ constexpr auto kOptions = std::to_array<Option>({
     {"interface-rate", Kind::kList, "GLOB=KBIT",
      "Link rate in kbit/s. Control traffic takes at most 20% of it",
      apply_list<&Config::interface_rates_kbit, parse_interface_setting<100'000'000>>},
-    {"interface-cost", Kind::kList, "GLOB=COST", "Fixed link cost. A clean, fast link measures 16",
+    {"interface-cost", Kind::kList, "GLOB=COST", "Fixed link cost. A clean link of 8 Mbit/s has 16",
      apply_list<&Config::interface_costs, parse_interface_setting<65'535>>},
     {"announce", Kind::kList, "PREFIX",
      "Be a gateway to PREFIX, or to 'default', while its health check passes",

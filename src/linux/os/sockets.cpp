@@ -1,6 +1,11 @@
 #include "os/sockets.hpp"
 
+#include <net/if.h>
 #include <netinet/icmp6.h>
+#include <sys/ioctl.h>
+
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <bit>
 #include <cstring>
 
@@ -102,6 +107,17 @@ void set_buffer_sizes(const FileDescriptor& socket, int byte_count) {
       set_socket_option(socket, SOL_SOCKET, capped, byte_count);
     }
   }
+}
+
+std::uint32_t read_port_rate_kbit(const FileDescriptor& socket, const std::string& interface_name) {
+  constexpr std::uint32_t kMaxSpeed = UINT32_MAX / 1000;
+  ethtool_cmd settings{.cmd = ETHTOOL_GSET};
+  ifreq request{};
+  interface_name.copy(request.ifr_name, sizeof(request.ifr_name) - 1);
+  request.ifr_data = reinterpret_cast<char*>(&settings);
+  if (ioctl(socket.get(), SIOCETHTOOL, &request) != 0) return 0;
+  const std::uint32_t speed = ethtool_cmd_speed(&settings);
+  return speed > SPEED_10 && speed <= kMaxSpeed ? 1000 * speed : 0;
 }
 
 sockaddr_un make_unix_address(const std::string& path) {

@@ -40,6 +40,10 @@ int connect_socket(const FileDescriptor& socket, const Address& address, socklen
 /// Sets both buffer limits. In a user namespace the kernel caps them at net.core.rmem_max and wmem_max.
 void set_buffer_sizes(const FileDescriptor& socket, int byte_count);
 
+/// Returns the speed that the driver of the interface reports, or 0. The lowest speed of Ethernet counts as
+/// 0, because virtual devices such as TUN report it whatever their rate.
+std::uint32_t read_port_rate_kbit(const FileDescriptor& socket, const std::string& interface_name);
+
 /// Throws std::system_error if `path` is too long.
 sockaddr_un make_unix_address(const std::string& path);
 sockaddr_in6 make_ipv6_address(const Ipv6Address& address, std::uint16_t port, InterfaceIndex scope = 0);
