@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 
 #include <algorithm>
+#include <iomanip>
+#include <iostream>
 #include <thread>
 
 #include "config/mesh_key.hpp"
@@ -11,9 +13,12 @@
 #include "dns/dns_zones.hpp"
 #include "doctor.hpp"
 #include "exports.hpp"
+#include "mesh_metrics.hpp"
 #include "os/clock.hpp"
 #include "table.hpp"
 #include "topology.hpp"
+#include "topology_changes.hpp"
+#include "topology_page.hpp"
 #include "trace.hpp"
 
 namespace vento {
@@ -67,7 +72,8 @@ Json resolve_locator(const Invocation& invocation, const Ipv6Address& address) {
 
 void print_text(const std::string& text) {
   fmt::print("{}", text);
-  check_system_call(std::fflush(stdout), "cannot write to standard output");
+  check_system_call(std::fflush(stdout) != 0 || std::ferror(stdout) != 0 ? -1 : 0,
+                    "cannot write to standard output");
 }
 
 template <typename Formatter>
@@ -162,11 +168,26 @@ bool run_netjson(const Invocation& invocation) {
 }
 
 bool run_topology(const Invocation& invocation) {
-  const Json graph = collect_topology(invocation.socket_path);
-  if (invocation.html_path.empty()) {
-    print_text(graph.dump(2) + "\n");
+  if (invocation.prints_metrics && invocation.prints_json)
+    throw std::invalid_argument("--metrics excludes --json");
+  // A bad file must not cost a collection.
+  Json baseline =
+      invocation.baseline_path.empty() ? Json() : load_topology("--compare", invocation.baseline_path);
+  Json graph = invocation.input_path.empty() ? collect_topology(invocation.socket_path)
+                                             : load_topology("--input", invocation.input_path);
+  if (!baseline.is_null()) merge_baseline(graph, std::exchange(baseline, nullptr));
+  if (!invocation.html_path.empty()) {
+    write_topology_page(std::move(graph), invocation.html_path);
+  } else if (invocation.prints_metrics) {
+    print_mesh_metrics(graph);
+    print_text("");
+  } else if (graph.contains("changes")) {
+    print_table(invocation, describe_changes(graph), "Nothing has gone or degraded.");
+    return graph.at("changes").empty();
   } else {
-    write_topology_page(graph, invocation.html_path);
+    // The text of a large mesh has megabytes.
+    std::cout << std::setw(2) << graph;
+    print_text("\n");
   }
   return true;
 }
@@ -232,7 +253,8 @@ constexpr auto kCommands = std::to_array<Command>({
     {"doctor", "Check forwarding, firewall, MTU, links and keys", run_doctor},
     {"metrics", "Print metrics in the Prometheus text format", run_metrics},
     {"netjson", "Print the node and its neighbors as a NetJSON NetworkGraph", run_netjson},
-    {"topology", "Collect the whole mesh, and print it as a NetJSON NetworkGraph", run_topology},
+    {"topology", "Collect the whole mesh as a NetJSON NetworkGraph, a page or metrics, or compare it",
+     run_topology},
 });
 
 }  // namespace

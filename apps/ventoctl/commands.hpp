@@ -12,8 +12,11 @@ struct Invocation {
   bool cancels_drain = false;
   /// The argument of "resolve" and "trace".
   std::string address;
-  /// The --html option of "topology".
+  /// The options of "topology".
   std::string html_path;
+  std::string input_path;
+  std::string baseline_path;
+  bool prints_metrics = false;
 };
 
 struct Command {

@@ -106,21 +106,27 @@ Json build_metrics(const Json& status, const Json& neighbors) {
   return metrics.take_families();
 }
 
+std::string format_metric_header(const std::string& name, std::string_view type, std::string_view help) {
+  return fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, help, type);
+}
+
+std::string format_metric_sample(const std::string& name, const Json& labels, const Json& value) {
+  std::vector<std::string> pairs;
+  for (const auto& [key, label] : labels.items()) {
+    if (label.is_string())
+      pairs.push_back(fmt::format("{}=\"{}\"", key, escape_label_value(label.get<std::string>())));
+  }
+  const std::string selector = pairs.empty() ? "" : fmt::format("{{{}}}", fmt::join(pairs, ","));
+  return fmt::format("{}{} {}\n", name, selector, format_value(value));
+}
+
 std::string format_metrics(const Json& metrics) {
   std::string text;
   for (const Json& family : metrics) {
     const std::string name = format_value(family.at("name"));
-    text += fmt::format("# HELP {0} {1}\n# TYPE {0} {2}\n", name, format_value(family.at("help")),
-                        format_value(family.at("type")));
-    for (const Json& sample : family.at("samples")) {
-      std::vector<std::string> labels;
-      for (const auto& [key, value] : sample.at("labels").items()) {
-        if (value.is_string())
-          labels.push_back(fmt::format("{}=\"{}\"", key, escape_label_value(value.get<std::string>())));
-      }
-      const std::string selector = labels.empty() ? "" : fmt::format("{{{}}}", fmt::join(labels, ","));
-      text += fmt::format("{}{} {}\n", name, selector, format_value(sample.at("value")));
-    }
+    text += format_metric_header(name, format_value(family.at("type")), format_value(family.at("help")));
+    for (const Json& sample : family.at("samples"))
+      text += format_metric_sample(name, sample.at("labels"), sample.at("value"));
   }
   return text;
 }

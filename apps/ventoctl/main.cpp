@@ -29,9 +29,18 @@ int run_program(int argument_count, char** arguments) {
       ->add_option("ADDRESS", invocation.address, "IPv6 destination or name")
       ->required();
   parser.get_subcommand("drain")->add_flag("--cancel", invocation.cancels_drain, "Accept clients again");
-  parser.get_subcommand("topology")
-      ->add_option("--html", invocation.html_path, "Write a page to FILE instead")
-      ->type_name("FILE");
+  CLI::App& topology = *parser.get_subcommand("topology");
+  const auto add_file_option = [&](const char* name, std::string& path, const char* help) {
+    return topology.add_option(name, path, help)->type_name("FILE")->check([](const std::string& value) {
+      return std::string(value.empty() ? "expected a file name, got ''" : "");
+    });
+  };
+  add_file_option("--input", invocation.input_path, "Read a saved collection instead of asking the daemon");
+  add_file_option("--compare", invocation.baseline_path,
+                  "Show what has gone or degraded since this saved collection");
+  add_file_option("--html", invocation.html_path, "Write a page to FILE")
+      ->excludes(
+          topology.add_flag("--metrics", invocation.prints_metrics, "Print the Prometheus text format"));
   try {
     parser.parse(argument_count, arguments);
   } catch (const CLI::ParseError& error) {

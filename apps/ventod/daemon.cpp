@@ -253,6 +253,7 @@ void Daemon::poll_components() {
   no_route_notifier_.poll(read_clock(), tunnel_driver_.get_table().get_tunnel_index(),
                           gateway_driver_.get_session_driver().list_gateway_routes());
   gateway_driver_.poll(read_clock());
+  host_monitor_.poll(read_clock());
   apply_output(node_.poll(read_clock()));
   poll_kernel();
   store_name_conflict();

@@ -5,6 +5,7 @@
 #include "config/command_line.hpp"
 #include "control/control_server.hpp"
 #include "dns/dns_server.hpp"
+#include "host_monitor.hpp"
 #include "mtu_prober.hpp"
 #include "name_conflict_table.hpp"
 #include "os/service_notifier.hpp"
@@ -76,6 +77,7 @@ class Daemon {
   NameConflictTable name_conflict_table_{node_.get_name_service(), config_.state_directory};
   GatewayDriver gateway_driver_{
       node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};
+  HostMonitor host_monitor_{node_.get_host_report(), config_, gateway_driver_};
   ServiceNotifier service_notifier_;
   /// The sum of the link changes and reconciliations at the last poll_lan_name.
   std::uint64_t link_version_ = 0;

@@ -28,6 +28,9 @@ class GatewayDriver {
   [[nodiscard]] bool is_default_gateway() const {
     return contains(config_.announced_prefixes, kDefaultPrefix) || config_.is_ipv4_gateway();
   }
+  [[nodiscard]] bool announces_default_route() const {
+    return announcements_.offers_ipv4 || contains(announcements_.prefixes, kDefaultPrefix);
+  }
   /// Call before TunnelDriver::poll, which makes the LAN reachable.
   void poll_firewall(Instant now);
   /// Call after TunnelDriver::poll and before Node::poll.

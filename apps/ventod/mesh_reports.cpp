@@ -25,7 +25,9 @@ Json describe_link(const LinkReport& link) {
   return {{"node_id", format_id(link.neighbor_id)},
           {"incarnation", format_id(link.neighbor)},
           {"cost", link.cost},
-          {"loss_percent", link.loss_percent}};
+          {"loss_percent", link.loss_percent},
+          {"rate_kbit", link.rate_kbit},
+          {"traffic_kbit", link.traffic_kbit}};
 }
 
 Json describe_trace(const std::map<std::uint8_t, TraceReply>& replies) {
@@ -41,14 +43,27 @@ Json describe_trace(const std::map<std::uint8_t, TraceReply>& replies) {
   return {{"state", is_complete ? "complete" : "pending"}, {"links", links}};
 }
 
+Json describe_host(const HostReport& host) {
+  Json description{
+      {"version", host.version},
+      {"cpu_percent", host.cpu_percent},
+      {"gateway", host.gateway_id == 0 ? Json() : Json(format_address(get_stable_address(host.gateway_id)))},
+      {"is_gateway", host.is_gateway}};
+  if (host.location)
+    description["location"] = Json::array({host.location->latitude, host.location->longitude});
+  return description;
+}
+
 Json describe_node(const NodeReport& report) {
   Json links = Json::array();
   for (const LinkReport& link : report.links) links.push_back(describe_link(link));
+  const StableId stable_id = report.stable_id != 0 ? report.stable_id : report.node_id >> 8;
   return {{"node_id", format_id(report.node_id)},
+          {"stable_address", format_address(get_stable_address(stable_id))},
           {"incarnation", format_id(report.incarnation)},
           {"name", report.host_name.empty() ? Json() : Json(report.host_name)},
-          {"unique_name", format_unique_name(report.host_name,
-                                             report.stable_id != 0 ? report.stable_id : report.node_id >> 8)},
+          {"unique_name", format_unique_name(report.host_name, stable_id)},
+          {"host", report.host ? describe_host(*report.host) : Json()},
           {"locators", report.locator ? Json::array({format_address(*report.locator)}) : Json::array()},
           {"group_ids", format_ids(report.group_ids)},
           {"links", std::move(links)}};

@@ -98,7 +98,8 @@ Json describe_item(const RouteStatus& status, const ReportSources& sources) {
           {"type", route.interface_index == 0 ? "unreachable" : "unicast"},
           {"interface", get_interface_name(route.interface_index, sources)},
           {"gateway", route.interface_index == 0 ? Json() : Json(format_address(route.gateway))},
-          {"cost", status.cost}};
+          {"cost", status.cost},
+          {"origin", status.origin == 0 ? Json() : Json(format_address(get_stable_address(status.origin)))}};
 }
 
 /// The kernel sends no notification when this setting changes. An interface without IPv6 lacks it.

@@ -2,7 +2,7 @@
 file(GLOB page_files page/*)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_files})
 
-foreach(script_name timeline layout mesh_view plot panels main)
+foreach(script_name timeline layout mesh_view plot panels fleet main)
   file(READ page/${script_name}.js script)
   string(APPEND page_script "${script}")
 endforeach()

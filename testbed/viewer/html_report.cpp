@@ -99,7 +99,12 @@ PageJson HtmlReport::build_page_data(const PageJson& report) const {
 }
 
 std::string HtmlReport::format_page(const PageJson& report) const {
-  std::string data = build_page_data(report).dump(-1, ' ', true, PageJson::error_handler_t::replace);
+  const auto serialize_value = [](const PageJson& value) {
+    return value.dump(-1, ' ', true, PageJson::error_handler_t::replace);
+  };
+  std::string data = serialize_value(build_page_data(report));
+  // A copy of the graph would double the memory that a router needs.
+  if (graph_ != nullptr) data.insert(data.size() - 1, R"(,"graph":)" + serialize_value(*graph_));
   // JSON has '<' only inside strings. Without it, no string can close the script element that holds the data.
   boost::replace_all(data, "<", "\\u003c");
   return boost::replace_first_copy(std::string(kPageTemplate), "{{run_data}}", data);

@@ -17,8 +17,12 @@ class HtmlReport {
   /// Takes the same entries as Checker::add_entry. A time in the past counts as the current time.
   void add_entry(const RecordEntry& entry);
 
-  /// Replaces the IDs of the scenario on the page. `labels` has a distinct entry for each node.
-  void set_node_labels(std::vector<std::string> labels) { node_labels_ = std::move(labels); }
+  /// For a snapshot. `labels` replaces the IDs of the scenario, and `graph` is the NetJSON of the same nodes,
+  /// which must outlive this object.
+  void set_graph(std::vector<std::string> labels, const nlohmann::ordered_json& graph) {
+    node_labels_ = std::move(labels);
+    graph_ = &graph;
+  }
 
   /// `report` is the result of Checker::finish_run, or null for a snapshot, which has no timeline and no
   /// verdicts.
@@ -33,6 +37,7 @@ class HtmlReport {
 
   const Scenario& scenario_;
   std::vector<std::string> node_labels_;
+  const nlohmann::ordered_json* graph_ = nullptr;
   MeshHistory history_;
   Duration current_time_{};
   std::optional<Duration> time_zero_;

@@ -123,7 +123,15 @@ def test_own_and_transit_packets_take_no_tracking_entry(network, role):
     for address in (site.get_locator(), get_stable_address(site), SERVER):
         wait_until(lambda: send_datagram(client, address))
     wait_until(lambda: router.run_ventoctl("resolve", get_stable_address(client)).returncode == 0)
-    assert [line for line in list_tracked_connections(router) if "udp" in line or "fe80" in line] == []
+    wait_until(lambda: client.send_ping(get_stable_address(router)))
+    echo_flow = (
+        " dst=".join(ip_address(get_stable_address(host)).exploded for host in (client, router)) + " type=128"
+    )
+    assert [
+        line
+        for line in list_tracked_connections(router)
+        if "udp" in line or "fe80" in line or echo_flow in line
+    ] == []
 
 
 def flush_tracked_connections(host):

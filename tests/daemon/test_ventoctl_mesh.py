@@ -7,6 +7,8 @@ import subprocess
 import time
 
 from daemon_network import start_mesh, wait_for_tunnels, wait_until, wait_until_settled
+from edge_network import add_lan, get_stable_address
+from edge_traffic import Uplink, start_announcing
 
 
 def start_numbered_hosts(hosts):
@@ -68,6 +70,51 @@ def test_topology_has_every_node_and_link(network):
     hosts[6].daemon.send_signal(signal.SIGSTOP)
     nodes = hosts[0].get_report("topology")["nodes"]
     assert [node["id"] for node in nodes if not node["properties"]["has_replied"]] == [statuses[6]["node_id"]]
+
+
+def test_topology_shows_each_router_and_what_has_degraded(network, chain, tmp_path):
+    gateway, relay, home = chain
+    Uplink(gateway, 1)
+    start_announcing(gateway, 'announce = ["default", "2001:db8:9::/48"]')
+    settings = 'location = "-33.8688, 151.209301"\ninterface-rate = "mesh-2=%d"'
+    assert relay.reload_daemon(settings % 264_000) is None
+    gateway_id, relay_id, home_id = (host.get_report("status")["node_id"] for host in chain)
+    wait_until(lambda: home.send_ping("2001:db8:9::1"))
+    origins = {route["prefix"]: route["origin"] for route in home.get_report("routes") if route["origin"]}
+    assert origins == dict.fromkeys(["::/0", "2001:db8:9::/48"], get_stable_address(gateway))
+    assert home.reload_daemon(add_lan(network, home)[1]) is None
+    home.start_process(["ping", "-q", "-i", "0.02", "-s", "1200", relay.get_locator()])
+
+    def collect_busy_graph():
+        graph = gateway.get_report("topology")
+        links = {(link["source"], link["target"]): link["properties"] for link in graph["links"]}
+        is_busy = links[relay_id, home_id]["traffic_kbit"] > 100 > links[relay_id, gateway_id]["traffic_kbit"]
+        return is_busy and links[relay_id, home_id]["rate_kbit"] == 264_000 and graph
+
+    wait_until(lambda: home.get_report("status")["ipv4_gateway"])
+    graph = wait_until(collect_busy_graph)
+    nodes = {node["id"]: node["properties"] for node in graph["nodes"]}
+    assert [(nodes[key]["is_gateway"], nodes[key]["gateway"], nodes[key]["location"]) for key in nodes] == [
+        (True, None, None),
+        (False, None, {"latitude": -33.8688, "longitude": 151.2093}),
+        (False, gateway_id, None),
+    ]
+    assert {node["version"] for node in nodes.values()} == {home.get_report("status")["version"]}
+    assert all(0 <= node["cpu_percent"] <= 100 for node in nodes.values())
+
+    # The load of the test host must not show as a change.
+    for node in nodes.values():
+        node["cpu_percent"] = None
+    (tmp_path / "mesh.json").write_text(json.dumps(graph))
+
+    def list_changes():
+        rows = gateway.get_report("topology", "--compare", tmp_path / "mesh.json")
+        return [(row["change"], row["router_id"], row["before"], row["now"]) for row in rows]
+
+    assert relay.reload_daemon(settings % 8000) is None
+    wait_until(lambda: ("rate_kbit", relay_id, 264_000, 8000) in list_changes())
+    home.run_command("ip link set mesh-1 down")
+    wait_until(lambda: ("router_gone", home_id, None, None) in list_changes())
 
 
 def test_trace_does_not_take_a_rejection_on_the_path_for_the_destination(chain):

@@ -10,7 +10,7 @@ from vento_lab import get_program_path
 
 PACKAGING_DIRECTORY = Path(__file__).parents[2] / "packaging"
 # The sample is a conffile, whose change would stop unattended upgrades. Only the manuals have these keys.
-LATER_SETTINGS = 'deny-clients = ["fc57:875f:a414:a0ed::1"]\nmax-clients = 500\n'
+LATER_SETTINGS = 'deny-clients = ["fc57:875f:a414:a0ed::1"]\nmax-clients = 500\nlocation = "45.4642,9.19"\n'
 
 
 def list_help_entries(program):

@@ -5,9 +5,11 @@ import os
 import shutil
 import subprocess
 from contextlib import closing
+from copy import deepcopy
 
 import pytest
 from daemon_network import Network, wait_until, wait_until_settled
+from saved_topology import compare_graphs, create_graph, list_links, remove_router
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.actions.wheel_input import ScrollOrigin
@@ -282,3 +284,53 @@ def test_topology_of_real_daemons(page):
         page.find_element("#node-search").clear()
         page.find_element("#node-search").send_keys(label)
         assert locator in page.get_text("#node-details")
+
+
+def test_fleet_of_6000_routers_shows_changes_states_and_locations(page):
+    before = create_graph(
+        6000,
+        [(link["source"], link["target"]) for link in json.loads(generate_merge("4000,2000"))["links"]]
+        + [(17, 5017)],
+    )
+    for index, node in enumerate(before["nodes"][::3]):
+        node["properties"]["location"] = {
+            "latitude": 45 + index % 50 / 1000,
+            "longitude": 9 + index // 50 / 1000,
+        }
+    now = deepcopy(before)
+    now["nodes"][4242]["properties"] |= {"cpu_percent": 97, "version": "</script>"}
+    list_links(now, 17, 5017)[0]["properties"]["rate_kbit"] = 8000
+    remove_router(now, 5999)
+    assert compare_graphs(page.directory, before, now, "--html", page.path).returncode == 0
+    page.browser.get(page.path.as_uri())
+    assert page.get_text("#mesh-summary").startswith("1 network, 5,999 running")
+    assert page.get_text("#changes").split("\n") == [
+        *("r4242", "CPU load 20% to 97%"),
+        *("r5999", "gone"),
+        *("r17\u2013r5017", "264 Mbit/s to 8 Mbit/s"),
+    ]
+
+    images = {page.capture_mesh()}
+    for metric, legend in (
+        ("cpu", "below 50%\n5,998\n90% or more\n1"),
+        ("version", "0.4.0\n5,998\n</script>\n1"),
+        ("gateway", "r0\n5,999"),
+    ):
+        Select(page.find_element("#metric")).select_by_value(metric)
+        assert page.get_text("#groups") == legend
+        images.add(page.capture_mesh())
+    Select(page.find_element("#layout")).select_by_value("location")
+    images.add(page.capture_mesh())
+    assert len(images) == 5
+
+    page.find_element("#changes li:last-child button").click()
+    assert "r5017\n1 Mbit/s of 8 Mbit/s, 0% loss" in page.get_text("#node-links")
+    page.find_element("#node-search").clear()
+    # The selected router is in the center of the view.
+    page.find_element("#mesh").click()
+    assert page.find_element("#node-search").get_attribute("value") == "r17"
+
+    page.find_element("#node-search").clear()
+    page.find_element("#node-search").send_keys("R4242-")
+    page.find_element("#matches button").click()
+    assert "CPU load\n97%\nGateway\nr0" in page.get_text("#node-details")

@@ -142,6 +142,12 @@ GatewayView find_default_gateways(const RouteScope& scope, bool is_ipv4) {
   return view;
 }
 
+GatewayId find_prefix_origin(const RouteScope& scope, const Ipv6Prefix& prefix) {
+  const Route* route =
+      kLocatorSpace.contains(prefix) ? nullptr : scope.find_route(make_gateway_route(prefix, 0).destination);
+  return route == nullptr ? 0 : route->value & ~kNeedsLocatorBit;
+}
+
 bool is_gateway_route_accepted(const Route& route, const GatewayPolicy& policy) {
   if (is_offer(route) || is_details_route(route)) return true;
   const std::optional<Ipv6Prefix> prefix = parse_gateway_route(route);

@@ -246,6 +246,7 @@ NameService& Node::get_name_service() { return *components_->names; }
 PathTracer& Node::get_path_tracer() { return *components_->path_tracer; }
 
 TopologyCollector& Node::get_topology_collector() { return *components_->topology_collector; }
+HostReport& Node::get_host_report() { return components_->node_reporter->get_host_report(); }
 
 Output Node::poll(Instant now) {
   Context& context = components_->context;
@@ -334,7 +335,8 @@ NodeStatus Node::get_status() const {
 std::vector<RouteStatus> Node::get_routes() const {
   std::vector<RouteStatus> routes;
   for (const KernelTable::Entry& entry : components_->kernel_table.compute_routes())
-    routes.push_back({entry.route, entry.cost});
+    routes.push_back({entry.route, entry.cost,
+                      find_prefix_origin(components_->groups.get_global_routes(), entry.route.prefix)});
   return routes;
 }
 

@@ -17,6 +17,7 @@
 namespace vento {
 
 class Directory;
+struct HostReport;
 class NameService;
 class PathTracer;
 class TopologyCollector;
@@ -69,6 +70,8 @@ class Node {
   NameService& get_name_service();
   PathTracer& get_path_tracer();
   TopologyCollector& get_topology_collector();
+  /// The host keeps it current.
+  HostReport& get_host_report();
 
   Output poll(Instant now);
   /// A cheaper poll, for a host whose only inputs since the last one were those of the link layer. Returns

@@ -42,6 +42,8 @@ struct CommitteeStatus {
 struct RouteStatus {
   KernelRoute route;
   std::uint32_t cost = 0;
+  /// The stable ID of the gateway that announces the prefix, or 0.
+  std::uint64_t origin = 0;
 };
 
 struct NodeStatus {

@@ -27,7 +27,10 @@ GroupId NodeReporter::find_neighbor_group(NeighborId neighbor) const {
 }
 
 NodeReport NodeReporter::build_report() const {
-  NodeReport report{.incarnation = context_.self, .node_id = node_id_, .host_name = names_.get_host_name()};
+  NodeReport report{.incarnation = context_.self,
+                    .node_id = node_id_,
+                    .host_name = names_.get_host_name(),
+                    .host = host_report_};
   if (signer_.get_id() != node_id_ >> 8) report.stable_id = signer_.get_id();
   if (!groups_.get_own_addresses().empty()) {
     const GroupAddress& address = groups_.get_own_addresses().front();

@@ -2,6 +2,7 @@
 // collector.
 #pragma once
 
+#include "topology/host_report.hpp"
 #include "topology/link_report.hpp"
 
 namespace vento {
@@ -38,13 +39,16 @@ struct NodeReport {
   std::vector<LinkReport> links;
   /// 0 unless the key has changed since the start, so that `node_id` does not begin with the stable ID.
   StableId stable_id = 0;
+  /// Release 0.3.0 sends none, and no rate or traffic of its links.
+  std::optional<HostReport> host;
 
   [[nodiscard]] GroupId get_group() const { return group_ids.empty() ? 0 : group_ids.front(); }
   [[nodiscard]] bool is_valid() const {
     return (host_name.empty() || is_host_name(host_name)) && group_ids.size() <= kTopLevel &&
            links.size() <= kMaxReportedLinks;
   }
-  VENTO_FIELDS(token, forwarded_count, incarnation, node_id, host_name, locator, group_ids, links, stable_id)
+  VENTO_FIELDS(token, forwarded_count, incarnation, node_id, host_name, locator, group_ids, links, stable_id,
+               host)
 };
 
 class NodeReporter {
@@ -53,6 +57,7 @@ class NodeReporter {
                const NameService& names, const RecordSigner& signer, NodeId node_id);
 
   [[nodiscard]] NodeReport build_report() const;
+  [[nodiscard]] HostReport& get_host_report() { return host_report_; }
 
  private:
   void handle_request(const ReportRequest& request);
@@ -65,6 +70,7 @@ class NodeReporter {
   const NameService& names_;
   const RecordSigner& signer_;
   NodeId node_id_;
+  HostReport host_report_;
   RateLimiter request_limiter_{250ms, 16};
 };
 

@@ -5,6 +5,7 @@
 
 #include "address/announcement.hpp"
 #include "link/link_types.hpp"
+#include "topology/location.hpp"
 
 namespace vento {
 
@@ -55,6 +56,7 @@ struct Config {
   std::vector<Ipv6Prefix> exposed_prefixes;
   /// Empty for the system's host name.
   std::string host_name;
+  std::optional<Location> location;
   LogFormat log_format = LogFormat::kText;
 
   [[nodiscard]] bool is_ipv4_gateway() const;

@@ -32,6 +32,39 @@ std::uint32_t parse_integer(const std::string& text, std::uint32_t minimum, std:
   return value;
 }
 
+/// Returns a decimal number of degrees in the units of a Location, counted from `-limit`.
+std::optional<std::uint32_t> parse_degrees(std::string_view text, std::uint32_t limit) {
+  text.remove_prefix(std::min(text.find_first_not_of(' '), text.size()));
+  const bool is_negative = text.starts_with('-');
+  const char* const end = text.data() + text.size();
+  std::uint32_t degrees = 0;
+  auto [cursor, error] = std::from_chars(text.data() + (is_negative ? 1 : 0), end, degrees);
+  if (error != std::errc() || degrees > limit) return std::nullopt;
+  std::uint32_t unit = Location::kUnitsPerDegree;
+  std::uint32_t value = degrees * unit;
+  if (cursor != end && *cursor == '.') {
+    for (++cursor; cursor != end && *cursor >= '0' && *cursor <= '9'; ++cursor)
+      value += (*cursor - '0') * (unit /= 10);
+  }
+  const std::uint32_t origin = limit * Location::kUnitsPerDegree;
+  if (cursor != end || value > origin) return std::nullopt;
+  return is_negative ? origin - value : origin + value;
+}
+
+Location parse_location(std::string_view text) {
+  const std::size_t comma = text.find(',');
+  const auto latitude = parse_degrees(text.substr(0, comma), 90);
+  const auto longitude =
+      comma == std::string::npos ? std::nullopt : parse_degrees(text.substr(comma + 1), 180);
+  if (!latitude || !longitude) {
+    throw ConfigError(
+        fmt::format("expected a latitude from -90 to 90 and a longitude from -180 to 180, such as "
+                    "'45.4642,9.19', got '{}'",
+                    text));
+  }
+  return {*latitude, *longitude};
+}
+
 /// Returns true for `second`.
 bool parse_choice(const std::string& text, std::string_view first, std::string_view second) {
   if (text != first && text != second)
@@ -226,6 +259,8 @@ constexpr auto kOptions = std::to_array<Option>({
                          kMaxHostNameSize, values[0]));
        }
      }},
+    {"location", Kind::kScalar, "LAT,LON", "Position in degrees, which every member of the mesh can read",
+     [](Config& config, const OptionValues& values) { config.location = parse_location(values[0]); }},
     {"no-stable-address", Kind::kSwitch, "", "Route locators only, and create no tunnel devices",
      [](Config& config, const OptionValues& values) {
        config.has_stable_address = parse_choice(values[0], "true", "false");

@@ -27,6 +27,15 @@ void write_setting(const std::string& path, int value) {
   check_system_call(write(file.get(), text.data(), text.size()), path);
 }
 
+/// Parses the numbers from `offset` on, which spaces separate. A missing one stays unchanged.
+void parse_columns(const std::string& text, std::size_t offset, std::span<std::uint64_t> columns) {
+  const char* cursor = &text[std::min(offset, text.size())];
+  for (std::uint64_t& column : columns) {
+    while (*cursor == ' ') ++cursor;
+    cursor = std::from_chars(cursor, text.data() + text.size(), column).ptr;
+  }
+}
+
 }  // namespace
 
 int read_ipv6_setting(const std::string& interface_name, const std::string& setting) {
@@ -52,15 +61,20 @@ std::map<std::string, InterfaceCounters> read_interface_counters() {
   for (auto colon = table.find(':'); colon != std::string::npos; colon = table.find(':', colon + 1)) {
     const std::size_t name_start = table.find_last_of(" \n", colon) + 1;
     std::array<std::uint64_t, kFirstTransmitColumn + 2> columns{};
-    const char* cursor = &table[colon + 1];
-    for (std::uint64_t& counter : columns) {
-      while (*cursor == ' ') ++cursor;
-      cursor = std::from_chars(cursor, table.data() + table.size(), counter).ptr;
-    }
+    parse_columns(table, colon + 1, columns);
     counters[table.substr(name_start, colon - name_start)] = {
         columns[0], columns[1], columns[kFirstTransmitColumn], columns[kFirstTransmitColumn + 1]};
   }
   return counters;
+}
+
+ProcessorTimes read_processor_times() {
+  constexpr std::size_t kMaxFirstLineSize = 256;
+  const std::string text = read_file_prefix("/proc/stat", kMaxFirstLineSize);
+  std::array<std::uint64_t, 7> columns{};
+  parse_columns(text, text.find(' '), columns);
+  const auto [user, nice, system, idle, io_wait, interrupts, soft_interrupts] = columns;
+  return {user + nice + system + interrupts + soft_interrupts, idle + io_wait};
 }
 
 std::multiset<std::string> list_udp_servers(std::uint16_t port) {

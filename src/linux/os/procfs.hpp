@@ -1,4 +1,4 @@
-// IP settings and interface counters in /proc. Every function throws std::system_error.
+// IP settings and counters in /proc. Every function throws std::system_error.
 #pragma once
 
 #include <cstdint>
@@ -24,6 +24,13 @@ struct InterfaceCounters {
 
 /// Returns the counters by interface name. Unlike a netlink dump, it takes no host-wide lock.
 std::map<std::string, InterfaceCounters> read_interface_counters();
+/// In clock ticks since the boot, summed over all processors.
+struct ProcessorTimes {
+  std::uint64_t busy = 0;
+  std::uint64_t idle = 0;
+};
+
+ProcessorTimes read_processor_times();
 /// Returns the local addresses, in the kernel's notation, of the IPv6 UDP servers on `port`.
 std::multiset<std::string> list_udp_servers(std::uint16_t port);
 

@@ -39,6 +39,16 @@ RuleWriter match_neighbor(RuleWriter rule, std::uint32_t operation) {
 
 void accept_untracked(RuleWriter rule) { rule.skip_tracking().accept_packet(); }
 
+/// Matches an echo message whose address `remote` is in the stable prefix of another node.
+RuleWriter match_stable_echo(RuleWriter rule, std::uint8_t type, AddressField remote,
+                             const IngressPolicy& policy) {
+  return rule.match_metadata(NFT_META_L4PROTO, std::uint8_t{IPPROTO_ICMPV6})
+      .load_payload(NFT_PAYLOAD_TRANSPORT_HEADER, 0, 1)
+      .compare_value(NFT_CMP_EQ, type)
+      .match_prefix(remote, kStableSpace)
+      .match_prefix(remote, policy.stable_prefix, NFT_CMP_NEQ);
+}
+
 /// For link packets, and for the echo messages and errors by which neighbors probe each other.
 void queue_link_exemptions(NftablesTable& table, const char* chain) {
   for (const Ipv6Prefix& space : {kLinkLocalSpace, kMulticastSpace})
@@ -140,6 +150,9 @@ void queue_prerouting_chain(NftablesTable& table, const IngressPolicy& policy, b
   accept_untracked(table.queue_rule(kOwnPrefixChain)
                        .match_udp_ports(kSessionPort, kSessionPort)
                        .match_prefix(kDestination, get_router_address(policy.stable_prefix)));
+  // By these, the clients of a gateway probe its kernel.
+  accept_untracked(match_stable_echo(table.queue_rule(kOwnPrefixChain), ICMP6_ECHO_REQUEST, kSource, policy)
+                       .match_local_address(kDestination));
   add_rule().match_prefix(kDestination, policy.stable_prefix).set_verdict(NFT_JUMP, kOwnPrefixChain);
   table.queue_chain(kLookupChain);
   // The daemon's own ICMPv6 errors must be related to their connections.
@@ -225,6 +238,8 @@ void queue_output_chain(NftablesTable& table, const IngressPolicy& policy) {
     accept_untracked(match_tunnel_ports(add_rule().match_prefix(kDestination, prefix)));
   accept_untracked(
       add_rule().match_prefix(kDestination, kStableSpace).match_udp_ports(kSessionPort, kSessionPort));
+  accept_untracked(match_stable_echo(add_rule(), ICMP6_ECHO_REPLY, kDestination, policy)
+                       .match_prefix(kSource, policy.stable_prefix));
   queue_error_exemption(table, policy);
   // The daemon's test of other firewalls.
   add_rule().match_prefix(kDestination, kMulticastSpace).match_icmpv6_error().skip_tracking();

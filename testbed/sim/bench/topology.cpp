@@ -1,6 +1,7 @@
 // Usage: topology_bench SCENARIO SEED START_S [THREAD_COUNT]
-// Simulates SCENARIO with host names. START_S after time 0, its last node collects the topology, and
-// afterwards resolves the name of the first. A START_S beyond the duration gives the figures without either.
+// Simulates SCENARIO with host names and reports, and without a CPU limit in the cold start. START_S after
+// time 0, its last node collects the topology, and afterwards resolves the name of the first. A START_S
+// beyond the duration gives the figures without either.
 #include <fmt/core.h>
 
 #include "names/name_service.hpp"
@@ -24,8 +25,10 @@ class Operator {
   void set_host_names() {
     for (NodeIndex index = 0; index < mesh_.get_hosts().size(); ++index) {
       if (!mesh_.get_host(index).is_running()) continue;
-      mesh_.get_host(index).run_command(
-          [index](Node& node) { node.get_name_service().set_host_name(fmt::format("router-{}", index)); });
+      mesh_.get_host(index).run_command([index](Node& node) {
+        node.get_name_service().set_host_name(fmt::format("router-{}", index));
+        node.get_host_report() = {"0.4.0", 12, StableId{1} << 55, false, Location{13'546'420, 18'919'000}};
+      });
     }
   }
 
@@ -40,9 +43,13 @@ class Operator {
       node.get_topology_collector().start_collection(now);
     } else if (state_ == State::kCollecting) {
       const auto progress = node.get_topology_collector().read_progress(now);
-      if (!progress || !progress->is_complete) return false;
-      fmt::print("{} of {} nodes in {:.1f} s\n", progress->graph->get_reports().size(),
-                 mesh_.get_hosts().size(), elapsed_s);
+      if (!progress) return false;
+      if (progress->is_complete || ++poll_count_ % (1s / kPollInterval) == 0) {
+        fmt::print("{} of {} nodes {} {:.1f} s\n", progress->graph->get_reports().size(),
+                   mesh_.get_hosts().size(), progress->is_complete ? "in" : "after", elapsed_s);
+        std::fflush(stdout);
+      }
+      if (!progress->is_complete) return false;
     } else {
       const NameResolution resolution = node.get_name_service().resolve_name(now, "router-0");
       if (resolution.state == NameResolution::State::kPending) return false;
@@ -66,17 +73,20 @@ class Operator {
   Duration delay_;
   State state_ = State::kNaming;
   Duration step_start_{};
+  int poll_count_ = 0;
   Timer timer_{mesh_.get_scheduler(), [this] { poll(); }};
 };
 
 int run_benchmark(const std::vector<std::string>& arguments) {
   RunInput input = load_run_input(arguments.at(1));
+  input.settings.has_unlimited_cold_start = true;
   input.settings.seed = std::stoull(arguments.at(2));
   if (arguments.size() > 4) input.settings.thread_count = std::stoul(arguments[4]);
   Simulation simulation(std::move(input));
   Operator client(simulation, std::chrono::milliseconds(std::llround(1000 * std::stod(arguments.at(3)))));
   const Report report = simulation.run_scenario();
-  for (const char* key : {"passed", "reachable_s", "settled_s"})
+  for (const char* key : {"passed", "reachable_s", "settled_s", "renumbered_count",
+                          "undelivered_packet_count", "max_outage_s", "stable_max_outage_s"})
     fmt::print("{} {}\n", key, report.value(key, Report()).dump());
   return 0;
 }

@@ -170,3 +170,40 @@ function computeLayout(links, sortKeys) {
   }
   return points;
 }
+
+/**
+ * Returns `{x, y}` for each node, with north at the top. `locations` has `{latitude, longitude}` or nothing
+ * for each. The nodes without one surround the nearest node that has one, and so do those that share one.
+ */
+function computeMapLayout(links, locations) {
+  const queue = [...locations.keys()].filter(node => locations[node]);
+  const getMedian = values => Float64Array.from(values).sort()[values.length >> 1];
+  const [latitude, longitude] =
+      ['latitude', 'longitude'].map(name => getMedian(queue.map(node => locations[node][name])));
+  const anchors =
+      new Map(queue.map(node => [node, {
+                          x: (locations[node].longitude - longitude) * Math.cos(latitude * Math.PI / 180),
+                          y: latitude - locations[node].latitude
+                        }]));
+  const distances = [...anchors.values()].map(({x, y}) => Math.hypot(x, y)).filter(Boolean);
+  const scale = 3 * getPackedRadius(locations.length) / (getMedian(distances) ?? 1);
+
+  const neighbors = listNeighbors(locations.length, links);
+  for (const node of queue) {
+    for (const neighbor of neighbors[node]) {
+      if (anchors.has(neighbor)) continue;
+      anchors.set(neighbor, anchors.get(node));
+      queue.push(neighbor);
+    }
+  }
+  const nodeCounts = new Map();
+  const points = new Array(locations.length);
+  for (const node of new Set([...queue, ...locations.keys()])) {
+    const {x, y} = anchors.get(node) ?? {x: 0, y: 0};
+    const index = nodeCounts.get(`${x} ${y}`) ?? 0;
+    nodeCounts.set(`${x} ${y}`, index + 1);
+    const offset = getSpiralPoint(index);
+    points[node] = {x: x * scale + offset.x, y: y * scale + offset.y};
+  }
+  return points;
+}

@@ -17,6 +17,7 @@ class ReplayPage {
       this.showRun();
     } else {
       showSnapshotHeader(data);
+      this.fleetView = new FleetView(data, this.meshView, node => this.selectNode(node));
     }
     this.addControlListeners();
     this.applyFragment();
@@ -40,7 +41,7 @@ class ReplayPage {
     getElement('play').addEventListener(
         'click', () => this.playbackRequest ? this.stopPlayback() : this.startPlayback());
     getElement('fit').addEventListener('click', () => this.meshView.fitView());
-    getElement('level').addEventListener('change', () => this.drawPage());
+    for (const id of ['level', 'metric']) getElement(id).addEventListener('change', () => this.drawPage());
     getElement('node-search').addEventListener('input', () => this.drawPage());
     window.addEventListener('hashchange', () => this.applyFragment());
     new ResizeObserver(() => {
@@ -98,6 +99,7 @@ class ReplayPage {
     showNodeDetails(timeline.nodes[meshView.selectedNode], meshView.level);
     showEvents(data, timeline.time, meshView.selectedNode);
     for (const plot of this.plots) plot.drawPlot(timeline.time);
+    this.fleetView?.showPanels();
     meshView.drawMesh();
   }
 }

@@ -6,17 +6,24 @@ const FAILURE_COLOR = '#c0262d';
 const ACCENT_COLOR = '#1d5fbf';
 const MOVING_COLOR = '#ffd98a';
 const CLICK_TOLERANCE_PIXELS = 5;
+/** The scale, in pixels between two packed nodes, at which their labels no longer cover each other. */
+const LABEL_SCALE = 70;
+const LABEL_LIMIT = 300;
 
-/** Returns a map from group ID to color. Successive groups of a level get distant hues. */
+/** Successive indexes get distant hues. */
+function getDistinctColor(index) {
+  return `hsl(${(212 + index * 137.5) % 360} 68% ${[48, 56, 36][index % 3]}%)`;
+}
+
+/** Returns a map from group ID to color. */
 function assignGroupColors(timeline) {
   const colors = new Map();
   for (let level = 1; level <= NETWORK_LEVEL; ++level) {
     // The groups that exist at the end come first, and so differ most.
     const groups =
         [...timeline.listGroups(level), ...timeline.history.group_paths.map(path => path[level - 1])];
-    [...new Set(groups.map(group => group.id))].forEach((id, index) => {
-      colors.set(id, `hsl(${(212 + index * 137.5) % 360} 68% ${[48, 56, 36][index % 3]}%)`);
-    });
+    [...new Set(groups.map(group => group.id))].forEach(
+        (id, index) => colors.set(id, getDistinctColor(index)));
   }
   return colors;
 }
@@ -50,6 +57,11 @@ class MeshView {
     this.timeline = timeline;
     this.points = computeLayout(links, timeline.nodes.map(node => node.groups ? node.groups[0].prefix : ''));
     this.groupColors = assignGroupColors(timeline);
+    /** FleetView sets these. A color replaces that of the node's group. */
+    this.nodeColors = null;
+    this.labels = null;
+    this.degradedLinks = [];
+    this.degradedNodes = [];
     this.level = 1;
     this.selectedNode = -1;
     this.scale = 1;
@@ -82,6 +94,15 @@ class MeshView {
     this.scale *= factor;
     this.origin = {x: x + (this.origin.x - x) * factor, y: y + (this.origin.y - y) * factor};
     this.drawMesh();
+  }
+
+  focusNode(index) {
+    const {x, y} = this.points[index];
+    this.scale = Math.max(this.scale, LABEL_SCALE);
+    this.origin = {
+      x: this.canvas.clientWidth / 2 - x * this.scale,
+      y: this.canvas.clientHeight / 2 - y * this.scale
+    };
   }
 
   fitView() {
@@ -124,7 +145,10 @@ class MeshView {
       context.fill();
     });
     this.drawLinks(context, points);
-    this.timeline.nodes.forEach((node, index) => this.drawNode(context, node, points[index], radius));
+    this.timeline.nodes.forEach(
+        (node, index) => this.drawNode(context, node, points[index], radius, this.nodeColors?.[index]));
+    this.drawDegradations(context, points, radius);
+    this.drawLabels(context, points, radius);
     this.drawOutlines(context, points, radius + 1);
   }
 
@@ -141,7 +165,7 @@ class MeshView {
     context.restore();
   }
 
-  drawNode(context, node, {x, y}, radius) {
+  drawNode(context, node, {x, y}, radius, color) {
     if (node.process !== 'running') {
       context.strokeStyle = TEXT_COLOR;
       drawLine(context, {x: x - radius, y: y - radius}, {x: x + radius, y: y + radius});
@@ -150,12 +174,41 @@ class MeshView {
     }
     traceCircle(context, {x, y}, radius);
     if (node.groups) {
-      context.fillStyle = this.groupColors.get(node.groups[this.level - 1].id);
+      context.fillStyle = color ?? this.groupColors.get(node.groups[this.level - 1].id);
       context.fill();
     } else {
       context.strokeStyle = MUTED_COLOR;
       context.stroke();
     }
+  }
+
+  drawDegradations(context, points, radius) {
+    context.save();
+    context.strokeStyle = FAILURE_COLOR;
+    context.lineWidth = 2.5;
+    for (const index of this.degradedNodes) {
+      traceCircle(context, points[index], radius + 3);
+      context.stroke();
+    }
+    for (const {link, isGone} of this.degradedLinks) {
+      context.setLineDash(isGone ? [4, 4] : []);
+      drawLine(context, points[link.source], points[link.target]);
+    }
+    context.restore();
+  }
+
+  drawLabels(context, points, radius) {
+    if (!this.labels || this.scale < LABEL_SCALE) return;
+    const {clientWidth: width, clientHeight: height} = this.canvas;
+    const visibleIndexes = [...points.keys()].filter(index => {
+      const {x, y} = points[index];
+      return x >= 0 && x <= width && y >= 0 && y <= height;
+    });
+    if (visibleIndexes.length > LABEL_LIMIT) return;
+    context.fillStyle = TEXT_COLOR;
+    context.textAlign = 'center';
+    for (const index of visibleIndexes)
+      context.fillText(this.labels[index], points[index].x, points[index].y + radius + 14);
   }
 
   /** Outlines the nodes that have a connectivity identity, and the selected node. */
