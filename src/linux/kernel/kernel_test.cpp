@@ -168,6 +168,17 @@ TEST_F(KernelTest, WithdrawnLocatorHasNoPendingActivation) {
   EXPECT_FALSE(kernel->get_locator_table().is_activation_pending());
 }
 
+TEST_F(KernelTest, ARefusedRouteDropsItsPacketsInsteadOfTakingAnotherRoute) {
+  // The kernel refuses a gateway on the loopback interface.
+  const KernelRoute route{Prefix{1}.to_ipv6(), kLoopbackIndex, {0xfe, 0x80, 1}};
+  rtnetlink->queue_link_up(kLoopbackIndex);
+  rtnetlink->commit_changes();
+  restart_daemon();
+  ASSERT_TRUE(kernel->get_links().at(kLoopbackIndex).is_up);
+  kernel->get_route_table().replace_routes({route});
+  EXPECT_EQ(restart_daemon().routes, std::vector{KernelRoute{route.prefix}});
+}
+
 TEST_F(KernelTest, GroupRouteIsWrittenAfterItsChildrenAndRemovedBeforeThem) {
   const Ipv6Prefix group = Prefix{1}.to_ipv6();
   const Ipv6Prefix child = Prefix{1, {1}, 0}.to_ipv6();

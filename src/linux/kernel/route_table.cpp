@@ -105,8 +105,8 @@ std::vector<KernelRoute> KernelRouteTable::adopt_routes(const std::vector<RouteE
 // routes of its children, so it is written after them and removed before them.
 void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
   std::ranges::sort(routes, std::greater(), [](const KernelRoute& route) { return route.prefix.length; });
+  std::erase_if(routes, [](const KernelRoute& route) { return !is_permitted(route.prefix); });
   for (const KernelRoute& route : routes) {
-    if (!is_permitted(route.prefix)) continue;
     routes_[route.prefix] = route;
     for (const RouteEntry& entry : make_entries(route)) rtnetlink_.queue_change(Change::kReplace, entry);
   }
@@ -118,6 +118,15 @@ void KernelRouteTable::replace_routes(std::vector<KernelRoute> routes) {
     if (*source != Ipv6Address{} && !rtnetlink_.is_local_address(*source)) *source = {};
   }
   set_preferred_sources(sources);
+  // The daemon is about to release the permit of the previous route, which could then loop. Until the
+  // reconciliation succeeds, the packets of a refused route are dropped.
+  for (const KernelRoute& route : routes) {
+    if (!kLocatorSpace.contains(route.prefix)) continue;
+    for (const KernelRoute& attempt : {route, KernelRoute{route.prefix}}) {
+      rtnetlink_.queue_change(Change::kReplace, make_entries(attempt).front());
+      if (rtnetlink_.commit_changes()) break;
+    }
+  }
 }
 
 void KernelRouteTable::rewrite_routes(InterfaceIndex index) {
