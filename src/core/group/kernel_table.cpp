@@ -95,7 +95,7 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
       if (route == routes.end() || route->route.prefix != locator.route.prefix) route = routes.emplace(route);
       *route = locator;
     }
-    permits.select_routes(routes);
+    permits.select_routes(routes, aggregator_.get_bypassed_prefixes());
     for (auto& [id, group] : groups_.get_memberships()) group.routes.set_yielding(is_yielding(group));
   }
   const auto& summaries = groups_.get_summaries();

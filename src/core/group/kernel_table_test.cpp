@@ -91,6 +91,8 @@ TEST(KernelTable, AFallbackRouteToAnOwnGroupEndsNoInheritedRouteInsideIt) {
   node.groups.poll();
   scope.set_origins(DestinationKind::kChild, {});
   scope.apply_update(node.neighbor, {.routes = {{{DestinationKind::kChild, 3}, kFallbackCost, 2}}});
+  node.context.now += kRouteHoldTime;
+  scope.poll();
   KernelTable table(node.context, node.daemon, node.links, node.groups, {{group.get_child(1).to_ipv6(), 7}});
   std::vector<KernelRoute> replaced_routes;
   std::vector<Ipv6Prefix> removed_routes;

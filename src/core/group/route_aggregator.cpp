@@ -160,7 +160,8 @@ std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const Forwar
     const bool is_originated = entry.expiry == kNever &&
                                (entry.route.interface_index == 0 || (has_override && is_overridden(prefix)));
     routes.push_back({is_originated ? get_default_route(prefix) : entry.route, false, entry.scope,
-                      is_originated || entry.expiry != kNever});
+                      is_originated || entry.expiry != kNever,
+                      entry.expiry != kNever && !entry.is_inherited && kLocatorSpace.contains(prefix)});
     if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back(&entry);
   }
   return routes;

@@ -47,6 +47,7 @@ class RouteAggregator {
   [[nodiscard]] bool is_bypassed(const Ipv6Prefix& prefix) const {
     return std::ranges::binary_search(bypassed_prefixes_, prefix);
   }
+  [[nodiscard]] const std::vector<Ipv6Prefix>& get_bypassed_prefixes() const { return bypassed_prefixes_; }
   /// Returns whether `entry` leads out of this node's part of a split group, to the owner of the prefix.
   [[nodiscard]] bool leads_to_other_part(const ForwardingEntry& entry) const;
 

@@ -54,10 +54,6 @@ Rank PermitTable::Entry::get_rank(const Peer& peer) const {
   return claim != nullptr ? claim->rank : kInfiniteRank;
 }
 
-bool PermitTable::Entry::has_waiting_user() const {
-  return std::ranges::any_of(users, [](const User& user) { return user.bound.has_value(); });
-}
-
 Rank PermitTable::Entry::get_lowest_permit() const {
   return users.empty() ? kInfiniteRank : std::ranges::min_element(users, {}, &User::rank)->rank;
 }
@@ -77,6 +73,21 @@ std::optional<Rank> PermitTable::Entry::select_rank(Rank bound, Rank step) const
   if (own_rank == kInfiniteRank || own_rank + 1 >= bound) return std::nullopt;
   if (own_rank == kLegacyRank) return bound > 0 ? 0 : std::max(bound - kOriginMargin, 1 - kRankLimit);
   return std::min({own_rank + step, std::midpoint(own_rank, bound), kRankLimit - 1});
+}
+
+// The user may still forward by its previous permit.
+std::optional<Rank> PermitTable::Entry::select_rank(const User& user) const {
+  return select_rank(user.rank < *user.bound ? user.rank + 1 : *user.bound, kDetourStep);
+}
+
+bool PermitTable::Entry::blocks_user() const {
+  return std::ranges::any_of(users, [&](const User& user) {
+    return user.bound && (user.peer == installed.peer || !select_rank(user));
+  });
+}
+
+bool PermitTable::is_working(const Peer& peer) const {
+  return peer.state != PeerState::kLost && !links_.is_suspect(peer.neighbor);
 }
 
 PermitTable::Peer& PermitTable::add_peer(const PeerAddress& address) {
@@ -104,18 +115,25 @@ void PermitTable::adopt_routes(std::span<const KernelRoute> routes) {
   for (const KernelRoute& route : routes) entries_[route.prefix].installed = make_target(route);
 }
 
-void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
-  const auto deselect_entry = [&](const Ipv6Prefix& prefix, Entry& entry) {
-    if (!entry.is_selected()) return;
-    entry.selected = {};
-    entry.selection_time = context_.now;
+void PermitTable::select_routes(std::span<const SelectedRoute> routes,
+                                std::span<const Ipv6Prefix> bypassed_prefixes) {
+  const auto deselect_entry = [&](const Ipv6Prefix& prefix, Entry& entry, bool is_stale) {
+    if (!entry.is_selected() && (is_stale || entry.drain != Drain::kStale)) return;
     changed_prefixes_.push_back(prefix);
+    entry.drain = std::ranges::binary_search(bypassed_prefixes, prefix) ? Drain::kBypassed
+                  : is_stale && entry.installed.peer != nullptr         ? Drain::kStale
+                  : entry.selected.action == Action::kDeliver           ? Drain::kReleased
+                                                                        : Drain::kWithdrawn;
+    if (std::exchange(entry.selected, {}) != Target{}) entry.selection_time = context_.now;
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   };
   auto item = entries_.begin();
-  for (const auto& [route, is_local, scope, is_optional] : routes) {
-    for (; item != entries_.end() && item->first < route.prefix; ++item)
-      deselect_entry(item->first, item->second);
+  for (const auto& [route, is_local, scope, is_optional, is_stale] : routes) {
+    for (; item != entries_.end() && item->first <= route.prefix; ++item) {
+      if (item->first == route.prefix && !is_stale) break;
+      deselect_entry(item->first, item->second, item->first == route.prefix);
+    }
+    if (is_stale) continue;
     if (item == entries_.end() || item->first != route.prefix)
       item = entries_.try_emplace(item, route.prefix);
     Entry& entry = (item++)->second;
@@ -131,7 +149,7 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes) {
     changed_prefixes_.push_back(route.prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   }
-  for (; item != entries_.end(); ++item) deselect_entry(item->first, item->second);
+  for (; item != entries_.end(); ++item) deselect_entry(item->first, item->second, false);
 }
 
 void PermitTable::set_hub(NeighborId neighbor) {
@@ -159,6 +177,19 @@ void PermitTable::add_neighbor(NeighborId neighbor) {
   neighbors_[neighbor] = &peer;
   needs_full_update_ = true;
   // Another daemon may be running, which has to learn what its kernel is used for.
+  remove_claims(peer);
+  peer.mac_address = info.mac_address;
+  // A reboot changes the link-local address. The new kernel honors none of the permits of the previous one.
+  for (auto& [other_address, other] : peers_) {
+    if (other.state != PeerState::kLost || other_address.first != address.first ||
+        other.mac_address != info.mac_address)
+      continue;
+    remove_claims(other);
+    drop_routes(other, false);
+  }
+}
+
+void PermitTable::remove_claims(Peer& peer) {
   for (auto item = entries_.begin(); item != entries_.end() && peer.record_count > 0; ++item)
     remove_record(item->second.claims, peer);
 }
@@ -168,7 +199,8 @@ void PermitTable::remove_neighbor(NeighborId neighbor) {
   if (peer == nullptr) return;
   neighbors_.erase(neighbor);
   needs_full_update_ = true;
-  *peer = {peer->address, peer->record_count, PeerState::kLost, context_.now + kLostPeerLifetime};
+  *peer = {peer->address, peer->mac_address, peer->record_count, PeerState::kLost,
+           context_.now + kLostPeerLifetime};
   remove_users(*peer, [](User& user) {
     user = {.peer = user.peer, .rank = user.rank, .is_retained = true};
     return user.rank == kInfiniteRank;
@@ -232,7 +264,7 @@ void PermitTable::accept_first_batch(Peer& peer, const std::optional<PermitBatch
   needs_full_update_ |= !batch || peer.has_history || neighbors_.size() == 1;
   if (!batch) {
     remove_users(peer, [](User&) { return true; });
-    peer = {peer.address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
+    peer = {peer.address, peer.mac_address, peer.record_count, PeerState::kLegacy, {}, peer.neighbor};
   } else if (batch->voids_permits && peer.has_history) {
     drop_routes(peer, true);
   }
@@ -405,7 +437,8 @@ void PermitTable::update_changed_entries() {
         root = item->first;
         break;
       }
-      if (entry.installed.action != Action::kNone) enclosure = enclosure.add_entry(item->first, entry);
+      if (entry.installed.action != Action::kNone)
+        enclosure = enclosure.add_entry(item->first, entry, entry.installed);
     }
     update_entries(*root, enclosure, {}, false);
   }
@@ -426,7 +459,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
     }
     const Enclosure& enclosure = enclosures.back();
     const bool has_users = enclosure.has_users || !entry.users.empty();
-    const Target target = entry.is_selected() ? entry.selected : select_unused_target(entry, enclosure);
+    const Target target = select_target(entry, enclosure);
     approach_target(prefix, entry, target, hub != nullptr && target.peer == hub && !has_users);
     if (target.action == Action::kNone) {
       item = entry.claims.empty() ? entries_.erase(item) : std::next(item);
@@ -444,7 +477,7 @@ void PermitTable::update_entries(const Ipv6Prefix& root, const Enclosure& outer,
       }
       offer_permits(prefix, entry, entry.has_offered ? new_peers : offer_peers_);
     }
-    enclosures.push_back(enclosure.add_entry(prefix, entry));
+    enclosures.push_back(enclosure.add_entry(prefix, entry, target));
   }
 }
 
@@ -467,7 +500,7 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
            // link.
            const Duration timeout = peer == installed.peer ? kMoveTimeout : kMaxReplacementDelay;
            return peer != nullptr && peer->neighbor != hub_ && entry.installed.action == Action::kNone &&
-                  entry.get_rank(*peer) == kInfiniteRank && !links_.is_suspect(peer->neighbor) &&
+                  entry.get_rank(*peer) == kInfiniteRank &&
                   !has_reached(std::min(entry.pending_since, context_.now) +
                                (has_own_route ? timeout : kMaxPermitDelay));
          });
@@ -483,29 +516,50 @@ Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enc
   }
   // A draining route would hide a part of the next holder of the enclosing prefix.
   const bool hides_new_route = entry.installed.action != Action::kNone &&
-                               entry.installed != enclosure.target && enclosure.entry != nullptr &&
-                               enclosure.entry->selection_time > entry.selection_time;
+                               entry.installed != enclosure.target && enclosure.is_newer_than(entry);
   if (!hides_new_route) return kNever;
   const Instant start = enclosure.entry->selection_time;
   return has_reached(start + 2 * kDrainTime) ? kNever : start;
 }
 
-PermitTable::Target PermitTable::select_unused_target(const Entry& entry, const Enclosure& enclosure) {
-  const bool is_forwarding = entry.installed.action == Action::kForward;
-  // The enclosing route may still be one that relies on this one.
-  if (entry.users.empty() && is_forwarding && enclosure.entry != nullptr && enclosure.entry->is_pending() &&
-      !has_reached(entry.selection_time + kMaxPermitDelay))
-    return entry.installed;
-  // The previous route may still deliver what the enclosing one would drop.
-  if (!entry.users.empty() && is_forwarding && enclosure.target.action == Action::kDrop &&
-      !has_reached(entry.selection_time + kStaleRouteLifetime))
-    return entry.installed;
-  // A neighbor with version 0.3.0 may be a user without a permit.
-  const bool may_have_users = !entry.users.empty() || has_legacy_peer_;
-  if (may_have_users && entry.installed.action != Action::kNone && !entry.has_waiting_user() &&
-      !has_reached(entry.selection_time + kDrainTime))
-    return is_forwarding ? entry.installed : Target{Action::kDrop};
-  return entry.users.empty() ? Target{} : enclosure.target;
+Duration PermitTable::get_drain_time(const Entry& entry, const Enclosure& enclosure) const {
+  const Peer* next_hop = entry.installed.peer;
+  if (entry.users.empty()) {
+    // The enclosing route drops the packets until it has a permit, or may still rely on this one.
+    if (next_hop != nullptr && enclosure.installed != enclosure.target)
+      return enclosure.installed.peer == nullptr ? kMoveTimeout : kMaxPermitDelay;
+    // A neighbor with version 0.3.0 may be a user without a permit.
+    return has_legacy_peer_ ? kDrainTime : Duration{};
+  }
+  if (next_hop != nullptr && enclosure.target.peer == nullptr) return kStaleRouteLifetime;
+  if (entry.drain == Drain::kBypassed || (next_hop != nullptr && !is_working(*next_hop))) return {};
+  // Only the node at the end of the previous path needs another route. A request from each node would cost
+  // far more than the withdrawal itself. A member of the group selects the next holder of its former locator,
+  // unless the whole group has moved.
+  const bool has_left_group = enclosure.entry != nullptr && enclosure.prefix->length == 120 &&
+                              enclosure.entry->is_selected() && !enclosure.entry->is_optional;
+  const bool drops_packets = next_hop == nullptr && (entry.drain != Drain::kReleased || has_left_group);
+  return drops_packets || has_legacy_peer_ || enclosure.is_newer_than(entry) ? kDrainTime : kMaxDrainTime;
+}
+
+PermitTable::Target PermitTable::select_target(Entry& entry, const Enclosure& enclosure) {
+  const Peer* next_hop = entry.installed.peer;
+  if (entry.is_selected()) {
+    // A node that originates a group may still lack some of its longer routes, which the previous one covers.
+    const bool keeps_route = entry.selected.action == Action::kDrop && entry.is_optional &&
+                             next_hop != nullptr && next_hop->state == PeerState::kConnected &&
+                             !has_legacy_peer_ && !entry.blocks_user() &&
+                             !has_reached(entry.selection_time + kMaxDrainTime);
+    return keeps_route ? entry.installed : entry.selected;
+  }
+  if (entry.drain != Drain::kReleased && entry.blocks_user()) entry.drain = Drain::kBypassed;
+  if ((entry.drain == Drain::kStale && next_hop != nullptr) ||
+      (entry.installed.action != Action::kNone &&
+       !has_reached(entry.selection_time + get_drain_time(entry, enclosure))))
+    return next_hop != nullptr ? entry.installed : Target{Action::kDrop};
+  entry.drain = Drain::kBypassed;
+  if (entry.users.empty()) return {};
+  return enclosure.target.peer != nullptr ? enclosure.target : enclosure.installed;
 }
 
 void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt) {
@@ -583,7 +637,7 @@ void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const P
   // A route that works is given up only if its next hop is the user, since the delay may have another cause.
   const auto is_blocked = [&](const User& user) {
     return user.rank == kInfiniteRank &&
-           (user.peer == &next_hop || find_installed_target(prefix).peer == nullptr);
+           ((user.peer == &next_hop && entry.is_selected()) || find_installed_target(prefix).peer == nullptr);
   };
   if ((entry.is_selected() && !entry.is_optional) || std::ranges::none_of(entry.users, is_blocked)) {
     entry.waiting_since = kNever;
@@ -602,8 +656,7 @@ void PermitTable::yield_to_users(const Ipv6Prefix& prefix, Entry& entry, const P
 void PermitTable::answer_requests(const Ipv6Prefix& prefix, Entry& entry) {
   for (User& user : entry.users) {
     if (!user.bound) continue;
-    // The user may still forward by its previous permit.
-    const auto rank = entry.select_rank(user.rank < *user.bound ? user.rank + 1 : *user.bound, kDetourStep);
+    const auto rank = entry.select_rank(user);
     if (!rank) continue;
     user.peer->permits[prefix] = user.rank = *rank;
     request_transmission(*user.peer, std::exchange(user.bound, std::nullopt) != kInfiniteRank);

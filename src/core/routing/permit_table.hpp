@@ -25,9 +25,11 @@ namespace vento {
 
 class PermitTable {
  public:
-  /// A route that is no longer selected waits this long for its users to leave. Then it takes the next hop
-  /// of the enclosing route, which costs requests along that path.
+  /// A route that is no longer selected, and may drop or misdirect packets, waits this long for its users to
+  /// leave. Then it takes the next hop of the enclosing route, which costs requests along that path.
   static constexpr Duration kDrainTime = 100ms;
+  /// Any other outlasts the stale routes of its users.
+  static constexpr Duration kMaxDrainTime = kStaleRouteLifetime * 5 / 4;
   /// An unused permit is kept up to this long, since the first route to a new prefix is often not the best.
   static constexpr Duration kOfferLifetime = 500ms;
   /// The longest time for which a withdrawn longer route, or the confirmation of an enclosing prefix, waits
@@ -48,8 +50,10 @@ class PermitTable {
 
   /// Takes over the routes that a previous daemon left in the kernel.
   void adopt_routes(std::span<const KernelRoute> routes);
-  /// Replaces the selected routes. `routes` is sorted by prefix.
-  void select_routes(std::span<const SelectedRoute> routes);
+  /// Replaces the selected routes. The routes to `bypassed_prefixes` have failed, and the enclosing ones
+  /// take their packets at once. Both lists are sorted by prefix.
+  void select_routes(std::span<const SelectedRoute> routes,
+                     std::span<const Ipv6Prefix> bypassed_prefixes = {});
   /// Sets the only neighbor of this node, if that has others, or else 0. Routes through it need a permit only
   /// inside a prefix that it forwards to this node, since no other packet can arrive here.
   void set_hub(NeighborId neighbor);
@@ -84,6 +88,7 @@ class PermitTable {
   /// A neighbor's kernel, which outlasts its adjacencies and daemons.
   struct Peer {
     PeerAddress address;
+    MacAddress mac_address{};
     /// The number of its users and claims.
     std::size_t record_count = 0;
     PeerState state = PeerState::kLost;
@@ -140,6 +145,14 @@ class PermitTable {
     bool operator==(const Target&) const = default;
   };
 
+  /// Decides how long a route stays that is no longer selected.
+  enum class Drain : std::uint8_t {
+    kWithdrawn,  ///< It stays for its users.
+    kStale,      ///< It stays even without users. See SelectedRoute::is_stale.
+    kReleased,   ///< It was a locator of this node.
+    kBypassed,   ///< Its packets take the next hop of the enclosing route.
+  };
+
   struct Entry {
     /// kNone if the entry exists only for its users or claims.
     Target selected;
@@ -164,10 +177,13 @@ class PermitTable {
     /// It drops the packets although it has selected a next hop. See yield_to_users.
     bool is_yielding = false;
     bool has_offered = false;
+    /// Only if it is not selected.
+    Drain drain = Drain::kBypassed;
 
     [[nodiscard]] bool is_selected() const { return selected.action != Action::kNone; }
     [[nodiscard]] bool is_pending() const { return pending_since != kNever; }
-    [[nodiscard]] bool has_waiting_user() const;
+    /// Returns whether a user waits for a permit that the installed route cannot give.
+    [[nodiscard]] bool blocks_user() const;
     /// Returns the rank of the permit from `peer`, or kInfiniteRank.
     [[nodiscard]] Rank get_rank(const Peer& peer) const;
     /// Returns the lowest rank that the users have.
@@ -176,26 +192,38 @@ class PermitTable {
     [[nodiscard]] Rank get_bound() const;
     /// Returns a rank below `bound` that this node can give now, about `step` above its own, or no value.
     [[nodiscard]] std::optional<Rank> select_rank(Rank bound, Rank step) const;
+    /// The same for the request of `user`.
+    [[nodiscard]] std::optional<Rank> select_rank(const User& user) const;
   };
 
   /// What the shorter prefixes imply for an entry.
   struct Enclosure {
     const Ipv6Prefix* prefix = nullptr;
     const Entry* entry = nullptr;
-    /// That of the longest selected route.
+    /// What the longest of them approaches.
     Target target{Action::kDrop};
+    /// That of the longest installed route.
+    Target installed{Action::kDrop};
     bool has_users = false;
 
-    [[nodiscard]] Enclosure add_entry(const Ipv6Prefix& inner_prefix, const Entry& inner) const {
-      return {&inner_prefix, &inner, inner.is_selected() ? inner.selected : target,
+    [[nodiscard]] bool is_newer_than(const Entry& inner) const {
+      return entry != nullptr && entry->is_selected() && entry->selection_time > inner.selection_time;
+    }
+    [[nodiscard]] Enclosure add_entry(const Ipv6Prefix& inner_prefix, const Entry& inner,
+                                      Target inner_target) const {
+      return {&inner_prefix, &inner, inner_target,
+              inner.installed.action != Action::kNone ? inner.installed : installed,
               has_users || !inner.users.empty()};
     }
   };
 
   Peer& add_peer(const PeerAddress& address);
   [[nodiscard]] Peer* find_peer(NeighborId neighbor) const;
+  /// Returns whether `peer` has an adjacency that is not suspect.
+  [[nodiscard]] bool is_working(const Peer& peer) const;
   Target make_target(const KernelRoute& route);
   void expire_peers();
+  void remove_claims(Peer& peer);
   /// Removes the users of `peer` for which `is_removed` returns true.
   void remove_users(Peer& peer, bool (*is_removed)(User&));
   void remove_user(const Ipv6Prefix& prefix, Entry& entry, Peer& peer);
@@ -230,8 +258,10 @@ class PermitTable {
   bool awaits_longer_routes(const Ipv6Prefix& prefix);
   /// Returns since when a confirmation has to wait for `entry`, which approaches `target`, or kNever.
   Instant get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure);
-  /// Returns what an entry that is not selected should do. kNone removes it.
-  Target select_unused_target(const Entry& entry, const Enclosure& enclosure);
+  /// Returns how long an entry that is no longer selected keeps its installed route.
+  [[nodiscard]] Duration get_drain_time(const Entry& entry, const Enclosure& enclosure) const;
+  /// Returns what `entry` should do now. kNone removes it.
+  Target select_target(Entry& entry, const Enclosure& enclosure);
   void approach_target(const Ipv6Prefix& prefix, Entry& entry, Target target, bool is_exempt);
   void install_target(Entry& entry, Target target);
   void request_permit(const Ipv6Prefix& prefix, Entry& entry, Peer& peer);

@@ -30,6 +30,7 @@ class PermitTableTest : public testing::Test {
     std::unique_ptr<PermitTable> table;
     std::map<Ipv6Prefix, SelectedRoute> selected_routes;
     std::vector<KernelRoute> kernel_routes;
+    std::vector<Ipv6Prefix> bypassed_prefixes;
     NodeIndex hub = kNoRoute;
   };
 
@@ -79,11 +80,12 @@ class PermitTableTest : public testing::Test {
     }
   }
 
-  void select_route(NodeIndex node, const Ipv6Prefix& prefix, NodeIndex next_hop, bool is_optional = false) {
+  void select_route(NodeIndex node, const Ipv6Prefix& prefix, NodeIndex next_hop, bool is_optional = false,
+                    bool is_stale = false) {
     const KernelRoute route = next_hop >= 0
                                   ? KernelRoute{prefix, link_test::kInterface, get_address(next_hop)}
                                   : KernelRoute{prefix};
-    nodes.at(node).selected_routes[prefix] = {route, next_hop == kLocal, 0, is_optional};
+    nodes.at(node).selected_routes[prefix] = {route, next_hop == kLocal, 0, is_optional, is_stale};
     if (next_hop == kNoRoute) nodes.at(node).selected_routes.erase(prefix);
     poll_node(node);
   }
@@ -101,7 +103,7 @@ class PermitTableTest : public testing::Test {
     std::vector<SelectedRoute> routes;
     routes.reserve(node.selected_routes.size());
     for (const auto& [prefix, route] : node.selected_routes) routes.push_back(route);
-    node.table->select_routes(routes);
+    node.table->select_routes(routes, node.bypassed_prefixes);
     node.table->set_hub(get_neighbor(index, node.hub));
     if (node.table->poll()) node.kernel_routes = node.table->list_routes();
     for (auto& [link, queue] : channels) {
@@ -273,6 +275,61 @@ TEST_F(PermitTableTest, TheUsersOfAFormerHolderReachTheNextOne) {
   select_route(2, kLocator, kLocal);
   advance_time(PermitTable::kDrainTime);
   EXPECT_EQ(walk_routes(0), kLocal);
+}
+
+TEST_F(PermitTableTest, StaleRoutesThatFormACycleDoNotBlockTheNextHolder) {
+  connect_nodes({{0, 1}, {1, 2}, {2, 3}});
+  install_path(kLocator, {2, 1, 0});
+  select_route(1, kLocator, 2);
+  select_route(1, kLocator, 2, true, true);
+  select_route(2, kLocator, 1, true, true);
+  deliver_batches();
+  EXPECT_FALSE(delays_confirmation(1, kLocator));
+  EXPECT_EQ(walk_routes(2), kLocal);
+  install_path(kGroup, {1, 2, 3}, kDrop);
+  select_route(3, kLocator, kLocal);
+  install_path(kLocator, {0, 1}, 2);
+  select_route(1, kLocator, 0, true, true);
+  deliver_batches();
+  EXPECT_EQ(get_next_hop(0), 1);
+  EXPECT_EQ(get_next_hop(2), 3);
+}
+
+TEST_F(PermitTableTest, AWithdrawnRouteStaysForItsUsersUnlessItHasFailed) {
+  for (const bool is_bypassed : {false, true}) {
+    connect_nodes({{0, 1}, {1, 2}, {1, 3}, {3, 2}});
+    install_path(kGroup, {1, 3, 2}, kDrop);
+    install_path(kLocator, {0, 1, 2});
+    advance_time(PermitTable::kOfferLifetime);
+    if (is_bypassed) nodes[1].bypassed_prefixes = {kLocator};
+    select_route(1, kLocator, kNoRoute);
+    advance_time(is_bypassed ? Duration{} : kStaleRouteLifetime);
+    EXPECT_EQ(get_next_hop(1), is_bypassed ? 3 : 2);
+    EXPECT_EQ(walk_routes(0), kLocal);
+  }
+}
+
+TEST_F(PermitTableTest, AWithdrawnRouteStaysWhileTheEnclosingOneStillDrops) {
+  connect_nodes({{0, 1}, {0, 2}, {2, 1}});
+  install_path(kGroup, {0}, kDrop);
+  install_path(kLocator, {0, 1});
+  advance_time(PermitTable::kOfferLifetime);
+  stalled_nodes = {2};
+  select_route(0, kGroup, 2);
+  select_route(0, kLocator, kNoRoute);
+  advance_time(kStaleRouteLifetime);
+  EXPECT_EQ(walk_routes(0), kLocal);
+}
+
+TEST_F(PermitTableTest, ANewOriginKeepsItsNextHopUntilAUserNeedsAnother) {
+  connect_nodes({{0, 1}, {0, 2}});
+  select_route(1, kLocator, kLocal);
+  install_path(kGroup, {0, 1}, kDrop);
+  select_route(0, kGroup, kDrop, true);
+  advance_time(kStaleRouteLifetime);
+  EXPECT_EQ(walk_routes(0), kLocal);
+  install_path(kGroup, {1}, 0);
+  EXPECT_EQ(get_next_hop(0), kDrop);
 }
 
 TEST_F(PermitTableTest, APermitOutlastsItsAdjacency) {

@@ -350,8 +350,11 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   // That of an export has the group's own routes.
   const bool is_export = destination.kind == DestinationKind::kExport;
   const bool is_child = destination.kind == DestinationKind::kChild;
-  if (selected == nullptr && entry.best && previous_hop == 0 && !is_export)
+  if (selected == nullptr && entry.best && previous_hop == 0 && !is_export &&
+      !(is_child && previous_metric == 0))
     entry.feasible_metric = kInfiniteMetric;
+  // A member that leaves a child raises its cost first. Otherwise the whole child is giving up the position.
+  const bool is_vacated = is_child && selected == nullptr && entry.feasible_metric == 0;
   Metric selected_metric = selected != nullptr ? get_metric(*selected) : kInfiniteMetric;
   Metric held_metric = kInfiniteMetric;
   const Metric switch_metric = is_export ? get_switch_metric(entry) : kInfiniteMetric;
@@ -375,8 +378,8 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
     const bool has_new_holder =
         is_child && candidate.value != entry.feasible_value && candidate.value != entry.former_value;
     const bool is_new_peer = is_child && !entry.best && peer.preceding_query >= entry.query;
-    if (!is_current && !has_new_holder && !is_new_peer && candidate.path.size() > 1 &&
-        needs_hold(entry, candidate)) {
+    if (!is_current && !has_new_holder &&
+        (is_vacated || (!is_new_peer && candidate.path.size() > 1 && needs_hold(entry, candidate)))) {
       held_metric = std::min(held_metric, metric);
     } else {
       selected = &candidate;

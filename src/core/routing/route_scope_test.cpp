@@ -279,9 +279,18 @@ TEST_F(RouteScopeTest, SendsOnlyTheEndsOfOriginationsThatItHasAPathFrom) {
 }
 
 TEST_F(RouteScopeTest, FormerOriginTakesAPathWithoutAHold) {
-  scope.set_origin({kDestination, 0, kOrigin}, true);
+  scope.set_origin({kDestination, 1, kOrigin}, true);
   advertise_path(0, {kOrigin + 1, kOrigin});
+  scope.set_origin({kDestination, 1, kOrigin}, false);
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
+}
+
+TEST_F(RouteScopeTest, AMemberOfAChildThatGivesUpItsPositionSelectsNoOtherMember) {
+  scope.set_origin({kDestination, 0, kOrigin}, true);
+  scope.apply_update(peers[0].id, {.routes = {{kDestination, 0, kOrigin}}});
   scope.set_origin({kDestination, 0, kOrigin}, false);
+  EXPECT_EQ(scope.find_route(kDestination), nullptr);
+  scope.apply_update(peers[0].id, {.routes = {{kDestination, 0, kOrigin + 1}}});
   EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 

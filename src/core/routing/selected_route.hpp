@@ -11,8 +11,13 @@ struct SelectedRoute {
   bool is_local = false;
   /// The group whose members may want to forward the prefix to this node, or 0 for all neighbors.
   GroupId scope = 0;
-  /// The node may drop the packets that match no longer prefix, since the route is a default hop or stale.
+  /// The node may drop the packets that match no longer prefix, since the route is a default hop or
+  /// inherited.
   bool is_optional = false;
+  /// The route was withdrawn, so the node only keeps the next hop that it has installed, and only until a
+  /// user needs another. The last selections before a withdrawal often form a cycle, which would block
+  /// requests.
+  bool is_stale = false;
 
   bool operator==(const SelectedRoute&) const = default;
 };
