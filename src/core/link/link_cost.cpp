@@ -36,8 +36,9 @@ bool is_significant_change(std::uint32_t first, std::uint32_t second) {
 }  // namespace
 
 void LinkCost::set_rate(std::int64_t rate, bool is_from_radio) {
-  is_rate_from_radio_ = is_from_radio;
-  if (std::exchange(rate_, rate) == 0) cost_ = compute_target_cost();
+  const bool has_new_source =
+      std::exchange(is_rate_from_radio_, is_from_radio) != is_from_radio && is_from_radio;
+  if (std::exchange(rate_, rate) == 0 || has_new_source) cost_ = compute_target_cost();
 }
 
 void LinkCost::record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded) {

@@ -17,7 +17,7 @@ class LinkCost {
  public:
   LinkCost(Instant now, const LinkQuality& quality) : quality_(quality), updated_at_(now) {}
 
-  /// `rate` is in bytes per second, and positive. The first rate changes the cost at once.
+  /// `rate` is in bytes per second, and positive. The first rate, and the radio's first, apply at once.
   /// The estimate of a radio includes its retries, which multicast loss otherwise stands for.
   void set_rate(std::int64_t rate, bool is_from_radio);
   /// See LinkQuality::record_round_trip for `is_loaded`.

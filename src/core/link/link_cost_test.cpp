@@ -80,7 +80,8 @@ TEST(LinkCost, AConfiguredRateOutranksAReportedOneAndThatAMeasuredOne) {
     for (int count = 0; count < 10; ++count, network.run_for(2s)) report_station_rate(network, rate_kbit);
     return get_cost(network);
   };
-  EXPECT_EQ(get_cost_with_report(4000), 32);
+  report_station_rate(network, 4000);
+  EXPECT_EQ(get_cost(network), 32);
   EXPECT_NEAR(get_cost_with_report(0), 1.6, 0.2);
   network.left.interface.rate_kbit = 2000;
   network.left.link->set_interface(network.now, network.left.interface);
@@ -167,7 +168,7 @@ TEST_P(LinkCostTest, IgnoresAReportedRateThatWandersAndFollowsALastingChange) {
     report_station_rate(network, kRatesKbit.at(network.random.draw_below(kRatesKbit.size())));
   }
   EXPECT_LE(network.take_cost_change_count(), 2);
-  for (int count = 0; count < 60; ++count, network.run_for(2s)) report_station_rate(network, 10'000);
+  for (int count = 0; count < 10; ++count, network.run_for(2s)) report_station_rate(network, 10'000);
   EXPECT_GT(get_cost(network), 13 / 1.5);
 }
 

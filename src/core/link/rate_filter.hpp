@@ -3,6 +3,7 @@
 #pragma once
 
 #include <algorithm>
+#include <utility>
 
 #include "link/link_types.hpp"
 
@@ -32,13 +33,18 @@ inline bool is_similar_rate(std::int64_t first, std::int64_t second) {
 class RateFilter {
  public:
   /// `sample` is in bytes per second, and positive. It replaces the rate until two consecutive samples are
-  /// similar. After that the rate moves towards it by at most a third, at a speed that grows with the error.
+  /// similar. After that the rate moves slowly towards each, or jumps if all are far off for kStepTime.
   void record_sample(Instant now, std::int64_t sample) {
     sample = std::min(sample, kMaxCostRate);
     is_settled_ = is_similar_rate(sample, rate_);
-    const Duration step_time = std::max(sample, rate_) < 3 * std::min(sample, rate_) ? 20s : 10s;
-    const std::int64_t step = rate_ * std::min(now - sampled_at_, step_time) / (3 * step_time) + 1;
-    rate_ = is_confirmed_ ? std::clamp(sample, rate_ * rate_ / (rate_ + step), rate_ + step) : sample;
+    if (!is_confirmed_) {
+      rate_ = sample;
+    } else if (extend_outlier_run(now, sample)) {
+      rate_ = std::exchange(outliers_, {}).nearest_sample;
+    } else {
+      const std::int64_t step = rate_ * std::min(now - sampled_at_, kStepTime) / (6 * kStepTime) + 1;
+      rate_ = std::clamp(sample, rate_ * rate_ / (rate_ + step), rate_ + step);
+    }
     is_confirmed_ |= is_settled_;
     sampled_at_ = now;
   }
@@ -49,6 +55,28 @@ class RateFilter {
   [[nodiscard]] bool is_settled() const { return is_settled_; }
 
  private:
+  static constexpr Duration kStepTime = 10s;
+
+  /// Consecutive samples that are all above twice the rate, or all below half of it.
+  struct OutlierRun {
+    Instant start_time;
+    std::int64_t nearest_sample = 0;
+    int sample_count = 0;
+  };
+
+  /// Returns whether the run is now long enough to replace the rate.
+  bool extend_outlier_run(Instant now, std::int64_t sample) {
+    constexpr int kMinSampleCount = 3;
+    const bool is_outlier = sample > 2 * rate_ || 2 * sample < rate_;
+    std::int64_t& nearest = outliers_.nearest_sample;
+    if (!is_outlier || outliers_.sample_count == 0 || (sample > rate_) != (nearest > rate_))
+      outliers_ = {now, sample};
+    if (!is_outlier) return false;
+    nearest = sample > rate_ ? std::min(nearest, sample) : std::max(nearest, sample);
+    return ++outliers_.sample_count >= kMinSampleCount && now >= outliers_.start_time + kStepTime;
+  }
+
+  OutlierRun outliers_;
   Instant sampled_at_{};
   std::int64_t rate_ = 0;
   bool is_confirmed_ = false;
