@@ -111,8 +111,7 @@ void LookupForwarder::send_datagram(RelayedDatagram datagram, Incarnation sender
   const std::optional<NeighborId> neighbor = find_next_hop(datagram.locator);
   const Incarnation receiver = neighbor ? links_.get_neighbor(*neighbor).incarnation : sender;
   const bool has_next_hop = receiver != sender && datagram.hop_count++ != kMaxPathLength;
-  if (datagram.is_only_copy &&
-      (!has_next_hop || !accepts_batches(*neighbor) || links_.is_segment_backlogged(*neighbor))) {
+  if (datagram.is_only_copy && (!has_next_hop || !accepts_batches(*neighbor))) {
     endpoint_.send_datagram(datagram.locator, datagram.message);
     return;
   }
@@ -162,7 +161,7 @@ bool LookupForwarder::admit_search(NeighborId neighbor, const RoutedSearch& sear
   const Query& query = search.query;
   Duration answer_time = links_.get_slow_round_trip(neighbor);
   if (links_.is_saturated(neighbor)) answer_time *= 2;
-  if (is_slow_link(neighbor)) {
+  if (links_.has_low_rate(neighbor)) {
     // Most owners are on the requester's side. For the others, the next attempt crosses.
     if ((query.attempt == 0 || query.is_confirmation) &&
         std::ranges::all_of(search.branches, is_remote_branch) &&
@@ -195,7 +194,7 @@ LookupBatch LookupForwarder::take_batch(NeighborId neighbor, LinkQueue& queue) {
     if (expiry <= context_.now ||
         !admit_search(neighbor, search, expiry - kMaxSearchAge + kMinBacklogDelay < context_.now))
       continue;
-    search.query.has_crossed_slow_link |= is_slow_link(neighbor);
+    search.query.has_crossed_slow_link |= links_.has_low_rate(neighbor);
     size += encode_message(batch.searches.emplace_back(std::move(search))).size();
   }
   return batch;
@@ -203,10 +202,6 @@ LookupBatch LookupForwarder::take_batch(NeighborId neighbor, LinkQueue& queue) {
 
 void LookupForwarder::send_batch(NeighborId neighbor, const LookupBatch& batch, bool is_urgent) {
   const auto send_envelope = [&](Bytes envelope) {
-    if (is_urgent && admit_promotion(neighbor)) {
-      links_.send_message(neighbor, Priority::kControl, std::move(envelope));
-      return;
-    }
     const std::uint64_t replacement_key =
         is_urgent
             ? 0
@@ -234,7 +229,8 @@ void LookupForwarder::poll() {
   for (auto entry = queues_.begin(); entry != queues_.end();) {
     auto& [receiver, queue] = *entry;
     const std::optional<NeighborId> neighbor = relay_.find_neighbor(receiver);
-    if (neighbor && can_send_batch(*neighbor)) send_batch(*neighbor, take_batch(*neighbor, queue), true);
+    if (neighbor && !links_.has_urgent_message(*neighbor, Priority::kDirectory))
+      send_batch(*neighbor, take_batch(*neighbor, queue), true);
     entry = neighbor && queue.get_item_count() > 0 ? std::next(entry) : queues_.erase(entry);
   }
 }
@@ -243,24 +239,8 @@ bool LookupForwarder::is_ready() const {
   return !own_searches_.empty() || !arrivals_.empty() || !background_searches_.empty() ||
          std::ranges::any_of(queues_, [this](const auto& entry) {
            const std::optional<NeighborId> neighbor = relay_.find_neighbor(entry.first);
-           return !neighbor || can_send_batch(*neighbor);
+           return !neighbor || !links_.has_urgent_message(*neighbor, Priority::kDirectory);
          });
-}
-
-bool LookupForwarder::admit_promotion(NeighborId neighbor) {
-  return links_.is_segment_backlogged(neighbor) && !links_.is_saturated(neighbor) &&
-         get_link_state(neighbor).promotion_limiter.take_token(context_.now);
-}
-
-bool LookupForwarder::can_send_batch(NeighborId neighbor) const {
-  if (!links_.has_urgent_message(neighbor, Priority::kDirectory)) return true;
-  if (!links_.is_segment_backlogged(neighbor) || links_.is_saturated(neighbor)) return false;
-  const auto state = link_states_.find(neighbor);
-  return state == link_states_.end() || RateLimiter(state->second.promotion_limiter).take_token(context_.now);
-}
-
-bool LookupForwarder::is_slow_link(NeighborId neighbor) const {
-  return links_.has_low_rate(neighbor) && !links_.is_segment_backlogged(neighbor);
 }
 
 bool LookupForwarder::accepts_batches(NeighborId neighbor) const {

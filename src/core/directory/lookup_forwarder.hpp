@@ -56,8 +56,6 @@ class LookupForwarder {
 
   struct LinkState {
     RateLimiter first_attempt_limiter = kSlowLinkFirstAttemptRate;
-    /// Limits the batches that take Priority::kControl.
-    RateLimiter promotion_limiter{250ms, 8};
     std::uint32_t background_search_count = 0;
   };
 
@@ -67,12 +65,6 @@ class LookupForwarder {
   bool admit_search(NeighborId neighbor, const RoutedSearch& search, bool has_backlog);
   LookupBatch take_batch(NeighborId neighbor, LinkQueue& queue);
   void send_batch(NeighborId neighbor, const LookupBatch& batch, bool is_urgent);
-  /// Returns whether the next urgent batch for `neighbor` takes Priority::kControl.
-  bool admit_promotion(NeighborId neighbor);
-  /// Returns whether the channel to `neighbor` can take a further urgent batch.
-  [[nodiscard]] bool can_send_batch(NeighborId neighbor) const;
-  /// Returns whether the link to `neighbor` has a low rate, and is not part of a backlogged segment.
-  [[nodiscard]] bool is_slow_link(NeighborId neighbor) const;
   [[nodiscard]] bool accepts_batches(NeighborId neighbor) const;
   LinkState& get_link_state(NeighborId neighbor);
   [[nodiscard]] std::optional<NeighborId> find_next_hop(const Ipv6Address& locator) const;

@@ -47,11 +47,11 @@ std::int64_t compute_excess_rate(const TrainReport& train, Duration min_round_tr
                   (size - kFullPacketSize) * 1s / std::max(train.duration - train.longest_gap, min_duration));
 }
 
+}  // namespace
+
 bool is_similar_round_trip(Duration first, Duration second) {
   return 4 * std::max(first, second) < 5 * std::min(first, second);
 }
-
-}  // namespace
 
 bool is_fast(const TrainReport& train) { return train.duration * (2 * kDefaultCapacity) < train.size * 1s; }
 

@@ -20,6 +20,8 @@ inline constexpr std::int64_t kMinFullPacketSize = 1150;
 /// A link with a longer minimum round trip may be a slow bridge.
 inline constexpr Duration kMaxRadioRoundTrip = 20ms;
 
+/// Returns whether two neighbors of a segment with these minimum round trips probably have similar links.
+bool is_similar_round_trip(Duration first, Duration second);
 /// Returns whether `train` was more than twice as fast as kDefaultCapacity.
 bool is_fast(const TrainReport& train);
 /// Returns a lower bound of the rate beyond a shaper's burst, or 0 if `train` is too short for one.

@@ -197,15 +197,24 @@ void Channel::record_station_rate(Instant now, std::int64_t rate) {
   cost_.update_cost(now, backlog_end_);
 }
 
+std::int64_t Channel::get_inherited_rate() const {
+  if (!is_shared()) return 0;
+  const Duration round_trip = quality_.get_min_round_trip();
+  // On a short segment the measured neighbor may be one slow station, and on a long one this may be a bridge.
+  const bool is_inherited = round_trip < kMaxRadioRoundTrip
+                                ? policy_.highest_rate > kReferenceRate
+                                : is_similar_round_trip(round_trip, policy_.highest_rate_round_trip);
+  return is_inherited ? policy_.highest_rate : 0;
+}
+
 void Channel::update_cost_rate() {
   const std::int64_t measured_rate = std::min(rate_meter_.get_cost_rate(), policy_.port_rate);
-  if (measured_rate > std::max(policy_.highest_rate, kReferenceRate) &&
-      !is_similar_rate(measured_rate, policy_.highest_rate))
+  if (measured_rate > policy_.highest_rate && !is_similar_rate(measured_rate, policy_.highest_rate)) {
     policy_.highest_rate = measured_rate;
-  // A slow bridge on a fast segment has a longer round trip than the neighbor that was measured.
-  const bool is_inherited = is_shared() && quality_.get_min_round_trip() < kMaxRadioRoundTrip;
+    policy_.highest_rate_round_trip = quality_.get_min_round_trip();
+  }
   const std::array rates{policy_.configured_capacity, station_rate_.get_rate(), measured_rate,
-                         is_inherited ? policy_.highest_rate : 0};
+                         get_inherited_rate()};
   const auto* const rate = std::ranges::find_if(rates, [](std::int64_t value) { return value != 0; });
   if (rate != rates.end()) cost_.set_rate(*rate, rate == &rates[1]);
 }
@@ -598,8 +607,10 @@ Instant Channel::get_send_time(Priority priority) const {
       flight_size_ >= factor * pacer_.get_flight_limit(priority, quality_.get_min_round_trip())) {
     return kNever;
   }
+  // While routes borrow, the neighbor's own bucket stays empty, so a lookup has to borrow too.
+  const Priority borrow_priority = is_lookup_waiting(priority) ? Priority::kControl : priority;
   const Instant borrow_time =
-      uses_shared_budget() ? policy_.shared_budget.get_release_time(priority) : kNever;
+      uses_shared_budget() ? policy_.shared_budget.get_release_time(borrow_priority) : kNever;
   Instant release_time = pacer_.get_release_time(priority);
   if (is_lookup_waiting(priority))
     release_time = is_shared() ? pacer_.get_release_time(Priority::kRouting) : Instant::min();

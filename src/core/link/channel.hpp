@@ -25,9 +25,10 @@ struct ChannelPolicy {
   std::int64_t configured_capacity = 0;
   /// See InterfaceConfig::port_rate_kbit. In bytes per second.
   std::int64_t port_rate = kMaxCostRate;
-  /// The first rate above kReferenceRate that a channel has measured, or a later one that is clearly higher.
-  /// It stands for the unmeasured neighbors.
+  /// The first rate that a channel has measured, or a later one that is clearly higher, and the minimum round
+  /// trip of that channel. It stands for the unmeasured neighbors.
   std::int64_t highest_rate = 0;
+  Duration highest_rate_round_trip{};
   /// Each channel is paced for the capacity divided by this count.
   std::int64_t share_count = 1;
   /// The bytes per second of the interface, in its busier direction; 0 if the host does not report them.
@@ -126,6 +127,8 @@ class Channel {
   [[nodiscard]] Instant get_recovery_probe_time() const;
   /// See NeighborStatus::rate.
   [[nodiscard]] std::int64_t get_link_rate() const;
+  /// Returns the rate for the cost of an unmeasured link, or 0.
+  [[nodiscard]] std::int64_t get_inherited_rate() const;
   void update_load(Instant now);
   [[nodiscard]] bool may_be_fast() const;
   /// Returns whether this channel has used up its minimum share of a slow segment.

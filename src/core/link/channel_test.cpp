@@ -409,6 +409,21 @@ TEST(StreamReceiverTest, RejectsSegmentsBeyondItsLimits) {
   EXPECT_FALSE(receiver.receive_segment({.sequence = 1, .ends_message = true, .data = data}, fail_test));
 }
 
+TEST(ChannelScenarioTest, LookupPassesABacklogOfRoutesOnASharedSegment) {
+  Network network(1, {.delay = 25ms, .rate_kbit = 1000}, 12);
+  network.run_for(20s);
+  Host& receiver = network.right;
+  network.left.neighbor =
+      network.left.link->find_neighbor_status({kInterface, receiver.interface.link_local_address})
+          .value_or(NeighborStatus{})
+          .id;
+  network.left.send_messages(Priority::kRouting, 400, 1000);
+  network.run_for(5s);
+  network.left.link->send_message(network.left.neighbor, Priority::kDirectory, Bytes(200, 1), 0, true);
+  EXPECT_TRUE(network.wait_for_messages(receiver, Priority::kDirectory, 1, 150ms));
+  EXPECT_LT(receiver.messages[Priority::kRouting].size(), 400U);
+}
+
 TEST(ChannelScenarioTest, RefusedProducedMessageEndsTheAdjacencyBeforeAnyLaterMessage) {
   Network network(1);
   ASSERT_TRUE(network.wait_for_adjacency());

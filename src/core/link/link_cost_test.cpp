@@ -108,6 +108,13 @@ TEST(LinkCost, AnUnmeasuredNeighborOfASegmentInheritsTheRate) {
   }
 }
 
+TEST(LinkCost, TheNeighborsOfALongSlowSegmentHaveEqualCosts) {
+  Network network(1, {.delay = 25ms, .rate_kbit = 1000}, 8);
+  network.run_for(3s);
+  for (const NeighborStatus& neighbor : network.left.link->get_neighbors())
+    EXPECT_NEAR(get_cost(neighbor), 136, 16);
+}
+
 TEST(LinkCost, ANewStationGetsAHelloAtOnce) {
   Network network(1);
   network.can_hear = [](const Host&, const Host&) { return false; };

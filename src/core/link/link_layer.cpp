@@ -399,13 +399,6 @@ bool LinkLayer::has_low_rate(NeighborId neighbor) const {
   return peer != nullptr && peer->get_channel().has_low_rate();
 }
 
-bool LinkLayer::is_segment_backlogged(NeighborId neighbor) const {
-  Peer* peer = state_->find_neighbor(neighbor);
-  constexpr Duration kMinBacklogDelay = 50ms;
-  return peer != nullptr && peer->get_channel().is_shared() &&
-         peer->get_channel().get_queue_delay(Priority::kDirectory) >= kMinBacklogDelay;
-}
-
 bool LinkLayer::has_urgent_message(NeighborId neighbor, Priority priority) const {
   Peer* peer = state_->find_neighbor(neighbor);
   return peer != nullptr && peer->get_channel().has_urgent_message(priority);

@@ -134,8 +134,6 @@ class LinkLayer {
   /// Returns whether the link carries at most 1 Mbit/s, or is unmeasured and has the round trip of such a
   /// link.
   [[nodiscard]] bool has_low_rate(NeighborId neighbor) const;
-  /// Returns whether `neighbor` is on a shared segment, and Priority::kDirectory has a queue delay of 50 ms.
-  [[nodiscard]] bool is_segment_backlogged(NeighborId neighbor) const;
   /// Returns whether an urgent message of `priority` waits for a transmission.
   [[nodiscard]] bool has_urgent_message(NeighborId neighbor, Priority priority) const;
   /// Returns how long the queued messages of `priority` take at the sustained rate.
