@@ -96,7 +96,7 @@ def test_tunnel_is_a_mesh_link_only_while_it_has_a_path_of_its_own(network, chai
     for host, peer in [(first, last), (last, first)]:
         address = f"2001:db8:1{peer.name}::1"
         host.run_command(f"ip address add 2001:db8:1{host.name}::1/64 dev wan-{peer.name} nodad")
-        host.reload_daemon(f'announce = "2001:db8:1{host.name}::/64"')
+        host.reload_daemon(f'announce = "2001:db8:1{host.name}::/64"\ninterface-cost = "mesh*=16"')
         routes[host] = f"{address} via fe80::1:{peer.name} dev wan-{peer.name}"
         host.run_command(f"ip address add fe80::1:{host.name}/64 dev wan-{peer.name} nodad")
         host.run_command(f"ip route add {routes[host]}")
