@@ -238,7 +238,13 @@ void Directory::observe_networks() {
     routed_networks_.push_back(route->destination.id);
   std::ranges::sort(routed_networks_);
   resolver_.set_network_count(std::ssize(routed_networks_));
-  if (!std::ranges::includes(previous, routed_networks_)) resolver_.restart_lookups();
+  if (std::ranges::includes(previous, routed_networks_)) return;
+  resolver_.restart_lookups();
+  // A clone may have had the address during a partition, and the merge that ends it can take many seconds.
+  // Routers that boot together meet many networks, and search when they have merged.
+  if (endpoint_.signer.get_uptime(context_.now) >= kConfirmInterval &&
+      get_network_node_count() < kSmallNetworkSize && first_clone_search_ == kNever)
+    schedule_clone_search(get_network_node_count());
 }
 
 void Directory::schedule_placement() {

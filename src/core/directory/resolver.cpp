@@ -158,7 +158,25 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
   return make_query(query.requester, entry, entry.query_count - 1);
 }
 
+// A clone that has yielded queries its correspondents under its new key until they answer, whereas its record
+// of the original is a single datagram.
+void Resolver::observe_key_change(const Query& query) {
+  for (auto& [incarnation, id] : possible_clones_) {
+    if (incarnation != query.requester_incarnation || id == query.requester) continue;
+    const auto found = entries_.find(id);
+    if (found != entries_.end()) {
+      Entry& entry = found->second;
+      if (entry.lookup && entry.lookup->successor &&
+          entry.lookup->successor->record.incarnation == incarnation)
+        entry.lookup->successor.reset();
+      if (entry.incarnation == incarnation) confirm_locator(id);
+    }
+    incarnation = 0;
+  }
+}
+
 void Resolver::handle_query(const Query& query) {
+  observe_key_change(query);
   PairwiseKeys& keys = endpoint_.keys;
   std::optional<Query> reverse_query;
   int answer_count = 0;
@@ -285,7 +303,11 @@ void Resolver::handle_answer(const LocatorRecord& answer, Duration echoed_timest
   }
   const bool may_be_clone =
       entry.locator && entry.locator != answer.locator && answer.incarnation != entry.incarnation;
-  if (may_be_clone) endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
+  if (may_be_clone) {
+    endpoint_.send_datagram(answer.locator, {.clone_hint = CloneHint{*entry.locator}});
+    std::shift_right(possible_clones_.begin(), possible_clones_.end(), 1);
+    possible_clones_.front() = {answer.incarnation, id};
+  }
   const bool is_original = may_be_clone && verified.start_time < entry.incarnation_start_time;
   if (entry.incarnation == 0) {
     handle_first_answer(id, entry, verified, is_tentative);
@@ -434,11 +456,10 @@ Resolution Resolver::resolve_id(StableId id) {
 
 Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hint) {
   Entry* entry = request_entry(id, {}, hint && is_locator_address(*hint) ? hint : std::nullopt);
-  if (entry != nullptr && entry->locator) {
-    if (entry->route_expiry == kNever) install_route(id, *entry);
-    entry->route_expiry = context_.now + kTunnelRouteLifetime * entry->interval_factor;
-  }
-  return resolve_id(id);
+  if (entry == nullptr || !entry->locator) return resolve_id(id);
+  if (entry->route_expiry == kNever) install_route(id, *entry);
+  entry->route_expiry = context_.now + kTunnelRouteLifetime * entry->interval_factor;
+  return {Resolution::State::kResolved, *entry->locator};
 }
 
 void Resolver::confirm_locator(StableId id) {
@@ -530,7 +551,9 @@ void Resolver::erase_entry(Entry& entry) {
 
 Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client,
                                          const std::optional<Ipv6Address>& hint) {
-  const bool is_new = !entries_.contains(id);
+  const auto found = entries_.find(id);
+  const bool is_new = found == entries_.end();
+  if (!is_new && found->second.locator) return &found->second;
   if (is_new && unresolved_ids_.size() >= kMaxUnresolvedAddresses) {
     Entry& victim = entries_.at(unresolved_ids_.pop_excess().key);
     endpoint_.overloads.record_overload(context_.now, "the table of unresolved addresses is full",
@@ -538,8 +561,7 @@ Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client,
     erase_entry(victim);
   }
   Entry* entry = find_or_add_entry(id);
-  if (entry == nullptr || entry->locator || (!entry->lookup && context_.now < entry->next_confirmation))
-    return entry;
+  if (entry == nullptr || (!entry->lookup && context_.now < entry->next_confirmation)) return entry;
   if (is_new) unresolved_ids_.try_push(client, id);
   if (!entry->lookup) entry->client = client;
   start_lookup(*entry, entry->lookup ? entry->lookup->hint : hint);

@@ -222,6 +222,7 @@ class Resolver {
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
   /// Call when a node has sent the record of the incarnation to which it has yielded the key.
   void handle_yield(Entry& entry);
+  void observe_key_change(const Query& query);
   void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
   void install_route(StableId id, Entry& entry);
@@ -244,6 +245,8 @@ class Resolver {
   /// In total, and by the source of the packets.
   std::size_t buffered_size_ = 0;
   std::map<Ipv6Address, std::size_t> buffered_sizes_;
+  /// The latest incarnations that have answered for an owner with another proven one, and that owner.
+  std::array<std::pair<Incarnation, StableId>, kMaxCloneSuspects> possible_clones_{};
   RateLimiter search_limiter_ = kSearchRate;
   /// The latest attempt of each lookup that waits for `search_limiter_`.
   FairQueue<Ipv6Address, StableId, Query> pending_searches_;

@@ -726,6 +726,13 @@ TEST_F(SuccessionTest, CloneThatHasYieldedDoesNotReplaceAnOriginalWhoseAnswerIsL
   EXPECT_TRUE(client.poll(1s).routes.empty());
 }
 
+TEST_F(SuccessionTest, QueryUnderANewKeyShowsThatACloneHasYielded) {
+  answer_query(later_incarnation);
+  later_incarnation.endpoint.signer.set_key({3});
+  client.resolver.handle_query(later_incarnation.endpoint.make_query(client.id, 1, 0));
+  EXPECT_TRUE(client.poll(1s).routes.empty());
+}
+
 TEST_F(SuccessionTest, IncarnationThatStillHasARouteGetsTimeForRetries) {
   const RecordSigner& signer = later_incarnation.endpoint.signer;
   client.resolver.handle_answer(signer.sign_answer(later_incarnation.context.now, nonces.at(make_locator(9))),
