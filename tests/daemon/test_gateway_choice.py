@@ -18,9 +18,9 @@ def get_internet_result(router):
     return {row["result"] for row in router.get_report("doctor") if row["check"] == "internet"}
 
 
-def start_town(network, far_settings):
+def start_town(network, far_settings, flags=EQUAL_COST_FLAGS):
     """Returns a home with a session at the nearer of two gateways, which has no health check."""
-    near, router, _, far = network.start_chain(4, *EQUAL_COST_FLAGS)
+    near, router, _, far = network.start_chain(4, *flags)
     near_uplink, far_uplink = Uplink(near, 1), Uplink(far, 2)
     start_announcing(near, UNCHECKED_GATEWAY)
     host = add_home(network, router)
@@ -105,7 +105,7 @@ def list_choices(router):
 
 def test_new_connections_move_to_a_faster_gateway_and_established_ones_stay(network):
     far_settings = f'{CHECKED_GATEWAY}interface-rate = "wan2=1000000"'
-    router, host, near_uplink, far_uplink = start_town(network, far_settings)
+    router, host, near_uplink, far_uplink = start_town(network, far_settings, ("--interface-cost", "mesh*=1"))
     start_announcing(near_uplink.router, f'{UNCHECKED_GATEWAY}\ninterface-rate = "wan1=10000"')
     assert list_choices(router) == {(get_stable_address(near_uplink.router), "nearest")}
     downloads = start_downloads(host)

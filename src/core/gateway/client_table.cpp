@@ -9,7 +9,8 @@ bool has_use(const ClientTable::Sessions& sessions, SessionUse use) {
 }
 
 void ClientTable::record_request(std::uint64_t client_id, const SessionMessage& request, Instant expiry) {
-  if (clients_.size() < kMaxCorrespondents || clients_.contains(client_id))
+  if ((request.use != SessionUse::kProbe && clients_.size() < kMaxCorrespondents) ||
+      clients_.contains(client_id))
     set_session(client_id, request.is_ipv4, {request.use, expiry});
 }
 

@@ -20,8 +20,8 @@ constexpr Duration kAnswerTimeout = 3s;
 constexpr Duration kConnectionLifetime = 124min;
 constexpr Duration kFormerUseTime = 20s;
 constexpr std::size_t kMaxCandidateCount = 4 * kOfferDestinationCount;
-/// A clean, fast link has the cost 16, and counts as 100 Mbit/s.
-constexpr std::uint64_t kMicrosecondsPerCost = 625;
+/// A clean link of 128 Mbit/s has the cost 1.
+constexpr std::uint64_t kMicrosecondsPerCost = 1'000'000 / 128;
 
 /// Returns the microseconds that a megabit takes on an uplink with `other_count` further clients.
 std::uint64_t compute_uplink_time(std::uint32_t rate_kbit, std::uint64_t other_count) {

@@ -11,7 +11,7 @@ namespace {
 class GatewayReviewTest : public testing::Test {
  protected:
   struct Gateway {
-    std::uint32_t cost = 32;
+    std::uint32_t cost = 2;
     std::uint32_t rate_kbit = 0;
     bool is_health_checked = true;
     bool sends_reports = true;
@@ -95,7 +95,7 @@ TEST_F(GatewayReviewTest, ManyHomesSpreadWithoutOscillation) {
 }
 
 TEST_F(GatewayReviewTest, ReturnToAFailingGatewayTakesLongerEachTime) {
-  gateways[2].cost = 96;
+  gateways[2].cost = 6;
   add_homes(1, 1);
   run_for(1min);
   for (const Duration hold : {30s, 60s, 120s, 240s}) {
@@ -107,7 +107,7 @@ TEST_F(GatewayReviewTest, ReturnToAFailingGatewayTakesLongerEachTime) {
 }
 
 TEST_F(GatewayReviewTest, NearerGatewayMustBeKnownToDeliver) {
-  gateways[1].cost = 96;
+  gateways[1].cost = 6;
   gateways[2].is_health_checked = false;
   add_homes(1, 1);
   EXPECT_EQ(run_for(1h), 0);
@@ -126,12 +126,12 @@ TEST_F(GatewayReviewTest, GatewayWithoutReportsCompetesOnlyByItsPath) {
   gateways[2].sends_reports = false;
   add_homes(100, 1);
   EXPECT_EQ(run_for(10min), 0);
-  gateways[1].cost = 96;
+  gateways[1].cost = 6;
   EXPECT_EQ(run_for(1min), 100);
 }
 
 TEST_F(GatewayReviewTest, ThirdGatewayDoesNotDisplaceConnectionsExceptInADrain) {
-  gateways[1].cost = 96;
+  gateways[1].cost = 6;
   gateways[3].has_offer = false;
   add_homes(1, 1);
   homes[0].input.former_gateway = 3;

@@ -257,6 +257,9 @@ std::vector<GatewayId> GatewaySelector::list_alternatives(Instant now) {
   // The other gateways would need a key agreement with each client of a busy one.
   if (is_gateway_busy() && has_gateway(ids, standby_) && now < failure_time_ + kSearchLeadTime)
     ids = {standby_};
+  // The requests of all those clients take a gateway several polls.
+  if (now < next_search_) return {};
+  if (is_gateway_busy()) next_search_ = now + kSearchLeadTime / 2;
   if (ids.size() > kNearestAlternativeCount) {
     const std::size_t index = search_count_++ % (ids.size() - kNearestAlternativeCount);
     ids[kNearestAlternativeCount] = ids[kNearestAlternativeCount + index];

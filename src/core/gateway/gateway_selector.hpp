@@ -162,6 +162,7 @@ class GatewaySelector {
   Instant next_probe_{};
   /// The earliest repetition of a request before the search for another gateway begins.
   Instant next_retry_{};
+  Instant next_search_{};
   GatewayId standby_ = 0;
   Instant next_standby_probe_{};
   /// GatewayReport::renewal_interval of the last acceptance.

@@ -446,6 +446,13 @@ TEST_F(BusyGatewayTest, FailoverPassesASilentStandby) {
   EXPECT_EQ(selector.get_gateway(), 3U);
 }
 
+TEST_F(BusyGatewayTest, LateStandbyGetsARequestAtEverySecondPoll) {
+  accepting = {};
+  input.has_received = false;
+  run_for(1400ms);
+  EXPECT_EQ(request_counts[2], 3);
+}
+
 TEST_F(BusyGatewayTest, LateAnswersCauseFewRepetitions) {
   accepting = {};
   ++input.epoch;

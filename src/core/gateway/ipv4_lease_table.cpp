@@ -36,7 +36,7 @@ Ipv4Lease* Ipv4LeaseTable::renew_lease(Instant now, std::uint64_t client_id) {
     }
   }
   expiries_.erase({std::exchange(lease->expiry, now + kIpv4LeaseLifetime), client_id});
-  expiries_.emplace(lease->expiry, client_id);
+  expiries_.emplace_hint(expiries_.end(), lease->expiry, client_id);
   return lease;
 }
 

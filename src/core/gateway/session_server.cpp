@@ -62,7 +62,7 @@ void SessionServer::answer_request(Instant now, StableId client_id, SessionMessa
   if (is_accepted && message.is_ipv4) {
     // The route leads only to a locator that the client has proven. Until then, the client repeats.
     if (resolution.state != Resolution::State::kResolved) return;
-    message.ipv4_address = renew_lease(now, client_id, resolution.locator);
+    message.ipv4_address = renew_lease(now, client_id, resolution.locator, message.use);
     is_accepted = message.ipv4_address != 0;
   }
   if (is_accepted) {
@@ -78,12 +78,14 @@ void SessionServer::answer_request(Instant now, StableId client_id, SessionMessa
   endpoint_.send_message(client_id, message);
 }
 
-std::uint32_t SessionServer::renew_lease(Instant now, StableId client_id, const Ipv6Address& locator) {
+std::uint32_t SessionServer::renew_lease(Instant now, StableId client_id, const Ipv6Address& locator,
+                                         SessionUse use) {
   const bool is_new = lease_table_.find_lease(client_id) == nullptr;
   Ipv4Lease* lease = lease_table_.renew_lease(now, client_id);
   if (lease == nullptr) return 0;
-  lease->locator = locator;
-  endpoint_.output.lease_ids.push_back(client_id);
+  // The probes of a failover come all at once, and only a route in use needs its path MTU read again.
+  if (std::exchange(lease->locator, locator) != locator || use != SessionUse::kProbe)
+    endpoint_.output.lease_ids.push_back(client_id);
   if (is_new) {
     endpoint_.output.events.push_back(
         {"ipv4_lease",

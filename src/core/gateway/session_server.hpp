@@ -54,7 +54,7 @@ class SessionServer {
   /// Returns whether `request` would exceed SessionConfig::max_client_count.
   [[nodiscard]] bool is_full_for(StableId client_id, const SessionMessage& request) const;
   /// Returns the leased address, or 0 if the table is full.
-  std::uint32_t renew_lease(Instant now, StableId client_id, const Ipv6Address& locator);
+  std::uint32_t renew_lease(Instant now, StableId client_id, const Ipv6Address& locator, SessionUse use);
 
   SessionEndpoint& endpoint_;
   /// IPv6 and IPv4.
