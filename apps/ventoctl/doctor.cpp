@@ -73,6 +73,27 @@ void check_interfaces(Findings& findings, const Json& status, const Json& interf
   findings.finish_check("interfaces", fmt::format("{} usable", usable_count));
 }
 
+void check_devices(Findings& findings, const Json& host) {
+  const std::map<std::string, std::string_view> explanations{
+      {"relayed_stations",
+       "reaches neighbors through other 802.11s nodes, which repeats every hello and probe; set mesh_fwding "
+       "0 "
+       "on them"},
+      {"several_peers",
+       "has several WireGuard peers, but only one can be a neighbor; use one device for each router"},
+      {"no_allowed_peer", "has no WireGuard peer with allowed-ips ::/0, so it drops the mesh's packets"}};
+  for (const Json& entry : host.value("device_problems", Json::array())) {
+    const auto explanation = explanations.find(get_text(entry, "problem"));
+    if (explanation == explanations.end()) continue;
+    const std::string detail = fmt::format("{} {}", get_text(entry, "interface"), explanation->second);
+    if (explanation->first == "relayed_stations") {
+      findings.add_warning("interfaces", detail);
+    } else {
+      findings.add_failure("interfaces", detail);
+    }
+  }
+}
+
 void check_mtu(Findings& findings, const Json& interfaces, const Json& neighbors) {
   for (const Json& neighbor : neighbors) {
     if (neighbor.value("is_below_minimum_mtu", false)) {
@@ -252,6 +273,7 @@ Json diagnose_node(const Json& host, const Json& status, const Json& interfaces,
         "another program set net.ipv6.conf.all.forwarding to 0, and ventod could not restore it");
   }
   findings.finish_check("forwarding", "enabled");
+  check_devices(findings, host);
   check_interfaces(findings, status, interfaces);
   check_mtu(findings, interfaces, neighbors);
   check_firewall(findings, host, interfaces);

@@ -128,8 +128,7 @@ void Daemon::reload_config(Instant now) {
 }
 
 void Daemon::poll_lan_name(Instant now) {
-  const KernelCounters& counters = kernel_.get_counters();
-  const std::uint64_t version = counters.link_change_count + counters.reconciliation_count;
+  const std::uint64_t version = kernel_.get_link_version();
   if (configured_lan_name_.empty() || std::exchange(link_version_, version) == version) return;
   try {
     Config config = resolve_lan_name(config_, configured_lan_name_);
@@ -171,6 +170,7 @@ std::optional<std::string> Daemon::handle_command(std::string_view command) {
                                 .names = node_.get_name_service(),
                                 .dns_error = dns_server_.get_error(),
                                 .link_driver = link_driver_,
+                                .radio_driver = radio_driver_,
                                 .tunnel_driver = tunnel_driver_,
                                 .links = kernel_.get_links(),
                                 .interface_table = kernel_.get_interface_table(),
@@ -246,6 +246,7 @@ void Daemon::poll_components() {
   poll_lan_name(read_clock());
   tunnel_guard_.poll(read_clock());
   link_driver_.poll(read_clock(), event_loop_.get_earliest_event_time());
+  radio_driver_.poll(read_clock());
   poll_probers();
   gateway_driver_.poll_firewall(read_clock());
   stall_prober_.receive_answers(read_clock());
@@ -272,6 +273,7 @@ void Daemon::poll_probers() {
     const std::optional<NeighborStatus> neighbor = link_layer.find_neighbor_status(peer);
     mtu_prober_.update_neighbor(read_clock(), peer, neighbor);
     best_effort_prober_.update_neighbor(peer, neighbor);
+    if (neighbor) radio_driver_.update_neighbor(read_clock(), neighbor->info);
   }
   const Instant now = read_clock();
   mtu_prober_.poll(now);
@@ -374,10 +376,11 @@ void Daemon::report_state_error() {
 
 Instant Daemon::get_host_deadline() const {
   return std::min({kernel_.get_next_deadline(), link_driver_.get_next_deadline(),
-                   tunnel_driver_.get_next_deadline(), gateway_driver_.get_next_deadline(),
-                   state_store_.get_next_deadline(), service_notifier_.get_next_deadline(),
-                   mtu_prober_.get_next_deadline(), best_effort_prober_.get_next_deadline(),
-                   dns_server_.get_next_deadline(), next_expiry_log_time_, shutdown_deadline_});
+                   radio_driver_.get_next_deadline(), tunnel_driver_.get_next_deadline(),
+                   gateway_driver_.get_next_deadline(), state_store_.get_next_deadline(),
+                   service_notifier_.get_next_deadline(), mtu_prober_.get_next_deadline(),
+                   best_effort_prober_.get_next_deadline(), dns_server_.get_next_deadline(),
+                   next_expiry_log_time_, shutdown_deadline_});
 }
 
 }  // namespace vento

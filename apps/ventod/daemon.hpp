@@ -66,6 +66,7 @@ class Daemon {
   Node node_;
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
+  RadioDriver radio_driver_{node_.get_link_layer(), kernel_, event_loop_};
   StallProber stall_prober_{node_.get_link_layer()};
   BestEffortProber best_effort_prober_{node_.get_link_layer(), link_driver_};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};
@@ -79,7 +80,7 @@ class Daemon {
       node_, config_, state_store_.get_state().node_key, kernel_, tunnel_driver_, event_loop_, logger_};
   HostMonitor host_monitor_{node_.get_host_report(), config_, gateway_driver_};
   ServiceNotifier service_notifier_;
-  /// The sum of the link changes and reconciliations at the last poll_lan_name.
+  /// Kernel::get_link_version at the last poll_lan_name.
   std::uint64_t link_version_ = 0;
   std::string reload_error_;
   std::string logged_state_error_;

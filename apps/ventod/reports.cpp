@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "control/json.hpp"
+#include "device/wireguard.hpp"
 #include "os/clock.hpp"
 #include "os/firewall.hpp"
 #include "os/procfs.hpp"
@@ -323,10 +324,24 @@ Json list_blocked_error_interfaces(const ReportSources& sources) {
   return names;
 }
 
+Json list_device_problems(const ReportSources& sources) {
+  Json problems = Json::array();
+  for (const auto& [index, interface] : sources.interface_table.get_interfaces()) {
+    const char* problem = sources.radio_driver.has_relayed_station(index) ? "relayed_stations" : nullptr;
+    if (const auto peers = interface.link.is_encapsulating ? read_wireguard_peers(index) : std::nullopt) {
+      if (peers->count > 1) problem = "several_peers";
+      if (!peers->allows_mesh_addresses) problem = "no_allowed_peer";
+    }
+    if (problem != nullptr) problems.push_back({{"interface", interface.link.name}, {"problem", problem}});
+  }
+  return problems;
+}
+
 Json describe_host(const ReportSources& sources) {
   try {
     return {{"is_forwarding", read_ipv6_setting("all", "forwarding") != 0},
             {"dropping_forward_chains", find_dropping_forward_chains(sources.config.forwards_ipv4())},
+            {"device_problems", list_device_problems(sources)},
             {"blocked_ports", list_blocked_ports(sources)},
             {"blocked_error_interfaces", list_blocked_error_interfaces(sources)}};
   } catch (const std::system_error& error) {

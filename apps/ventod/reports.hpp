@@ -6,6 +6,7 @@
 #include "link_driver.hpp"
 #include "names/name_service.hpp"
 #include "node/node.hpp"
+#include "radio_driver.hpp"
 #include "state/state_store.hpp"
 #include "tunnel_driver.hpp"
 
@@ -18,6 +19,7 @@ struct ReportSources {
   const NameService& names;
   const std::string& dns_error;
   const LinkDriver& link_driver;
+  const RadioDriver& radio_driver;
   const TunnelDriver& tunnel_driver;
   const std::map<InterfaceIndex, LinkEntry>& links;
   const KernelInterfaceTable& interface_table;

@@ -19,29 +19,15 @@ constexpr std::size_t kMaxGuardedPeerCount = 4096;
 constexpr std::size_t kConclusiveAttemptCount = 8;
 constexpr int kMaxGuardRepliesPerDispatch = 64;
 
-/// Returns the tunnels, and the bridges, bonds and VLANs on top of them.
-std::set<InterfaceIndex> list_tunneled_links(const std::map<InterfaceIndex, LinkEntry>& links) {
-  std::set<InterfaceIndex> indexes;
-  for (std::size_t previous_size = SIZE_MAX;
-       std::exchange(previous_size, indexes.size()) != indexes.size();) {
-    for (const auto& [index, link] : links) {
-      if (link.is_encapsulating || indexes.contains(link.parent_index)) indexes.insert(index);
-      if (link.is_port && indexes.contains(index)) indexes.insert(link.master_index);
-    }
-  }
-  return indexes;
-}
-
 }  // namespace
 
 void TunnelGuard::update_interfaces(Instant now) {
-  const std::uint64_t version =
-      kernel_.get_counters().link_change_count + kernel_.get_counters().reconciliation_count;
-  if (std::exchange(link_version_, version) == version) return;
-  indexes_ = list_tunneled_links(kernel_.get_links());
-  std::erase_if(indexes_, [this](InterfaceIndex index) {
-    return kernel_.get_interface_table().find_interface(index) == nullptr;
-  });
+  if (std::exchange(link_version_, kernel_.get_link_version()) == kernel_.get_link_version()) return;
+  indexes_.clear();
+  for (const auto& [index, link] : kernel_.get_links()) {
+    if (link.is_encapsulating) indexes_.insert(index);
+  }
+  indexes_ = kernel_.list_mesh_interfaces_above(indexes_);
   std::erase_if(peers_, [this](const auto& entry) { return !indexes_.contains(entry.first.first); });
   if (!indexes_.empty()) next_poll_ = now;
 }

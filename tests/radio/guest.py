@@ -70,6 +70,7 @@ def run_in_guest(arguments, work_directory):
     assert (GUEST_DIRECTORY / "vmlinuz").exists(), f"{GUEST_DIRECTORY} has no kernel; run 'make radio-guest'"
     root = work_directory / "root"
     populate_root(root)
+    arguments = ["env", f"VENTO_BIN_DIR={VENTOD.parent}", *arguments]
     (root / "command").write_text(f"cd {shlex.quote(str(PROJECT_DIRECTORY))} && {shlex.join(arguments)}\n")
     subprocess.run("find . | cpio --quiet -o -H newc >../initramfs", shell=True, cwd=root, check=True)
     result = subprocess.run(

@@ -15,6 +15,9 @@ RADIO_COUNT = 8
 RADIO = "mesh-radio"
 FREQUENCY_MHZ = 2412
 WPA_KEY = "ab" * 32
+# What the rate control expects of the fastest modulations. A packet train measures far more without airtime.
+FULL_RATES_KBIT = range(45_000, 50_000)
+SLOW_RATE_COMMAND = f"iw {RADIO} set bitrates legacy-2.4 1 ht-mcs-2.4"
 
 
 class GuestHost(Host):
@@ -31,6 +34,12 @@ class GuestHost(Host):
         """Returns the report of the first adjacency with the host `peer`, or None."""
         node_id = peer.get_report("status")["node_id"]
         return next((item for item in self.get_report("neighbors") if item["node_id"] == node_id), None)
+
+    def get_route_device(self, peer):
+        return self.query_ip(f"route get {peer.get_locator()}")[0]["dev"]
+
+    def count_mesh_links(self):
+        return self.run_command(f"iw {RADIO} station dump").stdout.count("ESTAB")
 
     def list_doctor_problems(self):
         return [row["detail"] for row in self.get_report("doctor") if row["result"] != "ok"]
@@ -141,8 +150,8 @@ class RadioNetwork(Network):
                     f"ip link add link trunk-{peer.name} name mesh-vlan{vlan_id} up type vlan id {vlan_id}"
                 )
 
-    def add_wireguard_link(self, first, second, device="mesh-wg", allowed_prefixes=("::/0", "::/0")):
-        """Makes the hosts peers over a new IPv4 link. `allowed_prefixes` has the setting of each host."""
+    def add_wireguard_link(self, first, second, device="mesh-wg", allowed_prefixes="::/0"):
+        """Makes the hosts peers over a new IPv4 link."""
         self.add_link(first, second, "wan")
         ends = (first, second)
         public_keys = [create_wireguard_device(host, device) for host in ends]
@@ -152,7 +161,7 @@ class RadioNetwork(Network):
             run_script(
                 host,
                 f"ip address add {subnet}.{1 + side}/30 dev wan-{peer.name}",
-                f"wg set {device} peer {public_keys[1 - side]} allowed-ips {allowed_prefixes[side]}"
+                f"wg set {device} peer {public_keys[1 - side]} allowed-ips {allowed_prefixes}"
                 f" endpoint {subnet}.{2 - side}:{port}",
             )
 

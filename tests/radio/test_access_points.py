@@ -5,7 +5,7 @@ import time
 import pytest
 from daemon_network import wait_until
 from edge_network import get_stable_address
-from radio_network import EchoFlow, start_daemons
+from radio_network import FULL_RATES_KBIT, RADIO, SLOW_RATE_COMMAND, EchoFlow, start_daemons
 
 pytestmark = pytest.mark.long_radio
 
@@ -26,3 +26,24 @@ def test_station_fails_over_to_a_cable(network, setting):
     network.connect_radios(first, access_point, False)
     time.sleep(1)
     assert 0 < flow.stop_and_measure_outage() < 1
+
+
+def test_main_interface_without_stations_does_not_delay_a_cold_start(network):
+    access_point = network.add_access_point("wds_sta=1")
+    hosts = [access_point, *(network.add_station(access_point, has_four_addresses=True) for _ in range(3))]
+    for host in hosts:
+        host.start_daemon()
+    wait_until(lambda: all(host.get_report("status")["locators"] for host in hosts), 2)
+
+
+def test_vlan_on_a_bridge_has_the_rate_of_the_radio_below(network):
+    access_point = network.add_access_point("wds_sta=1", "bridge=br0", "wds_bridge=br0")
+    station = network.add_station(access_point, has_four_addresses=True)
+    access_point.run_command("ip link set br0 up")
+    for host, parent in ((access_point, "br0"), (station, RADIO)):
+        host.run_command(f"ip link add link {parent} name vlan7 up type vlan id 7")
+        host.config_path.write_text('interfaces = ["vlan7"]')
+    station.run_command(SLOW_RATE_COMMAND)
+    start_daemons([access_point, station])
+    wait_until(lambda: station.get_neighbor(access_point)["rate_kbit"] == 1000)
+    wait_until(lambda: access_point.get_neighbor(station)["rate_kbit"] in FULL_RATES_KBIT)

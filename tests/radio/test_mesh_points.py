@@ -1,11 +1,13 @@
 """802.11s."""
 
+import os
 import time
+from itertools import combinations, pairwise
 
 import pytest
 from daemon_network import wait_until
 from edge_network import get_stable_address
-from radio_network import EchoFlow, start_daemons, wait_for_one_network
+from radio_network import RADIO, SLOW_RATE_COMMAND, EchoFlow, start_daemons, wait_for_one_network
 
 
 @pytest.mark.long_radio
@@ -25,3 +27,49 @@ def test_two_chains_merge_into_a_ring_that_survives_a_cut(network):
     network.connect_radios(hosts[0], hosts[1], False)
     time.sleep(1)
     assert 0 < flow.stop_and_measure_outage() < 1
+
+
+def get_cost(host, peer):
+    return host.get_neighbor(peer)["cost"]
+
+
+def test_new_station_is_adjacent_at_once_and_its_rate_selects_the_route(network):
+    hosts = network.add_mesh_points(4, [(0, 1), (2, 3)])
+    _, first, second, relay = hosts
+    network.add_link(first, relay)
+    start_daemons(hosts)
+    # The hellos become 12 s apart.
+    time.sleep(10)
+    network.connect_radios(first, second)
+    wait_until(lambda: first.count_mesh_links() == 2)
+    wait_until(lambda: first.get_neighbor(second), 0.3)
+
+    wait_until(lambda: first.get_route_device(second) == RADIO)
+    first.run_command(SLOW_RATE_COMMAND)
+    EchoFlow(first, second.get_locator())
+    wait_until(lambda: first.get_route_device(second) == f"mesh-{relay.name}", 90)
+
+
+@pytest.mark.long_radio
+def test_costs_ignore_contention_for_the_cpu(network):
+    hosts = network.add_mesh_points(4, combinations(range(4), 2))
+    loops = [hosts[0].start_process(["sh", "-c", "while :; do :; done"]) for _ in range(4)]
+    for loop in loops:
+        os.setpriority(os.PRIO_PROCESS, loop.pid, -5)
+    start_daemons(hosts)
+    for _ in range(10):
+        costs = [neighbor["cost"] for host in hosts for neighbor in host.get_report("neighbors")]
+        # The estimate of the rate control starts at 9 Mbit/s or more, and rises to 48 Mbit/s.
+        assert 3 <= min(costs) <= max(costs) <= 15, costs
+        time.sleep(0.5)
+
+
+@pytest.mark.long_radio
+def test_neighbor_behind_forwarding_mesh_points_has_the_cost_of_the_path(network):
+    hosts = network.add_mesh_points(4, pairwise(range(4)), "mesh_fwding=1")
+    start_daemons(hosts)
+    wait_until(lambda: len(hosts[0].get_report("neighbors")) == 3)
+    EchoFlow(hosts[0], hosts[3].get_locator())
+    wait_until(lambda: get_cost(hosts[0], hosts[3]) >= 2 * get_cost(hosts[0], hosts[1]), 60)
+    (problem,) = hosts[0].list_doctor_problems()
+    assert "mesh_fwding" in problem

@@ -34,3 +34,24 @@ def test_wireguard_link_fails_over_to_a_radio(network):
     start_daemons(hosts, "--interface-cost", "mesh-wg=16,mesh-radio=64")
     assert hosts[0].list_doctor_problems() == []
     assert 0 < measure_failover(*hosts, "mesh-wg") < 1
+
+
+def test_doctor_names_wireguard_peers_that_cannot_be_neighbors(network):
+    hub, first, second, third = [network.add_host() for _ in range(4)]
+    network.add_wireguard_link(hub, first)
+    network.add_wireguard_link(hub, second)
+    network.add_wireguard_link(hub, third, "mesh-unicast", "fc00::/7,fe80::/64")
+    hub.start_daemon()
+    problems = "\n".join(hub.list_doctor_problems())
+    assert "mesh-wg has several WireGuard peers" in problems
+    assert "mesh-unicast has no WireGuard peer with allowed-ips ::/0" in problems
+    assert hub.run_ventoctl("doctor").returncode == 1
+
+
+def test_wireguard_hub_with_one_device_for_each_peer(network):
+    hub, *leaves = [network.add_host() for _ in range(3)]
+    for leaf in leaves:
+        network.add_wireguard_link(hub, leaf, f"mesh-wg{leaf.name}")
+    start_daemons([*leaves, hub])
+    wait_until(lambda: leaves[0].send_ping(get_stable_address(leaves[1])))
+    assert hub.list_doctor_problems() == []

@@ -23,6 +23,8 @@ class Interface {
   /// Spaces hellos and challenges for a while, since the queue of a slow adjacency outlives it.
   void record_slow_round_trip(Instant now, Duration round_trip);
   [[nodiscard]] bool has_neighbor() const { return neighbor_count_ > 0; }
+  void set_has_no_station(bool has_no_station) { has_no_station_ = has_no_station; }
+  [[nodiscard]] bool has_no_station() const { return has_no_station_; }
   [[nodiscard]] bool is_slow(Instant now) const { return now < slow_until_; }
 
   /// Sends hellos at a short, growing interval, until a neighbor reports that they arrive.
@@ -81,6 +83,7 @@ class Interface {
   std::uint32_t idle_interval_scale_;
   std::uint32_t neighbor_count_ = 0;
   bool is_multicast_verified_ = false;
+  bool has_no_station_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -259,7 +259,14 @@ void LinkLayer::report_station_rate(Instant now, InterfaceIndex index, const Mac
 
 void LinkLayer::report_new_station(Instant now, InterfaceIndex index) {
   state_->now = now;
-  if (Interface* interface = state_->find_interface(index)) interface->restart_discovery(now);
+  if (Interface* interface = state_->find_interface(index)) {
+    interface->set_has_no_station(false);
+    interface->restart_discovery(now);
+  }
+}
+
+void LinkLayer::report_no_station(InterfaceIndex index) {
+  if (Interface* interface = state_->find_interface(index)) interface->set_has_no_station(true);
 }
 
 void LinkLayer::charge_host_packet(Instant now, NeighborId neighbor, std::size_t size) {
@@ -504,6 +511,7 @@ bool LinkLayer::has_interface(InterfaceIndex index) const { return state_->inter
 
 bool LinkLayer::has_silent_interface() const {
   return std::ranges::any_of(state_->interfaces, [this](const auto& interface) {
+    if (interface.second.has_no_station()) return false;
     const auto peer = state_->peers.lower_bound({interface.first, {}});
     return peer == state_->peers.end() || peer->first.first != interface.first;
   });

@@ -69,6 +69,8 @@ class LinkLayer {
                            std::int64_t byte_rate);
   /// Reports that a station has associated, so that hellos are sent at once.
   void report_new_station(Instant now, InterfaceIndex index);
+  /// Reports that the interface is a radio without any station, until the next report_new_station.
+  void report_no_station(InterfaceIndex index);
   /// Reports a packet of the host that the transmit counter includes, and that is not user traffic.
   void report_control_packet(InterfaceIndex index);
   /// Charges `size` bytes that the host itself has sent to `neighbor` to the budget of control traffic.
@@ -155,7 +157,7 @@ class LinkLayer {
   /// Returns the `now` of the call in progress, or else of the latest call.
   [[nodiscard]] Instant get_current_time() const;
   [[nodiscard]] bool has_interface(InterfaceIndex index) const;
-  /// Returns whether an interface has carrier, but no peer has been heard on it.
+  /// Returns whether an interface has carrier and may lead to a node, but no peer has been heard on it.
   [[nodiscard]] bool has_silent_interface() const;
   /// Ordered by ID.
   [[nodiscard]] std::vector<NeighborStatus> get_neighbors() const;

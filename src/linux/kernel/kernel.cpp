@@ -164,6 +164,18 @@ bool Kernel::apply_link_change(const LinkEntry& link, bool is_present) {
   return ipv6_settings_.update_link(link) || (link.index == kLoopbackIndex && !link.is_up);
 }
 
+std::set<InterfaceIndex> Kernel::list_mesh_interfaces_above(std::set<InterfaceIndex> indexes) const {
+  for (std::size_t previous_size = 0; std::exchange(previous_size, indexes.size()) != indexes.size();) {
+    for (const auto& [index, link] : links_) {
+      if (indexes.contains(link.parent_index)) indexes.insert(index);
+      if (link.is_port && indexes.contains(index)) indexes.insert(link.master_index);
+    }
+  }
+  std::erase_if(indexes,
+                [this](InterfaceIndex index) { return interface_table_.find_interface(index) == nullptr; });
+  return indexes;
+}
+
 Instant Kernel::get_next_deadline() const {
   return std::min({reconcile_at_, verify_routes_at_, locator_table_.get_substitution_time(),
                    neighbor_cache_.get_next_deadline(), settings_polled_at_ + kSettingsPollInterval});

@@ -51,6 +51,12 @@ class Kernel {
   KernelLocatorTable& get_locator_table() { return locator_table_; }
   KernelNeighborCache& get_neighbor_cache() { return neighbor_cache_; }
   [[nodiscard]] const std::map<InterfaceIndex, LinkEntry>& get_links() const { return links_; }
+  /// Changes whenever the result of get_links may have changed.
+  [[nodiscard]] std::uint64_t get_link_version() const {
+    return counters_.link_change_count + counters_.reconciliation_count;
+  }
+  /// Returns the mesh interfaces among `indexes`, and among the bridges, bonds and VLANs on top of them.
+  [[nodiscard]] std::set<InterfaceIndex> list_mesh_interfaces_above(std::set<InterfaceIndex> indexes) const;
   [[nodiscard]] const KernelCounters& get_counters() const { return counters_; }
 
  private:

@@ -50,6 +50,7 @@ std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
   const auto mtu = attributes.get_value<std::uint32_t>(IFLA_MTU);
   // Bridge port changes and wireless events use the same message types, and do not describe the link.
   if (header.ifi_family != AF_UNSPEC || !mtu) return std::nullopt;
+  const std::string kind = NetlinkAttributes(attributes.get_bytes(IFLA_LINKINFO)).get_string(IFLA_INFO_KIND);
   return LinkEntry{
       .index = static_cast<InterfaceIndex>(header.ifi_index),
       .name = attributes.get_string(IFLA_IFNAME),
@@ -61,8 +62,8 @@ std::optional<LinkEntry> LinkEntry::parse_message(const nlmsghdr& message) {
       .parent_index = attributes.get_bytes(IFLA_LINK_NETNSID).empty()
                           ? attributes.get_value<InterfaceIndex>(IFLA_LINK).value_or(0)
                           : 0,
-      .is_encapsulating = is_encapsulating_kind(
-          NetlinkAttributes(attributes.get_bytes(IFLA_LINKINFO)).get_string(IFLA_INFO_KIND)),
+      .is_encapsulating = is_encapsulating_kind(kind),
+      .is_hardware = kind.empty() && (header.ifi_flags & IFF_LOOPBACK) == 0,
       .mtu = *mtu,
       .mac_address = attributes.get_value<MacAddress>(IFLA_ADDRESS).value_or(MacAddress{}),
       .ipv6 = parse_ipv6_settings(attributes)};

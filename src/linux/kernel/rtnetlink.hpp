@@ -45,6 +45,8 @@ struct LinkEntry {
   InterfaceIndex parent_index = 0;
   /// The link is virtual, and may send its packets inside other IP packets.
   bool is_encapsulating = false;
+  /// The link has no rtnetlink kind, like an Ethernet port or a radio.
+  bool is_hardware = false;
   std::uint32_t mtu = 0;
   /// All zero unless the link is Ethernet.
   MacAddress mac_address{};

@@ -153,6 +153,11 @@ NetlinkSubscription::NetlinkSubscription(std::uint32_t groups, std::uint32_t ign
                     sock_fprog{instructions.size(), instructions.data()});
 }
 
+NetlinkSubscription::NetlinkSubscription(std::uint32_t generic_group)
+    : socket_(open_netlink_socket(NETLINK_GENERIC, 0)) {
+  set_socket_option(socket_, SOL_NETLINK, NETLINK_ADD_MEMBERSHIP, generic_group);
+}
+
 bool NetlinkSubscription::receive_notifications(const NetlinkHandler& handler) {
   return receive_messages(socket_, handler);
 }

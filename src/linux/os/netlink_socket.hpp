@@ -91,6 +91,8 @@ class NetlinkSubscription {
   /// A socket filter drops the notifications that `ignored_port_id` causes, and those of `ignored_type`
   /// that the kernel itself causes.
   NetlinkSubscription(std::uint32_t groups, std::uint32_t ignored_port_id, std::uint16_t ignored_type);
+  /// Subscribes to a multicast group of generic netlink.
+  explicit NetlinkSubscription(std::uint32_t generic_group);
 
   [[nodiscard]] int get_descriptor() const { return socket_.get(); }
   /// Passes each queued notification to `handler`. Returns false if the kernel dropped some (ENOBUFS).

@@ -1,0 +1,1 @@
+vento_add_module(device vento_os)
