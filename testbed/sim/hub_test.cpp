@@ -58,6 +58,15 @@ TEST_P(Hub, ColdStartOfSeveralHubsWaitsForNoBacklogToTimeOut) {
   EXPECT_LT(report["cold_start_s"], 2.7);
 }
 
+// The hubs need several groups of level 2, and each passes slots of that level on to the next.
+TEST_P(Hub, ColdStartOfATreeRenumbersNobody) {
+  RunInput input = build_hubs(6, GetParam());
+  input.settings.group_sizes = {16, 16, 8, 4, 4, 4};
+  auto [report, counts] = count_events(input);
+  EXPECT_EQ(counts["division"], 0);
+  EXPECT_EQ(counts["renumbered"], 0);
+}
+
 TEST_P(Hub, LeavesThatWereAloneRenumberOnce) {
   RunInput input = build_hubs(1, GetParam());
   input.scenario.events = {{1s, {OperationKind::kPowerOff, {0}}}, {41s, {OperationKind::kStart, {0}}}};

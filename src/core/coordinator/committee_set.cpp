@@ -102,7 +102,7 @@ CommitteeSet::Entry& CommitteeSet::add_entry(GroupId group) {
 
 void CommitteeSet::poll() {
   sibling_founder_.poll();
-  leaf_placer_.poll();
+  join_planner_.poll();
   // The timeouts of elections and requests depend on it.
   const Duration round_trip = services_.relay.get_saturated_round_trip();
   const bool has_new_round_trip = std::exchange(saturated_round_trip_, round_trip) != round_trip;
@@ -216,24 +216,30 @@ GroupId CommitteeSet::found_sibling(int level) {
 }
 
 SiblingProgress CommitteeSet::place_sibling(GroupId sibling, GroupId group) {
-  Coordinator* coordinator = find_coordinator(sibling);
+  const Ancestry ancestry = services_.groups.get_ancestry(group);
+  GroupId parent = ancestry.groups.empty() ? group : ancestry.groups.front()->id;
+  // The coordinator of a root elsewhere adds the level when it gets the request.
+  if (!ancestry.is_complete() ||
+      (ancestry.groups.empty() && find_coordinator(sibling) != nullptr && add_parent_level(group)))
+    parent = 0;
+  return place_group({MoveReason::kJoin, sibling, 0, parent});
+}
+
+SiblingProgress CommitteeSet::place_group(const MoveOrder& order) {
+  Coordinator* coordinator = find_coordinator(order.holder);
   if (coordinator == nullptr || coordinator->get_table().is_closed) return SiblingProgress::kFailed;
-  if (services_.groups.get_ancestry(sibling).is_complete()) return SiblingProgress::kPlaced;
+  if (services_.groups.get_ancestry(order.holder).is_complete()) return SiblingProgress::kPlaced;
   Mover& mover = coordinator->get_mover();
   if (mover.was_refused_within(kRefusalLifetime)) return SiblingProgress::kRefused;
-
-  const Ancestry ancestry = services_.groups.get_ancestry(group);
-  if (!ancestry.is_complete()) return SiblingProgress::kPending;
-  if (Coordinator* root = ancestry.groups.empty() ? find_coordinator(group) : nullptr) {
-    root->add_parent_level();
-    return SiblingProgress::kPending;
-  }
-  // The coordinator of a root elsewhere adds the level when it gets the request.
-  if (mover.is_idle() && coordinator->get_table().holder.bindings.empty()) {
-    mover.handle_order(
-        {MoveReason::kJoin, sibling, 0, ancestry.groups.empty() ? group : ancestry.groups.front()->id}, {});
-  }
+  if (order.destination != 0 && mover.is_idle() && coordinator->get_table().holder.bindings.empty())
+    mover.handle_order(order, {});
   return SiblingProgress::kPending;
+}
+
+bool CommitteeSet::add_parent_level(GroupId root) {
+  Coordinator* coordinator = find_coordinator(root);
+  if (coordinator != nullptr) coordinator->add_parent_level();
+  return coordinator != nullptr;
 }
 
 SlotAllocator* CommitteeSet::find_allocator(GroupId group) {

@@ -5,7 +5,6 @@
 #include <memory>
 
 #include "coordinator/coordinator.hpp"
-#include "coordinator/leaf_placer.hpp"
 
 namespace vento {
 
@@ -26,6 +25,7 @@ class CommitteeSet final : public CoordinatorHost {
   GroupId found_network();
   void poll();
 
+  JoinPlanner& get_join_planner() { return join_planner_; }
   Coordinator* find_coordinator(GroupId group) override;
   [[nodiscard]] bool is_committee_member(GroupId group) const;
   /// Returns whether every membership that another node could take has been handed over.
@@ -37,6 +37,8 @@ class CommitteeSet final : public CoordinatorHost {
   [[nodiscard]] std::vector<Slot> list_slots(GroupId group) const override;
   GroupId found_sibling(int level) override;
   SiblingProgress place_sibling(GroupId sibling, GroupId group) override;
+  SiblingProgress place_group(const MoveOrder& order) override;
+  bool add_parent_level(GroupId root) override;
   SlotAllocator* find_allocator(GroupId group) override;
 
   /// Returns false if `message` could exceed kMaxCommitteeMemberships or kReplicaValueBudget.
@@ -55,7 +57,7 @@ class CommitteeSet final : public CoordinatorHost {
   std::map<GroupId, Entry> entries_;
   Duration saturated_round_trip_{};
   SiblingFounder sibling_founder_{services_, *this};
-  LeafPlacer leaf_placer_{services_, *this};
+  JoinPlanner join_planner_{services_, *this};
 };
 
 }  // namespace vento

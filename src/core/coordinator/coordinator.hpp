@@ -6,19 +6,19 @@
 #pragma once
 
 #include "consensus/voter_manager.hpp"
+#include "coordinator/join_planner.hpp"
 #include "coordinator/view_publisher.hpp"
 #include "migration/lease_keeper.hpp"
 #include "migration/repair_timer.hpp"
 #include "placement/coalescer.hpp"
 #include "placement/planner.hpp"
-#include "placement/sibling_founder.hpp"
 #include "placement/split_detector.hpp"
 
 namespace vento {
 
 class Coordinator;
 
-class CoordinatorHost : public SiblingHost {
+class CoordinatorHost : public PlannerHost {
  public:
   /// Returns null unless this node coordinates `group`.
   virtual Coordinator* find_coordinator(GroupId group) = 0;

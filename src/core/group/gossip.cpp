@@ -188,6 +188,7 @@ std::optional<GroupId> Gossip::find_offer(NeighborId neighbor) const {
 
 NodeSummary Gossip::make_summary(NeighborId neighbor) const {
   NodeSummary summary = summary_;
+  if (neighbor != summary.boot.upstream) summary.boot.demand = {};
   const std::optional<GroupId> offer = find_offer(neighbor);
   if (!offer) return summary;
   const bool is_working =
@@ -195,6 +196,8 @@ NodeSummary Gossip::make_summary(NeighborId neighbor) const {
   for (MembershipSummary& group : summary.memberships) {
     if (group.level == 1) group.is_joinable = is_working && group.id == *offer;
   }
+  if (is_working && !groups_.get_summaries().at(neighbor).is_leaf)
+    summary.offer = {*offer, groups_.get_join_backlog().get_root_level()};
   return summary;
 }
 
@@ -307,6 +310,7 @@ void Gossip::update_summary(const BootState& boot) {
   const bool is_expiring = groups_.is_address_expiring(
       context_.self, std::min(kLastRepairMargin + kLastRepairLevelMargin, context_.lease_duration / 2));
   summary.has_join_backlog = groups_.get_join_backlog().is_active();
+  summary.is_planned = groups_.get_join_backlog().is_planned();
   summary.memberships.reserve(groups_.get_memberships().size());
   for (const auto& [id, group] : groups_.get_memberships()) {
     const bool is_preferred = contains(ancestry.groups, &group);
@@ -336,6 +340,9 @@ void Gossip::publish_summary(NodeSummary summary) {
   const SummaryChange change(previous, summary_);
   for (auto& [neighbor, state] : neighbors_) {
     if (previous.is_leaf != summary_.is_leaf) update_leaf_link(neighbor);
+    if ((neighbor == previous.boot.upstream || neighbor == summary_.boot.upstream) &&
+        previous.boot != summary_.boot)
+      request_summary(neighbor, state, Urgency::kImmediate);
     const auto other = groups_.get_summaries().find(neighbor);
     const std::optional<GroupId> offer = find_offer(neighbor);
     // handle_summary answers the first summary of a neighbor.

@@ -5,7 +5,7 @@
 #pragma once
 
 #include "group/move_reason.hpp"
-#include "protocol/context.hpp"
+#include "group/slot_demand.hpp"
 #include "routing/route_scope.hpp"
 #include "wire/codec.hpp"
 
@@ -153,8 +153,24 @@ struct BootState {
   std::uint64_t founder_rank = 0;
   /// Highest at a node that has an interface without a neighbor, and one less with each hop from there.
   std::uint8_t silence_proximity = 0;
+  /// One more than the cost of the path to the owner of `founder_rank`. 0 if it leads through version 0.3.0.
+  std::uint32_t distance = 0;
+  /// The next hop of that path, or 0. Not on the wire.
+  NeighborId upstream = 0;
+  /// That of the sender and the nodes whose path leads through it. Only `upstream` gets it.
+  SlotDemand demand;
 
   bool operator==(const BootState&) const = default;
+};
+
+/// The answer to a SlotDemand.
+struct JoinOffer {
+  /// The receiver joins this group if that has level 1, and otherwise founds the groups in between.
+  GroupId group = 0;
+  /// No node of the subtree founds a group of this level or above.
+  std::uint8_t root_level = 0;
+
+  bool operator==(const JoinOffer&) const = default;
 };
 
 struct NodeSummary {
@@ -175,6 +191,9 @@ struct NodeSummary {
   bool accepts_lookup_batches = false;
   /// See JoinBacklog.
   bool has_join_backlog = false;
+  JoinOffer offer;
+  /// The sender has its slot by a plan that covers the whole tree of the founder election.
+  bool is_planned = false;
 
   /// Returns whether the sender is a leaf that has no group, or only a network of its own.
   [[nodiscard]] bool is_unplaced_leaf() const {
@@ -183,9 +202,13 @@ struct NodeSummary {
   }
   [[nodiscard]] const MembershipSummary* find_membership(GroupId id) const;
   bool operator==(const NodeSummary&) const = default;
-  [[nodiscard]] bool is_valid() const { return memberships.size() <= kMaxMemberships; }
+  [[nodiscard]] bool is_valid() const {
+    return memberships.size() <= kMaxMemberships && boot.demand.is_valid() && offer.root_level <= kTopLevel;
+  }
   VENTO_FIELDS(memberships, network, boot.founder_rank, is_leaf, boot.silence_proximity, export_filter,
-               is_restarted, deputy, accepts_network_lists, accepts_lookup_batches, has_join_backlog)
+               is_restarted, deputy, accepts_network_lists, accepts_lookup_batches, has_join_backlog,
+               boot.distance, boot.demand.open_counts, boot.demand.total_counts, offer.group,
+               offer.root_level, is_planned)
 };
 
 /// Returns the ID of the group of `level` at position 0 above a root, whether or not it has been founded.

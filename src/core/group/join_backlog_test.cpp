@@ -60,14 +60,34 @@ TEST_F(JoinBacklogTest, LeavesThatFollowAMoveAreNoBacklog) {
 TEST_F(JoinBacklogTest, TimeoutEndsAllOffers) {
   ASSERT_TRUE(is_active_after(0s));
   backlog.begin_offers();
-  backlog.add_offer(1, 7);
-  EXPECT_EQ(backlog.find_offer(1), 7U);
+  const NeighborId leaf = backlog.take_largest_demand().first;
+  backlog.add_offer(leaf, 7);
+  EXPECT_EQ(backlog.find_offer(leaf), 7U);
   EXPECT_EQ(backlog.find_offer(2), 0U);
-  EXPECT_EQ(backlog.take_changed_offers(), NeighborSet{1});
+  EXPECT_EQ(backlog.take_changed_offers(), NeighborSet{leaf});
   EXPECT_FALSE(is_active_after(kPublicationDelay));
-  EXPECT_FALSE(backlog.find_offer(1));
+  EXPECT_FALSE(backlog.find_offer(leaf));
   EXPECT_FALSE(backlog.find_offer(2));
   EXPECT_EQ(backlog.take_changed_offers().size(), kLeafCount);
+}
+
+TEST_F(JoinBacklogTest, SubtreesGoBeforeLeaves) {
+  set_summary(100, {.boot = {.demand = SlotDemand::from_node_count(3)}});
+  set_summary(101, {.boot = {.demand = SlotDemand::from_node_count(9)}});
+  EXPECT_EQ(backlog.get_demand().get_node_count(), kLeafCount + 12);
+  backlog.begin_offers();
+  EXPECT_EQ(backlog.take_largest_demand().first, 101U);
+  EXPECT_EQ(backlog.take_largest_demand().first, 100U);
+  EXPECT_EQ(backlog.take_largest_demand().second.get_node_count(), 1U);
+}
+
+TEST_F(JoinBacklogTest, NeighborThatSelectsAnotherUpstreamGetsASummary) {
+  set_summary(100, {.boot = {.demand = SlotDemand::from_node_count(3)}});
+  backlog.begin_offers();
+  EXPECT_EQ(backlog.find_offer(100), 0U);
+  set_summary(100, {});
+  EXPECT_FALSE(backlog.find_offer(100));
+  EXPECT_EQ(backlog.take_changed_offers(), NeighborSet{100});
 }
 
 }  // namespace

@@ -5,12 +5,15 @@ namespace vento {
 SummaryChange::SummaryChange(const NodeSummary& previous, const NodeSummary& current)
     : current_(current),
       has_new_network_(previous.network.id != current.network.id),
-      has_new_boot_state_(previous.boot != current.boot),
+      has_new_boot_state_(previous.boot.founder_rank != current.boot.founder_rank ||
+                          previous.boot.silence_proximity != current.boot.silence_proximity),
+      has_new_distance_(previous.boot.distance != current.boot.distance),
       has_changed_memberships_(previous.memberships != current.memberships) {
   NodeSummary remainder = previous;
   remainder.memberships = current.memberships;
   remainder.network = current.network;
   remainder.boot = current.boot;
+  remainder.is_planned = current.is_planned;
   has_common_change_ = remainder != current;
 
   const auto compare_groups = [&](const NodeSummary& first, const NodeSummary& second) {
@@ -37,13 +40,19 @@ Urgency SummaryChange::get_urgency(const NodeSummary& neighbor, std::optional<Gr
   const bool has_left_election =
       (neighbor.is_leaf && current_.has_join_backlog) || (current_.is_leaf && neighbor.has_join_backlog);
   if (has_new_boot_state_ && !has_left_election) return Urgency::kImmediate;
+  if (has_new_distance_ && !neighbor.is_leaf && !current_.is_leaf) return Urgency::kImmediate;
+  // No other change of a starting node concerns this neighbor.
+  if (current_.memberships.empty() && !has_changed_memberships_ && !has_new_boot_state_)
+    return Urgency::kNone;
   // A member of a root attaches to a new root above it once a neighbor has.
   const bool is_stub =
       neighbor.export_filter == ExportFilter::kNone && neighbor.network.id == current_.network.id;
   if (has_new_network_ || (has_new_upper_group_ && !current_.is_leaf && !is_stub)) return Urgency::kImmediate;
   if (neighbor.network.id == 0 || neighbor.network.id != current_.network.id) {
-    const bool can_wait =
-        current_.is_leaf ? neighbor.has_join_backlog : neighbor.is_leaf && !has_changed_joinable_group_;
+    const bool awaits_offer = current_.is_planned && neighbor.boot.distance != 0;
+    const bool can_wait = current_.is_leaf
+                              ? neighbor.has_join_backlog
+                              : (neighbor.is_leaf || awaits_offer) && !has_changed_joinable_group_;
     return can_wait ? Urgency::kDeferred : Urgency::kImmediate;
   }
   // The neighbor has the node count from the view of the root.

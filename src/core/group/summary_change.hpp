@@ -30,6 +30,7 @@ class SummaryChange {
   bool has_common_change_ = false;
   bool has_new_network_ = false;
   bool has_new_boot_state_ = false;
+  bool has_new_distance_ = false;
   bool has_new_upper_group_ = false;
   bool has_changed_memberships_;
   bool has_changed_joinable_group_ = false;

@@ -9,7 +9,9 @@ void SummaryIndex::count_summary(const NodeSummary& summary, int count) {
   };
   count_key(networks_, summary.network);
   if (summary.boot.founder_rank != 0) count_key(founder_ranks_, summary.boot.founder_rank);
-  if (summary.boot.silence_proximity != 0) count_key(silence_proximities_, summary.boot.silence_proximity);
+  // A lower value at a leaf is the echo of this node's own.
+  if (summary.boot.silence_proximity >= (summary.is_leaf ? kSilenceRadius : 1))
+    count_key(silence_proximities_, summary.boot.silence_proximity);
 }
 
 bool SummaryIndex::has_foreign_neighbor(NetworkId id) const {

@@ -180,8 +180,9 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
                                 (groups_.is_waiting_for_hub() ? kMaxJoinTime : kMoveTimeout) ||
                             (groups_.has_inherited_locators() && request.operation != Operation::kReclaim);
   const bool is_immediate = is_first && !is_late_join && !reply.is_group_moving;
-  skips_confirmation_ = holder_.level == 0 && !is_late_join && !reply.is_group_moving &&
-                        groups_.is_waiting_for_hub() && groups_.is_alone();
+  skips_confirmation_ =
+      !is_late_join && !reply.is_group_moving &&
+      (holder_.level == 0 ? groups_.is_waiting_for_hub() && groups_.is_alone() : order_.is_planned);
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
   const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();

@@ -1,7 +1,6 @@
 #include "node/bootstrap.hpp"
 
 #include "group/restart_filter.hpp"
-#include "migration/join_target.hpp"
 
 namespace vento {
 namespace {
@@ -26,6 +25,11 @@ std::vector<GroupId> list_stored_identities(const GroupSet& groups, Instant now,
     if (is_pinned_by_loss || (hint && contains(hint->identity_groups, id))) ids.push_back(id);
   }
   return ids;
+}
+
+void Bootstrap::found_network() {
+  founded_group_ = committees_.found_network();
+  groups_.get_join_backlog().set_tree_coverage(!has_had_binding_ && election_.find_upstream() == nullptr);
 }
 
 bool Bootstrap::poll_replacement() {
@@ -94,10 +98,20 @@ void Bootstrap::poll() {
     has_had_binding_ = true;
     return;
   }
-  if (!mover_.is_idle() || groups_.find_group(founded_group_) != nullptr || try_reclaim()) return;
+  if (!groups_.get_join_backlog().makes_offers()) election_.update_demand();
+  if (mover_.is_idle() && groups_.find_group(founded_group_) == nullptr && !try_reclaim()) poll_join();
+}
 
-  const auto target =
+void Bootstrap::poll_join() {
+  JoinPlanner& planner = committees_.get_join_planner();
+  if (planner.is_founding()) {
+    if (const GroupId group = planner.take_own_group()) join_group(group, {});
+    return;
+  }
+  auto target =
       select_join_target(groups_, links_, 0, hint_ ? hint_->get_group() : 0, mover_.get_destination());
+  const auto offered_target = find_offered_target(target);
+  if (offered_target) target = offered_target;
   if (!target) {
     if (!election_.poll_election()) return;
     found_network();
@@ -105,6 +119,7 @@ void Bootstrap::poll() {
     return;
   }
   election_.restart_timer();
+  if (!offered_target && is_awaiting_offer(*target)) return;
   if (target->is_unproven && !context_.has_reached(contact_time_ + kLinkProofTimeout)) return;
   // A leaf would coordinate the joins of all the others over its one link. Their summaries may still be
   // unread.
@@ -123,8 +138,36 @@ void Bootstrap::poll() {
     found_network();
     return;
   }
+  if (offered_target) {
+    has_accepted_offer_ = true;
+    groups_.get_join_backlog().set_tree_coverage(target->summary->is_planned);
+    planner.accept_offer(target->summary->offer, target->group->level, target->neighbor);
+  }
+  if (target->group->level == 1) join_group(target->group->id, {target->neighbor});
+}
+
+void Bootstrap::join_group(GroupId group, Path path) {
   if (const auto hint = std::exchange(hint_, std::nullopt)) mover_.set_previous_locator({hint->locator});
-  mover_.handle_order({MoveReason::kJoin, context_.self, 0, target->group->id, {target->neighbor}}, {});
+  mover_.handle_order({MoveReason::kJoin, context_.self, 0, group, std::move(path)}, {});
+}
+
+std::optional<JoinTarget> Bootstrap::find_offered_target(const std::optional<JoinTarget>& best) const {
+  const NodeSummary* upstream = election_.find_upstream();
+  const MembershipSummary* group =
+      upstream != nullptr ? upstream->find_membership(upstream->offer.group) : nullptr;
+  if (group == nullptr || has_accepted_offer_ || (best && best->summary->network.id != upstream->network.id))
+    return std::nullopt;
+  const NeighborInfo& info = links_.get_neighbor(election_.get_boot_state().upstream);
+  return JoinTarget{info.incarnation, upstream, group, info.round_trip_time, info.interface_index};
+}
+
+bool Bootstrap::is_awaiting_offer(const JoinTarget& target) const {
+  const NodeSummary* upstream = election_.find_upstream();
+  const auto is_joinable = [](const MembershipSummary& group) {
+    return group.level == 1 && group.is_joinable;
+  };
+  return target.summary->is_planned && upstream != nullptr && !has_accepted_offer_ &&
+         std::ranges::none_of(upstream->memberships, is_joinable) && !join_timer_.has_stalled();
 }
 
 void Bootstrap::poll_stalled_join() {

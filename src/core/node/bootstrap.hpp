@@ -1,12 +1,13 @@
 // Gets a node without a binding its first one. In order of preference, the node
 //
 //   - reclaims the slot of a locator that a previous daemon left in its kernel;
-//   - joins a neighbor's group;
+//   - joins a neighbor's group, or founds groups inside the one that the neighbor offers;
 //   - founds a network, if FounderElection selects it or JoinTimer expires.
 #pragma once
 
 #include "address/kernel_state.hpp"
 #include "coordinator/committee_set.hpp"
+#include "migration/join_target.hpp"
 #include "node/founder_election.hpp"
 #include "node/join_timer.hpp"
 
@@ -51,7 +52,7 @@ class Bootstrap {
         had_previous_locator_(hint_.has_value() || !inherited_locators_.empty()) {}
 
   /// Founds a network and moves the node into it.
-  void found_network() { founded_group_ = committees_.found_network(); }
+  void found_network();
   void poll();
 
   [[nodiscard]] const BootState& get_boot_state() const { return election_.get_boot_state(); }
@@ -62,6 +63,12 @@ class Bootstrap {
   /// Drops the inherited locators that a binding has taken over. Returns whether the others have drained.
   bool poll_replacement();
   void poll_stalled_join();
+  void poll_join();
+  /// Returns the group that the upstream neighbor offers, unless `best` is in another network.
+  [[nodiscard]] std::optional<JoinTarget> find_offered_target(const std::optional<JoinTarget>& best) const;
+  /// Returns whether an offer is on its way, so that this node would take a planned slot at `target`.
+  [[nodiscard]] bool is_awaiting_offer(const JoinTarget& target) const;
+  void join_group(GroupId group, Path path);
   /// `neighbors` have sent a summary since the last call.
   void restore_memberships(NeighborSet neighbors);
   /// Returns whether several neighbors are in `group`, and it has failed at one of them.
@@ -104,6 +111,7 @@ class Bootstrap {
   Instant contact_time_ = kNever;
   bool has_tried_reclaim_ = false;
   bool has_had_binding_ = false;
+  bool has_accepted_offer_ = false;
   /// The group to join once its first quorum round has given it a lease.
   GroupId founded_group_ = 0;
   /// `founded_group_` replaces a join that timed out.

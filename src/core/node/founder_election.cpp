@@ -34,18 +34,60 @@ bool has_slow_segment(const LinkLayer& links) {
 
 void FounderElection::leave_election() {
   boot_ = {};
+  upstream_ = {};
+  tree_size_ = 0;
   lossy_neighbors_.clear();
   interface_delay_ = Duration{};
   restart_timer();
 }
 
 void FounderElection::observe_neighbor(NeighborId neighbor) {
+  observe_loss(neighbor);
+  const BootState& other = groups_.get_summaries().at(neighbor).boot;
+  if (other.distance == 0 || other.founder_rank << 1 == context_.self >> 1 << 1) return;
+  const std::pair best(upstream_.rank, upstream_.distance);
+  // The neighbor has left the election and entered it again, so its path may lead through this node.
+  if (neighbor == upstream_.neighbor && std::pair(other.founder_rank, other.distance) >= best)
+    upstream_.neighbor = boot_.upstream = 0;
+  const std::uint32_t link_cost =
+      lossy_neighbors_.contains(neighbor) ? kReroutePenalty : links_.get_neighbor(neighbor).cost;
+  const std::uint32_t distance = std::min(other.distance, kMaxCost) + link_cost;
+  if (std::pair(other.founder_rank, distance) < best) upstream_ = {other.founder_rank, distance, neighbor};
+}
+
+const NodeSummary* FounderElection::find_upstream() const {
+  const auto summary = groups_.get_summaries().find(boot_.upstream);
+  return summary != groups_.get_summaries().end() ? &summary->second : nullptr;
+}
+
+void FounderElection::update_demand() {
+  SlotDemand demand;
+  // The hub of a leaf counts it without a report.
+  if (groups_.get_summaries().size() > 1) {
+    demand = groups_.get_join_backlog().get_demand();
+    demand.add_demand(SlotDemand::from_node_count(1));
+    demand.add_groups(context_, demand.select_founded_level(context_));
+  }
+  if (demand == boot_.demand || !context_.has_reached(next_report_time_)) return;
+  next_report_time_ = context_.now + kReportInterval;
+  boot_.demand = std::move(demand);
+}
+
+bool FounderElection::is_demand_growing() {
+  if (const std::uint32_t size = boot_.demand.get_node_count(); size > tree_size_ + tree_size_ / 16) {
+    tree_size_ = size;
+    growth_time_ = context_.now;
+  }
+  return tree_size_ >= JoinBacklog::kMinSize && !context_.has_reached(growth_time_ + kFounderDelay / 2);
+}
+
+void FounderElection::observe_loss(NeighborId neighbor) {
   if (links_.get_round_trip_loss(neighbor) >= kMaxCountedLoss) lossy_neighbors_.insert(neighbor);
 }
 
 std::size_t FounderElection::count_neighbors() {
   for (const NeighborId neighbor : std::exchange(lossy_neighbors_, {})) {
-    if (groups_.get_summaries().contains(neighbor)) observe_neighbor(neighbor);
+    if (groups_.get_summaries().contains(neighbor)) observe_loss(neighbor);
   }
   return groups_.get_summaries().size() - lossy_neighbors_.size();
 }
@@ -72,6 +114,10 @@ bool FounderElection::poll_election() {
     if (context_.now < context_.start_time + 2 * kStartupPeriod && !groups_.has_inherited_locators())
       startup_time_ = context_.now - context_.start_time;
   }
+  const bool is_winner = founder << 1 == own_rank << 1;
+  boot_.upstream = upstream_.rank == founder ? upstream_.neighbor : 0;
+  boot_.distance = upstream_.rank == founder ? upstream_.distance : std::uint32_t{is_winner};
+  const bool awaits_demand = is_winner && is_demand_growing();
   quiet_timer_.update(context_, !groups_.has_route_to_working_network());
   if (poll_distant_networks(networks)) return true;
   if (!quiet_timer_.has_lasted(context_, kFounderDelay) || groups_.is_waiting_for_hub()) return false;
@@ -81,9 +127,10 @@ bool FounderElection::poll_election() {
   // A silent interface nearby probably leads to a node that is still starting, and to more nodes behind it.
   // A failed network may yet recover, or repair itself.
   // The winner may have become a leaf since.
-  if (founder << 1 == own_rank << 1 && networks.empty())
-    delay = summaries.empty() || silence_proximity > 0 || has_slow_segment(links_) ? kLoneFounderDelay
-                                                                                   : kFounderDelay;
+  if (is_winner && networks.empty())
+    delay = summaries.empty() || awaits_demand || silence_proximity > 0 || has_slow_segment(links_)
+                ? kLoneFounderDelay
+                : kFounderDelay;
   if (delay > kFounderDelay)
     delay += std::max(startup_time_, std::min(kHubDelayFactor * *interface_delay_, 2 * kStartupPeriod));
   if (groups_.has_inherited_locators() && summaries.empty()) delay = kFounderTimeout;

@@ -20,6 +20,12 @@ class FounderElectionTest : public testing::Test, public TestLayers {
     return std::nullopt;
   }
 
+  void observe_boot_state(const BootState& boot) {
+    groups.set_summary(neighbor, {.boot = boot});
+    election.observe_neighbor(neighbor);
+    EXPECT_FALSE(election.poll_election());
+  }
+
   void advertise_network_at(std::size_t hop_count) {
     groups.get_global_routes().apply_update(
         neighbor, {.routes = {{{DestinationKind::kNetwork, 9}, 0, kLargeNetwork, Path(hop_count - 1, 5)}}});
@@ -68,6 +74,21 @@ TEST_F(FounderElectionTest, FloodsALowerRankAndFoundsOnlyAfterATimeout) {
   groups.set_summary(neighbor, {.boot = {1}});
   EXPECT_GE(measure_founding_delay().value(), kFounderTimeout / 2);
   EXPECT_EQ(election.get_boot_state().founder_rank, 1U);
+}
+
+TEST_F(FounderElectionTest, UpstreamIsTheNeighborWithThePathToTheLowestRank) {
+  observe_boot_state({.founder_rank = 1, .distance = 40});
+  EXPECT_EQ(election.get_boot_state().upstream, neighbor);
+  EXPECT_EQ(election.get_boot_state().distance, 40 + links.get_neighbor(neighbor).cost);
+  // The neighbor has entered the election again, and now has its path from this node.
+  observe_boot_state({.founder_rank = 1, .distance = election.get_boot_state().distance + 1});
+  EXPECT_EQ(election.find_upstream(), nullptr);
+}
+
+TEST_F(FounderElectionTest, NeighborWithoutADistanceIsNoUpstream) {
+  observe_boot_state({.founder_rank = 1});
+  EXPECT_EQ(election.find_upstream(), nullptr);
+  EXPECT_EQ(election.get_boot_state().distance, 0U);
 }
 
 TEST_F(FounderElectionTest, SilentInterfaceNearbyDefersFounding) {

@@ -20,6 +20,8 @@ class JoinTimer {
   /// While the number of other networks defers the timeout, returns the route to a near one once in each
   /// kRequestTimeout, and otherwise null. A join there needs no admission.
   const Route* take_alternative_network();
+  /// Returns whether half of the timeout has passed.
+  [[nodiscard]] bool has_stalled() const { return edge_timer_.has_lasted(context_, get_base_timeout() / 2); }
 
  private:
   void restart_on_growth();
