@@ -189,7 +189,10 @@ void GroupSet::store_summary(NeighborId neighbor, NodeSummary summary) {
     group->routes.set_export_filter(neighbor, summary.export_filter);
   }
   global_routes_.set_export_filter(neighbor, summary.export_filter);
-  if (const auto previous = summaries_.find(neighbor); previous != summaries_.end()) {
+  const auto previous = summaries_.find(neighbor);
+  if (summary.is_leaf != (previous != summaries_.end() && previous->second.is_leaf))
+    permits_->update_interests();
+  if (previous != summaries_.end()) {
     summary_index_.remove_summary(previous->second);
   } else {
     new_neighbor_time_ = context_.now;
@@ -283,6 +286,7 @@ void GroupSet::poll() {
                           summaries_.begin()->second.has_join_backlog &&
                           !context_.has_reached(new_neighbor_time_ + 2 * kMaxJoinTime);
   if (std::exchange(is_waiting_for_hub_, is_waiting) != is_waiting) ++shared_version_;
+  if (is_waiting) hub_wait_time_ = context_.now;
   if (update_revoked_grants()) ++shared_version_;
   for (auto& [id, group] : memberships_) {
     group.routes.poll();

@@ -109,6 +109,8 @@ class GroupSet : public GroupHierarchy {
   SharedGroups list_shared_groups(NeighborId neighbor);
   /// Returns when the latest neighbor appeared, or else when the daemon started.
   [[nodiscard]] Instant get_new_neighbor_time() const { return new_neighbor_time_; }
+  /// Returns when is_waiting_for_hub was last true.
+  [[nodiscard]] Instant get_hub_wait_time() const { return hub_wait_time_; }
   /// Changes whenever a summary arrives.
   [[nodiscard]] std::uint64_t get_summary_version() const { return summary_version_; }
 
@@ -170,6 +172,7 @@ class GroupSet : public GroupHierarchy {
   Incarnation deputy_ = 0;
   std::uint64_t summary_version_ = 0;
   Instant new_neighbor_time_ = context_.now;
+  Instant hub_wait_time_ = Instant::min();
   std::uint32_t last_handle_ = 0;
   Duration longest_lease_ = context_.lease_duration;
 };

@@ -195,6 +195,8 @@ struct NodeSummary {
   /// The sender has its slot by a plan that covers the whole tree of the founder election.
   bool is_planned = false;
 
+  /// Returns whether the sender is newer than version 0.3.0.
+  [[nodiscard]] bool is_upgraded() const { return accepts_lookup_batches; }
   /// Returns whether the sender is a leaf that has no group, or only a network of its own.
   [[nodiscard]] bool is_unplaced_leaf() const {
     return is_leaf && !is_restarted &&

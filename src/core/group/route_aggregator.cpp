@@ -57,12 +57,17 @@ KernelRoute make_kernel_route(const LinkLayer& links, const Ipv6Prefix& prefix, 
 }
 
 NeighborId select_default_hop(const LinkLayer& links, const GroupSet& groups, const Membership& group) {
-  NeighborId hop = 0;
-  if (const Route* voter = group.routes.find_highest_voter()) {
-    hop = voter->next_hop;
-  } else if (const auto& summaries = groups.get_summaries(); summaries.size() == 1) {
+  const Route* voter = group.routes.find_highest_voter();
+  NeighborId hop = voter != nullptr ? voter->next_hop : 0;
+  // The default hops towards a leaf end at its hub, which has all routes anyway. Version 0.3.0 does neither.
+  if (const auto& summaries = groups.get_summaries(); summaries.size() > 1) {
+    const auto next = summaries.find(hop);
+    if (next != summaries.end() && next->second.is_leaf && next->second.is_upgraded()) hop = 0;
+  } else if (hop == 0 && !summaries.empty()) {
     const auto& [neighbor, summary] = *summaries.begin();
-    if (!summary.is_leaf && group.routes.get_peers().contains(neighbor)) hop = neighbor;
+    if (!summary.is_leaf && group.routes.get_peers().contains(neighbor) &&
+        (voter == nullptr || summary.is_upgraded()))
+      hop = neighbor;
   }
   // Packets to unassigned addresses would displace others on a saturated link.
   return is_saturated_slow_link(links, hop) ? 0 : hop;

@@ -26,7 +26,9 @@ void DetourDetector::handle_notice(const LossNotice& notice) {
 
 void DetourDetector::poll() {
   for (auto& [id, group] : groups_.get_memberships()) {
-    const auto own_loss_time = group.get_loss_time(context_.now);
+    auto own_loss_time = group.get_loss_time(context_.now);
+    // A hub that many leaves return to is their only path, and each would send it a notice a second.
+    if (own_loss_time && *own_loss_time < groups_.get_hub_wait_time()) own_loss_time.reset();
     if (!own_loss_time && !entries_.contains(id)) continue;
     Entry& entry = entries_[id];
     entry.loss_time = std::min(entry.loss_time, own_loss_time.value_or(kNever));

@@ -410,6 +410,7 @@ void PermitTable::update_all_entries() {
     has_legacy_peer_ |= peer->state == PeerState::kLegacy;
     // Until its first batch, the routes that lead to a former neighbor may be void.
     if (peer->state != PeerState::kConnected || (peer->has_history && !peer->has_received_batch)) continue;
+    if (!is_interested_(neighbor, 0)) continue;
     offer_peers_.push_back(peer);
     if (!std::exchange(peer->has_offers, true)) new_peers.push_back(peer);
   }

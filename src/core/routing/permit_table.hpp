@@ -57,6 +57,8 @@ class PermitTable {
   /// Sets the only neighbor of this node, if that has others, or else 0. Routes through it need a permit only
   /// inside a prefix that it forwards to this node, since no other packet can arrive here.
   void set_hub(NeighborId neighbor);
+  /// Call when a neighbor has gained or lost its interest in the global scope.
+  void update_interests() { needs_full_update_ = true; }
   /// Returns whether list_routes has changed.
   bool poll();
   /// Returns the routes that the kernel may have, sorted by prefix.

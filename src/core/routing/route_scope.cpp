@@ -45,10 +45,6 @@ bool is_locator_prefix(Destination destination) {
   return destination.kind == kChild || destination.kind == kNetwork || destination.kind == kExport;
 }
 
-bool has_next_hop(std::span<const Route> candidates, NeighborId neighbor) {
-  return std::ranges::find(candidates, neighbor, &Route::next_hop) != candidates.end();
-}
-
 bool needs_admission(Destination destination) {
   return destination.kind == DestinationKind::kNetwork || destination.kind == DestinationKind::kExport;
 }
@@ -143,7 +139,8 @@ void RouteScope::update_link_cost(NeighborId neighbor) {
   peer->second.link_cost_discount = info.cost_discount;
   peer->second.is_suspect = info.is_suspect;
   for (const auto& [destination, entry] : entries_) {
-    if (has_next_hop(entry->candidates, neighbor)) select_route(destination, *entry);
+    const auto candidate = std::ranges::find(entry->candidates, neighbor, &Route::next_hop);
+    if (candidate != entry->candidates.end()) update_candidate(destination, *entry, neighbor, &*candidate);
   }
 }
 
@@ -261,8 +258,11 @@ void RouteScope::apply_update(NeighborId neighbor, ScopeUpdate update) {
       peer->second.route_size += get_route_size(route);
       entry.candidates.push_back(std::move(route));
     }
-    select_route(destination, entry);
+    update_candidate(destination, entry, neighbor, is_usable ? &entry.candidates.back() : nullptr);
   }
+  // The peer may have turned out to be a voter.
+  if (update.is_complete && peer->second.is_deferred && !peer->second.is_complete)
+    links_.request_transmission(neighbor);
   if (update.is_complete) remove_retained_routes(neighbor);
   if (update.query != 0) {
     peer->second.due_answer = update.query;
@@ -337,6 +337,14 @@ RouteScope::Metric RouteScope::get_metric(const Route& candidate, const Peer& pe
   const Metric cost = std::min(
       candidate.get_fine_cost() + to_fine_cost(peer.link_cost, peer.link_cost_discount), kMaxFineCost);
   return cost + (candidate.is_suspect || peer.is_suspect || cost == kMaxFineCost ? kSuspectMetric : 0);
+}
+
+// A hub has a path from each leaf, and must not compare them all for each update.
+void RouteScope::update_candidate(Destination destination, Entry& entry, NeighborId neighbor,
+                                  const Route* candidate) {
+  if (!entry.best || entry.best->next_hop == neighbor || held_.contains(destination) ||
+      (candidate != nullptr && get_metric(*candidate, peers_.at(neighbor)) < get_metric(*entry.best)))
+    select_route(destination, entry);
 }
 
 void RouteScope::select_route(Destination destination, Entry& entry) {
@@ -554,6 +562,12 @@ bool RouteScope::forwards_group_here(NeighborId neighbor, const Peer& peer) cons
          !has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
 }
 
+bool RouteScope::awaits_coordinator(NeighborId neighbor, const Peer& peer) const {
+  return context_.has_join_backlog && !peer.is_complete && coordinator_ == nullptr &&
+         highest_voter_ != nullptr && peer.dirty.size() <= kMaxDestinationsPerScope &&
+         forwards_group_here(neighbor, peer);
+}
+
 bool RouteScope::is_deferrable(Destination destination, const Entry& entry, const Route* best,
                                Metric metric) const {
   if (destination.kind == DestinationKind::kChild)
@@ -604,6 +618,10 @@ bool RouteScope::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& 
   const auto found = peers_.find(neighbor);
   if (!is_advertising_ || found == peers_.end() || found->second.handle == kRetainedHandle) return true;
   Peer& peer = found->second;
+  if (awaits_coordinator(neighbor, peer)) {
+    peer.is_deferred = true;
+    return true;
+  }
   peer.awaits_children = may_delay_children && (peer.awaits_children || !peer.is_complete) &&
                          context_.has_join_backlog && forwards_group_here(neighbor, peer) &&
                          peer.dirty.size() <= kMaxDestinationsPerScope;

@@ -317,6 +317,8 @@ class RouteScope {
   [[nodiscard]] Entry* find_entry(Destination destination) const;
   Entry& add_entry(Destination destination);
   void select_route(Destination destination, Entry& entry);
+  /// Call after a change of the path of `neighbor`, which is now `candidate` or null.
+  void update_candidate(Destination destination, Entry& entry, NeighborId neighbor, const Route* candidate);
   /// Returns the metric below which another path replaces the current one of an export.
   [[nodiscard]] Metric get_switch_metric(const Entry& entry) const;
   /// Returns whether the next hop of `entry.best` now offers a worse path, or none.
@@ -338,6 +340,8 @@ class RouteScope {
   [[nodiscard]] bool is_stub(NeighborId neighbor, const Peer& peer) const {
     return peer.is_complete && forwards_group_here(neighbor, peer);
   }
+  /// Returns whether `peer` is a new leaf that has no use for the routes before the voters have elected one.
+  [[nodiscard]] bool awaits_coordinator(NeighborId neighbor, const Peer& peer) const;
   /// Returns whether a stub can do without the change of `entry` to `best` for a while.
   [[nodiscard]] bool is_deferrable(Destination destination, const Entry& entry, const Route* best,
                                    Metric metric) const;
