@@ -170,8 +170,8 @@ def test_ipv4_state_is_restored(network, pair):
 
 
 def test_downloads_survive_renumbering_a_nearer_gateway_and_restarts(network):
-    router, _, gateway = small_island = network.start_chain(3)
-    large_island = network.start_chain(5)
+    router, _, gateway = small_island = network.start_chain(3, *EQUAL_COST_FLAGS)
+    large_island = network.start_chain(5, *EQUAL_COST_FLAGS)
     add_gateway(network, gateway)
     add_gateway(network, large_island[0], 1)
     host = add_home(network, router)
@@ -898,7 +898,7 @@ def test_routing_rule_for_a_mark_applies_beside_a_former_gateway(network, hook):
 
 
 def test_former_gateway_of_a_gateway_does_not_take_the_replies_to_its_clients(network):
-    router, gateway, near, far = network.start_chain(4)
+    router, gateway, near, far = network.start_chain(4, *EQUAL_COST_FLAGS)
     add_gateway(network, gateway)
     host = add_home(network, router)
     upstream = add_gateway(network, near, 1)
