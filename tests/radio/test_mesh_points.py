@@ -33,11 +33,13 @@ def get_cost(host, peer):
     return host.get_neighbor(peer)["cost"]
 
 
+@pytest.mark.long_radio
 def test_new_station_is_adjacent_at_once_and_its_rate_selects_the_route(network):
     hosts = network.add_mesh_points(4, [(0, 1), (2, 3)])
     _, first, second, relay = hosts
     network.add_link(first, relay)
-    start_daemons(hosts)
+    # The detour then costs 19, and the direct link 3 at first and 128 at the end.
+    start_daemons(hosts, "--interface-cost", "mesh-[0-9]=16")
     # The hellos become 12 s apart.
     time.sleep(10)
     network.connect_radios(first, second)
@@ -47,7 +49,7 @@ def test_new_station_is_adjacent_at_once_and_its_rate_selects_the_route(network)
     wait_until(lambda: first.get_route_device(second) == RADIO)
     first.run_command(SLOW_RATE_COMMAND)
     EchoFlow(first, second.get_locator())
-    wait_until(lambda: first.get_route_device(second) == f"mesh-{relay.name}", 90)
+    wait_until(lambda: first.get_route_device(second) == f"mesh-{relay.name}")
 
 
 @pytest.mark.long_radio
