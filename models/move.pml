@@ -1,11 +1,14 @@
 /* The order of a move's steps (src/core/migration/mover.cpp and src/core/group/waves.cpp).
  *
- * Property: a packet from any member of the destination to the mover's preferred locator arrives.
+ * Property: a packet from any member of the destination to a preferred locator of the mover arrives.
  *
- * The destination is a path: mover - router - hub - stub. Each link is an ordered stream with any delay, on which
- * a wave follows the pending route. The stub forwards to the hub by its default hop, unless it still has an
- * `unreachable` route for the previous holder of the position, or coordinates the group. The hub does not send
- * Confirm to the stub if neither can be the case. */
+ * The mesh is a path: leaf - mover - router - hub - stub. The first two move, and the others are the destination.
+ * Each link is an ordered stream with any delay, on which a wave follows the pending route. The stub forwards to
+ * the hub by its default hop, unless it still has an `unreachable` route for the previous holder of the position,
+ * or coordinates the group. The hub does not send Confirm to the stub if neither can be the case.
+ *
+ * Announce does not wait for the leaf. The mover routes the leaf's new locator once the leaf's answer has brought
+ * the permit, and passes the switch on only then. */
 #include "common.pml"
 
 #define ROUTER 0
@@ -25,6 +28,12 @@ bool is_announced;
 bool is_installed;
 bool is_preferred;
 
+bool is_leaf_announced;  /* The mover has sent it the announcement. */
+bool is_leaf_installed;
+bool is_leaf_routed;     /* Its answer has arrived. */
+bool is_leaf_switched;   /* The mover has sent it the switch. */
+bool is_leaf_preferred;
+
 #if defined(IGNORES_PREVIOUS_HOLDER)
 #define SKIPS_STUB (!is_stub_voter)
 #elif defined(SKIPS_VOTER)
@@ -40,7 +49,12 @@ bool is_preferred;
 #ifdef SWITCHES_BEFORE_ANNOUNCE
 #define IS_ANNOUNCE_COMPLETE true
 #else
-#define IS_ANNOUNCE_COMPLETE is_installed
+#define IS_ANNOUNCE_COMPLETE (is_installed && is_leaf_announced)
+#endif
+#ifdef SWITCHES_LEAF_BEFORE_ANSWER
+#define MAY_SWITCH_LEAF true
+#else
+#define MAY_SWITCH_LEAF is_leaf_routed
 #endif
 
 #define STUB_FORWARDS (HAS(has_route, STUB) || !has_stale_route && !is_stub_coordinator)
@@ -65,6 +79,12 @@ end:
   /* In a merge, Confirm starts together with Announce. */
   :: is_announced = true
   :: d_step { is_announced -> is_installed = true }
+  :: d_step { is_installed -> is_leaf_announced = true }
+  :: d_step { is_leaf_announced -> is_leaf_installed = true }
+  :: d_step { is_leaf_installed -> is_leaf_routed = true }
+  :: d_step { is_preferred && MAY_SWITCH_LEAF -> is_leaf_switched = true }
+  :: d_step { is_leaf_switched && is_leaf_installed -> is_leaf_preferred = true }
+  :: d_step { is_leaf_preferred -> assert(IS_DELIVERED && is_leaf_routed) }
   MEMBER_STEPS(ROUTER, is_announced, is_announced)
   MEMBER_STEPS(HUB, HAS(has_route, ROUTER), HAS(has_wave, ROUTER))
   MEMBER_STEPS(STUB, HAS(has_route, HUB), HAS(has_wave, HUB) && !SKIPS_STUB)
@@ -74,6 +94,6 @@ end:
   :: has_stale_route = false
   :: d_step { is_stub_voter -> is_stub_coordinator = true }
   :: d_step { IS_CONFIRMED && IS_ANNOUNCE_COMPLETE -> is_preferred = true }
-  :: d_step { is_preferred -> assert(IS_DELIVERED); REPORT_WITNESS(!HAS(has_route, STUB)) }
+  :: d_step { is_preferred -> assert(IS_DELIVERED); REPORT_WITNESS(!HAS(has_route, STUB) && !is_leaf_installed) }
   od
 }

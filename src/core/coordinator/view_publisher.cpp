@@ -5,6 +5,12 @@ namespace vento {
 bool ViewPublisher::offer_view(GroupView view) {
   const GroupView& last = group_.view;
   if (last.version.first > term_) return false;
+  // The members could derive no prefix yet, and a second flood would take a hub as long as this one.
+  const Binding* announced = view.holder.find_binding(BindingState::kAnnounced);
+  const Membership* parent = announced != nullptr ? groups_.find_group(announced->parent) : nullptr;
+  if (parent != nullptr && !parent->is_ready && announced->reason == MoveReason::kMerge &&
+      view.holder != last.holder && !context_.has_reached(parent->attach_time + kRetryInterval))
+    return true;
   const auto get_flags = [&](const GroupView& other) {
     return std::tuple(other.is_sparse, other.was_refused, other.is_closed, other.full_levels,
                       other.free_slot_count == 0, other.rank_limit);

@@ -11,7 +11,7 @@ class ViewPublisher {
   ViewPublisher(Context& context, GroupSet& groups, const Membership& group, std::uint64_t term)
       : context_(context), groups_(groups), group_(group), term_(term) {}
 
-  /// `view` is the current state, without a version. Returns whether it was published.
+  /// `view` is the current state, without a version. Returns whether it was published, or has to wait.
   bool offer_view(GroupView view);
 
  private:

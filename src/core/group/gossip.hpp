@@ -6,6 +6,7 @@
 
 #include "group/failure_hints.hpp"
 #include "group/link_standby.hpp"
+#include "group/merge_deferral.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/summary_change.hpp"
 #include "group/waves.hpp"
@@ -24,9 +25,11 @@ struct GossipMessage {
   std::optional<StandbyReport> standby;
   std::vector<FailureHint> hints;
   std::optional<PermitBatch> permits;
+  /// With a summary. See MergeDeferral.
+  bool has_deferred_gateways = false;
 
   VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby,
-               hints, permits)
+               hints, permits, has_deferred_gateways)
 };
 
 class Gossip {
@@ -103,6 +106,7 @@ class Gossip {
   Waves waves_;
   LinkStandby standby_{context_, links_, groups_};
   FailureHints hints_{context_, links_, groups_};
+  MergeDeferral deferral_{context_, links_, groups_, summary_};
   /// Without those on standby.
   NeighborMap<NeighborState> neighbors_;
   /// The latest neighbor at each address.

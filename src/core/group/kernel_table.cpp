@@ -37,9 +37,9 @@ KernelTable::Entry KernelTable::make_entry(const Ipv6Prefix& prefix, const Route
            .origin = route.path.size() == 1 ? route.next_hop : 0,
            .is_last_resort = route.is_last_resort(),
            .is_export = route.destination.kind == DestinationKind::kExport,
-           .scope = scope},
+           .scope = scope,
+           .is_suspect = route.is_suspect},
           route.cost,
-          route.is_suspect,
           route.next_hop};
 }
 
@@ -96,7 +96,11 @@ void KernelTable::collect_changes(std::vector<KernelRoute>& replaced_routes,
       *route = locator;
     }
     permits.select_routes(routes, aggregator_.get_bypassed_prefixes());
-    for (auto& [id, group] : groups_.get_memberships()) group.routes.set_yielding(is_yielding(group));
+    for (auto& [id, group] : groups_.get_memberships()) {
+      group.routes.set_yielding(is_yielding(group));
+      if (const GroupAddress* announced = group.find_announced_address())
+        permits.copy_permits(group.addresses.front().prefix, announced->prefix);
+    }
   }
   const auto& summaries = groups_.get_summaries();
   permits.set_hub(summaries.size() == 1 && !summaries.begin()->second.is_leaf ? summaries.begin()->first : 0);

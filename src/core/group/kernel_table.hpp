@@ -12,7 +12,6 @@ class KernelTable {
  public:
   struct Entry : ForwardingEntry {
     std::uint32_t cost = 0;
-    bool is_suspect = false;
     NeighborId next_hop = 0;
 
     /// Of several entries for one prefix, that with the lowest rank is installed. The aggregator may omit a

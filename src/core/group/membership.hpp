@@ -151,6 +151,16 @@ struct Membership {
     return std::ranges::find(addresses, locator.get_ancestor(level), &GroupAddress::prefix) !=
            addresses.end();
   }
+  /// Returns the address that the group is about to prefer, or null.
+  [[nodiscard]] const GroupAddress* find_announced_address() const {
+    const Binding* binding = view.holder.find_binding(BindingState::kAnnounced);
+    if (binding == nullptr) return nullptr;
+    const auto address = std::ranges::find_if(addresses, [&](const GroupAddress& candidate) {
+      return binding->is_root() ? candidate.prefix.network_id == binding->network_id
+                                : contains(candidate.group_ids, binding->parent);
+    });
+    return address != addresses.end() && address != addresses.begin() ? &*address : nullptr;
+  }
   /// Returns whether this is the level-1 group of `locator`.
   [[nodiscard]] bool has_locator_prefix(const Prefix& locator) const {
     return level == 1 && contains_locator(locator);

@@ -166,7 +166,8 @@ std::vector<SelectedRoute> RouteAggregator::select_routes(std::span<const Forwar
                                (entry.route.interface_index == 0 || (has_override && is_overridden(prefix)));
     routes.push_back({is_originated ? get_default_route(prefix) : entry.route, false, entry.scope,
                       is_originated || entry.expiry != kNever,
-                      entry.expiry != kNever && !entry.is_inherited && kLocatorSpace.contains(prefix)});
+                      entry.expiry != kNever && !entry.is_inherited && kLocatorSpace.contains(prefix),
+                      entry.is_suspect});
     if (prefix.length < 128 && kLocatorSpace.contains(prefix)) enclosures.push_back(&entry);
   }
   return routes;

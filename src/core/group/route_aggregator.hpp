@@ -29,6 +29,7 @@ struct ForwardingEntry {
   bool is_export = false;
   /// See SelectedRoute.
   GroupId scope = 0;
+  bool is_suspect = false;
 };
 
 class RouteAggregator {

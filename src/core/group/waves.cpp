@@ -5,11 +5,15 @@
 namespace vento {
 namespace {
 
+/// Such a wave travels with the view that announces the binding, ahead of the routes of the new parent.
+bool is_announcement(const WaveRequest& request) {
+  return request.kind == WaveKind::kBarrier && request.holder == 0;
+}
+
 /// A barrier through a mover proves that its members receive packets at their new locators. The switch does
 /// so for those that have joined since.
 bool awaits_activation(const DaemonState& daemon, const WaveRequest& request) {
-  return daemon.is_activation_pending &&
-         (request.kind == WaveKind::kSwitch || (request.kind == WaveKind::kBarrier && request.holder == 0));
+  return daemon.is_activation_pending && (request.kind == WaveKind::kSwitch || is_announcement(request));
 }
 
 /// Returns whether the result of `request` allows the removal of a locator, and so has to cover every node.
@@ -31,19 +35,29 @@ bool is_leaving_group(const GroupSet& groups, const Membership& group) {
   return has_leaving_child;
 }
 
+/// Returns whether `request` confirms a merge of a group of this node, which the announcement covers.
+bool is_inside_merge(const GroupSet& groups, const WaveRequest& request) {
+  return request.is_merge && groups.find_group(request.holder) != nullptr;
+}
+
 /// Returns the routes that the initiator of `request` relies on: those to a new network, or to and inside the
 /// prefix that a mover has in `required_group`.
 std::optional<ConfirmedRoutes> find_confirmed_routes(const GroupSet& groups, const WaveRequest& request,
                                                      Instant now) {
   if (request.kind == WaveKind::kNetworkChange) return {{Prefix{request.change.new_network}.to_ipv6()}};
   const Membership* group = groups.find_group(request.group);
-  if (request.kind != WaveKind::kBarrier || group == nullptr) return std::nullopt;
+  if (request.kind != WaveKind::kBarrier || group == nullptr || is_inside_merge(groups, request))
+    return std::nullopt;
   for (const GroupAddress& address : group->addresses) {
     if (request.holder != 0) return {{address.prefix.get_child(request.position).to_ipv6(), now}};
     if (request.required_group != 0 && contains(address.group_ids, request.required_group))
       return {{address.prefix.to_ipv6(), now}};
   }
   return std::nullopt;
+}
+
+bool has_all_views(const GroupSet& groups, const Membership& group) {
+  return std::ranges::all_of(groups.list_ancestors(group), &Membership::has_view);
 }
 
 std::size_t get_heap_size(const WaveResult& result) {
@@ -102,6 +116,9 @@ void Waves::handle_batch(NeighborId neighbor, WaveBatch batch) {
     if (wave != waves_.end() && !wave->second.is_forwarded) wave->second.neighbors.insert(neighbor);
   }
   for (WaveResult& result : batch.results) {
+    if (const auto stub = paused_stubs_.find(neighbor);
+        stub != paused_stubs_.end() && stub->second.wave == result.id)
+      stub->second.wave = 0;
     const auto found = waves_.find(result.id);
     if (found == waves_.end() || !found->second.is_forwarded ||
         found->second.neighbors.erase(neighbor) + found->second.late_neighbors.erase(neighbor) == 0)
@@ -158,6 +175,35 @@ WaveBatch Waves::take_batch(NeighborId neighbor) {
   return batch;
 }
 
+void Waves::pause_stub(NeighborId neighbor, const WaveRequest& request) {
+  const Membership* group = groups_.find_group(request.group);
+  const Membership* parent = groups_.find_group(request.required_group);
+  const auto wave = waves_.find(request.id);
+  if (!is_announcement(request) || group == nullptr || parent == nullptr || wave == waves_.end() ||
+      !group->routes.has_exchange(neighbor) || !group->routes.is_stub(neighbor) ||
+      !has_all_views(groups_, *parent) || groups_.get_permits().is_legacy(neighbor) ||
+      !paused_stubs_.try_emplace(neighbor, PausedStub{request.id, context_.now}).second)
+    return;
+  wave->second.neighbors.erase(neighbor);
+  // This call follows the passes of a poll.
+  if (paused_stubs_.size() == 1 || wave->second.neighbors.empty()) context_.request_pass();
+}
+
+void Waves::resume_stubs() {
+  for (auto entry = paused_stubs_.begin(); entry != paused_stubs_.end();) {
+    const auto [neighbor, stub] = *entry;
+    const bool is_answered = stub.wave == 0;
+    // A leaf that has got a second neighbor answers only once it has the routes.
+    if ((is_answered && outboxes_.contains(neighbor)) || !groups_.get_global_routes().is_stub(neighbor) ||
+        context_.has_reached(stub.start_time + (is_answered ? kDrainTime : kRequestTimeout))) {
+      links_.request_transmission(neighbor);
+      entry = paused_stubs_.erase(entry);
+    } else {
+      ++entry;
+    }
+  }
+}
+
 void Waves::add_neighbor(NeighborId neighbor) {
   for (const NetworkChange change : groups_.get_network_routes().list_recent_changes()) {
     const WaveRequest notice{
@@ -176,6 +222,7 @@ void Waves::set_suspect(NeighborId neighbor, bool is_suspect) {
 
 void Waves::remove_neighbor(NeighborId neighbor) {
   suspicion_times_.erase(neighbor);
+  paused_stubs_.erase(neighbor);
   if (const auto outbox = outboxes_.extract(neighbor)) total_outbox_size_ -= outbox.mapped().size;
 
   std::erase_if(waves_, [&](const auto& wave) {
@@ -200,7 +247,7 @@ void Waves::poll(Instant switch_hold_end) {
     Wave& wave = entry->second;
     if (!wave.is_forwarded && wave.request.change.old_network != 0) {
       poll_network_wave(wave);
-    } else if (!wave.is_forwarded && can_forward(wave.request)) {
+    } else if (!wave.is_forwarded && (is_announcement(wave.request) || is_ready(wave.request))) {
       forward_wave(wave);
       // The answer waits for the updates of the correspondents, which begin in the next pass.
       if (wave.request.kind == WaveKind::kSwitch && groups_.end_switch_delay()) break;
@@ -208,6 +255,7 @@ void Waves::poll(Instant switch_hold_end) {
     if (wave.is_forwarded) skip_silent_neighbors(wave);
     const bool is_answered =
         wave.is_forwarded && wave.neighbors.empty() && !awaits_activation(daemon_, wave.request) &&
+        (!is_announcement(wave.request) || can_answer_announcement(wave)) &&
         (wave.request.kind != WaveKind::kSwitch || context_.has_reached(switch_hold_end));
     const bool is_complete = is_answered && wave.late_neighbors.empty();
     if (is_answered && !is_complete) send_provisional_result(wave);
@@ -220,6 +268,7 @@ void Waves::poll(Instant switch_hold_end) {
       ++entry;
     }
   }
+  resume_stubs();
 }
 
 void Waves::skip_silent_neighbors(Wave& wave) {
@@ -244,7 +293,15 @@ bool Waves::is_only_next_hop(NeighborId neighbor) const {
   });
 }
 
-bool Waves::can_forward(const WaveRequest& request) const {
+// A leaf needs only the prefixes in any move. Its hub sends it the routes ahead of the Switch wave.
+bool Waves::can_answer_announcement(const Wave& wave) const {
+  const Membership* required = groups_.find_group(wave.request.required_group);
+  return is_ready(wave.request) || ((own_summary_.is_leaf || wave.request.is_merge) && wave.parent != 0 &&
+                                    has_all_views(groups_, *required));
+}
+
+bool Waves::is_ready(const WaveRequest& request) const {
+  if (is_inside_merge(groups_, request)) return true;
   const Membership* required = groups_.find_group(request.required_group);
   // A route to the previous holder of the position may still be preferred to the new one.
   if (required != nullptr && request.holder != 0) {
@@ -276,7 +333,10 @@ void Waves::forward_wave(Wave& wave) {
   }
   // The members of a former root belong to its new parent before they have heard of it.
   for (; group != nullptr; group = groups_.find_former_root(*group))
-    forward_to_peers(wave, group->routes, senders);
+    forward_to_peers(wave, group->routes, senders, wave.request.skips_stubs);
+  // So do those of the holder. Without them, the wave would take long paths around the members that are late.
+  if (const Membership* holder = groups_.find_group(wave.request.holder))
+    forward_to_peers(wave, holder->routes, senders, true);
 }
 
 void Waves::poll_network_wave(Wave& wave) {
@@ -302,16 +362,27 @@ void Waves::poll_network_wave(Wave& wave) {
     }
     if (!networks.has_route(change.new_network)) return;
   }
-  const NeighborSet senders = std::exchange(wave.neighbors, {});
+  NeighborSet informed = std::exchange(wave.neighbors, {});
   wave.is_forwarded = true;
-  if (is_needed && (wave.parent == 0 || networks.must_notify_neighbors(change)))
-    forward_to_peers(wave, groups_.get_global_routes(), senders);
+  if (!is_needed || (wave.parent != 0 && !networks.must_notify_neighbors(change))) return;
+  const RouteScope& routes = groups_.get_global_routes();
+  // A leaf installs the route to a large network before it acknowledges that packet.
+  if (const Route* route = routes.find_route({DestinationKind::kNetwork, change.new_network});
+      route != nullptr && route->value == kLargeNetwork && kind == WaveKind::kNetworkChange) {
+    for (const auto& [neighbor, peer] : routes.get_peers()) {
+      if (routes.is_stub(neighbor) && routes.has_sent_route(neighbor, *route) &&
+          links_.is_acknowledged(neighbor))
+        informed.insert(neighbor);
+    }
+  }
+  forward_to_peers(wave, routes, informed, false);
 }
 
-void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders) {
+void Waves::forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders,
+                             bool skips_stubs) {
   for (const auto& [neighbor, peer] : scope.get_peers()) {
     if (senders.contains(neighbor) || wave.neighbors.contains(neighbor)) continue;
-    if (wave.request.skips_stubs && scope.is_stub(neighbor)) continue;
+    if (skips_stubs && scope.is_stub(neighbor)) continue;
     if (enqueue_request(neighbor, wave.request)) {
       wave.neighbors.insert(neighbor);
     } else {

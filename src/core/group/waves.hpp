@@ -74,9 +74,12 @@ struct WaveRequest {
   Duration age{};
   /// A stub forwards by its default hops whether or not it has applied the wave, so none is asked.
   bool skips_stubs = false;
+  /// In a merge. The mover's members reach the destination by the route to its network, so they answer
+  /// without the routes of `required_group`. Those precede the view of the switch on each link.
+  bool is_merge = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
-               kReservedField, kReservedField, skips_stubs)
+               kReservedField, kReservedField, skips_stubs, is_merge)
 };
 
 struct WaveResult {
@@ -125,6 +128,13 @@ class Waves {
   }
 
   void handle_batch(NeighborId neighbor, WaveBatch batch);
+  /// Ends the wait of an announcement for `neighbor`, if that is a stub. Call when it is sent `request`
+  /// together with the view of that group, which brings the views above it.
+  void pause_stub(NeighborId neighbor, const WaveRequest& request);
+  /// Returns whether no message may go to the stub `neighbor`. The view of the switch must not reach it
+  /// before its answer to the announcement, which brings the permit for its new locator. The routes of the
+  /// new parent wait for that view, so that a hub serves its routers first.
+  [[nodiscard]] bool is_paused(NeighborId neighbor) const { return paused_stubs_.contains(neighbor); }
   /// Returns at most what fits in one message.
   WaveBatch take_batch(NeighborId neighbor);
 
@@ -154,16 +164,25 @@ class Waves {
     bool has_provisional_result = false;
   };
 
+  struct PausedStub {
+    /// The announcement, or 0 once the stub has answered.
+    WaveId wave = 0;
+    Instant start_time;
+  };
+
   struct Outbox {
     WaveBatch batch;
     /// The memory of the records in `batch`, in bytes.
     std::size_t size = 0;
   };
 
-  [[nodiscard]] bool can_forward(const WaveRequest& request) const;
+  /// Returns whether this node has the groups and the route that `request` requires.
+  [[nodiscard]] bool is_ready(const WaveRequest& request) const;
+  [[nodiscard]] bool can_answer_announcement(const Wave& wave) const;
   /// Applies a wave that has no group, and forwards it once this node has the route.
   void poll_network_wave(Wave& wave);
-  void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders);
+  void forward_to_peers(Wave& wave, const RouteScope& scope, const NeighborSet& senders, bool skips_stubs);
+  void resume_stubs();
   void forward_wave(Wave& wave);
   void skip_silent_neighbors(Wave& wave);
   /// Returns whether `neighbor`, which is suspect, is the only next hop to a child of some group.
@@ -194,6 +213,7 @@ class Waves {
   std::deque<std::pair<Instant, WaveId>> expiries_;
   /// Since when each suspect neighbor has been so.
   NeighborMap<Instant> suspicion_times_;
+  NeighborMap<PausedStub> paused_stubs_;
   std::map<NeighborId, Outbox> outboxes_;
   std::size_t total_outbox_size_ = 0;
   std::size_t partial_result_size_ = 0;

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "group/test_layers.hpp"
+#include "routing/permit_table.hpp"
 
 namespace vento {
 namespace {
@@ -136,6 +137,81 @@ TEST_F(WavesTest, SkipsALeafOnlyWhileItHasDefaultHopsAndNoVote) {
   routes.apply_update(neighbor,
                       {.routes = {{{DestinationKind::kVoter, links.get_neighbor(neighbor).incarnation}}}});
   EXPECT_FALSE(is_skipped(ExportFilter::kNone, true));
+}
+
+/// A hub whose only neighbor is a stub in group 7, which has announced a slot in group 9.
+class StubWavesTest : public WavesTest {
+ protected:
+  StubWavesTest() {
+    acknowledge_wave();
+    add_working_group(9, 2, {.network_id = 5, .grant = 1});
+    groups.set_summary(neighbor,
+                       {.memberships = {{7, 1, 1}}, .is_leaf = true, .export_filter = ExportFilter::kNone});
+    groups.poll();
+    gossip.produce_message(neighbor);
+    publish_binding(BindingState::kAnnounced);
+    wave = waves.start_wave(7, WaveKind::kBarrier, 9);
+    waves.poll();
+  }
+
+  void publish_binding(BindingState state) {
+    const Binding binding{.parent = 9, .grant = 2, .state = state, .deadline = context.now + kLease};
+    groups.accept_view({.id = 7, .version = {1, ++view_count}, .holder = {{binding}}}, 0);
+  }
+
+  /// Returns whether the stub gets a message.
+  bool send_message() {
+    waves.poll();
+    const bool has_message = !gossip.produce_message(neighbor).empty();
+    waves.poll();
+    return has_message;
+  }
+
+  std::uint64_t view_count = 0;
+};
+
+TEST_F(StubWavesTest, TheAnnouncementEndsOnceItIsSentAndTheSwitchWaitsForTheAnswer) {
+  EXPECT_FALSE(waves.take_result(wave));
+  EXPECT_TRUE(send_message());
+  EXPECT_FALSE(waves.take_result(wave).value().has_failed);
+
+  publish_binding(BindingState::kActive);
+  const WaveId switch_wave = waves.start_wave(7, WaveKind::kSwitch, 9);
+  context.now += 2 * kDrainTime;
+  EXPECT_FALSE(send_message());
+  acknowledge_wave();
+  EXPECT_TRUE(send_message());
+  EXPECT_FALSE(waves.take_result(switch_wave)) << "the drain waits for the stub";
+}
+
+TEST_F(StubWavesTest, APauseEndsWithoutASwitch) {
+  send_message();
+  acknowledge_wave();
+  EXPECT_TRUE(waves.is_paused(neighbor));
+  context.now += kDrainTime;
+  waves.poll();
+  EXPECT_FALSE(waves.is_paused(neighbor));
+}
+
+TEST_F(StubWavesTest, TheAnnouncementWaitsForVersion030) {
+  groups.get_permits().handle_batch(neighbor, std::nullopt);
+  EXPECT_TRUE(send_message());
+  EXPECT_FALSE(waves.take_result(wave));
+  EXPECT_FALSE(waves.is_paused(neighbor));
+}
+
+TEST_F(WavesTest, OnlyInAMergeAMemberAnswersWithTheViewButWithoutTheRoutesOfTheParent) {
+  groups.attach_group(9, 2);
+  take_queued_results();
+  waves.handle_batch(neighbor, {.requests = {{.id = 1, .group = 7, .required_group = 9},
+                                             {.id = 2, .group = 7, .required_group = 9, .is_merge = true}}});
+  waves.poll();
+  EXPECT_TRUE(take_queued_results().empty());
+  groups.accept_view({.id = 9, .version = {1, 1}}, neighbor);
+  waves.poll();
+  const std::vector<WaveResult> results = take_queued_results();
+  ASSERT_EQ(results.size(), 1U);
+  EXPECT_EQ(results[0].id, 2U);
 }
 
 TEST_F(WavesTest, ReportsAnEstablishedMemberToAnInitiatorThatHasJustStarted) {

@@ -111,7 +111,8 @@ bool Channel::request_batched_transmission(Instant now) {
   }
   // Intervals end at the same instants on all channels, so that one poll serves them all.
   const Instant interval_end = now + kBatchInterval - now.time_since_epoch() % kBatchInterval;
-  return request_transmission(backlog_end_ > now + kUnbatchedBacklog ? interval_end : Instant::min());
+  return backlog_end_ > now + kUnbatchedBacklog ? request_transmission(interval_end)
+                                                : request_immediate_transmission(now);
 }
 
 void Channel::request_probe(Instant now) {

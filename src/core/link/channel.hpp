@@ -52,11 +52,16 @@ class Channel {
     return get_sender(priority).get_memory_size();
   }
   [[nodiscard]] std::size_t get_queue_size() const;
+  [[nodiscard]] bool is_acknowledged(Priority priority) { return get_sender(priority).is_acknowledged(); }
   /// Stops the delivery and production of messages, and makes the channel fail.
   void abort_streams() { has_stream_error_ = true; }
   [[nodiscard]] Duration get_queue_delay(Priority priority);
   /// Both return whether the time at which the listener is asked for a message became earlier.
   bool request_transmission(Instant time);
+  /// In a flood, leaves get their packets last, since no other node waits behind them.
+  bool request_immediate_transmission(Instant now) {
+    return request_transmission(liveness_.get_stub_role() == StubRole::kHub ? now : Instant::min());
+  }
   bool request_batched_transmission(Instant now);
   /// Checks at once that the neighbor still has this adjacency.
   void request_probe(Instant now);

@@ -370,6 +370,11 @@ bool LinkLayer::is_suspect(NeighborId neighbor) const {
   return peer != nullptr && peer->get_info().is_suspect;
 }
 
+bool LinkLayer::is_acknowledged(NeighborId neighbor) const {
+  Peer* peer = state_->find_neighbor(neighbor);
+  return peer != nullptr && peer->get_channel().is_acknowledged(Priority::kRouting);
+}
+
 bool LinkLayer::is_silent(NeighborId neighbor) const {
   constexpr std::uint32_t kMinRetryCount = 6;
   Peer* peer = state_->find_neighbor(neighbor);
@@ -450,9 +455,8 @@ void LinkLayer::set_standby(NeighborId neighbor, bool is_on_standby) {
 
 void LinkLayer::request_transmission(NeighborId neighbor) {
   Peer* peer = state_->find_neighbor(neighbor);
-  if (peer != nullptr && peer->get_channel().request_transmission(Instant::min())) {
+  if (peer != nullptr && peer->get_channel().request_immediate_transmission(state_->now))
     peer->update_deadline(state_->now);
-  }
 }
 
 void LinkLayer::request_batched_transmission(NeighborId neighbor) {

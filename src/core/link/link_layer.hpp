@@ -125,6 +125,8 @@ class LinkLayer {
   [[nodiscard]] bool is_suspect(NeighborId neighbor) const;
   /// Returns whether the neighbor has left several probes unanswered, although the adjacency is still up.
   [[nodiscard]] bool is_silent(NeighborId neighbor) const;
+  /// Returns whether `neighbor` has acknowledged every message that the listener has produced for it.
+  [[nodiscard]] bool is_acknowledged(NeighborId neighbor) const;
   /// Returns whether `neighbor` is on a segment of many nodes, and NeighborInfo::beacon_clock is recent.
   [[nodiscard]] bool has_beacons(NeighborId neighbor) const;
   /// Returns whether the link has a short round trip, and `neighbor` is alone on its interface.

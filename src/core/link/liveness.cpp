@@ -274,6 +274,14 @@ bool Liveness::has_failed(Instant now) const {
                           outbound_queue_deadline_});
 }
 
+// A first retry follows a single loss, so those of a fast sector do not add up as after its failure.
+Duration Liveness::get_retry_timeout() const {
+  const bool is_prompt =
+      retry_count_ == 0 && stub_role_ != StubRole::kNone && capacity_interval_ < kUrgentRetryInterval;
+  return std::max(quality_.get_retransmission_timeout(),
+                  std::min(policy_.min_retry_interval, is_prompt ? kUrgentRetryInterval : Duration::max()));
+}
+
 Duration Liveness::get_max_first_retry_delay() const {
   return kMaxFirstRetryDelay + quality_.get_congestion_delay();
 }

@@ -123,9 +123,7 @@ class Liveness {
   }
 
  private:
-  [[nodiscard]] Duration get_retry_timeout() const {
-    return std::max(quality_.get_retransmission_timeout(), policy_.min_retry_interval);
-  }
+  [[nodiscard]] Duration get_retry_timeout() const;
   [[nodiscard]] Instant get_alive_time() const { return std::max(progress_at_, beacon_at_); }
   /// A hint means that another link of the neighbor has failed, and no daemon there reroutes.
   [[nodiscard]] bool has_outdated_routes() const {

@@ -70,6 +70,7 @@ class StreamSender {
   [[nodiscard]] bool has_urgent_message() const;
   /// Whether a message enqueued now would be the next to be sent.
   [[nodiscard]] bool is_flushed() const { return lost_count_ == 0 && queue_.empty() && is_window_open(); }
+  [[nodiscard]] bool is_acknowledged() const { return get_memory_size() == 0 && unacknowledged_.empty(); }
   [[nodiscard]] std::size_t get_queued_byte_count() const { return queued_byte_count_; }
   /// Returns the queued bytes plus an estimate of the memory that each queued message takes besides.
   [[nodiscard]] std::size_t get_memory_size() const {

@@ -404,8 +404,10 @@ bool Mover::run_wave(GroupId group, GroupId required_group) {
     if (!result) return false;
     if (!result->has_failed) return true;
   }
-  wave_ = state_ == State::kConfirm ? start_confirm_wave()
-                                    : waves_.start_wave(group, WaveKind::kBarrier, required_group);
+  wave_ =
+      state_ == State::kConfirm
+          ? start_confirm_wave()
+          : waves_.start_wave({.group = group, .required_group = required_group, .is_merge = is_merging()});
   return false;
 }
 
@@ -416,7 +418,8 @@ WaveId Mover::start_confirm_wave() {
                             .required_group = binding.parent,
                             .holder = holder_.id,
                             .position = binding.position,
-                            .skips_stubs = binding.grant == unrouted_grant_});
+                            .skips_stubs = binding.grant == unrouted_grant_,
+                            .is_merge = is_merging()});
 }
 
 void Mover::enter_state(State state) {

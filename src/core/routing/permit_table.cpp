@@ -128,7 +128,7 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   };
   auto item = entries_.begin();
-  for (const auto& [route, is_local, scope, is_optional, is_stale] : routes) {
+  for (const auto& [route, is_local, scope, is_optional, is_stale, is_suspect] : routes) {
     for (; item != entries_.end() && item->first <= route.prefix; ++item) {
       if (item->first == route.prefix && !is_stale) break;
       deselect_entry(item->first, item->second, item->first == route.prefix);
@@ -138,6 +138,8 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
       item = entries_.try_emplace(item, route.prefix);
     Entry& entry = (item++)->second;
     entry.scope = scope;
+    if (std::exchange(entry.is_suspect, is_suspect) != is_suspect && entry.is_pending())
+      changed_prefixes_.push_back(route.prefix);
     const bool was_withdrawn = std::exchange(entry.is_optional, is_optional) || !entry.is_selected();
     if (const Peer* peer = entry.selected.peer;
         peer != nullptr && peer->address == PeerAddress(route.interface_index, route.gateway))
@@ -145,11 +147,37 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
     const Target target = is_local ? Target{Action::kDeliver} : make_target(route);
     if (std::exchange(entry.selected, target) == target) continue;
     entry.selection_time = context_.now;
+    if (entry.is_copy) entry.next_request_time = {};
     entry.is_obsolete |= was_withdrawn && !is_optional;
     changed_prefixes_.push_back(route.prefix);
     has_changed_routes_ |= entry.installed.action == Action::kDrop;
   }
   for (; item != entries_.end(); ++item) deselect_entry(item->first, item->second, false);
+}
+
+void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
+  const Ipv6Prefix root = announced.to_ipv6();
+  for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first); ++item) {
+    auto& [prefix, entry] = *item;
+    if (!entry.is_selected() || entry.installed.action != Action::kNone || entry.is_pending()) continue;
+    Ipv6Prefix original_prefix = prefix;
+    std::copy_n(active.to_ipv6().address.begin(), root.length / 8, original_prefix.address.begin());
+    auto original = entries_.find(original_prefix);
+    // A root stands for its whole network.
+    if (original == entries_.end() && prefix == root)
+      original = entries_.find(Prefix{active.network_id}.to_ipv6());
+    if (original == entries_.end() || original->second.installed != entry.selected) continue;
+    if (entry.selected.action != Action::kDeliver) install_target(entry, {Action::kDrop});
+    entry.has_offered = prefix != root;
+    entry.is_copy = true;
+    if (!original->second.is_exempt) entry.next_request_time = context_.now + kOfferLifetime;
+    for (const User& user : original->second.users) {
+      if (user.is_retained || user.rank == kInfiniteRank || find_record(entry.users, *user.peer) != nullptr)
+        continue;
+      user.peer->permits[prefix] = add_record(entry.users, *user.peer).rank = user.rank;
+      request_transmission(*user.peer, false);
+    }
+  }
 }
 
 void PermitTable::set_hub(NeighborId neighbor) {
@@ -508,11 +536,18 @@ bool PermitTable::awaits_longer_routes(const Ipv6Prefix& prefix) {
 }
 
 Instant PermitTable::get_wait_start(const Entry& entry, Target target, const Enclosure& enclosure) {
+  // No packet needs a default hop yet, and a leaf does not switch before its permit has arrived. See
+  // Waves::is_paused.
+  if (entry.is_copy && target.peer != nullptr &&
+      (entry.is_optional || !is_interested_(target.peer->neighbor, 0)))
+    return kNever;
   if (entry.is_selected()) {
     const bool lacks_route = target.peer != nullptr &&
                              (entry.installed.peer == nullptr || entry.is_obsolete) && !entry.is_yielding &&
-                             !links_.is_suspect(target.peer->neighbor);
-    const Duration timeout = entry.installed.action != Action::kNone ? kMaxReplacementDelay : kMaxPermitDelay;
+                             !links_.is_suspect(target.peer->neighbor) &&
+                             (!entry.is_suspect || entry.installed.peer != nullptr);
+    const Duration timeout =
+        entry.installed.action != Action::kNone && !entry.is_copy ? kMaxReplacementDelay : kMaxPermitDelay;
     return lacks_route && !has_reached(entry.pending_since + timeout) ? entry.pending_since : kNever;
   }
   // A draining route would hide a part of the next holder of the enclosing prefix.
@@ -582,11 +617,14 @@ void PermitTable::approach_target(const Ipv6Prefix& prefix, Entry& entry, Target
   }
   entry.pending_since = entry.installed != target ? std::min(entry.pending_since, context_.now) : kNever;
   entry.is_obsolete &= entry.is_pending();
+  entry.is_copy &= entry.is_pending();
+  const bool awaits_copy =
+      entry.is_copy && target.peer != nullptr && entry.get_rank(*target.peer) == kInfiniteRank;
   entry.is_yielding &=
       entry.is_pending() && entry.installed.peer == nullptr && (entry.is_optional || !entry.is_selected());
   if (target.peer != nullptr && !is_exempt && entry.get_rank(*target.peer) >= entry.get_bound() &&
-      (!entry.is_yielding || has_reached(entry.next_request_time))) {
-    entry.next_request_time = context_.now + kMaxPermitDelay;
+      (!(entry.is_yielding || awaits_copy) || has_reached(entry.next_request_time))) {
+    if (!awaits_copy) entry.next_request_time = context_.now + kMaxPermitDelay;
     request_permit(prefix, entry, *target.peer);
   }
   if (Peer* peer = entry.installed.peer;

@@ -54,6 +54,10 @@ class PermitTable {
   /// take their packets at once. Both lists are sorted by prefix.
   void select_routes(std::span<const SelectedRoute> routes,
                      std::span<const Ipv6Prefix> bypassed_prefixes = {});
+  /// Call after select_routes, if no packet goes to the `announced` prefix of a group yet. Each new route
+  /// inside it drops the packets, and gives the permits of the same route inside `active`. Its next hop does
+  /// so too, so all routes of a moving group take one message per link and no request.
+  void copy_permits(const Prefix& active, const Prefix& announced);
   /// Sets the only neighbor of this node, if that has others, or else 0. Routes through it need a permit only
   /// inside a prefix that it forwards to this node, since no other packet can arrive here.
   void set_hub(NeighborId neighbor);
@@ -69,6 +73,10 @@ class PermitTable {
   /// Call for each message that has a batch or a summary. A neighbor whose first summary comes without a
   /// batch runs version 0.3.0, and is used without permits.
   void handle_batch(NeighborId neighbor, const std::optional<PermitBatch>& batch);
+  [[nodiscard]] bool is_legacy(NeighborId neighbor) const {
+    const Peer* peer = find_peer(neighbor);
+    return peer != nullptr && peer->state == PeerState::kLegacy;
+  }
   /// The kernel must have the routes of the latest poll before the result is sent.
   std::optional<PermitBatch> take_batch(NeighborId neighbor);
   /// Returns whether a message to `neighbor` must not yet confirm that `routes` are installed. If so, a
@@ -171,7 +179,7 @@ class PermitTable {
     bool is_exempt = false;
     /// Since when a user waits, or kNever.
     Instant waiting_since = kNever;
-    /// While it yields, it sends no request before this time.
+    /// While it yields or `is_copy`, it sends no request before this time.
     Instant next_request_time{};
     bool is_optional = false;
     /// `installed` is from before a withdrawal, and may lead to a previous holder of the prefix.
@@ -181,6 +189,9 @@ class PermitTable {
     bool has_offered = false;
     /// Only if it is not selected.
     Drain drain = Drain::kBypassed;
+    /// It drops the packets until its first permit. See copy_permits.
+    bool is_copy = false;
+    bool is_suspect = false;
 
     [[nodiscard]] bool is_selected() const { return selected.action != Action::kNone; }
     [[nodiscard]] bool is_pending() const { return pending_since != kNever; }

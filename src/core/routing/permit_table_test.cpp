@@ -104,6 +104,7 @@ class PermitTableTest : public testing::Test {
     routes.reserve(node.selected_routes.size());
     for (const auto& [prefix, route] : node.selected_routes) routes.push_back(route);
     node.table->select_routes(routes, node.bypassed_prefixes);
+    if (announced_move) node.table->copy_permits(announced_move->first, announced_move->second);
     node.table->set_hub(get_neighbor(index, node.hub));
     if (node.table->poll()) node.kernel_routes = node.table->list_routes();
     for (auto& [link, queue] : channels) {
@@ -152,8 +153,9 @@ class PermitTableTest : public testing::Test {
     const Node& node = nodes.at(index);
     const auto selected = node.selected_routes.find(kLocator);
     if (selected != node.selected_routes.end() && selected->second.is_local) return kLocal;
-    if (node.kernel_routes.empty() || node.kernel_routes.back().interface_index == 0) return kDrop;
-    return node.kernel_routes.back().gateway[2] - 1;
+    const auto route = std::find_if(node.kernel_routes.rbegin(), node.kernel_routes.rend(),
+                                    [](const KernelRoute& other) { return other.prefix.contains(kLocator); });
+    return route == node.kernel_routes.rend() || route->interface_index == 0 ? kDrop : route->gateway[2] - 1;
   }
 
   [[nodiscard]] NodeIndex walk_routes(NodeIndex node) const {
@@ -168,6 +170,8 @@ class PermitTableTest : public testing::Test {
   void TearDown() override { EXPECT_FALSE(has_looped); }
 
   link_test::Network network{1, {}, kNodeCount};
+  /// The arguments of copy_permits.
+  std::optional<std::pair<Prefix, Prefix>> announced_move;
   Instant now{1h};
   std::array<Node, kNodeCount> nodes;
   /// From the first node to the second.
@@ -522,6 +526,53 @@ TEST_F(PermitTableTest, TheConfirmationOfAPrefixWaitsForItsPausedOrigin) {
   EXPECT_TRUE(delays_confirmation(0, kGroup));
   stalled_nodes = {};
   deliver_batches();
+  EXPECT_FALSE(delays_confirmation(0, kGroup));
+}
+
+TEST_F(PermitTableTest, TheRoutesUnderAnAnnouncedPrefixNeedNoRequestAndNoOrder) {
+  connect_nodes({{0, 1}, {1, 2}, {2, 3}});
+  const Prefix announced = Prefix::from_ipv6(kLocator)->get_ancestor(1);
+  Prefix original = *Prefix::from_ipv6(kLocator);
+  ++original.network_id;
+  install_path(original.to_ipv6(), {0, 1, 2, 3});
+  announced_move = {original.get_ancestor(1), announced};
+  for (const NodeIndex node : {0, 1}) select_route(node, kLocator, node + 1);
+  EXPECT_TRUE((channels[{0, 1}].empty() && channels[{1, 2}].empty())) << "a request was sent";
+  deliver_batches();
+  EXPECT_EQ(get_next_hop(0), 1) << "node 1 gives the permit before it has its own";
+  EXPECT_EQ(get_next_hop(1), kDrop);
+  EXPECT_TRUE(delays_confirmation(1, announced.to_ipv6()));
+
+  select_route(2, kLocator, 3);
+  select_route(3, kLocator, kLocal);
+  int batch_count = 0;
+  deliver_batches([&] { ++batch_count; });
+  EXPECT_EQ(batch_count, 2);
+  EXPECT_EQ(walk_routes(0), kLocal);
+}
+
+TEST_F(PermitTableTest, ACopyIsRequestedIfTheNextHopGivesNone) {
+  connect_nodes({{0, 1}});
+  Prefix original = *Prefix::from_ipv6(kLocator);
+  ++original.network_id;
+  install_path(original.to_ipv6(), {0, 1});
+  makes_offers = false;
+  select_route(1, kLocator, kLocal);
+  announced_move = {original.get_ancestor(1), Prefix::from_ipv6(kLocator)->get_ancestor(1)};
+  select_route(0, kLocator, 1);
+  deliver_batches();
+  EXPECT_EQ(walk_routes(0), kDrop);
+  advance_time(PermitTable::kOfferLifetime);
+  EXPECT_EQ(walk_routes(0), kLocal);
+}
+
+TEST_F(PermitTableTest, AConfirmationDoesNotWaitForTheFirstPermitOfASuspectRoute) {
+  connect_nodes({{0, 1}, {0, 2}});
+  deliver_batches();
+  select_route(0, kLocator, 1);
+  EXPECT_TRUE(delays_confirmation(0, kGroup));
+  nodes[0].selected_routes.at(kLocator).is_suspect = true;
+  poll_node(0);
   EXPECT_FALSE(delays_confirmation(0, kGroup));
 }
 

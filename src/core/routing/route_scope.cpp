@@ -26,6 +26,7 @@ bool is_minor_change(std::uint64_t advertised_cost, std::uint64_t cost) {
 }
 
 bool needs_route(const RouteScope::Peer& peer, const Route& route) {
+  if (route.destination.kind == DestinationKind::kGateway) return peer.needs_gateways;
   if (route.destination.kind != DestinationKind::kExport) return true;
   return peer.export_filter == ExportFilter::kGroups ? !route.is_exported_locator
                                                      : peer.export_filter != ExportFilter::kNone;
@@ -128,6 +129,15 @@ void RouteScope::set_export_filter(NeighborId neighbor, ExportFilter filter) {
     const bool was_advertised = can_advertise(*route, previous);
     if (was_advertised != can_advertise(*route, peer))
       mark_dirty(neighbor, peer, route->destination, was_advertised);
+  }
+}
+
+void RouteScope::set_gateway_need(NeighborId neighbor, bool needs_gateways) {
+  Peer& peer = peers_.at(neighbor);
+  peer.needs_gateways = needs_gateways;
+  for (const Route* route : list_routes(DestinationKind::kGateway)) {
+    if (can_advertise(*route, peer)) mark_dirty(neighbor, peer, route->destination, false);
+    if (!needs_gateways) peer.dirty.erase(route->destination);
   }
 }
 
@@ -557,6 +567,12 @@ void RouteScope::select_coordinator() {
   has_quorum_ = state.has_quorum;
 }
 
+bool RouteScope::has_sent_route(NeighborId neighbor, const Route& route) const {
+  const Peer& peer = peers_.at(neighbor);
+  const auto pending = peer.dirty.find(route.destination);
+  return can_advertise(route, peer) && (pending == peer.dirty.end() || pending->second);
+}
+
 bool RouteScope::forwards_group_here(NeighborId neighbor, const Peer& peer) const {
   return peer.export_filter == ExportFilter::kNone &&
          !has_candidate({DestinationKind::kVoter, peer.incarnation}, neighbor);
@@ -572,6 +588,10 @@ bool RouteScope::is_deferrable(Destination destination, const Entry& entry, cons
                                Metric metric) const {
   if (destination.kind == DestinationKind::kChild)
     return coordinator_ != nullptr || context_.has_join_backlog;
+  // A stub has no other path to compare with.
+  if (destination.kind == DestinationKind::kNetwork)
+    return best != nullptr && entry.best && best->value == entry.best->value &&
+           !entry.best->is_last_resort() && metric < to_fine_cost(kFallbackCost, 0);
   if (coordinator_ == nullptr) return false;
   if (destination.kind != DestinationKind::kVoter) return destination == kAnchorDestination;
   // A stub keeps the previous committee together with the routes to its voters.

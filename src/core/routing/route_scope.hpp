@@ -140,6 +140,7 @@ class RouteScope {
     std::uint8_t link_cost_discount = 0;
     bool is_suspect = false;
     ExportFilter export_filter = ExportFilter::kAll;
+    bool needs_gateways = true;
     /// The destinations to send, each with whether the peer has a route to it from this node.
     boost::container::flat_map<Destination, bool> dirty;
     /// The memory of the peer's routes in bytes, as if no other peer shared their entries.
@@ -191,6 +192,9 @@ class RouteScope {
   }
   /// Has no effect unless `neighbor` is a peer.
   void set_export_filter(NeighborId neighbor, ExportFilter filter);
+  /// Sets whether the peer `neighbor` gets the routes to gateways. It may be cleared only before the first
+  /// update.
+  void set_gateway_need(NeighborId neighbor, bool needs_gateways);
   /// Reads the cost and the suspicion of the link to `neighbor`.
   void update_link_cost(NeighborId neighbor);
   /// Call before the route changes that follow from `link`. Returns whether a path has its suspect.
@@ -261,6 +265,9 @@ class RouteScope {
   /// Returns whether the peer `neighbor` is a leaf that forwards the whole group to this node, and is no
   /// voter. It needs at once only the changes that bear on the quorum.
   [[nodiscard]] bool is_stub(NeighborId neighbor) const { return is_stub(neighbor, peers_.at(neighbor)); }
+  /// Returns whether the peer `neighbor` has been sent the selected `route`, or an earlier one for its
+  /// destination.
+  [[nodiscard]] bool has_sent_route(NeighborId neighbor, const Route& route) const;
   [[nodiscard]] bool is_synchronized() const { return is_synchronized_; }
   /// Returns whether `neighbor` is a peer that has sent all its routes.
   [[nodiscard]] bool is_synchronized(NeighborId neighbor) const {

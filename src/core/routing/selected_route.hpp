@@ -18,6 +18,8 @@ struct SelectedRoute {
   /// user needs another. The last selections before a withdrawal often form a cycle, which would block
   /// requests.
   bool is_stale = false;
+  /// A link of the path is suspect, so a first permit may never arrive.
+  bool is_suspect = false;
 
   bool operator==(const SelectedRoute&) const = default;
 };
