@@ -11,7 +11,7 @@ from guest import run_in_guest
 from radio_network import RadioNetwork
 
 IS_GUEST = "VENTO_GUEST" in os.environ
-GUEST_PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-qs", "-m", "", "--color=no", "--tb=short"]
+GUEST_PYTEST_COMMAND = [sys.executable, "-m", "pytest", "-qs", "-o", "addopts=", "--color=no", "--tb=short"]
 
 
 @pytest.fixture

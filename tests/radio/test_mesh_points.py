@@ -33,7 +33,6 @@ def get_cost(host, peer):
     return host.get_neighbor(peer)["cost"]
 
 
-@pytest.mark.long_radio
 def test_new_station_is_adjacent_at_once_and_its_rate_selects_the_route(network):
     hosts = network.add_mesh_points(4, [(0, 1), (2, 3)])
     _, first, second, relay = hosts
