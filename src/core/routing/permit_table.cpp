@@ -157,7 +157,11 @@ void PermitTable::select_routes(std::span<const SelectedRoute> routes,
 
 void PermitTable::copy_permits(const Prefix& active, const Prefix& announced) {
   const Ipv6Prefix root = announced.to_ipv6();
-  for (auto item = entries_.lower_bound(root); item != entries_.end() && root.contains(item->first); ++item) {
+  // The announcement waits only for the routes that come with the prefix, so no later one may drop packets.
+  const bool is_new =
+      !has_longer_route(root, [&](const Entry& entry) { return entry.selection_time < context_.now; });
+  for (auto item = entries_.lower_bound(root);
+       item != entries_.end() && (is_new ? root.contains(item->first) : item->first == root); ++item) {
     auto& [prefix, entry] = *item;
     if (!entry.is_selected() || entry.installed.action != Action::kNone || entry.is_pending()) continue;
     Ipv6Prefix original_prefix = prefix;

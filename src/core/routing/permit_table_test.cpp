@@ -551,6 +551,20 @@ TEST_F(PermitTableTest, TheRoutesUnderAnAnnouncedPrefixNeedNoRequestAndNoOrder) 
   EXPECT_EQ(walk_routes(0), kLocal);
 }
 
+TEST_F(PermitTableTest, ALaterRouteUnderAnAnnouncedPrefixIsNoCopy) {
+  connect_nodes({{0, 1}, {0, 2}});
+  Prefix original = *Prefix::from_ipv6(kLocator);
+  ++original.network_id;
+  const Prefix announced = Prefix::from_ipv6(kLocator)->get_ancestor(1);
+  install_path(original.to_ipv6(), {0, 1});
+  install_path(kGroup, {0, 2}, kDrop);
+  install_path(announced.get_child(6).to_ipv6(), {0, 1});
+  advance_time(1ms);
+  announced_move = {original.get_ancestor(1), announced};
+  select_route(0, kLocator, 1);
+  EXPECT_EQ(get_next_hop(0), 2);
+}
+
 TEST_F(PermitTableTest, ACopyIsRequestedIfTheNextHopGivesNone) {
   connect_nodes({{0, 1}});
   Prefix original = *Prefix::from_ipv6(kLocator);
