@@ -35,6 +35,7 @@ class Directory {
   void adopt_correspondents(const std::map<Ipv6Prefix, Ipv6Address>& locators);
   /// While the host delivers no packets for the stable address, the node answers no query for it.
   void set_address_active(bool is_active);
+  void set_gateway(bool is_gateway) { resolver_.set_gateway(is_gateway); }
   /// Replaces a temporary key with the stored `key`.
   void restore_key(Instant now, const NodeKey& key);
   /// `age` is the time for which `packet` may have waited for the daemon.

@@ -86,6 +86,9 @@ inline constexpr std::size_t kMaxCorrespondents = 12288;
 inline constexpr std::size_t kMaxUnresolvedAddresses = 2048;
 /// A client with more of those, or with more searches that wait for kSearchRate, overloads the directory.
 inline constexpr std::size_t kMaxOrdinaryLookupCount = 64;
+/// With more unresolved addresses, a gateway's lookup for a packet from the Internet waits for the owner's
+/// query.
+inline constexpr std::size_t kMaxEagerReplyLookupCount = 2;
 /// An older user packet is not delivered, whether it has waited for a lookup or for a stalled daemon.
 inline constexpr Duration kMaxPacketAge = kLookupTimeout;
 inline constexpr std::size_t kMaxBufferedPacketsPerLookup = 128;

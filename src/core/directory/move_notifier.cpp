@@ -17,6 +17,9 @@ void MoveNotifier::start_updates(bool has_changed_network, std::uint32_t mover_c
   send_times_.clear();
   flight_ends_.clear();
   for (const StableId id : resolver_.list_correspondents()) add_correspondent(id, context_.now);
+  // An answer has no acknowledgment, which would pass for that of the other incarnation.
+  for (const Ipv6Address& locator : resolver_.list_displaced_requesters())
+    endpoint_.send_datagram(locator, {.answer = endpoint_.signer.get_record()}, Transport::kBoth);
   pacer_ = {context_.now, mover_count, std::ssize(pending_)};
   expiry_ = kNever;
   window_size_ = kInitialUpdateWindow;

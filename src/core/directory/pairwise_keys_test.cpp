@@ -173,6 +173,8 @@ TEST_F(PairwiseKeysTest, OnlyAFewRepeatedAnswersAreSigned) {
     const TestNode requester(key, key);
     Query query = requester.endpoint.make_query(server.id, key, 0);
     query.requester_key = requester.endpoint.signer.get_record().public_key;
+    // Without a poll, the next key agreement would wait.
+    server.resolver.poll();
     for (; query.attempt <= kMaxTaggedAnswerCount; ++query.attempt) {
       server.context.now = server.context.start_time + query.attempt * kLookupRetryInterval;
       server.resolver.handle_query(query);

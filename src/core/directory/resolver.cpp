@@ -63,6 +63,11 @@ void Resolver::handle_user_packet(ByteSpan packet, Duration age) {
     install_route(*id, *entry);
     endpoint_.output.packets.emplace_back(packet.begin(), packet.end());
   } else {
+    // A reply from the Internet is for a router that is about to open its session, and to query this node.
+    const Ipv6Address source = parse_source(packet);
+    if (is_gateway_ && entry->query_count == 0 && !entry->lookup->hint && !parse_stable_id(source) &&
+        !is_locator_address(source) && unresolved_ids_.size() > kMaxEagerReplyLookupCount)
+      entry->lookup->next_attempt = entry->lookup->start_time + kLookupTimeout / 3;
     buffer_packet(*entry, packet, age);
   }
 }
@@ -124,6 +129,23 @@ void Resolver::extend_entry(Entry& entry) {
   entry.expiry = std::max(entry.expiry, context_.now + kCorrespondentLifetime * entry.interval_factor);
 }
 
+void Resolver::record_contested_claim(const Claim& claim) {
+  std::erase_if(contested_claims_,
+                [&](const Claim& other) { return other.incarnation == claim.incarnation; });
+  contested_claims_.insert(contested_claims_.begin(), claim);
+  if (contested_claims_.size() > kMaxCloneComparisons) contested_claims_.pop_back();
+}
+
+std::vector<Ipv6Address> Resolver::list_displaced_requesters() const {
+  std::vector<Ipv6Address> locators;
+  for (const Claim& claim : contested_claims_) {
+    if (context_.now < claim.expiry && claim.incarnation != find_incarnation(claim.id) &&
+        claim.locator != find_locator(claim.id))
+      locators.push_back(claim.locator);
+  }
+  return locators;
+}
+
 std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query, bool is_second_copy) {
   entry.is_silent = false;
   if (std::exchange(entry.answered_nonce, query.nonce) != query.nonce) entry.answer_count = 0;
@@ -131,6 +153,13 @@ std::optional<Query> Resolver::record_requester(Entry& entry, const Query& query
   entry.answer_time = context_.now;
   entry.is_behind_slow_link |= query.has_crossed_slow_link;
   const std::optional<Ipv6Address> previous_locator = find_unproven_locator(query.requester);
+  const Incarnation incarnation = query.requester_incarnation;
+  if (entry.claimed_incarnation != 0 && entry.claimed_incarnation != incarnation)
+    record_contested_claim({entry.id, entry.claimed_incarnation, entry.claimed_locator, entry.claim_expiry});
+  if (entry.incarnation != 0 && entry.incarnation != incarnation)
+    record_contested_claim(
+        {entry.id, incarnation, query.requester_locator, context_.now + kMaxConfirmInterval});
+  entry.claimed_incarnation = incarnation;
   entry.claimed_locator = query.requester_locator;
   entry.has_claimed_move =
       entry.incarnation == query.requester_incarnation && entry.locator != query.requester_locator;
@@ -177,6 +206,31 @@ void Resolver::observe_key_change(const Query& query) {
 
 void Resolver::handle_query(const Query& query) {
   observe_key_change(query);
+  const bool needs_agreement =
+      query.requester_key && !query.ticket && !endpoint_.keys.has_key(query.requester);
+  if (!needs_agreement ||
+      (waiting_queries_.empty() && endpoint_.keys.get_agreement_count() == polled_agreement_count_)) {
+    answer_query(query);
+  } else if (waiting_queries_.size() < kMaxUnresolvedAddresses ||
+             waiting_queries_.contains(query.requester)) {
+    waiting_queries_.try_push(false, query.requester) = {query, context_.now + kLookupTimeout};
+  } else {
+    endpoint_.overloads.record_overload(context_.now, "the queue of first contacts is full");
+  }
+}
+
+// One agreement per poll lets the host read the cheap messages, which finish the contacts that have begun.
+void Resolver::answer_waiting_query() {
+  while (!waiting_queries_.empty()) {
+    const auto [query, expiry] = waiting_queries_.pop_next().value;
+    if (context_.now < expiry && query.target == endpoint_.signer.get_id()) {
+      answer_query(query);
+      return;
+    }
+  }
+}
+
+void Resolver::answer_query(const Query& query) {
   PairwiseKeys& keys = endpoint_.keys;
   std::optional<Query> reverse_query;
   int answer_count = 0;
@@ -455,7 +509,11 @@ Resolution Resolver::resolve_id(StableId id) {
 }
 
 Resolution Resolver::route_id(StableId id, const std::optional<Ipv6Address>& hint) {
-  Entry* entry = request_entry(id, {}, hint && is_locator_address(*hint) ? hint : std::nullopt);
+  Entry* entry = request_entry(id, {});
+  if (entry != nullptr && !entry->locator && entry->lookup) {
+    entry->lookup->is_hint_current = hint && is_locator_address(*hint);
+    if (entry->lookup->is_hint_current) start_lookup(*entry, hint);
+  }
   if (entry == nullptr || !entry->locator) return resolve_id(id);
   if (entry->route_expiry == kNever) install_route(id, *entry);
   entry->route_expiry = context_.now + kTunnelRouteLifetime * entry->interval_factor;
@@ -549,8 +607,7 @@ void Resolver::erase_entry(Entry& entry) {
   entries_.erase(id);
 }
 
-Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client,
-                                         const std::optional<Ipv6Address>& hint) {
+Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client) {
   const auto found = entries_.find(id);
   const bool is_new = found == entries_.end();
   if (!is_new && found->second.locator) return &found->second;
@@ -564,7 +621,7 @@ Resolver::Entry* Resolver::request_entry(StableId id, const Ipv6Address& client,
   if (entry == nullptr || (!entry->lookup && context_.now < entry->next_confirmation)) return entry;
   if (is_new) unresolved_ids_.try_push(client, id);
   if (!entry->lookup) entry->client = client;
-  start_lookup(*entry, entry->lookup ? entry->lookup->hint : hint);
+  start_lookup(*entry, entry->lookup ? entry->lookup->hint : std::nullopt);
   return entry;
 }
 
@@ -605,7 +662,11 @@ std::optional<Query> Resolver::start_attempt(StableId id, Entry& entry) {
     if (entry.locator && entry.locator != lookup.hint) endpoint_.send_query(*entry.locator, *query);
     // A requester that has left its hint reports its new locator itself.
     const bool is_reverse_lookup = !entry.locator && lookup.urgency == Urgency::kBackground;
-    if (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup)) {
+    const bool awaits_owner =
+        lookup.is_hint_current
+            ? context_.now + lookup.retry_interval * (lookup.attempt_count - 1) < lookup.deadline
+            : waiting_queries_.contains(id);
+    if (!awaits_owner && (!lookup.hint || (query->attempt > 0 && !is_reverse_lookup))) {
       entry.postponed_search = std::make_unique<Query>(*query);
       queue_search(entry);
     }
@@ -689,6 +750,8 @@ void Resolver::reject_packet(ByteSpan packet) {
 }
 
 void Resolver::poll() {
+  answer_waiting_query();
+  polled_agreement_count_ = endpoint_.keys.get_agreement_count();
   std::vector<StableId> due_ids;
   while (!timers_.empty() && timers_.begin()->first <= context_.now)
     due_ids.push_back(timers_.extract(timers_.begin()).value().second);
@@ -730,6 +793,7 @@ bool Resolver::has_reached(Entry& entry, Instant deadline) {
 }
 
 Instant Resolver::get_next_deadline() const {
+  if (!waiting_queries_.empty()) return context_.now;
   return std::min(timers_.empty() ? kNever : timers_.begin()->first,
                   pending_searches_.empty() ? kNever : search_limiter_.get_next_token_time());
 }

@@ -40,7 +40,8 @@ class Resolver {
   void store_correspondent(StableId id);
   /// `age` is the time for which `packet` may have waited for the daemon.
   void handle_user_packet(ByteSpan packet, Duration age = {});
-  /// Answers `query`, whose target is this node.
+  /// Answers `query`, whose target is this node. If that needs a key agreement, and another has run since the
+  /// last poll, it waits for its turn.
   void handle_query(const Query& query);
   /// Adds the answer to the latest query of the correspondent `id` to `message`, if that was a recent retry.
   void repeat_answer(StableId id, DirectMessage& message);
@@ -53,7 +54,8 @@ class Resolver {
   void handle_update(const LocatorRecord& update, Transport transport = Transport::kDatagram);
   /// Starts a lookup unless the result is cached.
   Resolution resolve_id(StableId id);
-  /// Like resolve_id, but a new lookup asks `hint` before it searches, and a known locator gets its route.
+  /// Like resolve_id, but a lookup asks `hint`, which the owner keeps up to date, and searches only with its
+  /// last attempt. A known locator gets its route.
   Resolution route_id(StableId id, const std::optional<Ipv6Address>& hint);
   /// Confirms the locator of the correspondent `id`, through the directory if it does not answer there.
   void confirm_locator(StableId id);
@@ -65,6 +67,8 @@ class Resolver {
   /// Searches at once for every owner that has not answered, and returns whether there is one. Call when more
   /// nodes may be reachable.
   bool restart_lookups();
+  /// Reports whether this node accepts sessions as a default gateway.
+  void set_gateway(bool is_gateway) { is_gateway_ = is_gateway; }
   /// Sets the number of networks that a search has to reach.
   void set_network_count(std::int64_t count);
   void poll();
@@ -75,6 +79,9 @@ class Resolver {
   /// Returns the locator from which the proven incarnation of `id` has queried, if that is not the proven
   /// one.
   [[nodiscard]] std::optional<Ipv6Address> find_unproven_locator(StableId id) const;
+  /// Returns the locators of recent requesters that share their address with another incarnation, which has
+  /// the entry. They may be clones that use their answer.
+  [[nodiscard]] std::vector<Ipv6Address> list_displaced_requesters() const;
   /// Returns the proven incarnation of `id`, or 0.
   [[nodiscard]] Incarnation find_incarnation(StableId id) const;
   /// Returns whether this node has answered that attempt of the query, or one that is as good.
@@ -111,6 +118,13 @@ class Resolver {
     std::uint8_t interval_factor = 0;
   };
 
+  struct Claim {
+    StableId id = 0;
+    Incarnation incarnation = 0;
+    Ipv6Address locator{};
+    Instant expiry{};
+  };
+
   struct BufferedPacket {
     Bytes content;
     /// When it reaches kMaxPacketAge.
@@ -127,6 +141,8 @@ class Resolver {
     /// Attempt n + 1 follows attempt n after n times this interval, or n - 1 times if the lookup is urgent.
     Duration retry_interval = Duration::max();
     std::uint8_t attempt_count = 0;
+    /// The owner keeps `hint` up to date, so it is late if it does not answer there.
+    bool is_hint_current = false;
     /// A tentative answer, or that of a later incarnation. It is accepted at `succession_time` unless an
     /// earlier incarnation answers.
     std::unique_ptr<Answer> successor;
@@ -152,6 +168,7 @@ class Resolver {
     std::optional<Lookup> lookup;
     /// Where the latest answer went. Even an unproven requester uses that answer until `claim_expiry`.
     Ipv6Address claimed_locator{};
+    Incarnation claimed_incarnation = 0;
     Instant claim_expiry{};
     /// Of the latest lookup.
     std::uint64_t nonce = 0;
@@ -193,7 +210,7 @@ class Resolver {
   Entry* find_or_add_entry(StableId id);
   void erase_entry(Entry& entry);
   /// Like find_or_add_entry, and starts an urgent lookup unless a locator or a failure is cached.
-  Entry* request_entry(StableId id, const Ipv6Address& client, const std::optional<Ipv6Address>& hint = {});
+  Entry* request_entry(StableId id, const Ipv6Address& client);
   /// Returns the DirectMessage::interval_factor that this node's load calls for, or 0 for the least.
   [[nodiscard]] std::uint8_t get_own_interval_factor() const;
   void extend_entry(Entry& entry);
@@ -201,6 +218,7 @@ class Resolver {
   [[nodiscard]] bool is_proven_confirmation(const Entry& entry, const Query& query) const;
   [[nodiscard]] static bool is_unreachable(const Entry& entry);
   [[nodiscard]] bool is_answered(const Entry& entry, const Query& query) const;
+  void record_contested_claim(const Claim& claim);
   /// Stores what the requester claims, and returns the query for its proof if one is due.
   std::optional<Query> record_requester(Entry& entry, const Query& query, bool is_second_copy);
   /// Returns the record of `message.tagged_answer`, if that is from a correspondent.
@@ -222,6 +240,8 @@ class Resolver {
   void accept_answer(StableId id, Entry& entry, const Answer& answer);
   /// Call when a node has sent the record of the incarnation to which it has yielded the key.
   void handle_yield(Entry& entry);
+  void answer_query(const Query& query);
+  void answer_waiting_query();
   void observe_key_change(const Query& query);
   void send_acknowledgment(const LocatorRecord& record, Transport transport);
   void accept_record(StableId id, Entry& entry, const LocatorRecord& record);
@@ -247,6 +267,13 @@ class Resolver {
   std::map<Ipv6Address, std::size_t> buffered_sizes_;
   /// The latest incarnations that have answered for an owner with another proven one, and that owner.
   std::array<std::pair<Incarnation, StableId>, kMaxCloneSuspects> possible_clones_{};
+  /// The latest ones for list_displaced_requesters, newest first.
+  std::vector<Claim> contested_claims_;
+  /// The latest attempt of each requester that waits for its key agreement, and when that attempt expires.
+  FairQueue<bool, StableId, std::pair<Query, Instant>> waiting_queries_;
+  /// PairwiseKeys::get_agreement_count at the end of the last poll.
+  std::uint64_t polled_agreement_count_ = 0;
+  bool is_gateway_ = false;
   RateLimiter search_limiter_ = kSearchRate;
   /// The latest attempt of each lookup that waits for `search_limiter_`.
   FairQueue<Ipv6Address, StableId, Query> pending_searches_;

@@ -206,13 +206,45 @@ TEST_F(ConfirmationTest, BusyRequesterIsKeptForItsIntervals) {
   EXPECT_TRUE(client.resolver.find_locator(server.id));
 }
 
-TEST_F(ResolverTest, HintReplacesTheFirstSearchAndCreatesNoRoute) {
+TEST_F(ResolverTest, HintReplacesAllButTheLastSearchAndCreatesNoRoute) {
   EXPECT_EQ(client.resolver.route_id(server.id, make_locator(9)).state, State::kPending);
   const DirectoryOutput output = client.poll();
   EXPECT_EQ(output.datagrams.at(0).locator, make_locator(9));
-  EXPECT_TRUE(output.routes.empty() && client.endpoint.searches.empty());
-  client.poll(kLookupRetryInterval);
+  EXPECT_TRUE(output.routes.empty());
+  client.count_datagrams(2s);
+  EXPECT_TRUE(client.endpoint.searches.empty());
+  client.count_datagrams(1s);
   EXPECT_EQ(client.endpoint.searches.size(), 1U);
+}
+
+TEST_F(ResolverTest, FirstContactsTakeTurnsAndTheirRepetitionsCostNothing) {
+  for (std::uint8_t attempt = 0; attempt < 5; ++attempt) {
+    for (std::uint8_t index = 10; index < 14; ++index) {
+      const TestNode requester(index, index);
+      Query query = requester.endpoint.make_query(server.id, index, attempt);
+      query.requester_key = requester.endpoint.signer.get_record().public_key;
+      if (index != 10 || attempt == 0) server.resolver.handle_query(query);
+    }
+  }
+  EXPECT_EQ(std::exchange(server.endpoint.output, {}).datagrams.size(), 1U);
+  for (std::uint8_t index = 11; index < 14; ++index) {
+    EXPECT_EQ(server.resolver.get_next_deadline(), server.context.now);
+    const DirectoryOutput output = server.poll();
+    ASSERT_EQ(output.datagrams.size(), 1U);
+    EXPECT_EQ(output.datagrams[0].locator, make_locator(index));
+  }
+  EXPECT_TRUE(server.poll().datagrams.empty());
+}
+
+TEST_F(ResolverTest, BurstOfRepliesFromTheInternetWaitsForTheQueriesOfItsReceivers) {
+  server.resolver.set_gateway(true);
+  for (StableId id = 1; id <= 20; ++id) server.resolver.handle_user_packet(make_packet(id));
+  server.count_datagrams(100ms);
+  EXPECT_EQ(server.endpoint.searches.size(), kMaxEagerReplyLookupCount);
+  server.count_datagrams(1s);
+  std::set<StableId> targets;
+  for (const Query& query : server.endpoint.searches) targets.insert(query.target);
+  EXPECT_EQ(targets.size(), 20U);
 }
 
 TEST_F(ResolverTest, IdleEntryExpiresAlthoughItsOwnerAnswers) {
@@ -731,6 +763,18 @@ TEST_F(SuccessionTest, QueryUnderANewKeyShowsThatACloneHasYielded) {
   later_incarnation.endpoint.signer.set_key({3});
   client.resolver.handle_query(later_incarnation.endpoint.make_query(client.id, 1, 0));
   EXPECT_TRUE(client.poll(1s).routes.empty());
+}
+
+TEST_F(ResolverTest, MoveReachesARequesterWhoseCloneHasTheEntry) {
+  const TestNode clone(1, 9);
+  server.resolver.handle_query(clone.endpoint.make_query(server.id, 1, 0));
+  server.resolver.handle_query(client.endpoint.make_query(server.id, 2, 0));
+  server.poll();
+  const LocatorRecord record = server.move_to(4);
+  const std::vector<DirectDatagram> datagrams = server.poll().datagrams;
+  const auto datagram = std::ranges::find(datagrams, make_locator(9), &DirectDatagram::locator);
+  ASSERT_NE(datagram, datagrams.end());
+  EXPECT_EQ(decode_message<DirectMessage>(datagram->payload).value_or(DirectMessage{}).answer, record);
 }
 
 TEST_F(SuccessionTest, IncarnationThatStillHasARouteGetsTimeForRetries) {

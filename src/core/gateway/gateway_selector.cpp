@@ -31,6 +31,8 @@ constexpr int kSpreadDivisor = 4;
 constexpr int kRetryDivisor = 20;
 /// The first probes of a standby gateway cost a key agreement each, so they are spread this much further.
 constexpr int kFirstStandbyFactor = 24;
+/// They also wait for about this long per other client, so that they follow a burst of new sessions.
+constexpr Duration kFirstStandbySpacing = 500ms;
 /// The nearest alternatives are in every search, and the others take turns.
 constexpr std::size_t kNearestAlternativeCount = 2;
 
@@ -89,6 +91,7 @@ void GatewaySelector::select_gateway(Instant now, GatewayId id, State state) {
   }
   gateway_ = id;
   state_ = state;
+  selection_time_ = now;
   last_sample_.reset();
   echo_address_.reset();
   // All clients of a failed gateway change at once, so its interval applies until the next one answers.
@@ -146,19 +149,36 @@ std::vector<GatewayId> GatewaySelector::poll(Instant now, const Input& input) {
   if (!is_confirmed()) update_provisional_gateway(now, input);
   if (is_idle()) return {};
   observe_traffic(now, input);
+  // A gateway queues its key agreements. Asking the others would make each of them do the same work.
+  const bool is_queued = !is_confirmed() && input.is_first_contact && has_offer(gateway_);
+  if (is_queued && failure_time_ != kNever && now < selection_time_ + kMaxRoundTrip)
+    failure_time_ = std::max(failure_time_, now + get_timeout());
   if (failure_time_ != kNever) silence_start_ = std::min(silence_start_, now);
   if (now >= failure_time_) handle_failure(now, input);
   std::vector<GatewayId> targets = list_probe_targets(now);
+  if (is_queued && targets.size() > 1) targets = {select_single_alternative(now), gateway_};
   if (input.has_sent && poll_standby(now) && !has_gateway(targets, standby_)) targets.push_back(standby_);
   if (poll_former_gateway(now, input.has_sent, is_new_epoch) && !has_gateway(targets, former_gateway_.id))
     targets.push_back(former_gateway_.id);
   return targets;
 }
 
+GatewayId GatewaySelector::select_single_alternative(Instant now) const {
+  std::vector<GatewayId> ids = candidates_;
+  std::erase(ids, gateway_);
+  return ids[std::max<std::int64_t>((now - selection_time_) / kMaxRoundTrip - 1, 0) % ids.size()];
+}
+
+Duration GatewaySelector::get_standby_delay() const {
+  return std::min<Duration>(client_count_ * kFirstStandbySpacing, kStandbyProbeInterval) *
+         static_cast<int>(1024 + nonce_ % 1024) / 2048;
+}
+
 bool GatewaySelector::poll_standby(Instant now) {
   const auto nearest = std::ranges::find_if(candidates_, [this](GatewayId id) { return id != gateway_; });
   if (!is_confirmed() || nearest == candidates_.end()) return false;
-  if (next_standby_probe_ == Instant{}) next_standby_probe_ = now + kFirstStandbyFactor * get_spread();
+  if (next_standby_probe_ == Instant{})
+    next_standby_probe_ = now + kFirstStandbyFactor * get_spread() + get_standby_delay();
   if (now < next_standby_probe_) return false;
   next_standby_probe_ = now + kStandbyProbeInterval;
   standby_ = *nearest;
@@ -348,6 +368,7 @@ bool GatewaySelector::handle_reply(Instant now, GatewayId sender, const SessionM
   echo_address_ = reply.echo_address;
   last_reply_time_ = now;
   renewal_interval_ = interval;
+  client_count_ = std::max(reply.report.value_or(GatewayReport{}).client_count, 1U) - 1;
   is_renewal_pending_ = false;
   next_renewal_ =
       now + (has_offer(gateway_) ? kSessionRenewalInterval : std::max(kUnlistedRenewalInterval, interval));

@@ -48,6 +48,8 @@ class GatewaySelector {
     bool is_required = false;
     /// Changes when this node moves, and when its gateway or former gateway moves or restarts.
     std::size_t epoch = 0;
+    /// The gateway announces its locator, and has yet to answer the directory's query there.
+    bool is_first_contact = false;
   };
 
   struct FormerGateway {
@@ -131,6 +133,9 @@ class GatewaySelector {
   std::vector<GatewayId> list_probe_targets(Instant now);
   /// Returns the other gateways to probe.
   std::vector<GatewayId> list_alternatives(Instant now);
+  /// Returns one other gateway, and the next one every few seconds. There must be one.
+  [[nodiscard]] GatewayId select_single_alternative(Instant now) const;
+  [[nodiscard]] Duration get_standby_delay() const;
   /// Returns true if a probe of `standby_` is due.
   bool poll_standby(Instant now);
   [[nodiscard]] Duration get_timeout() const;
@@ -163,10 +168,14 @@ class GatewaySelector {
   /// The earliest repetition of a request before the search for another gateway begins.
   Instant next_retry_{};
   Instant next_search_{};
+  /// When `gateway_` was selected.
+  Instant selection_time_{};
   GatewayId standby_ = 0;
   Instant next_standby_probe_{};
   /// GatewayReport::renewal_interval of the last acceptance.
   Duration renewal_interval_ = kMinRenewalInterval;
+  /// The other clients in that acceptance.
+  std::uint32_t client_count_ = 0;
   /// Only an acceptance shows that the gateway has this session.
   bool is_renewal_pending_ = false;
   /// When the gateway counts as failed unless it answers. kNever while it is not suspected.

@@ -394,6 +394,19 @@ TEST_F(GatewaySelectorTest, IgnoresAReplyWithAnotherNonce) {
   EXPECT_TRUE(selector.is_confirmed());
 }
 
+TEST_F(GatewaySelectorTest, QueuedFirstContactAsksOneOtherGatewayAtATime) {
+  selector.forget_gateway();
+  input = {.candidates = {1, 2, 3, 4}, .routed_gateway = 1, .has_sent = true, .is_first_contact = true};
+  accepting = {3};
+  request_counts.clear();
+  run_for(3s);
+  EXPECT_EQ(request_counts.size(), 1U);
+  run_for(2800ms);
+  EXPECT_EQ(request_counts.size(), 2U);
+  run_for(1200ms);
+  EXPECT_EQ(selector.get_gateway(), 3U);
+}
+
 class BusyGatewayTest : public GatewaySelectorTest {
  protected:
   void SetUp() override {

@@ -39,7 +39,7 @@ void GatewaySessions::handle_moves(Instant now, const std::vector<StableId>& mov
   }
   if (moved_ids.empty()) return;
   for (const StableId id : moved_ids) server_.handle_move(now, id);
-  for (SessionClient& client : clients_) client.update_sessions(now, moved_ids);
+  for (SessionClient& client : clients_) client.handle_moves(now, moved_ids);
 }
 
 Instant GatewaySessions::get_next_deadline() const {

@@ -59,7 +59,9 @@ GatewaySelector::Input SessionClient::make_selector_input(Instant now, const Tra
           .has_former_traffic = traffic.has_former_traffic,
           .is_required = is_ipv4_ || !policy.gateway_ids.empty() || now >= route_deadline_,
           .epoch = endpoint_.compute_epoch() ^ view.epochs[selector_.get_gateway()] ^
-                   view.epochs[selector_.get_former_gateway().id]};
+                   view.epochs[selector_.get_former_gateway().id],
+          .is_first_contact = details_.contains(selector_.get_gateway()) &&
+                              std::ranges::count(unresolved_ids_, selector_.get_gateway()) != 0};
 }
 
 void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view) {
@@ -71,6 +73,9 @@ void SessionClient::poll(Instant now, const ClientInput& input, GatewayView view
     return;
   }
   details_ = std::move(view.details);
+  std::erase_if(unresolved_ids_, [&](GatewayId id) {
+    return selector_.is_idle() || (id != selector_.get_gateway() && !view.epochs.contains(id));
+  });
   selector_.apply_policy(now, endpoint_.config.policy);
   const TrafficChanges traffic = input.traffic.value_or(TrafficChanges{});
   const GatewaySelector::Input selector_input = make_selector_input(now, traffic, view);
@@ -128,13 +133,26 @@ void SessionClient::send_request(Instant now, GatewayId id) {
     request.use = has_connections ? SessionUse::kConnections : SessionUse::kProbe;
   }
   if (endpoint_.get_locator() != Ipv6Address{}) request.locator = endpoint_.get_locator();
-  endpoint_.directory.route_id(now, id, find_announced_locator(id));
+  // The requests that the directory buffered would all reach a late gateway.
+  if (endpoint_.directory.route_id(now, id, find_announced_locator(id)).state !=
+      Resolution::State::kResolved) {
+    if (std::ranges::count(unresolved_ids_, id) == 0) unresolved_ids_.push_back(id);
+    return;
+  }
+  std::erase(unresolved_ids_, id);
   endpoint_.send_message(id, request);
 }
 
 std::optional<Ipv6Address> SessionClient::find_announced_locator(GatewayId id) const {
   const auto found = details_.find(id);
   return found == details_.end() ? std::nullopt : std::optional(found->second.locator);
+}
+
+void SessionClient::handle_moves(Instant now, const std::vector<StableId>& moved_ids) {
+  for (const GatewayId id : std::vector(unresolved_ids_)) {
+    if (std::ranges::count(moved_ids, id) != 0) send_request(now, id);
+  }
+  update_sessions(now, moved_ids);
 }
 
 void SessionClient::update_sessions(Instant now, const std::vector<StableId>& contacted_ids) {

@@ -59,9 +59,7 @@ class SessionClient {
   void poll(Instant now, const ClientInput& input, GatewayView view);
   /// Returns true if a poll is due at once.
   bool handle_reply(Instant now, GatewayId sender, const SessionMessage& reply);
-  /// Asks the directory only for new gateways and for `contacted_ids`, so that an idle session causes no
-  /// lookup.
-  void update_sessions(Instant now, const std::vector<StableId>& contacted_ids = {});
+  void handle_moves(Instant now, const std::vector<StableId>& moved_ids);
 
   // After a poll, the host passes on the tunnel's packets to and from the Internet that get_trial needs.
   void handle_sent_packet(Instant now, SampledPacket packet) {
@@ -91,6 +89,9 @@ class SessionClient {
   GatewaySelector::Input make_selector_input(Instant now, const TrafficChanges& traffic, GatewayView& view);
   /// Unlike that of `input`, `has_received` does not wait for the host to learn the gateway's locator.
   void poll_trial(Instant now, const GatewaySelector::Input& input, bool has_received);
+  /// Asks the directory only for new gateways and for `contacted_ids`, so that an idle session causes no
+  /// lookup.
+  void update_sessions(Instant now, const std::vector<StableId>& contacted_ids = {});
   void send_request(Instant now, GatewayId id);
   [[nodiscard]] std::optional<Ipv6Address> find_announced_locator(GatewayId id) const;
   /// Tells both gateways at once, so that the next client sees their new loads.
@@ -109,6 +110,8 @@ class SessionClient {
   GatewaySession session_;
   GatewaySession former_session_;
   std::map<GatewayId, OfferDetails> details_;
+  /// The gateways whose request leaves when the directory has their locator.
+  std::vector<GatewayId> unresolved_ids_;
   Ipv6Address trial_source_{};
   /// From then on, the client needs a session because it has no hop-by-hop default route.
   Instant route_deadline_ = kNever;

@@ -27,6 +27,7 @@ bool is_large_change(std::uint32_t count, std::uint32_t other_count) {
 void SessionServer::set_service(bool is_ipv4, const GatewayService& service) {
   endpoint_.output.has_changed_routes |=
       std::exchange(services_.at(is_ipv4 ? 1 : 0), service).availability != service.availability;
+  endpoint_.directory.set_gateway(services_[0].availability == Availability::kAvailable);
 }
 
 void SessionServer::set_node_key(const NodeKey& node_key) {
