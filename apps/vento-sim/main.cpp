@@ -234,7 +234,8 @@ void add_campaign_options(CLI::App& command, CampaignOptions& options) {
                                                {"move-restarts", TrialKind::kMoveRestarts},
                                                {"failed-removals", TrialKind::kFailedRemovals},
                                                {"radio", TrialKind::kRadio},
-                                               {"slow-cpus", TrialKind::kSlowCpus}};
+                                               {"slow-cpus", TrialKind::kSlowCpus},
+                                               {"gateways", TrialKind::kGateways}};
   command
       .add_option_function<std::string>(
           "--kind",

@@ -14,6 +14,7 @@ using enum OperationKind;
 constexpr Duration kActiveInterval = 40s;
 constexpr std::size_t kFlowCount = 3;
 constexpr double kFlowRatePps = 20;
+constexpr double kInternetRatePps = 2;
 constexpr double kLargeMeshPercent = 5;
 constexpr std::uint32_t kMinLargeMeshNodeCount = 200;
 constexpr std::uint32_t kMaxLargeMeshNodeCount = 500;
@@ -134,6 +135,25 @@ void add_slow_cpus(Scenario& scenario, Random& random) {
     scenario.segments.push_back({id, 1000.0 * draw_between(random, 15, 150)});
 }
 
+void add_gateway_faults(RunInput& input, Random& random) {
+  Scenario& scenario = input.scenario;
+  // A node without a locator has no Internet.
+  if (input.settings.group_sizes.back() == 1) input.settings.group_sizes = kDefaultGroupSizes;
+  for (std::uint32_t count = draw_between(random, 1, 4); count > 0; --count)
+    scenario.nodes[random.draw_below(scenario.nodes.size())].is_gateway = true;
+  for (NodeIndex node = 0; node < scenario.nodes.size(); ++node) {
+    if (!scenario.nodes[node].is_gateway && draw_chance(random, 50))
+      scenario.flows.push_back(
+          {node, node, kInternetRatePps, draw_duration(random, 0s, kActiveInterval), true});
+  }
+  for (std::uint32_t count = draw_between(random, 1, 3); count > 0; --count) {
+    const NodeIndex gateway = draw_element(random, list_gateways(scenario));
+    const Duration at = draw_duration(random, 0s, kActiveInterval);
+    for (ScenarioEvent& event : draw_node_fault(input, {gateway}, at, random))
+      add_event(scenario, std::move(event));
+  }
+}
+
 void add_move_faults(Trial& trial, TrialKind kind, Random& random) {
   using enum FaultTarget;
   using enum FaultPattern;
@@ -188,7 +208,8 @@ Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kin
               draw_between(random, is_large ? kMinLargeMeshNodeCount : kMinTrialNodeCount, max_node_count),
               targets_moves ? 2 : 1, random);
   add_bypass_links(scenario, random);
-  const bool has_radio_links = kind == TrialKind::kRadio || kind == TrialKind::kSlowCpus;
+  const bool has_radio_links =
+      kind == TrialKind::kRadio || kind == TrialKind::kSlowCpus || kind == TrialKind::kGateways;
   const double impaired_percent = has_radio_links ? 0 : draw_element(random, std::array{0, 0, 10, 50});
   for (ScenarioLink& link : scenario.links) {
     if (draw_chance(random, impaired_percent)) impair_link(link, random);
@@ -205,6 +226,7 @@ Trial draw_trial(std::uint64_t seed, std::uint32_t max_node_count, TrialKind kin
   for (std::uint32_t count = draw_between(random, 0, 3); count > 0; --count) {
     trial.aimed_faults.push_back(draw_aimed_fault(scenario, random));
   }
+  if (kind == TrialKind::kGateways) add_gateway_faults(trial.input, random);
   if (targets_moves) add_move_faults(trial, kind, random);
   if (kind == TrialKind::kFailedRemovals)
     trial.input.settings.max_removal_delay = draw_element(random, std::array<Duration, 3>{200ms, 5s, 40s});

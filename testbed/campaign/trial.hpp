@@ -39,6 +39,8 @@ enum class TrialKind : std::uint8_t {
   kRadio,
   /// kMixed on radio links and shared segments, with slow and unequal CPUs.
   kSlowCpus,
+  /// kMixed on radio links, with gateways, `internet` flows and further faults of the gateways.
+  kGateways,
 };
 
 /// A fault whose time and target are known only during the run.

@@ -10,6 +10,9 @@
 namespace vento::sim {
 namespace {
 
+/// The time from the last event that `route_convergence` allows.
+constexpr double kMaxInternetRecoveryS = 30;
+
 /// Writes one JSON line for each fault as it fires, so that a crash can be replayed, and one for the verdict.
 void run_trial_in_child(const Trial& trial, std::FILE* output) {
   install_crash_handlers();
@@ -52,7 +55,15 @@ std::string describe_inconclusive_observation(const Report& report) {
 }  // namespace
 
 Verdict classify_report(const Report& report) {
-  if (report.at("passed")) return {.inconclusive_message = describe_inconclusive_observation(report)};
+  if (report.at("passed")) {
+    // With fewer than 100 flows, that percentile is the slowest.
+    const Report recovery_s = report.value("internet_recovery_p99_s", Report(0));
+    if (recovery_s.is_null() || recovery_s > kMaxInternetRecoveryS) {
+      return {"internet_outage", fmt::format("internet_recovery_p99_s is {}, expected at most {}",
+                                             recovery_s.dump(), kMaxInternetRecoveryS)};
+    }
+    return {.inconclusive_message = describe_inconclusive_observation(report)};
+  }
   Report checks = report.at("promises");
   checks["end_conditions"] = report.at("end_conditions");
   Verdict verdict{"unclassified", "the report lists no violation"};

@@ -57,6 +57,7 @@ void InternetMetrics::finish_run(Report& report) const {
   if (outages.empty()) outages.emplace_back();
   report["internet_outage_p50_s"] = get_percentile_seconds(outages, 50);
   report["internet_outage_p99_s"] = get_percentile_seconds(outages, 99);
+  if (recovery_delays.empty()) return;
   const Report recovery = get_percentile_seconds(recovery_delays, 99);
   report["internet_recovery_p99_s"] = recovery == to_seconds(Duration::max()) ? Report() : recovery;
 }

@@ -5,7 +5,7 @@ if(VENTO_SANITIZE)
 else()
   set(allocator :libjemalloc_pic.a)
 endif()
-vento_add_module(sim vento_node_counted vento_check vento_generate Threads::Threads ${allocator})
+vento_add_module(sim vento_sessions_counted vento_check vento_generate Threads::Threads ${allocator})
 
 target_compile_definitions(vento_sim PUBLIC VENTO_COUNTS_INSTRUCTIONS=${VENTO_COUNTS_INSTRUCTIONS})
 

@@ -30,7 +30,7 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
            ModelNetwork& network)
     : index_(index),
       scenario_id_(input.scenario.nodes[index].id),
-      is_gateway_(input.scenario.nodes[index].is_gateway),
+      runs_sessions_(std::ranges::any_of(input.scenario.nodes, &ScenarioNode::is_gateway)),
       verifies_skipped_polls_(input.scenario.nodes.size() <= kMaxVerifiedNodeCount &&
                               input.scenario.nodes[index].cpu_mips == 0),
       settings_(input.settings),
@@ -43,6 +43,7 @@ Host::Host(NodeIndex index, const RunInput& input, Scheduler& scheduler, const R
            recorder, [this] { poll_node(); }),
       kernel_(index, recorder),
       expiry_delay_(random_.draw_below(settings_.max_expiry_delay.count() + 1)),
+      sessions_(input.scenario.nodes[index].is_gateway),
       daemon_interface_count_(network.count_daemon_interfaces(index)) {
   network.set_listener(index, *this);
   if (settings_.false_suspicion_interval > Duration{}) schedule_false_suspicion();
@@ -121,6 +122,7 @@ void Host::apply_operation(OperationKind kind, const ModelDisk& clone_source) {
       has_power_ = false;
       kernel_.clear_state();
       tunnel_.clear_state();
+      sessions_.clear_route();
       activation_queue_ = {};
       clock_ = ModelClock(random_);
       break;
@@ -168,7 +170,8 @@ void Host::start_daemon() {
   config.lease_duration = settings_.lease_duration;
   config.node_id = *disk_.node_id;
   config.verifies_skipped_polls = verifies_skipped_polls_;
-  config.node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
+  const auto node_key = std::bit_cast<NodeKey>(std::array<NodeId, 4>{config.node_id});
+  config.node_key = node_key;
   config.restart_hint = disk_.restart_hint;
   config.inherited_locators = kernel_.get_locators();
   config.confirms_activation = settings_.max_activation_delay > Duration{};
@@ -185,11 +188,7 @@ void Host::start_daemon() {
   call_core([&] {
     node_ = std::make_unique<Node>(start_time, std::move(config), seed);
     tunnel_.attach_directory(node_->get_directory());
-    if (!is_gateway_) return;
-    node_->set_announcements({.gateway_id = node_->get_directory().get_id(),
-                              .prefixes = {Ipv6Prefix{}},
-                              .offers_ipv6 = true,
-                              .offers_ipv4 = true});
+    if (runs_sessions_) sessions_.attach_node(start_time, *node_, node_key, seed);
   });
   schedule_poll();
   state_ = ProcessState::kRunning;
@@ -220,7 +219,10 @@ void Host::resume_daemon() {
 
 void Host::exit_daemon() {
   state_ = ProcessState::kExited;
-  call_core([&] { node_.reset(); });
+  call_core([&] {
+    sessions_.detach_node();
+    node_.reset();
+  });
   cpu_.clear_work();
   shutdown_timer_.set_deadline(Duration::max());
   recorded_identities_.clear();
@@ -309,6 +311,8 @@ void Host::count_user_packet(InterfaceIndex index) {
 void Host::handle_datagram(const RoutedDatagram& datagram) {
   if (!kernel_.has_address(datagram.destination)) {
     tunnel_.forward_datagram(datagram);
+  } else if (datagram.is_encapsulated) {
+    receive_stable_packet(StablePacket::decode_packet(datagram.payload));
   } else if (is_executing()) {
     deliver_packet(InputQueue::kDirectorySocket, datagram.payload.size(), [this, payload = datagram.payload] {
       node_->get_directory().receive_datagram(get_local_time(), payload);
@@ -316,15 +320,35 @@ void Host::handle_datagram(const RoutedDatagram& datagram) {
   }
 }
 
-void Host::capture_user_packet(const Ipv6Address& destination) {
+void Host::capture_packet(const StablePacket& packet) {
   if (!is_executing()) return;
-  // An IPv6 header without a payload.
-  Bytes packet{0x60, 0, 0, 0, 0, 0, 59, 255};
-  for (const Ipv6Address& address : {tunnel_.get_address().value_or(Ipv6Address{}), destination})
-    packet.insert(packet.end(), address.begin(), address.end());
-  deliver_packet(InputQueue::kLookupDevice, packet.size(), [this, packet, arrival_time = get_local_time()] {
-    node_->get_directory().receive_user_packet(get_local_time(), packet, get_local_time() - arrival_time);
+  const Bytes bytes = packet.encode_packet();
+  deliver_packet(InputQueue::kLookupDevice, bytes.size(), [this, bytes, arrival_time = get_local_time()] {
+    node_->get_directory().receive_user_packet(get_local_time(), bytes, get_local_time() - arrival_time);
   });
+}
+
+void Host::send_stable_packet(const StablePacket& packet) {
+  if (!tunnel_.send_packet(packet)) capture_packet(packet);
+}
+
+void Host::receive_stable_packet(StablePacket packet) {
+  if (!tunnel_.is_configured() || packet.destination != tunnel_.get_id()) return;
+  if (packet.kind == StablePacket::Kind::kEchoRequest) {
+    send_stable_packet({StablePacket::Kind::kEchoReply, packet.destination, packet.source});
+  } else if (is_executing()) {
+    const std::size_t byte_count = packet.payload.size();
+    deliver_packet(InputQueue::kSessionSocket, byte_count, [this, packet = std::move(packet)] {
+      sessions_.receive_packet(get_local_time(), packet);
+    });
+  }
+}
+
+void Host::count_internet_request() {
+  if (sessions_.count_sent_packet() && is_executing()) {
+    deadline_timer_.set_deadline(
+        std::min(deadline_timer_.get_deadline(), scheduler_.get_time() + kSelectorPollInterval));
+  }
 }
 
 void Host::handle_unreachable_error(const Ipv6Address& destination) {
@@ -373,8 +397,11 @@ void Host::poll_node() {
     if (settings_.max_activation_delay > Duration{})
       node_->set_pending_activations(activation_queue_.list_pending_addresses());
     node_->set_pending_removals(failed_removals_.list_addresses());
+    if (runs_sessions_) sessions_.poll_sessions(get_local_time());
     output_ = node_->poll(get_local_time());
-    deadline = clock_.to_simulated(node_->get_next_deadline());
+    if (runs_sessions_) sessions_.handle_moves(get_local_time(), output_.directory.moved_ids);
+    deadline = clock_.to_simulated(
+        std::min(node_->get_next_deadline(), runs_sessions_ ? sessions_.get_next_deadline() : kNever));
   });
   cpu_.set_send_backlog(node_->get_link_layer().has_send_backlog());
   queue_output();
@@ -421,12 +448,32 @@ void Host::queue_output() {
     add_send_work(datagram.payload.size());
     cpu_.queue_output([this, &datagram] { tunnel_.send_datagram(std::move(datagram)); });
   }
+  if (runs_sessions_) queue_session_effects();
+}
+
+void Host::queue_session_effects() {
+  ModelSessions::Effects effects = sessions_.take_effects();
+  record_events(std::move(effects.events));
+  cpu_.add_work(Activity::kNetlink, kNetlinkCost * effects.netlink_call_count);
+  // Traffic itself repeats the user packets that have waited for a route.
+  for (const Bytes& bytes : output_.directory.packets) {
+    StablePacket packet = StablePacket::decode_packet(bytes);
+    if (packet.kind == StablePacket::Kind::kSessionMessage || packet.kind >= StablePacket::Kind::kEchoRequest)
+      effects.packets.push_back(std::move(packet));
+  }
+  for (StablePacket& packet : effects.packets) {
+    add_send_work(packet.payload.size());
+    cpu_.queue_output([this, packet = std::move(packet)] { send_stable_packet(packet); });
+  }
+}
+
+void Host::record_events(std::vector<Event> events) {
+  for (Event& event : events)
+    recorder_.record_entry(EventEntry{index_, std::string(event.kind), std::move(event.detail), event.value});
 }
 
 void Host::apply_kernel_changes(Output& output) {
-  for (Event& event : output.events) {
-    recorder_.record_entry(EventEntry{index_, std::string(event.kind), std::move(event.detail), event.value});
-  }
+  record_events(std::move(output.events));
   for (KernelRoute& route : output.replaced_routes) {
     route.interface_index = find_route_port(route);
     kernel_.replace_route(route);

@@ -14,7 +14,7 @@
 #include "sim/model_disk.hpp"
 #include "sim/model_kernel.hpp"
 #include "sim/model_network.hpp"
-#include "sim/model_tunnel.hpp"
+#include "sim/model_sessions.hpp"
 #include "sim/settings.hpp"
 
 namespace vento::sim {
@@ -52,8 +52,11 @@ class Host final : public NetworkListener {
   /// Notes that the kernel sent a user packet on the interface `index`.
   void count_user_packet(InterfaceIndex index);
   void handle_datagram(const RoutedDatagram& datagram) override;
-  /// Passes a packet to the daemon, because its stable `destination` has no route.
-  void capture_user_packet(const Ipv6Address& destination);
+  /// Passes `packet` to the daemon, because its destination has no route.
+  void capture_packet(const StablePacket& packet);
+  // The kernel's counters of the packets to and from the Internet.
+  void count_internet_request();
+  void count_internet_reply(StableId gateway_id) { sessions_.count_received_packet(gateway_id); }
   /// Delivers the ICMPv6 error for an encapsulated packet to the stable `destination`.
   void handle_unreachable_error(const Ipv6Address& destination);
 
@@ -62,6 +65,7 @@ class Host final : public NetworkListener {
   [[nodiscard]] const ModelKernel& get_kernel() const { return kernel_; }
   [[nodiscard]] ModelKernel& get_kernel() { return kernel_; }
   [[nodiscard]] const ModelTunnel& get_tunnel() const { return tunnel_; }
+  [[nodiscard]] const ModelSessions& get_sessions() const { return sessions_; }
   [[nodiscard]] const ModelDisk& get_disk() const { return disk_; }
   [[nodiscard]] Instant get_local_time() const { return clock_.to_local(scheduler_.get_time()); }
   /// Returns null in the state kExited.
@@ -76,6 +80,10 @@ class Host final : public NetworkListener {
   void add_prober_work();
   /// Queues the parts of `output_` in the order in which a host must apply them.
   void queue_output();
+  void queue_session_effects();
+  void record_events(std::vector<Event> events);
+  void send_stable_packet(const StablePacket& packet);
+  void receive_stable_packet(StablePacket packet);
   void apply_kernel_changes(Output& output);
   void finish_output(Output& output);
   void add_send_work(std::size_t byte_count);
@@ -109,7 +117,8 @@ class Host final : public NetworkListener {
 
   NodeIndex index_;
   std::int64_t scenario_id_;
-  bool is_gateway_;
+  /// The scenario has a gateway. In others, the sessions would have nothing to do.
+  bool runs_sessions_;
   bool verifies_skipped_polls_;
   const Settings& settings_;
   Scheduler& scheduler_;
@@ -133,6 +142,7 @@ class Host final : public NetworkListener {
   InterfaceIndex blocked_interface_ = 0;
   Duration blocked_until_{};
   std::unique_ptr<Node> node_;
+  ModelSessions sessions_;
   /// Of the last poll. It is applied completely before the next.
   Output output_;
   SpinDetector spin_detector_;

@@ -16,7 +16,13 @@ namespace vento::sim {
 enum class Activity : std::uint8_t { kCompute, kSend, kNetlink };
 
 /// The descriptors of ventod, in the order in which an iteration reads them. kEvents never overflows.
-enum class InputQueue : std::uint8_t { kEvents, kLinkSocket, kDirectorySocket, kLookupDevice };
+enum class InputQueue : std::uint8_t {
+  kEvents,
+  kLinkSocket,
+  kDirectorySocket,
+  kLookupDevice,
+  kSessionSocket
+};
 
 class ModelCpu {
  public:
@@ -80,7 +86,7 @@ class ModelCpu {
   Scheduler::Action poll_core_;
 
   Duration busy_until_{};
-  std::array<std::deque<Scheduler::Action>, 4> inputs_;
+  std::array<std::deque<Scheduler::Action>, 5> inputs_;
   std::deque<std::pair<Duration, Scheduler::Action>> outputs_;
   /// The queue that this iteration has reached, and the inputs that it has read there.
   std::size_t queue_index_ = 0;

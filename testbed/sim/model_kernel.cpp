@@ -35,6 +35,10 @@ InterfaceIndex ModelKernel::find_output_interface(const Ipv6Address& destination
   return 0;
 }
 
+InterfaceIndex ModelKernel::find_default_interface() const {
+  return !routes_.empty() && routes_.front().prefix.length == 0 ? routes_.front().interface_index : 0;
+}
+
 void ModelKernel::set_locators(Instant now, std::vector<Locator> locators) {
   std::erase_if(locators, [&](const Locator& locator) { return locator.deadline <= now; });
   const std::vector<Locator> previous_locators = std::exchange(locators_, std::move(locators));

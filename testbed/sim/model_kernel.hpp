@@ -14,6 +14,8 @@ class ModelKernel {
   void remove_route(const Ipv6Prefix& prefix);
   /// Returns the interface of the longest matching route, or 0 if `destination` is unreachable.
   [[nodiscard]] InterfaceIndex find_output_interface(const Ipv6Address& destination) const;
+  /// Returns that of the hop-by-hop default route, or 0.
+  [[nodiscard]] InterfaceIndex find_default_interface() const;
   /// Ordered by prefix.
   [[nodiscard]] const std::vector<KernelRoute>& get_routes() const { return routes_; }
 

@@ -168,7 +168,7 @@ void ModelNetwork::send_datagram(NodeIndex sender, InterfaceIndex index, RoutedD
   Port& port = get_port(sender, index);
   if (!port.interface.has_carrier()) return;
   const std::size_t byte_count = datagram.payload.size() + kPacketOverhead;
-  if (scenario_.links[port.link].rate_kbit > 0)
+  if (scenario_.links[port.link].rate_kbit > 0 && !datagram.is_encapsulated)
     executor_.get_recorder(sender).record_entry(ControlEntry{sender, port.link, byte_count});
   const Duration now = executor_.get_scheduler(sender).get_time();
   const auto arrivals = port.interface.transmit_frame(now, byte_count, false);

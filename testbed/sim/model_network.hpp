@@ -30,11 +30,12 @@ struct ReceivedPacket {
   Duration arrival_time{};
 };
 
-/// A directory datagram on its way to a locator.
+/// A directory datagram, or an encapsulated packet to a stable address, on its way to a locator.
 struct RoutedDatagram {
   Ipv6Address destination{};
   Bytes payload;
   std::uint8_t hop_limit = 255;
+  bool is_encapsulated = false;
 };
 
 struct ControlTotals {

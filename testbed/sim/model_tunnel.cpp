@@ -1,7 +1,12 @@
 #include "sim/model_tunnel.hpp"
 
+#include "directory/user_packet.hpp"
+
 namespace vento::sim {
 namespace {
+
+constexpr std::size_t kNextHeaderOffset = 6;
+constexpr std::size_t kHeaderSize = 40;
 
 void apply_changes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& changes,
                    std::map<Ipv6Prefix, Ipv6Address>& locators) {
@@ -15,6 +20,20 @@ void apply_changes(const std::map<Ipv6Prefix, std::optional<Ipv6Address>>& chang
 }
 
 }  // namespace
+
+Bytes StablePacket::encode_packet() const {
+  Bytes packet{0x60, 0, 0, 0, 0, static_cast<std::uint8_t>(payload.size()), static_cast<std::uint8_t>(kind),
+               255};
+  for (const Ipv6Address& address : {get_stable_address(source), get_stable_address(destination)})
+    packet.insert(packet.end(), address.begin(), address.end());
+  packet.insert(packet.end(), payload.begin(), payload.end());
+  return packet;
+}
+
+StablePacket StablePacket::decode_packet(ByteSpan packet) {
+  return {static_cast<Kind>(packet[kNextHeaderOffset]), parse_stable_id(parse_source(packet)).value_or(0),
+          parse_destination(packet).value_or(0), Bytes(packet.begin() + kHeaderSize, packet.end())};
+}
 
 void ModelTunnel::attach_directory(Directory& directory) {
   is_configured_ = true;
@@ -32,6 +51,13 @@ void ModelTunnel::apply_output(const Directory& directory, const DirectoryOutput
 void ModelTunnel::send_datagram(DirectDatagram datagram) {
   // A datagram needs a locator as its source.
   if (!kernel_.get_locators().empty()) forward_datagram({datagram.locator, std::move(datagram.payload)});
+}
+
+bool ModelTunnel::send_packet(const StablePacket& packet) {
+  const std::optional<Ipv6Address> locator = find_locator(get_stable_address(packet.destination));
+  if (locator && !kernel_.get_locators().empty())
+    forward_datagram({.destination = *locator, .payload = packet.encode_packet(), .is_encapsulated = true});
+  return locator.has_value();
 }
 
 void ModelTunnel::forward_datagram(RoutedDatagram datagram) {

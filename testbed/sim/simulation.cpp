@@ -27,9 +27,6 @@ void record_unfinished_work(Mesh& mesh) {
 
 /// States where the model replaces code of the daemon that the run would have used.
 void describe_model(const Scenario& scenario, Report& report) {
-  if (std::ranges::any_of(scenario.flows, &ScenarioFlow::is_internet))
-    report["internet_model"] =
-        "round trips to the stable address of the nearest announced gateway, without sessions";
   if (std::ranges::none_of(scenario.nodes, [](const ScenarioNode& node) { return node.cpu_mips > 0; }))
     return;
   report["cpu_model"] =

@@ -46,7 +46,7 @@ class StableChain : public testing::TestWithParam<std::uint64_t> {
   /// Returns the locator that a first packet from `client` to the stable address of `owner` is sent to.
   std::optional<Ipv6Address> send_first_packet(NodeIndex client, NodeIndex owner) {
     Host& host = mesh.get_host(client);
-    host.capture_user_packet(get_address(owner));
+    host.capture_packet({.destination = mesh.get_host(owner).get_tunnel().get_id()});
     for (Duration elapsed{}; elapsed < kLookupTimeout; elapsed += 1ms) {
       if (const auto locator = host.get_tunnel().find_locator(get_address(owner))) return locator;
       run_for(1ms);
@@ -62,7 +62,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, StableChain, testing::Range<std::uint64_t>(1, 5)
 TEST_P(StableChain, AddressesAndNamesResolveAfterEveryTimerHasExpired) {
   mesh.apply_operation({OperationKind::kStart, {kOwner}});
   // A lookup that waits for the first locator makes the first publication urgent.
-  mesh.get_host(kOwner).capture_user_packet(get_address(0));
+  mesh.get_host(kOwner).capture_packet({.destination = mesh.get_host(0).get_tunnel().get_id()});
   for (NodeIndex node = 0; node <= kOwner; ++node) {
     mesh.get_host(node).run_command(
         [node](Node& daemon) { daemon.get_name_service().set_host_name(fmt::format("node{}", node)); });

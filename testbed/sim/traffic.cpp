@@ -52,10 +52,10 @@ void Traffic::start_sending() {
   });
 }
 
-bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination,
-                             PacketKind kind) {
+Traffic::PathEnd Traffic::follow_routes(NodeIndex source, const Ipv6Address& destination, PacketKind kind) {
+  const bool is_default = kind == PacketKind::kDefaultRoute;
   const bool is_tunneled = kind == PacketKind::kTunnel;
-  const bool takes_airtime = kind == PacketKind::kFlow || (is_tunneled && is_under_load_);
+  const bool takes_airtime = kind == PacketKind::kFlow || is_default || (is_tunneled && is_under_load_);
   const std::size_t byte_count = kFlowPayloadSize + kPacketOverhead + (is_tunneled ? kTunnelHeaderSize : 0);
   NodeIndex node = source;
   // A looping packet is lost at once. It would otherwise occupy one queue a hundred times in the same
@@ -64,12 +64,12 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
        path.size() <= kHopLimit && std::ranges::find(path, node) == path.end();) {
     path.push_back(node);
     Host& host = mesh_.get_host(node);
-    if (host.get_kernel().has_address(destination)) return node == target;
-    const InterfaceIndex index = host.get_kernel().find_output_interface(destination);
-    if (index == 0) {
-      if (is_tunneled && node != source) return_unreachable_error(node, source, target);
-      return false;
-    }
+    const ModelKernel& kernel = host.get_kernel();
+    if (is_default ? mesh_.get_scenario().nodes[node].is_gateway : kernel.has_address(destination))
+      return {node, true};
+    const InterfaceIndex index =
+        is_default ? kernel.find_default_interface() : kernel.find_output_interface(destination);
+    if (index == 0) return {.node = node, .has_route = false};
     Port& port = mesh_.get_network().get_port(node, index);
     if (takes_airtime && port.interface.has_carrier()) {
       host.count_user_packet(index);
@@ -77,13 +77,21 @@ bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Addre
         mesh_.get_recorder().record_entry(
             EventEntry{node, "queue_overflow",
                        fmt::format("towards node {}", mesh_.get_scenario().nodes[port.peer].id)});
-        return false;
+        break;
       }
     }
-    if (!port.interface.is_delivering()) return false;
+    if (!port.interface.is_delivering()) break;
     node = port.peer;
   }
-  return false;
+  return {node};
+}
+
+bool Traffic::forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination,
+                             PacketKind kind) {
+  const PathEnd end = follow_routes(source, destination, kind);
+  if (!end.has_route && kind == PacketKind::kTunnel && end.node != source)
+    return_unreachable_error(end.node, source, target);
+  return end.is_delivered && end.node == target;
 }
 
 void Traffic::return_unreachable_error(NodeIndex router, NodeIndex source, NodeIndex target) {
@@ -118,8 +126,11 @@ std::optional<bool> Traffic::forward_through_tunnel(NodeIndex source, NodeIndex 
 
 std::optional<bool> Traffic::send_to_stable_address(NodeIndex source, NodeIndex target) {
   const std::optional<bool> is_delivered = forward_through_tunnel(source, target);
-  const auto& address = mesh_.get_host(target).get_tunnel().get_address();
-  if (!is_delivered && address) mesh_.get_host(source).capture_user_packet(*address);
+  if (!is_delivered) {
+    Host& host = mesh_.get_host(source);
+    host.capture_packet(
+        {.source = host.get_tunnel().get_id(), .destination = mesh_.get_host(target).get_tunnel().get_id()});
+  }
   return is_delivered;
 }
 
@@ -161,30 +172,36 @@ void Traffic::send_stable_packet(std::uint32_t flow_index) {
   send_with_lookup(flow.source, flow.target, record_outcome);
 }
 
-void Traffic::send_internet_packet(std::uint32_t flow_index) {
-  const NodeIndex source = mesh_.get_scenario().flows[flow_index].source;
-  if (mesh_.get_scenario().nodes[source].is_gateway) {
-    mesh_.get_recorder().record_entry(InternetFlowEntry{flow_index});
-  } else if (const auto gateway = gateways_.select_gateway(source)) {
-    continue_round_trip(flow_index, *gateway, false);
-  } else {
-    mesh_.get_recorder().record_entry(InternetFlowEntry{.flow = flow_index, .lost_count = 1});
-  }
+std::optional<NodeIndex> Traffic::forward_to_gateway(NodeIndex client) {
+  Host& host = mesh_.get_host(client);
+  if (!host.get_tunnel().is_configured()) return std::nullopt;
+  host.count_internet_request();
+  const Ipv6Address& locator = host.get_sessions().get_gateway_locator();
+  const bool has_session = locator != Ipv6Address{};
+  if (has_session && host.get_kernel().get_locators().empty()) return std::nullopt;
+  const PathEnd end =
+      follow_routes(client, locator, has_session ? PacketKind::kTunnel : PacketKind::kDefaultRoute);
+  return end.is_delivered && mesh_.get_scenario().nodes[end.node].is_gateway ? std::optional(end.node)
+                                                                             : std::nullopt;
 }
 
-void Traffic::continue_round_trip(std::uint32_t flow_index, NodeIndex gateway, bool is_reply) {
+void Traffic::send_internet_packet(std::uint32_t flow_index) {
   const NodeIndex client = mesh_.get_scenario().flows[flow_index].source;
-  send_with_lookup(is_reply ? gateway : client, is_reply ? client : gateway,
-                   [=, this](std::optional<bool> outcome) {
-                     const bool is_delivered = outcome.value_or(false);
-                     if (is_delivered && !is_reply) {
-                       continue_round_trip(flow_index, gateway, true);
-                       return;
-                     }
-                     if (is_delivered) gateways_.record_round_trip(client);
-                     mesh_.get_recorder().record_entry(
-                         InternetFlowEntry{.flow = flow_index, .lost_count = is_delivered ? 0U : 1U});
-                   });
+  const auto record_outcome = [this, flow_index](bool is_delivered) {
+    mesh_.get_recorder().record_entry(
+        InternetFlowEntry{.flow = flow_index, .lost_count = is_delivered ? 0U : 1U});
+  };
+  const std::optional<NodeIndex> gateway = forward_to_gateway(client);
+  if (!gateway || gateway == client) {
+    record_outcome(gateway.has_value());
+    return;
+  }
+  send_with_lookup(*gateway, client, [=, this](std::optional<bool> outcome) {
+    const bool is_delivered = outcome.value_or(false);
+    if (is_delivered)
+      mesh_.get_host(client).count_internet_reply(mesh_.get_host(*gateway).get_tunnel().get_id());
+    record_outcome(is_delivered);
+  });
 }
 
 std::vector<NodeIndex> Traffic::list_island(NodeIndex start) const {

@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "sim/gateway_choice.hpp"
+#include "sim/mesh.hpp"
 
 namespace vento::sim {
 
@@ -27,9 +27,17 @@ class Traffic {
 
  private:
   /// Flow packets occupy transmit queues and mark interfaces as busy. Probes only observe.
-  enum class PacketKind : std::uint8_t { kFlow, kProbe, kTunnel };
+  enum class PacketKind : std::uint8_t { kFlow, kProbe, kTunnel, kDefaultRoute };
 
-  /// Returns true if the packet arrives at `target`. Configured link loss does not apply.
+  struct PathEnd {
+    NodeIndex node = 0;
+    bool is_delivered = false;
+    bool has_route = true;
+  };
+
+  /// Configured link loss does not apply. A packet of kDefaultRoute is delivered at the first gateway.
+  PathEnd follow_routes(NodeIndex source, const Ipv6Address& destination, PacketKind kind);
+  /// Returns true if the packet arrives at `target`.
   bool forward_packet(NodeIndex source, NodeIndex target, const Ipv6Address& destination, PacketKind kind);
   bool forward_to_any_locator(NodeIndex source, NodeIndex target);
   bool probe_round_trip(NodeIndex first, NodeIndex second);
@@ -44,8 +52,8 @@ class Traffic {
   std::optional<bool> forward_through_tunnel(NodeIndex source, NodeIndex target);
   void send_stable_packet(std::uint32_t flow_index);
   void send_internet_packet(std::uint32_t flow_index);
-  /// Records whether the request, or else the reply, between the flow's source and `gateway` arrives.
-  void continue_round_trip(std::uint32_t flow_index, NodeIndex gateway, bool is_reply);
+  /// Returns the gateway at which a packet from `client` to the Internet arrives.
+  std::optional<NodeIndex> forward_to_gateway(NodeIndex client);
   /// Calls `handle_outcome` with the result of send_to_stable_address, or with that after kMaxStableDelay.
   template <typename Handler>
   void send_with_lookup(NodeIndex source, NodeIndex target, Handler handle_outcome);
@@ -60,7 +68,6 @@ class Traffic {
   /// The scenario has an internet flow or a shared segment. Packets to stable addresses then count like flow
   /// packets.
   bool is_under_load_;
-  GatewayChoice gateways_{mesh_};
   /// By router and source.
   std::map<std::pair<NodeIndex, NodeIndex>, Duration> next_error_times_;
   /// Each node with several or just changed locators, and a node that has reached it and must continue to.
