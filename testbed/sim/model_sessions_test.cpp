@@ -18,7 +18,8 @@ RunInput build_chain(const std::vector<ScenarioEvent>& events) {
 }
 
 bool has_session(Mesh& mesh, NodeIndex gateway) {
-  return mesh.get_host(gateway).get_kernel().has_address(mesh.get_host(1).get_sessions().get_gateway_locator());
+  return mesh.get_host(gateway).get_kernel().has_address(
+      mesh.get_host(1).get_sessions().get_gateway_locator());
 }
 
 TEST(ModelSessions, AClientChangesItsGatewayAfterAPowerLoss) {

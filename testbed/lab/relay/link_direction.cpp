@@ -13,7 +13,7 @@ void LinkDirection::set_attributes(const LinkAttributes& attributes) {
 Delivery LinkDirection::transmit_frame(const FrameInfo& frame, double now_s, std::mt19937_64& generator) {
   const bool is_limited = attributes_.rate_kbit > 0 && frame.kind != FrameKind::kStableFlow;
   const auto wait_s = is_limited ? take_airtime(frame, medium_, queue_, now_s, generator) : 0;
-  return wait_s ? propagate_frame(frame, now_s, *wait_s, generator) : Delivery{};
+  return wait_s ? propagate_frame(frame, now_s, *wait_s, generator) : Delivery{.has_overflowed = true};
 }
 
 std::optional<double> LinkDirection::take_airtime(const FrameInfo& frame, Medium& medium,

@@ -37,6 +37,7 @@ struct Delivery {
   /// 0 if the frame is dropped.
   int copy_count = 0;
   double delay_s = 0;
+  bool has_overflowed = false;
 };
 
 class LinkDirection {

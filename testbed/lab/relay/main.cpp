@@ -137,12 +137,28 @@ class Relay {
     asio::post(worker_.get_context(), [this] { receive_frames(); });
   }
 
-  /// Records for how long the last frame waited in the socket.
-  void measure_backlog() {
+  /// Returns for how long the last frame waited in the socket.
+  std::chrono::duration<double> read_backlog() {
     timespec arrival{};
-    if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &arrival) < 0 || worker_.get_time() < 0) return;
-    const std::chrono::duration<double> backlog =
-        std::chrono::system_clock::now().time_since_epoch() - (arrival.tv_sec * 1s + arrival.tv_nsec * 1ns);
+    if (ioctl(socket_.native_handle(), SIOCGSTAMPNS, &arrival) < 0) return {};
+    return std::chrono::system_clock::now().time_since_epoch() -
+           (arrival.tv_sec * 1s + arrival.tv_nsec * 1ns);
+  }
+
+  /// Frames that waited for the relay enter a queue together, so the event states that wait.
+  void record_overflow(const Port& port, const PortLink& link, const FrameInfo& frame) {
+    if (frame.kind != FrameKind::kFlow && frame.kind != FrameKind::kStableFlow) return;
+    const std::string detail = "on link " + std::to_string(link.index) + ", " +
+                               std::to_string(std::lround(read_backlog() / 1ms)) +
+                               " ms after the frame reached the relay";
+    const Json line{{"type", "event"},          {"t", worker_.get_time()}, {"node", port.sender},
+                    {"kind", "queue_overflow"}, {"detail", detail},        {"value", 0}};
+    record_.write_line(line.dump());
+  }
+
+  void measure_backlog() {
+    if (worker_.get_time() < 0) return;
+    const std::chrono::duration<double> backlog = read_backlog();
     // A frame of the set-up waits until the run starts.
     if (backlog < max_backlog_ + 10ms || backlog.count() > worker_.get_time()) return;
     max_backlog_ = backlog;
@@ -173,10 +189,14 @@ class Relay {
         continue;
       if (port.medium != nullptr && !wait_s) {
         wait_s = link.direction.take_airtime(frame, *port.medium, port.queue, now_s, generator_);
-        if (!wait_s) return;
+        if (!wait_s) {
+          record_overflow(port, link, frame);
+          return;
+        }
       }
       const Delivery delivery = wait_s ? link.direction.propagate_frame(frame, now_s, *wait_s, generator_)
                                        : link.direction.transmit_frame(frame, now_s, generator_);
+      if (delivery.has_overflowed) record_overflow(port, link, frame);
       for (int copy = 0; copy < delivery.copy_count; ++copy) {
         queue_.emplace(now_s + delivery.delay_s,
                        DelayedFrame{link.peer_index, offload, {bytes.begin(), bytes.end()}});
