@@ -109,9 +109,11 @@ def test_watch_gives_every_node_the_reason_for_its_renumbering(network, island_s
     old_locators = [host.get_locator() for host in smaller]
     network.add_link(larger[0], smaller[0])
     wait_until_settled([larger[0], *smaller])
+    border_id, neighbor_id = (island[0].get_report("status")["node_id"][:8] for island in (smaller, larger))
+    cause = f"across the link from node {border_id} to {neighbor_id}"
     for host, old_locator in zip(smaller, old_locators):
         details = (json.loads(line).get("detail", "") for line in start_watcher(host).stdout)
-        expected = rf"{old_locator} to {host.get_locator()}: {mover} moved \(merge\)"
+        expected = rf"{old_locator} to {host.get_locator()}: {mover} moved \(merge\) {cause}"
         assert any(re.fullmatch(expected, detail) for detail in details)
 
 

@@ -6,6 +6,7 @@
 
 #include "group/move_reason.hpp"
 #include "group/slot_demand.hpp"
+#include "protocol/daemon_state.hpp"
 #include "routing/route_scope.hpp"
 #include "wire/codec.hpp"
 
@@ -38,6 +39,8 @@ struct Binding {
   MoveReason reason = MoveReason::kJoin;
   /// End of the lease on the local clock; on the wire, on the receiver's clock. Not replicated or compared.
   Instant deadline{};
+  /// The link of a merge, or the one that a split has lost. Like `reason`, but 0.3.0 does not send it.
+  LinkName cause = 0;
 
   [[nodiscard]] bool is_root() const { return parent == 0; }
   [[nodiscard]] bool has_same_slot(const Binding& other) const {
@@ -45,7 +48,7 @@ struct Binding {
   }
   bool operator==(const Binding& other) const { return has_same_slot(other) && state == other.state; }
   [[nodiscard]] bool is_valid() const { return state <= BindingState::kDropped; }
-  VENTO_FIELDS(parent, network_id, position, grant, state, is_sealed, deadline, reason)
+  VENTO_FIELDS(parent, network_id, position, grant, state, is_sealed, deadline, reason, cause)
 };
 
 struct HolderState {

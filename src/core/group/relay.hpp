@@ -41,6 +41,7 @@ enum class MessageType : std::uint8_t {
   kReportRequest,
   kNodeReport,
   kNameAcknowledgment,
+  kSplitNotice = 96,
 };
 
 /// How a message travels, besides its path.

@@ -168,8 +168,15 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
     groups_.attach_group(destination->level == level + 1 ? destination->id : new_root, level + 1,
                          kGrantPinTime);
   }
+  const std::optional<NeighborId> neighbor = relay_.find_neighbor(target.neighbor);
   send_order(relay_, {}, level,
-             {MoveReason::kMerge, holder, 0, destination->id, {target.neighbor}, target.summary->network});
+             {MoveReason::kMerge,
+              holder,
+              0,
+              destination->id,
+              {target.neighbor},
+              target.summary->network,
+              make_link_name(daemon_.node_id, neighbor ? links_.get_neighbor(*neighbor).node_id : 0)});
 }
 
 // An isolated coordinator moves its group without Notify, and may remove the old binding before the other

@@ -185,13 +185,15 @@ void Mover::accept_grant(const SlotReply& reply, bool had_refusal) {
       (holder_.level == 0 ? groups_.is_waiting_for_hub() && groups_.is_alone() : order_.is_planned);
   order_.destination = request.group;
   unrouted_grant_ = reply.is_position_unrouted ? reply.grant : 0;
-  const bool is_split_repair = order_.reason == MoveReason::kMerge && !is_merging();
+  const bool is_split_repair =
+      order_.reason == MoveReason::kSplit || (order_.reason == MoveReason::kMerge && !is_merging());
   holder_.state.add_binding({.parent = request.group,
                              .position = reply.position,
                              .grant = reply.grant,
                              .state = is_immediate ? BindingState::kActive : BindingState::kAnnounced,
                              .reason = is_split_repair ? MoveReason::kSplit : order_.reason,
-                             .deadline = reply.send_time + reply.lease_duration});
+                             .deadline = reply.send_time + reply.lease_duration,
+                             .cause = is_split_repair ? get_split_link() : order_.cause});
   // User traffic starts to fill the link of a merge only after the commit.
   const Duration base_timeout = is_merging() ? 3 * kMoveTimeout : kMoveTimeout;
   move_timeout_ = std::min(base_timeout + 8 * (context_.now - reply.send_time), 4 * kMoveTimeout);
@@ -204,7 +206,8 @@ void Mover::found_network() {
   holder_.state.add_binding({.network_id = context_.random.draw_id(),
                              .grant = context_.random.draw_id(),
                              .state = BindingState::kAnnounced,
-                             .reason = order_.reason});
+                             .reason = order_.reason,
+                             .cause = get_split_link()});
   enter_state(State::kAttach);
 }
 

@@ -25,6 +25,7 @@ class Mover {
 
   Mover(const Services& services, const Holder& holder)
       : context_(services.context),
+        daemon_(services.daemon),
         groups_(services.groups),
         waves_(services.waves),
         acquirer_(services),
@@ -103,9 +104,13 @@ class Mover {
   void drop_bindings(BindingState state);
   [[nodiscard]] Duration get_drain_time() const;
   [[nodiscard]] bool is_merging() const;
+  [[nodiscard]] LinkName get_split_link() const {
+    return context_.now < daemon_.split_link_expiry ? daemon_.split_link : 0;
+  }
   void enter_state(State state);
 
   Context& context_;
+  const DaemonState& daemon_;
   GroupSet& groups_;
   Waves& waves_;
   SlotAcquirer acquirer_;

@@ -10,6 +10,7 @@
 #include "group/kernel_table.hpp"
 #include "migration/border_watch.hpp"
 #include "migration/detour_detector.hpp"
+#include "migration/split_reporter.hpp"
 #include "names/name_service.hpp"
 #include "node/bootstrap.hpp"
 #include "node/status_builder.hpp"
@@ -88,6 +89,7 @@ class Node::Components final : public LinkListener {
     if (names) names->remove_neighbor(neighbor);
     if (!links.get_neighbor(neighbor).is_suspect) gossip.get_hints().report_failure(neighbor);
     damping_override.record_loss(neighbor);
+    split_reporter.record_loss(neighbor, links.get_neighbor(neighbor).node_id);
     gossip.remove_neighbor(neighbor);
     relay.remove_neighbor(neighbor);
   }
@@ -146,6 +148,7 @@ class Node::Components final : public LinkListener {
     committees.poll();
     bootstrap.poll();
     detour_detector.poll();
+    split_reporter.poll();
     border_watch.poll();
     if (border_watch.take_founding_request() || repair_timer.poll()) bootstrap.found_network();
     mover.poll({1});
@@ -200,7 +203,7 @@ class Node::Components final : public LinkListener {
   NodeId node_id;
   Context context;
   LinkLayer links;
-  DaemonState daemon;
+  DaemonState daemon{.node_id = node_id};
   GroupSet groups{context, links};
   Gossip gossip{context, daemon, links, groups};
   DampingOverride damping_override{context, links, groups};
@@ -214,6 +217,7 @@ class Node::Components final : public LinkListener {
   LeaseKeeper lease_keeper{services, holder};
   RepairTimer repair_timer{services, holder, mover};
   DetourDetector detour_detector{services};
+  SplitReporter split_reporter{services, daemon};
   BorderWatch border_watch{services, links, mover};
   Retirement retirement{services, [this](GroupId group) { return committees.is_committee_member(group); }};
   std::optional<RestartHint> stored_hint;

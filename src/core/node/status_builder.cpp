@@ -91,10 +91,16 @@ std::string describe_renumbering(const Locator& previous, const Locator& current
     ++level;
   const Membership* group = level > 0 ? groups.find_group(current.group_ids[level - 1]) : nullptr;
   const auto& bindings = (group != nullptr ? group->view.holder : own_state).bindings;
-  return fmt::format("{} to {}: {} moved ({})", format_address(previous.address),
+  std::string cause;
+  if (const LinkName link = bindings.empty() ? 0 : bindings.front().cause; link != 0) {
+    cause = fmt::format(" {} the link from node {:08x} to {:08x}",
+                        bindings.front().reason == MoveReason::kSplit ? "after the loss of" : "across",
+                        link >> 32, link & UINT32_MAX);
+  }
+  return fmt::format("{} to {}: {} moved ({}){}", format_address(previous.address),
                      format_address(current.address),
                      group != nullptr ? fmt::format("level {} group {:016x}", level, group->id) : "this node",
-                     bindings.empty() ? "unknown" : get_reason_name(bindings.front().reason));
+                     bindings.empty() ? "unknown" : get_reason_name(bindings.front().reason), cause);
 }
 
 }  // namespace vento

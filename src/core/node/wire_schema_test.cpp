@@ -4,6 +4,7 @@
 #include "link/packet.hpp"
 #include "migration/detour_detector.hpp"
 #include "migration/retirement.hpp"
+#include "migration/split_reporter.hpp"
 #include "names/messages.hpp"
 #include "placement/messages.hpp"
 #include "placement/slot_table.hpp"
@@ -21,7 +22,7 @@ TEST_F(WireSchemaTest, DeclaresExactlyTheMessagesOfTheCodec) {
               ReservationRequest, ReservationReply, Probe, ProbeReply, SiblingRequest, SiblingReply,
               LossNotice, DelayNotice, Search, Publication, RelayedDatagram, LookupBatch, NameRecord,
               NameAcknowledgment, NameRequest, NameSearch, NameReply, NeighborName, TraceRequest, TraceReply,
-              ReportRequest, NodeReport>();
+              ReportRequest, NodeReport, SplitNotice>();
   // The next test checks the first, and src/linux/gateway the second.
   EXPECT_EQ(list_unchecked_messages(), (Names{"GatewayReport", "LinkPacket", "SessionMessage"}));
 }

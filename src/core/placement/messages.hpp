@@ -136,12 +136,14 @@ struct MoveOrder {
   Path path;
   /// For kMerge, and for a kJoin in a network that is not adjacent, the network of `destination`.
   NetworkRank network;
+  /// For kMerge, the link to that network.
+  LinkName cause = 0;
   /// Not on the wire. The holder is a new group for nodes without a locator, whose joins need no Confirm
   /// either.
   bool is_planned = false;
 
   [[nodiscard]] std::uint64_t get_subject() const { return holder; }
-  VENTO_FIELDS(reason, holder, source, destination, path, network)
+  VENTO_FIELDS(reason, holder, source, destination, path, network, cause)
 };
 
 /// Sends `order` along `path`, which leads to the holder or, if that is a group, to one of its members.

@@ -1,7 +1,7 @@
 // Usage: topology_bench SCENARIO SEED START_S [THREAD_COUNT]
-// Simulates SCENARIO with host names and reports, and without a CPU limit in the cold start. START_S after
-// time 0, its last node collects the topology, and afterwards resolves the name of the first. A START_S
-// beyond the duration gives the figures without either.
+// Simulates SCENARIO with names and host reports, and without a CPU limit in the cold start. From START_S
+// after time 0, one node after another collects the topology, and then resolves the name of the first node. A
+// START_S beyond the duration gives the figures without either.
 #include <fmt/core.h>
 
 #include "names/name_service.hpp"
@@ -19,7 +19,7 @@ class Operator {
   }
 
  private:
-  enum class State : std::uint8_t { kNaming, kWaiting, kCollecting, kResolving, kDone };
+  enum class State : std::uint8_t { kNaming, kWaiting, kCollecting, kResolving };
   static constexpr Duration kPollInterval = 50ms;
 
   void set_host_names() {
@@ -40,6 +40,10 @@ class Operator {
     } else if (state_ == State::kWaiting) {
       if (mesh_.get_time() < simulation_.get_time_zero().value_or(mesh_.get_time() + 1h) + delay_)
         return false;
+      std::int64_t rate = 0;
+      for (const NeighborStatus& neighbor : node.get_link_layer().get_neighbors())
+        rate = std::max(rate, neighbor.cost_rate);
+      fmt::print("the collector's fastest link has {} kbit/s\n", rate / 125);
       node.get_topology_collector().start_collection(now);
     } else if (state_ == State::kCollecting) {
       const auto progress = node.get_topology_collector().read_progress(now);
@@ -59,13 +63,16 @@ class Operator {
   }
 
   void poll() {
-    Host& host = mesh_.get_host(mesh_.get_hosts().size() - 1);
+    Host& host =
+        mesh_.get_host(mesh_.get_hosts().size() - 1 - collection_count_ * 997 % mesh_.get_hosts().size());
     host.run_command([&](Node& node) {
       if (!poll_step(node, host.get_local_time())) return;
-      state_ = static_cast<State>(static_cast<int>(state_) + 1);
+      const bool is_done = state_ == State::kResolving;
+      if (is_done) ++collection_count_;
+      state_ = is_done ? State::kWaiting : static_cast<State>(static_cast<int>(state_) + 1);
       step_start_ = mesh_.get_time();
     });
-    if (state_ != State::kDone) timer_.set_deadline(mesh_.get_time() + kPollInterval);
+    timer_.set_deadline(mesh_.get_time() + kPollInterval);
   }
 
   Simulation& simulation_;
@@ -74,6 +81,7 @@ class Operator {
   State state_ = State::kNaming;
   Duration step_start_{};
   int poll_count_ = 0;
+  std::size_t collection_count_ = 0;
   Timer timer_{mesh_.get_scheduler(), [this] { poll(); }};
 };
 
