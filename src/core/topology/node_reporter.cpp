@@ -56,11 +56,13 @@ void NodeReporter::handle_request(const ReportRequest& request) {
       if (route->path.empty()) continue;
       const Path return_path =
           join_paths(route->path.back(), reverse_path(context_.self, route->path), request.return_path);
-      relay_.send_message(route->path, ReportRequest{request.token, false, group->id, return_path});
+      relay_.send_message(route->path,
+                          ReportRequest{request.token, false, group->id, return_path, request.is_urgent},
+                          {.is_urgent = request.is_urgent});
       ++report.forwarded_count;
     }
   }
-  relay_.send_message(request.return_path, report);
+  relay_.send_message(request.return_path, report, {.is_urgent = request.is_urgent});
 }
 
 }  // namespace vento

@@ -19,9 +19,11 @@ struct ReportRequest {
   /// If this is the group of the receiver, the sender reports the groups above it.
   GroupId known_group = 0;
   Path return_path;
+  /// The reports may use the idle capacity of the links, as lookups do. Release 0.3.0 has too large a window.
+  bool is_urgent = false;
 
   [[nodiscard]] bool is_valid() const { return return_path.size() <= 2 * kMaxPathLength; }
-  VENTO_FIELDS(token, includes_group, known_group, return_path)
+  VENTO_FIELDS(token, includes_group, known_group, return_path, is_urgent)
 };
 
 struct NodeReport {

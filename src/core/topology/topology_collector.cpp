@@ -6,7 +6,7 @@ namespace {
 constexpr Duration kCollectionLifetime = 10s;
 /// Each round computes the paths to all nodes.
 constexpr Duration kRoundInterval = 100ms;
-/// In reports, of about 150 bytes each.
+/// In reports, of about 200 bytes each.
 constexpr int kReportWindowSize = 384;
 constexpr int kEstimatedGroupSize = 32;
 constexpr int kMaxAttemptsPerNode = 3;
@@ -17,6 +17,9 @@ constexpr Duration kReportRequestTimeout = 20s;
 /// The silence timeout is multiplied by the cost of the path's slowest link in this unit, that of 1 Mbit/s.
 /// User traffic on a slower link delays reports for many seconds.
 constexpr std::uint32_t kSlowLinkCost = 128;
+/// That of 4 Mbit/s, at which the window takes 0.15 s. A report that crosses a slower link takes as much more
+/// of the window, so the queue that a lookup meets there is no longer.
+constexpr std::uint32_t kCostPerWeight = 32;
 
 }  // namespace
 
@@ -61,7 +64,7 @@ void TopologyCollector::send_requests(Collection& collection) {
   std::set<GroupId> pending_groups;
   std::set<std::uint32_t> pending_targets;
   const auto count_request = [&](const Request& request) {
-    outstanding_count += request.expected_count - request.received_count;
+    outstanding_count += request.weight * (request.expected_count - request.received_count);
     pending_targets.insert(request.target);
     if (request.group != 0) pending_groups.insert(request.group);
   };
@@ -77,12 +80,19 @@ void TopologyCollector::send_requests(Collection& collection) {
     const bool includes_group = group != 0 && collection.requested_groups.insert(group).second;
     const std::uint64_t token = collection.first_token + collection.request_count++;
     const Path path = collection.graph.get_path(index);
-    count_request(
-        collection.requests[token] = {
-            index, includes_group ? group : 0, includes_group ? kEstimatedGroupSize : 1, 0, context_.now,
-            path,
-            std::max(collection.graph.get_max_link_cost(index) / kSlowLinkCost, 1U) * kReportSilenceTimeout});
-    relay_.send_message(path, ReportRequest{token, includes_group, 0, reverse_path(context_.self, path)});
+    const std::uint32_t max_cost = collection.graph.get_max_link_cost(index);
+    count_request(collection.requests[token] = {
+                      .target = index,
+                      .group = includes_group ? group : 0,
+                      .expected_count = includes_group ? kEstimatedGroupSize : 1,
+                      .weight = static_cast<int>(std::clamp<std::uint32_t>(
+                          max_cost / kCostPerWeight, 1, kReportWindowSize / kEstimatedGroupSize)),
+                      .active_at = context_.now,
+                      .path = path,
+                      .silence_timeout = std::max(max_cost / kSlowLinkCost, 1U) * kReportSilenceTimeout});
+    relay_.send_message(path,
+                        ReportRequest{token, includes_group, 0, reverse_path(context_.self, path), true},
+                        {.is_urgent = true});
   }
 }
 

@@ -1,8 +1,7 @@
 // Collects the graph of the mesh for an operator, by source routes through the part that it already knows.
 //
 // The first request to a level 1 group covers all its members. A node that is still missing afterwards is
-// asked alone. A window limits the outstanding reports, so the collection follows the pace of the slowest
-// link.
+// asked alone. The reports use the idle capacity of the links, and a window keeps their queues short.
 #pragma once
 
 #include <set>
@@ -35,6 +34,8 @@ class TopologyCollector {
     /// The number of reports. It is an estimate until that of the target arrives.
     int expected_count = 0;
     int received_count = 0;
+    /// The share of the window that each takes.
+    int weight = 1;
     /// When it was sent, or last answered.
     Instant active_at;
     Path path;

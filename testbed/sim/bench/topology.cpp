@@ -48,7 +48,7 @@ class Operator {
     } else if (state_ == State::kCollecting) {
       const auto progress = node.get_topology_collector().read_progress(now);
       if (!progress) return false;
-      if (progress->is_complete || ++poll_count_ % (1s / kPollInterval) == 0) {
+      if (progress->is_complete || ++poll_count_ % (5s / kPollInterval) == 0) {
         fmt::print("{} of {} nodes {} {:.1f} s\n", progress->graph->get_reports().size(),
                    mesh_.get_hosts().size(), progress->is_complete ? "in" : "after", elapsed_s);
         std::fflush(stdout);
