@@ -50,6 +50,8 @@ void VoterManager::update_selection(const Membership& group) {
     const Route* route = group.routes.find_route({DestinationKind::kVoter, node});
     ConditionTimer& absence_timer = absence_timers_[node];
     const bool is_voter = contains(replica_.get_voters(), node);
+    // The adjacencies of a dead voter end only seconds after they have become suspect.
+    if (route != nullptr && route->is_suspect) route = nullptr;
     if (const Duration delay = absence_timer.get_duration(context_);
         route != nullptr && !is_voter && delay > Duration{})
       invitation_timeout_.record_answer(delay);
@@ -95,7 +97,7 @@ void VoterManager::add_children(const Membership& group, std::uint64_t total_wei
       add_children(*child, weight, tree, endpoints);
     } else {
       Endpoint& endpoint = endpoints[tree.add_path(route->path, weight)];
-      endpoint = {std::max(endpoint.level, group.level), route->cost};
+      endpoint = {std::max(endpoint.level, group.level), route->cost, route->is_suspect};
     }
   }
   for (const Path& path : request_paths) tree.add_path(path, 0);
@@ -114,7 +116,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
     if (VoterState::from_value(route->value).is_departing) {
       if (excluded_nodes_.size() < kMaxQueueLength)
         excluded_nodes_[route->destination.id] = context_.schedule_pass(exclusion_time_.get_interval());
-    } else {
+    } else if (has_voter_route(group.routes, route->destination.id)) {
       excluded_nodes_.erase(route->destination.id);
       tree.add_path(route->path, 0);
       incumbents.push_back(route->destination.id);
@@ -130,8 +132,8 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
   for (std::size_t vertex = 0; vertex < tree.get_vertices().size(); ++vertex) {
     const Incarnation node = tree.get_vertices()[vertex].node;
     const bool is_incumbent = contains(incumbents, node) || is_selected(node);
-    if (excluded_nodes_.contains(node) || (group.level == 1 && !is_incumbent && endpoints[vertex].level == 0))
-      continue;
+    const bool is_unfit = endpoints[vertex].is_suspect || (group.level == 1 && endpoints[vertex].level == 0);
+    if (excluded_nodes_.contains(node) || (!is_incumbent && is_unfit)) continue;
     // Above level 1, nodes of different level-1 groups come first, so that a local power cut spares the
     // quorum.
     const int tier = endpoints[vertex].level >= std::min(group.level, 2) ? 1 : 2;
@@ -163,9 +165,7 @@ void VoterManager::select_committee(const Membership& group, bool keeps_incumben
 void VoterManager::apply_selection(const Membership& group, bool may_hand_over) {
   const RouteScope& routes = group.routes;
   const auto& voters = replica_.get_voters();
-  const auto is_reachable = [&](Incarnation node) {
-    return routes.find_route({DestinationKind::kVoter, node}) != nullptr;
-  };
+  const auto is_reachable = [&](Incarnation node) { return has_voter_route(routes, node); };
   Incarnation successor = get_node(selected_paths_.front());
   // A coordinator cannot remove itself, so a full committee may never have capacity for the preferred
   // successor.
@@ -217,7 +217,7 @@ void VoterManager::apply_selection(const Membership& group, bool may_hand_over) 
 
 Incarnation VoterManager::select_removal(const RouteScope& routes) const {
   const auto is_reachable = [&](Incarnation node) {
-    return node == context_.self || routes.find_route({DestinationKind::kVoter, node}) != nullptr;
+    return node == context_.self || has_voter_route(routes, node);
   };
   const auto& voters = replica_.get_voters();
   Incarnation removal = 0;
@@ -263,6 +263,12 @@ bool VoterManager::is_successor_lagging() const {
     return false;
   const Incarnation successor = get_node(selected_paths_.front());
   return replica_.has_follower(successor) && !replica_.has_caught_up(successor);
+}
+
+bool VoterManager::has_voter_route(const RouteScope& routes, Incarnation node) const {
+  const Route* route = routes.find_route({DestinationKind::kVoter, node});
+  return route != nullptr &&
+         (!route->is_suspect || (contains(replica_.get_voters(), node) && !excluded_nodes_.contains(node)));
 }
 
 bool VoterManager::is_deputy_available(const Membership& group) const {

@@ -42,6 +42,7 @@ class VoterManager {
     /// Of the highest group that has such a child; 0 for other vertices.
     int level = 0;
     std::uint32_t cost = 0;
+    bool is_suspect = false;
   };
 
   void update_selection(const Membership& group);
@@ -54,6 +55,8 @@ class VoterManager {
   /// Returns whether the committee would tolerate as many failures with one voter fewer.
   [[nodiscard]] bool has_surplus_voter() const;
   void dismiss_former_voters(const RouteScope& routes);
+  /// Returns whether `node` has a route as a voter. A suspect one counts only until its exclusion.
+  [[nodiscard]] bool has_voter_route(const RouteScope& routes, Incarnation node) const;
   [[nodiscard]] bool is_deputy_available(const Membership& group) const;
   [[nodiscard]] bool is_selected(Incarnation node) const;
   [[nodiscard]] Incarnation get_node(const Path& path) const {

@@ -80,6 +80,21 @@ TEST_F(VoterRemovalTest, ALostVoterLeavesOnceItsSuccessorHasCaughtUpAndBeforeTha
   EXPECT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 13}));
 }
 
+TEST_F(VoterRemovalTest, AVoterIsReplacedOnlyAfterALastingSuspicion) {
+  Route suspect = make_voter_route(12);
+  poll_manager({make_voter_route(11), suspect}, 3);
+  suspect.is_suspect = true;
+  poll_manager({suspect}, 3);
+  context.now += kVoterTimeout - 1ms;
+  poll_manager({}, 3);
+  ASSERT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 12}));
+  context.now += kVoterSelectionInterval;
+  poll_manager({make_voter_route(13)}, 3);
+  poll_manager({}, 3);
+  poll_manager({}, 4);
+  EXPECT_EQ(replica.get_voters(), (std::vector<Incarnation>{context.self, 11, 13}));
+}
+
 TEST_F(VoterRemovalTest, ALostVoterLeavesBeforeAHealthyOne) {
   poll_manager({make_voter_route(11), make_voter_route(12)}, 3);
   ASSERT_EQ(replica.get_voters().size(), 3);
