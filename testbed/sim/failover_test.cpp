@@ -57,7 +57,7 @@ INSTANTIATE_TEST_SUITE_P(Seeds, Failover, testing::Range<std::uint64_t>(1, 4));
 TEST_P(Failover, TrafficDoesNotTryEachIdleLinkOfAFailedHub) {
   const Report report = run_fault(build_wheel(GetParam()), {OperationKind::kPowerOff, {kHub}});
   EXPECT_GT(report["max_outage_s"], 0);
-  EXPECT_LT(report["max_outage_s"], 0.5);
+  EXPECT_LE(report["max_outage_s"], 0.2);
 }
 
 TEST_P(Failover, CarrierLossNeedsNoHoldTime) {

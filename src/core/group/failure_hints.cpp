@@ -14,9 +14,9 @@ constexpr std::size_t kMinStallFaultCount = 3;
 
 void FailureHints::report_failure(NeighborId neighbor) {
   const auto summary = groups_.get_summaries().find(neighbor);
-  if (summary != groups_.get_summaries().end() && !summary->second.is_leaf &&
-      !links_.get_neighbor(neighbor).is_restarting)
-    handle_hint(neighbor, {{context_.self, links_.get_neighbor(neighbor).incarnation}});
+  const NeighborInfo& info = links_.get_neighbor(neighbor);
+  if (summary != groups_.get_summaries().end() && !summary->second.is_leaf && !info.is_restarting)
+    handle_hint(neighbor, {.link = {context_.self, info.incarnation}, .is_early = info.is_late});
 }
 
 void FailureHints::handle_hint(NeighborId source, FailureHint hint) {
@@ -33,7 +33,7 @@ void FailureHints::handle_hint(NeighborId source, FailureHint hint) {
   for (const auto& [neighbor, summary] : groups_.get_summaries()) {
     if (neighbor == source) continue;
     if (links_.get_neighbor(neighbor).incarnation == hint.link.suspect) {
-      links_.verify_neighbor(neighbor);
+      links_.verify_neighbor(neighbor, !hint.is_early);
     } else if (is_forwarded && !summary.is_leaf && !links_.is_saturated(neighbor)) {
       pending.neighbors.insert(neighbor);
       links_.request_batched_transmission(neighbor);

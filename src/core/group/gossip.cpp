@@ -110,6 +110,7 @@ void Gossip::end_exchange(NeighborId neighbor) {
 }
 
 void Gossip::update_link_cost(NeighborId neighbor) {
+  if (links_.get_neighbor(neighbor).is_late) get_hints().report_failure(neighbor);
   standby_.update_neighbor(neighbor);
   waves_.set_suspect(neighbor, links_.is_suspect(neighbor));
   groups_.get_global_routes().update_link_cost(neighbor);

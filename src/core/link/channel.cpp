@@ -366,9 +366,9 @@ void Channel::run_probe_timer(Instant now) {
     return;
   }
   detect_stall(now);
-  liveness_.record_probe(now);
+  const bool is_retry = liveness_.record_probe(now);
   is_probe_due_ = true;
-  if (liveness_.get_retry_count() <= kMaxTailRepeatCount && !flight_.empty()) {
+  if (is_retry && liveness_.get_retry_count() <= kMaxTailRepeatCount && !flight_.empty()) {
     // On a slow link, the packets after the oldest are probably still in transit.
     const PacketNumber last_number =
         (quality_.get_queue_margin() > 0s ? flight_.front() : flight_.back()).number;
@@ -423,6 +423,7 @@ bool Channel::build_packet(Instant now, std::size_t segment_capacity, ChannelFie
   }
   fields.ack_delay = now - largest_received_at_;
   fields.busy_interval = fields.segments.empty() ? liveness_.get_advertised_interval(now) : 0s;
+  fields.min_probe_interval = fields.segments.empty() ? liveness_.get_min_probe_interval(now) : 0s;
   fields.has_traffic_report = fields.segments.empty() && liveness_.has_inbound_traffic(now);
   fields.shared_queue_delay = fields.segments.empty() ? liveness_.get_shared_queue_delay() : 0s;
   fields.train = train_meter_.take_report();
@@ -517,7 +518,7 @@ void Channel::record_transmission(Instant now, const ChannelFields& fields, std:
   flight_.push_back(
       {fields.number, now, static_cast<std::uint32_t>(size), data_size > get_small_data_size()});
   flight_size_ += size;
-  liveness_.record_transmission(now);
+  liveness_.record_transmission(now, fields.is_probe);
   if (!fields.segments.empty()) {
     size_limiter_.record_transmission(now, fields.number);
     const bool is_partial = size < kMaxPacketSize / 2 && !size_limiter_.is_limited(now);

@@ -93,9 +93,9 @@ void Interface::update_policy() {
       std::min(kRetryIntervalPerNeighbor * (share_count - 1), kMaxSharedSegmentInterval);
   policy_.probing.min_retry_interval = policy_.probing.shared_retry_interval / 2;
   // The host does not know which neighbor the traffic is for, so the interface's probes have one budget.
-  policy_.probing.busy_interval =
-      std::clamp(std::max(kBusyProbeInterval / 4, get_interval_for_share(kBusyProbePercent)) * share_count,
-                 kRapidProbeInterval, kIdleProbeInterval);
+  const Duration min_interval = share_count == 1 ? kRapidProbeInterval : kBusyProbeInterval / 4;
+  policy_.probing.busy_interval = std::min(
+      std::max(min_interval, get_interval_for_share(kBusyProbePercent)) * share_count, kIdleProbeInterval);
 }
 
 Duration Interface::get_interval_for_share(std::int64_t percent) const {

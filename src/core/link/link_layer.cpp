@@ -343,11 +343,20 @@ void LinkLayer::set_gateway(bool is_gateway) {
   for (auto& [key, peer] : state_->peers) peer.update_deadline(state_->now);
 }
 
-void LinkLayer::verify_neighbor(NeighborId neighbor) {
+void LinkLayer::verify_neighbor(NeighborId neighbor, bool is_suspected_elsewhere) {
   Peer* peer = state_->find_neighbor(neighbor);
-  if (peer == nullptr || !peer->get_channel().get_liveness().start_verification(state_->now)) return;
+  if (peer == nullptr ||
+      !peer->get_channel().get_liveness().start_verification(state_->now, is_suspected_elsewhere))
+    return;
   peer->get_channel().request_probe(state_->now);
   peer->update_deadline(state_->now);
+}
+
+void LinkLayer::set_has_alternative(NeighborId neighbor, bool has_alternative) {
+  if (Peer* peer = state_->find_neighbor(neighbor)) {
+    peer->get_channel().get_liveness().set_has_alternative(has_alternative);
+    peer->update_deadline(state_->now);
+  }
 }
 
 void LinkLayer::postpone_suspicions(Instant end_time) {

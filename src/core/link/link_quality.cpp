@@ -141,13 +141,20 @@ Duration LinkQuality::get_slow_round_trip() const {
   return margin > 0s ? std::max(latest_round_trip_, get_min_round_trip()) + margin : 0s;
 }
 
+// The margin can be small, because an early timeout costs only one short packet.
+Duration LinkQuality::get_round_trip_margin() const {
+  return std::max({std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2), kMinDeviationMargin,
+                   get_queue_margin()});
+}
+
+Duration LinkQuality::get_probe_timeout() const {
+  return std::max(smoothed_round_trip_, kMinDeviationMargin) + get_round_trip_margin();
+}
+
 Duration LinkQuality::get_retransmission_timeout() const {
-  // The margin can be small, because an early timeout costs only one short packet.
-  const Duration margin = std::max({std::min(4 * round_trip_deviation_, smoothed_round_trip_ / 2),
-                                    kMinDeviationMargin, get_queue_margin()});
   return std::clamp(
       (congestion_delay_ > 0s ? std::max(smoothed_round_trip_, latest_round_trip_) : smoothed_round_trip_) +
-          margin + get_congested_ack_delay(),
+          get_round_trip_margin() + get_congested_ack_delay(),
       kMinRetransmissionTimeout, kMaxRetransmissionTimeout);
 }
 

@@ -77,6 +77,8 @@ class LinkQuality {
   /// See LinkLayer::get_slow_round_trip.
   [[nodiscard]] Duration get_slow_round_trip() const;
   [[nodiscard]] Duration get_retransmission_timeout() const;
+  /// The same for a probe, whose acknowledgment does not wait.
+  [[nodiscard]] Duration get_probe_timeout() const;
   /// Returns how long a message may wait on a congested link for others to share its packet.
   [[nodiscard]] Duration get_coalescing_delay() const;
   /// Returns kAckDelay, or more if the neighbor's retransmission timeout allows it.
@@ -87,6 +89,7 @@ class LinkQuality {
   [[nodiscard]] bool has_loss_estimate() const;
 
  private:
+  [[nodiscard]] Duration get_round_trip_margin() const;
   [[nodiscard]] Duration get_congested_ack_delay() const;
 
   LossEstimator inbound_loss_;

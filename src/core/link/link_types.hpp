@@ -119,6 +119,9 @@ struct NeighborInfo {
   bool is_restarting = false;
   /// See kCostScale.
   std::uint8_t cost_discount = 0;
+  /// A burst of probes is unanswered, but the link is not suspect yet. Traffic should take a detour if there
+  /// is one, and nothing else should change. Reported by handle_cost_change.
+  bool is_late = false;
 
   [[nodiscard]] std::uint64_t get_fine_cost() const { return to_fine_cost(cost, cost_discount); }
 };
@@ -223,6 +226,8 @@ struct LinkCounters {
   std::uint64_t neighbor_up_count = 0;
   std::uint64_t neighbor_down_count = 0;
   std::uint64_t suspicion_count = 0;
+  /// Times that NeighborInfo::is_late became true.
+  std::uint64_t late_link_count = 0;
   /// Times that flap damping suppressed a peer.
   std::uint64_t damped_flap_count = 0;
 };

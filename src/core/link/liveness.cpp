@@ -33,8 +33,14 @@ constexpr Duration kMinSpacedRetryInterval = 500ms;
 /// Busy probes take 4.5% of 64 kbit/s, so their interval grows to this multiple of the congestion delay.
 constexpr int kCongestedProbeFactor = 10;
 constexpr Duration kMaxCongestedProbeInterval = 5s;
-/// A probe has about 90 bytes, so one for this many bytes of capacity takes less than 1%.
-constexpr std::int64_t kBytesPerRapidProbe = 10'000;
+/// A probe has about 100 bytes, so one for this many bytes of capacity takes less than 1%.
+constexpr std::int64_t kBytesPerRapidProbe = 12'500;
+/// An exchange takes a hub up to 120,000 instructions, so this many a second take a tenth of 400 MIPS.
+constexpr std::int64_t kMaxRapidExchangeRate = 333;
+/// Long enough for each probe of a burst to get its own acknowledgment.
+constexpr Duration kBurstProbeInterval = 2ms;
+/// A link with more loss than this count allows for is not late before it is suspect.
+constexpr std::uint32_t kMaxLateProbeCount = 10;
 constexpr Duration kRemoteBusyDuration = 2s;
 constexpr Duration kVerificationTime = 1s;
 constexpr Duration kMaxBeaconTimeout = 14s;
@@ -80,6 +86,10 @@ void Liveness::record_reception(Instant now, const ChannelFields& fields) {
     outbound_queue_deadline_ =
         std::min(now + kTrafficReportLifetime, waiting_since_ + kQueueTimeFactor * max_stall_time_);
   }
+  if (fields.segments.empty())
+    remote_budget_interval_ = fields.min_probe_interval > 0s
+                                  ? std::min(fields.min_probe_interval, kFastProbeInterval)
+                                  : kFastProbeInterval;
   if (fields.busy_interval == 0s) return;
   remote_interval_ = fields.busy_interval;
   remote_busy_until_ = now + kRemoteBusyDuration;
@@ -124,16 +134,24 @@ void Liveness::set_capacity(std::int64_t capacity, std::int64_t share_count) {
   capacity_interval_ = std::min(Duration(1s) * kBytesPerRapidProbe / capacity, kBusyProbeInterval);
 }
 
-bool Liveness::start_verification(Instant now) {
+void Liveness::set_busy_link_count(std::size_t count) {
+  budget_interval_ = std::clamp(Duration(1s) / kMaxRapidExchangeRate * static_cast<std::int64_t>(count),
+                                kRapidProbeInterval, kFastProbeInterval);
+}
+
+bool Liveness::start_verification(Instant now, bool is_suspected_elsewhere) {
+  is_suspected_elsewhere_ = is_suspected_elsewhere || (is_suspected_elsewhere_ && now < verification_end_);
   if (now < verification_end_) return false;
   verification_end_ = now + kVerificationTime;
   return true;
 }
 
-void Liveness::record_transmission(Instant now) {
+void Liveness::record_transmission(Instant now, bool is_probe) {
   if (!is_waiting()) {
     waiting_since_ = probed_at_ = now;
-    retry_at_ = now + std::max(std::min(get_retry_timeout(), get_max_first_retry_delay()), retry_pace_);
+    const Duration timeout =
+        is_probe && uses_bursts(now) ? quality_.get_probe_timeout() : get_retry_timeout();
+    retry_at_ = now + std::max(std::min(timeout, get_max_first_retry_delay()), retry_pace_);
   }
 }
 
@@ -141,8 +159,8 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   starts_next_exchange_ = !is_waiting();
   progress_at_ = probed_at_ = now;
   suspicion_.record_answer(now);
-  retry_count_ = final_retry_count_ = kernel_answer_count_ = 0;
-  has_exited_ = has_rebooted_ = false;
+  retry_count_ = final_retry_count_ = kernel_answer_count_ = burst_probe_count_ = 0;
+  has_exited_ = has_rebooted_ = has_sent_burst_ = false;
   waiting_since_ = kNever;
   if (oldest_sent_at != kNever) {
     const Duration timeout = get_retry_timeout();
@@ -153,18 +171,41 @@ void Liveness::record_progress(Instant now, Instant oldest_sent_at) {
   }
 }
 
-void Liveness::record_probe(Instant now) {
-  if (!is_waiting()) {
-    return;
+bool Liveness::uses_bursts(Instant now) const {
+  return is_urgent(now) && !may_be_leaf_link() && !is_on_standby_ && policy_.shared_retry_interval == 0s &&
+         capacity_interval_ <= kFastProbeInterval && quality_.get_queue_margin() == 0s;
+}
+
+void Liveness::schedule_burst_probe(Instant now) {
+  has_sent_burst_ = burst_probe_count_ == 0;
+  retry_at_ = now + (has_sent_burst_ ? quality_.get_probe_timeout() : kBurstProbeInterval);
+}
+
+bool Liveness::record_probe(Instant now) {
+  if (!is_waiting()) return false;
+  if (burst_probe_count_ > 0) {
+    // The daemon may be stalled, and the first echo lost.
+    is_kernel_probe_due_ = --burst_probe_count_ < 2;
+    schedule_burst_probe(now);
+    return false;
   }
   ++retry_count_;
-  const bool is_urgent = now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
-  ProbeReason reason = is_urgent ? ProbeReason::kTraffic : ProbeReason::kIdle;
-  if (now < verification_end_) reason = ProbeReason::kHint;
+  ProbeReason reason = is_urgent(now) ? ProbeReason::kTraffic : ProbeReason::kIdle;
+  if (now < verification_end_ && is_suspected_elsewhere_) reason = ProbeReason::kHint;
   suspicion_.record_timeout(now, std::exchange(probed_at_, now), reason, has_outdated_routes());
-  const bool is_suspicion_near = is_urgent && !is_suspect() && quality_.get_congestion_delay() == 0s;
+  if (has_sent_burst_) suspicion_.record_burst_timeout(now);
+  const bool is_suspicion_near = is_urgent(now) && !is_suspect() && quality_.get_congestion_delay() == 0s;
   is_kernel_probe_due_ = !is_on_standby_ && (is_suspicion_near || has_exited_ || is_kernel_answering() ||
                                              is_paced() || retry_count_ % kRetriesPerKernelProbe == 0);
+  if (retry_count_ == 1 && uses_bursts(now) && !is_suspect()) {
+    const std::uint32_t probe_count = get_suspicion_probe_count(suspicion_.get_assumed_loss());
+    if (probe_count <= kMaxLateProbeCount) {
+      // With the missed probe and this retry, that is one more, since rapid probes are more frequent.
+      burst_probe_count_ = probe_count - 1;
+      schedule_burst_probe(now);
+      return true;
+    }
+  }
   const Duration timeout = get_retry_timeout();
   const Duration backoff = timeout * (1U << std::min(retry_count_ / kRetriesPerDoubling, kMaxDoublingCount));
   const Duration limit =
@@ -185,11 +226,12 @@ void Liveness::record_probe(Instant now) {
                      std::max({limit, spread_interval, policy_.shared_retry_interval, congestion_interval}));
   retry_at_ = std::max(retry_at_, now + retry_pace_);
   schedule_final_retry(now);
+  return true;
 }
 
 Duration Liveness::get_final_retry_interval() const {
   const std::uint32_t retry_count = 2 * get_suspicion_probe_count(quality_.get_round_trip_loss());
-  return std::max(std::min(kMinFinalRetryTime / retry_count, kRapidProbeInterval), min_final_retry_interval_);
+  return std::max(std::min(kMinFinalRetryTime / retry_count, kFastProbeInterval), min_final_retry_interval_);
 }
 
 void Liveness::schedule_final_retry(Instant now) {
@@ -197,7 +239,7 @@ void Liveness::schedule_final_retry(Instant now) {
   const Duration interval = get_final_retry_interval();
   final_retry_count_ = silence >= kFinalRetrySilence ? final_retry_count_ + 1 : 0;
   // Only an echo reply lets a stalled neighbor outlast the limit, and a lossy link delivers few.
-  is_kernel_probe_due_ |= final_retry_count_ > kMinRetryCount && interval < kRapidProbeInterval;
+  is_kernel_probe_due_ |= final_retry_count_ > kMinRetryCount && interval < kFastProbeInterval;
   if (silence == 0s) return;
   retry_at_ = std::min(retry_at_, now + std::max(interval, kFinalRetrySilence - silence));
   if (silence < kMaxTotalSilence) retry_at_ = std::min(retry_at_, now + kMaxTotalSilence - silence);
@@ -209,6 +251,8 @@ void Liveness::record_kernel_answer(Instant now) {
   heard_at_ = now;
   if (retry_count_ > 0) ++kernel_answer_count_;
   suspicion_.record_answer(now);
+  if (std::exchange(burst_probe_count_, 0) > 0) retry_at_ = now + get_retry_timeout();
+  has_sent_burst_ = false;
   answered_retry_count_ = retry_count_;
   if (has_exited_ || kernel_answer_count_ < kMinStallAnswerCount) return;
   // The latest retry has probably arrived, and waits in the neighbor's socket.
@@ -248,14 +292,24 @@ Instant Liveness::get_deadline() const {
 }
 
 Duration Liveness::get_busy_interval() const {
+  const bool is_rapid = has_alternative_ && !may_be_leaf_link() && !is_suspect();
+  const Duration min_interval =
+      is_rapid ? std::max(budget_interval_, remote_budget_interval_) : kFastProbeInterval;
   return std::clamp(kCongestedProbeFactor * quality_.get_congestion_delay(),
-                    std::max(policy_.busy_interval, is_leaf_link() ? kBusyProbeInterval : capacity_interval_),
+                    std::max({policy_.busy_interval, min_interval,
+                              is_leaf_link() ? kBusyProbeInterval : capacity_interval_}),
                     kMaxCongestedProbeInterval);
 }
 
 Duration Liveness::get_advertised_interval(Instant now) const {
   const Duration interval = get_busy_interval();
   return now < policy_.busy_until && interval <= kBusyProbeInterval && !is_leaf_link() ? interval : 0s;
+}
+
+Duration Liveness::get_min_probe_interval(Instant now) const {
+  const bool is_rapid = is_transit_link_busy(now) && std::max({policy_.busy_interval, budget_interval_,
+                                                               capacity_interval_}) < kFastProbeInterval;
+  return is_rapid ? budget_interval_ : 0s;
 }
 
 Duration Liveness::get_total_silence(Instant now) const {

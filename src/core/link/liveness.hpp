@@ -23,9 +23,10 @@
 namespace vento::link_detail {
 
 inline constexpr Duration kIdleProbeInterval = 3300ms;
-/// The interval on a busy link, and on one that is known to be fast.
+/// The interval on a busy link, on one that is known to be fast, and on such a link with an alternative.
 inline constexpr Duration kBusyProbeInterval = 250ms;
-inline constexpr Duration kRapidProbeInterval = 100ms;
+inline constexpr Duration kFastProbeInterval = 100ms;
+inline constexpr Duration kRapidProbeInterval = 36ms;
 
 /// Shared by the adjacencies of one interface.
 struct ProbePolicy {
@@ -45,8 +46,8 @@ class Liveness {
   Liveness(Instant now, bool is_primary, const ProbePolicy& policy, const LinkQuality& quality)
       : policy_(policy), quality_(quality), progress_at_(now), is_primary_(is_primary) {}
 
-  /// Records a packet that the neighbor must acknowledge.
-  void record_transmission(Instant now);
+  /// Records a packet that the neighbor must acknowledge, at once if `is_probe`.
+  void record_transmission(Instant now, bool is_probe);
   /// Records any fresh packet from the neighbor, before its acknowledgment is applied.
   void record_reception(Instant now, const ChannelFields& fields);
   /// See LinkLayer::report_inbound_traffic.
@@ -62,18 +63,23 @@ class Liveness {
   void set_loaded(bool is_loaded) { is_loaded_ = is_loaded; }
   /// See LinkLayer::set_leaf_link.
   void set_leaf_link(bool is_leaf_link) { is_leaf_link_ = is_leaf_link; }
+  /// See LinkLayer::set_has_alternative.
+  void set_has_alternative(bool has_alternative) { has_alternative_ = has_alternative; }
+  /// Sets the number of this node's links for which is_transit_link_busy holds. They share one budget.
+  void set_busy_link_count(std::size_t count);
   /// Sets the least interval between retries while an end is late, or 0.
   void set_retry_pace(Duration retry_pace) { retry_pace_ = retry_pace; }
   void set_stub_role(StubRole role) { stub_role_ = role; }
   /// Treats the link as busy for a moment, because another node suspects the neighbor. Returns false if an
   /// earlier call is still in effect.
-  bool start_verification(Instant now);
+  bool start_verification(Instant now, bool is_suspected_elsewhere);
   void postpone_suspicion(Instant end_time) { suspicion_.postpone_suspicion(end_time); }
   void set_standby(bool is_on_standby) { is_on_standby_ = is_on_standby; }
   /// Records a new acknowledgment. `oldest_sent_at` is that of the oldest packet still in flight, or kNever.
   void record_progress(Instant now, Instant oldest_sent_at);
-  /// Records that get_deadline has passed and that the caller sends a probe.
-  void record_probe(Instant now);
+  /// Records that get_deadline has passed and that the caller sends a probe. Returns whether that follows a
+  /// timeout.
+  bool record_probe(Instant now);
   /// Returns whether the host should probe the neighbor's kernel now.
   bool take_kernel_probe() { return std::exchange(is_kernel_probe_due_, false); }
   /// Postpones the suspicion and the next retry.
@@ -111,6 +117,13 @@ class Liveness {
   /// Returns the value of ChannelFields::has_traffic_report.
   [[nodiscard]] bool has_inbound_traffic(Instant now) const { return now < inbound_queue_deadline_; }
   [[nodiscard]] bool is_suspect() const { return suspicion_.is_suspect(); }
+  [[nodiscard]] bool is_late() const { return suspicion_.is_late(); }
+  /// Returns whether neither end is a leaf, and one has user traffic.
+  [[nodiscard]] bool is_transit_link_busy(Instant now) const {
+    return !may_be_leaf_link() && now < std::max(policy_.busy_until, remote_busy_until_);
+  }
+  /// Returns the value of ChannelFields::min_probe_interval.
+  [[nodiscard]] Duration get_min_probe_interval(Instant now) const;
   /// Returns whether the neighbor's beacons arrive, apart from random loss.
   [[nodiscard]] bool has_beacons(Instant now) const;
   /// Returns the value of ChannelFields::busy_interval.
@@ -129,6 +142,12 @@ class Liveness {
   [[nodiscard]] bool has_outdated_routes() const {
     return has_exited_ && verification_end_ > get_alive_time();
   }
+  [[nodiscard]] bool is_urgent(Instant now) const {
+    return now < std::max({policy_.busy_until, remote_busy_until_, verification_end_});
+  }
+  /// Returns whether a missed probe is followed by a burst, after which the link is late.
+  [[nodiscard]] bool uses_bursts(Instant now) const;
+  void schedule_burst_probe(Instant now);
   [[nodiscard]] Duration get_busy_interval() const;
   [[nodiscard]] Duration get_max_first_retry_delay() const;
   /// Returns how much longer an answer can take because of the round trip, a queue and the loss.
@@ -149,6 +168,9 @@ class Liveness {
   /// The neighbor has user traffic to send, and asks for probes at `remote_interval_`.
   Instant remote_busy_until_ = Instant::min();
   Duration remote_interval_{};
+  /// The least intervals that the budgets of this node and of the neighbor allow.
+  Duration budget_interval_ = kRapidProbeInterval;
+  Duration remote_budget_interval_ = kFastProbeInterval;
   Instant verification_end_ = Instant::min();
   /// The latest beacon that arrived while no probe was overdue, and the time until the next is overdue.
   Instant beacon_at_ = Instant::min();
@@ -159,15 +181,20 @@ class Liveness {
   Instant retry_at_ = kNever;
   /// Counts from `waiting_since_`.
   std::uint32_t retry_count_ = 0;
-  /// Its value at the latest answer of the neighbor's kernel.
+  /// The probes of the current burst that are still to be sent. They do not count as retries.
+  std::uint32_t burst_probe_count_ = 0;
+  /// The value of `retry_count_` at the latest answer of the neighbor's kernel.
   std::uint32_t answered_retry_count_ = 0;
   Duration max_stall_time_{};
   Duration retry_pace_{};
   /// The latest link packet, echo reply or other frame of the neighbor.
   Instant heard_at_ = Instant::min();
   /// The least interval that the capacity allows, and the count, of the retries before the detection limit.
-  Duration min_final_retry_interval_ = kRapidProbeInterval;
+  Duration min_final_retry_interval_ = kFastProbeInterval;
   std::uint32_t final_retry_count_ = 0;
+  bool has_alternative_ = true;
+  bool has_sent_burst_ = false;
+  bool is_suspected_elsewhere_ = false;
   bool is_loaded_ = false;
   bool is_closed_remotely_ = false;
   bool has_rebooted_ = false;

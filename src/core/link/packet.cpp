@@ -43,6 +43,7 @@ enum Field : std::uint8_t {
   kClock = 32,
   kClosedSessionId = 33,
   kRetryInterval = 34,
+  kMinProbeInterval = 35,
 };
 
 constexpr std::uint64_t kProbeFlag = 1;
@@ -140,6 +141,7 @@ void write_channel_header(Writer& writer, const ChannelFields& channel) {
 
 void write_channel_body(Writer& writer, const ChannelFields& channel, bool is_compact) {
   write_varint(writer, kBusyInterval, channel.busy_interval / 1ms);
+  write_varint(writer, kMinProbeInterval, channel.min_probe_interval / 1ms);
   write_varint(writer, kSharedQueueDelay, channel.shared_queue_delay / 1ms);
   write_varint(writer, kTrainSize, channel.train.size);
   write_varint(writer, kTrainDuration, channel.train.duration.count());
@@ -206,6 +208,9 @@ bool read_fields(protozero::pbf_reader reader, PacketFields& fields) {
         break;
       case as_varint(kBusyInterval):
         channel.busy_interval = 1ms * reader.get_uint32();
+        break;
+      case as_varint(kMinProbeInterval):
+        channel.min_probe_interval = 1ms * reader.get_uint32();
         break;
       case as_varint(kRetryInterval):
         fields.retry_interval = 1ms * reader.get_uint32();

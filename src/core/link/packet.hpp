@@ -124,6 +124,9 @@ struct ChannelFields {
   /// The sender has user traffic for the link, and probes it at this interval. Otherwise 0. Only in a packet
   /// without segments.
   Duration busy_interval{};
+  /// The shortest probe interval that the sender accepts, while either end has user traffic. 0 stands for
+  /// kFastProbeInterval. Only in a packet without segments.
+  Duration min_probe_interval{};
   /// How long the sender's traffic to other neighbors can delay its packets, or 0. Only without segments.
   /// Only version 0.3.0, whose failure timeout is shorter, reads it.
   Duration shared_queue_delay{};

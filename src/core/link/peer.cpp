@@ -285,6 +285,7 @@ void Peer::close_session(Instant now, bool is_failure) {
   closed_incarnation_ = session_->info.incarnation;
   closed_session_id_ = session_->tokens.get_outbound_session_id();
   context_.total_queue_size -= session_->queue_size;
+  context_.busy_link_count -= session_->is_busy_transit_link ? 1 : 0;
   session_.reset();
   attempt_.reset();
   session_closed_at_ = now;
@@ -456,7 +457,10 @@ void Peer::refresh_state(Instant now) {
     }
     const bool is_unproven = session_->channel.get_link_cost().is_unproven();
     const bool is_newly_proven = std::exchange(session_->info.is_unproven, is_unproven) != is_unproven;
-    const bool has_cost_changed = update_cost();
+    const bool is_late = session_->channel.get_liveness().is_late() && !is_suspect;
+    const bool has_lateness_changed = std::exchange(session_->info.is_late, is_late) != is_late;
+    context_.local.counters.late_link_count += has_lateness_changed && is_late ? 1 : 0;
+    const bool has_cost_changed = update_cost() || has_lateness_changed;
     if (std::exchange(session_->info.is_marginal, is_marginal) != is_marginal || is_newly_proven ||
         has_cost_changed || has_suspicion_changed)
       context_.listener.handle_cost_change(session_->id);
@@ -473,7 +477,11 @@ void Peer::set_defect(Instant now, LinkDefect defect, bool is_present) {
 void Peer::update_deadline(Instant now) {
   if (session_) {
     update_stub_role();
-    const bool is_retrying = session_->channel.get_liveness().get_retry_count() > 0;
+    Liveness& liveness = session_->channel.get_liveness();
+    context_.busy_link_count -=
+        std::exchange(session_->is_busy_transit_link, liveness.is_transit_link_busy(now)) ? 1 : 0;
+    if (session_->is_busy_transit_link) liveness.set_busy_link_count(++context_.busy_link_count);
+    const bool is_retrying = liveness.get_retry_count() > 0;
     if (std::exchange(session_->is_retrying, is_retrying) != is_retrying) {
       context_.retrying_peers.erase(key_);
       if (is_retrying) context_.retrying_peers.emplace(key_, this);

@@ -52,6 +52,8 @@ struct PeerContext {
   std::map<PeerKey, Peer*> retrying_peers;
   /// The sessions by interface and MAC address. A rebooted neighbor has two for a moment.
   std::multimap<std::pair<InterfaceIndex, MacAddress>, Peer*> neighbors_by_mac_address;
+  /// The number of sessions with Session::is_busy_transit_link.
+  std::size_t busy_link_count = 0;
   /// The sum of Session::queue_size.
   std::size_t total_queue_size = 0;
 };
@@ -141,6 +143,8 @@ class Peer {
     StubRole remote_stub_role = StubRole::kNone;
     /// It is in PeerContext::retrying_peers.
     bool is_retrying = false;
+    /// Liveness::is_transit_link_busy at the latest update_deadline.
+    bool is_busy_transit_link = false;
     bool is_closing = false;
   };
 

@@ -1,5 +1,7 @@
 #include "link/suspicion.hpp"
 
+#include <utility>
+
 namespace vento::link_detail {
 namespace {
 
@@ -41,9 +43,15 @@ void Suspicion::record_round_trip(Instant now, Duration sample) {
   peak_measured_at_ = now;
 }
 
+float Suspicion::get_assumed_loss() const {
+  return std::max(quality_.get_round_trip_loss(),
+                  quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
+}
+
 void Suspicion::record_answer(Instant now) {
   // The route changes of false suspicions must not add to the overload that causes them.
-  if (is_suspect() && timeout_count_ > 0) record_round_trip(now, now - silent_since_);
+  if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0)
+    record_round_trip(now, now - silent_since_);
   timeout_count_ = 0;
   if (!is_suspect()) return;
   const bool is_repeated = suspected_at_ < trusted_at_ + kRepetitionWindow;
@@ -54,17 +62,19 @@ void Suspicion::record_answer(Instant now) {
 
 void Suspicion::record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent) {
   if (++timeout_count_ == 1) silent_since_ = sent_at;
-  const float loss =
-      std::max(quality_.get_round_trip_loss(), quality_.has_loss_estimate() ? 0 : kUnmeasuredRoundTripLoss);
   // A queue that user traffic has saturated before may grow again faster than the retry timeout adapts.
   const Duration min_silence =
       std::max({get_peak_round_trip(now) * 3 / 2, kSlowRoundTripCount * quality_.get_slow_round_trip(),
                 get_min_silence(now < postponement_end_ ? ProbeReason::kIdle : reason)});
   // A queue drops probes in bursts, and no echo requests accompany them.
-  const std::uint32_t probe_count =
-      get_suspicion_probe_count(is_daemon_absent ? 0 : loss) * (quality_.get_congestion_delay() > 0s ? 2 : 1);
+  const std::uint32_t probe_count = get_suspicion_probe_count(is_daemon_absent ? 0 : get_assumed_loss()) *
+                                    (quality_.get_congestion_delay() > 0s ? 2 : 1);
   if (timeout_count_ >= probe_count && now - silent_since_ >= min_silence)
     suspected_at_ = std::min(suspected_at_, now);
+}
+
+void Suspicion::record_burst_timeout(Instant now) {
+  is_late_ |= now >= postponement_end_ && now - silent_since_ >= get_peak_round_trip(now) * 3 / 2;
 }
 
 Duration Suspicion::get_peak_round_trip(Instant now) const {

@@ -1,8 +1,9 @@
 // Decides whether the link of one adjacency is suspect: probably failed, long before the adjacency ends.
 //
-//   trusted --enough probes and time without an answer--> suspect --an answer--> trusted
+//   trusted --a burst of probes without an answer--> late --enough probes and time--> suspect
 //
-// An answer is a new acknowledgment or an echo reply of the neighbor's kernel.
+// A link can skip the late state. An answer, which is a new acknowledgment or an echo reply of the neighbor's
+// kernel, makes it trusted again.
 #pragma once
 
 #include "link/link_quality.hpp"
@@ -33,7 +34,12 @@ class Suspicion {
   /// Records that the packet sent at `sent_at` has timed out. If `is_daemon_absent`, loss does not explain
   /// that.
   void record_timeout(Instant now, Instant sent_at, ProbeReason reason, bool is_daemon_absent = false);
+  /// Records that a burst has timed out too. Call after record_timeout.
+  void record_burst_timeout(Instant now);
 
+  /// Returns the round-trip loss, or a cautious value before there is an estimate.
+  [[nodiscard]] float get_assumed_loss() const;
+  [[nodiscard]] bool is_late() const { return is_late_ && !is_suspect(); }
   [[nodiscard]] bool is_suspect() const { return suspected_at_ != kNever; }
 
  private:
@@ -49,6 +55,7 @@ class Suspicion {
   std::uint32_t timeout_count_ = 0;
   Instant peak_measured_at_{};
   Duration peak_round_trip_{};
+  bool is_late_ = false;
 };
 
 }  // namespace vento::link_detail

@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "link/liveness.hpp"
 #include "link/test_network.hpp"
 
 namespace vento::link_test {
@@ -208,6 +209,103 @@ TEST_P(SuspicionTest, ALeafLinkGetsNoRapidProbes) {
   const std::uint64_t initial_count = network.right.link->get_counters().sent_packet_count;
   run_one_way_flow(100s);
   EXPECT_LT(network.right.link->get_counters().sent_packet_count - initial_count, 600U);
+}
+
+/// A link of the radio profile between two routers that have other links.
+class LatenessTest : public testing::TestWithParam<int> {
+ protected:
+  LatenessTest() {
+    for (Host& host : network.hosts) {
+      host.config.max_stall_time = 9s;
+      network.restart_host(host);
+    }
+    network.run_for(1s);
+    for (const Host& host : network.hosts) host.link->set_leaf_link(host.neighbor, false);
+    network.run_busy_for(20s + network.draw_duration(1s));
+  }
+
+  static bool is_late(const Host& host) { return host.link->get_neighbor(host.neighbor).is_late; }
+  [[nodiscard]] std::uint64_t get_late_count() const {
+    return network.left.link->get_counters().late_link_count +
+           network.right.link->get_counters().late_link_count;
+  }
+  /// Returns the bytes per second that the left host sends during 10 s of user traffic.
+  std::uint64_t measure_byte_rate() {
+    const std::uint64_t initial_count = network.left.link->get_counters().sent_byte_count;
+    network.run_busy_for(10s);
+    return (network.left.link->get_counters().sent_byte_count - initial_count) / 10;
+  }
+
+  Network network{
+      static_cast<std::uint64_t>(GetParam()),
+      {.delay = 1ms + 1ms * GetParam(), .loss_percent = GetParam() % 2 == 0 ? 0U : 3U, .rate_kbit = 12'000}};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LatenessTest, testing::Range(0, 6));
+
+TEST_P(LatenessTest, ACutIsLateAtBothEndsLongBeforeItIsSuspect) {
+  network.set_loss(100);
+  ASSERT_TRUE(network.run_until(90ms, [&] { return is_late(network.left) && is_late(network.right); }));
+  network.run_for(100ms);
+  EXPECT_TRUE(is_late(network.left));
+  network.run_for(200ms);
+  EXPECT_TRUE(network.left.link->is_suspect(network.left.neighbor));
+  EXPECT_FALSE(is_late(network.left));
+}
+
+TEST_P(LatenessTest, RepeatedInterruptionsAreLateOnlyAtFirst) {
+  for (int count = 0; count < 10; ++count) {
+    network.set_loss(100);
+    network.run_for(100ms);
+    network.set_loss(0);
+    network.run_busy_for(500ms);
+    EXPECT_FALSE(is_late(network.left) || is_late(network.right));
+  }
+  EXPECT_GE(get_late_count(), 2U);
+  EXPECT_LE(get_late_count(), 4U);
+}
+
+TEST_P(LatenessTest, AStalledNeighborWhoseKernelAnswersIsNotLate) {
+  LinkLayer& link = *network.left.link;
+  network.right.stalled_until = network.now + 2s;
+  network.run_until(3s, [&] {
+    for (const PeerAddress& address : link.take_silent_neighbors())
+      link.report_stall(network.now, address, true);
+    return false;
+  });
+  EXPECT_EQ(get_late_count(), 0U);
+}
+
+TEST_P(LatenessTest, LossAndJitterAreRarelyLate) {
+  network.set_loss(10);
+  for (Host& host : network.hosts) host.conditions.jitter = GetParam() < 3 ? 0ms : 50ms;
+  network.run_busy_for(20s);
+  const std::uint64_t initial_count = get_late_count();
+  network.run_busy_for(5min);
+  EXPECT_LE(get_late_count() - initial_count, 1U);
+}
+
+TEST_P(LatenessTest, RapidProbesTakeFewerBytesThanBfdAndNeedAnAlternative) {
+  // BFD at 20 ms sends 5,169 bytes a second. The echo requests of the bursts are missing here.
+  EXPECT_LT(measure_byte_rate(), 4600U);
+  for (const Host& host : network.hosts) host.link->set_has_alternative(host.neighbor, false);
+  EXPECT_LT(measure_byte_rate(), 2000U);
+}
+
+TEST(ProbeBudget, TheBusyLinksOfARouterShareIt) {
+  const Instant now{1h};
+  const link_detail::ProbePolicy policy{.busy_until = kNever};
+  const link_detail::LinkQuality quality(now, 1ms);
+  link_detail::Liveness hub(now, true, policy, quality);
+  link_detail::Liveness neighbor(now, false, policy, quality);
+  for (link_detail::Liveness* end : {&hub, &neighbor}) {
+    end->set_leaf_link(false);
+    end->set_capacity(1'000'000, 1);
+  }
+  for (const auto& [link_count, expected_interval] : {std::pair{1U, 36ms}, {20U, 60ms}, {200U, 100ms}}) {
+    hub.set_busy_link_count(link_count);
+    neighbor.record_reception(now, {.min_probe_interval = hub.get_min_probe_interval(now)});
+    EXPECT_EQ(neighbor.get_advertised_interval(now) / 1ms * 1ms, expected_interval);
+  }
 }
 
 }  // namespace

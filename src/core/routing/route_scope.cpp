@@ -6,7 +6,8 @@ namespace {
 // A marginal link must not attract traffic in the moment before it goes on standby.
 std::uint32_t get_routing_cost(const NeighborInfo& info, bool was_retained) {
   constexpr std::uint32_t kUnprovenPenalty = 256;
-  return info.cost + (info.is_unproven && !was_retained ? kUnprovenPenalty : 0);
+  return info.cost + (info.is_unproven && !was_retained ? kUnprovenPenalty : 0) +
+         (info.is_late ? kStallPenalty : 0);
 }
 
 /// Every holder of every export ends an origination, and many exports can end together.
