@@ -19,6 +19,8 @@ inline constexpr std::int64_t kMaxCapacity = 125'000'000;
 inline constexpr std::int64_t kMinFullPacketSize = 1150;
 /// A link with a longer minimum round trip may be a slow bridge.
 inline constexpr Duration kMaxRadioRoundTrip = 20ms;
+/// With a minimum round trip of this length, an unmeasured link counts as one of kDefaultCapacity.
+inline constexpr Duration kMinSlowBridgeRoundTrip = 40ms;
 
 /// Returns whether two neighbors of a segment with these minimum round trips probably have similar links.
 bool is_similar_round_trip(Duration first, Duration second);

@@ -217,7 +217,11 @@ void Channel::update_cost_rate() {
   const std::array rates{policy_.configured_capacity, station_rate_.get_rate(), measured_rate,
                          get_inherited_rate()};
   const auto* const rate = std::ranges::find_if(rates, [](std::int64_t value) { return value != 0; });
-  if (rate != rates.end()) cost_.set_rate(*rate, rate == &rates[1]);
+  if (rate != rates.end()) {
+    cost_.set_rate(*rate, rate == &rates[1]);
+  } else if (is_fast() || policy_.load > 2 * kDefaultCapacity) {
+    cost_.end_slow_assumption();
+  }
 }
 
 void Channel::schedule_acknowledgment(Instant now, const ChannelFields& fields, bool follows_gap) {
@@ -262,9 +266,9 @@ void Channel::retire_packets(Instant now, Instant arrived_at, const ChannelField
       if (packet->sent_at >= stall_end_ && !liveness_.is_paced()) {
         quality_.record_congestion_sample(round_trip);
         liveness_.record_round_trip(now, round_trip);
+        capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       }
       capacity_estimator_.record_packet(packet->size, round_trip, quality_.get_min_round_trip());
-      capacity_estimator_.record_excess_delay(now, round_trip - quality_.get_min_round_trip());
       // A long ack_delay is a stall of the neighbor, unless an earlier acknowledgment was lost.
       const Duration excluded_delay = received_.contains(fields.number - 1)
                                           ? std::min(fields.ack_delay, quality_.get_ack_delay())
@@ -631,10 +635,9 @@ Instant Channel::get_deadline() const {
 
 bool Channel::has_low_rate() const {
   constexpr std::int64_t kMaxLowRate = 4 * kDefaultCapacity;
-  constexpr Duration kMinUnmeasuredRoundTrip = 40ms;
   const std::int64_t rate = get_link_rate();
   return rate != 0 ? rate <= kMaxLowRate
-                   : !is_fast() && quality_.get_min_round_trip() >= kMinUnmeasuredRoundTrip;
+                   : !is_fast() && quality_.get_min_round_trip() >= kMinSlowBridgeRoundTrip;
 }
 
 bool Channel::is_saturated(Instant now) const {

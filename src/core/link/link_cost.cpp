@@ -38,7 +38,11 @@ bool is_significant_change(std::uint32_t first, std::uint32_t second) {
 void LinkCost::set_rate(std::int64_t rate, bool is_from_radio) {
   const bool has_new_source =
       std::exchange(is_rate_from_radio_, is_from_radio) != is_from_radio && is_from_radio;
-  if (std::exchange(rate_, rate) == 0 || has_new_source) cost_ = compute_target_cost();
+  const bool was_assumed_slow = is_assumed_slow();
+  if (std::exchange(rate_, rate) != 0 && !has_new_source) return;
+  if (const std::uint32_t target = compute_target_cost();
+      !was_assumed_slow || is_significant_change(target, cost_))
+    cost_ = target;
 }
 
 void LinkCost::record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded) {
@@ -155,8 +159,9 @@ void LinkCost::update_cost(Instant now, Instant routing_time) {
 }
 
 std::uint32_t LinkCost::compute_target_cost() const {
+  const std::int64_t assumed_rate = is_assumed_slow() ? kDefaultCapacity : kReferenceRate;
   const float airtime_cost =
-      std::min(kBaseCost * compute_relative_airtime(rate_ == 0 ? kReferenceRate : rate_), kMaxAirtimeCost);
+      std::min(kBaseCost * compute_relative_airtime(rate_ == 0 ? assumed_rate : rate_), kMaxAirtimeCost);
   // Loss limits TCP however fast the link is.
   const float loss_cost = std::max<float>(airtime_cost, kBaseCost) * (loss_factor_ - 1);
   return static_cast<std::uint32_t>((airtime_cost + loss_cost) * kCostScale) + delay_cost_ * kCostScale;

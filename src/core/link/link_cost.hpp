@@ -15,11 +15,15 @@ inline constexpr std::uint32_t kMarginalCost = 1U << 18;
 
 class LinkCost {
  public:
-  LinkCost(Instant now, const LinkQuality& quality) : quality_(quality), updated_at_(now) {}
+  LinkCost(Instant now, const LinkQuality& quality) : quality_(quality), updated_at_(now) {
+    cost_ = compute_target_cost();
+  }
 
   /// `rate` is in bytes per second, and positive. The first rate, and the radio's first, apply at once.
   /// The estimate of a radio includes its retries, which multicast loss otherwise stands for.
   void set_rate(std::int64_t rate, bool is_from_radio);
+  /// Records that the link is faster than kDefaultCapacity, although its rate is unknown.
+  void end_slow_assumption() { may_be_slow_ = false; }
   /// See LinkQuality::record_round_trip for `is_loaded`.
   void record_round_trip(Duration sample, std::int64_t capacity, bool is_loaded);
   void record_inbound(const WindowChange& change);
@@ -51,6 +55,10 @@ class LinkCost {
   void update_marginal_flag();
   void update_loss_factor();
   void update_delay_cost();
+  /// A slow bridge is measured only after its merge. A rise of its cost would then reroute both networks.
+  [[nodiscard]] bool is_assumed_slow() const {
+    return rate_ == 0 && may_be_slow_ && quality_.get_min_round_trip() >= kMinSlowBridgeRoundTrip;
+  }
   [[nodiscard]] std::uint32_t compute_target_cost() const;
 
   const LinkQuality& quality_;
@@ -66,8 +74,9 @@ class LinkCost {
   Instant updated_at_;
   int deferred_update_count_ = 0;
   /// A fine cost.
-  std::uint32_t cost_ = kBaseCost * kCostScale;
+  std::uint32_t cost_ = 0;
   std::optional<std::uint8_t> sent_hello_index_;
+  bool may_be_slow_ = true;
   bool is_rate_from_radio_ = false;
   bool is_marginal_ = false;
   bool is_unproven_ = quality_.get_min_round_trip() < kMaxRadioRoundTrip;

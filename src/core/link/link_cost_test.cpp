@@ -18,6 +18,7 @@ Duration measure_cost_delay(Duration round_trip_time, bool are_routes_changing) 
   const Instant start(1h);
   LinkQuality quality(start, round_trip_time);
   LinkCost cost(start, quality);
+  cost.set_rate(link_detail::kReferenceRate, false);
   Instant now = start;
   while (cost.get_fine_cost() == kBaseCost * kCostScale && now < start + 10min) {
     now += 1s;
@@ -151,6 +152,21 @@ TEST_P(LinkCostTest, FollowsTheRate) {
           << rate_kbit << " " << burst_size;
     }
   }
+}
+
+TEST_P(LinkCostTest, ASlowBridgeHasItsCostFromTheStart) {
+  Network network(GetParam(), {.delay = 25ms, .rate_kbit = 256});
+  ASSERT_TRUE(network.wait_for_adjacency());
+  EXPECT_EQ(get_cost(network), 500);
+  network.run_for(1min);
+  EXPECT_EQ(network.take_cost_change_count(), 0);
+}
+
+TEST_P(LinkCostTest, TheLoadOfALongLinkShowsThatItIsNoSlowBridge) {
+  Network network(GetParam(), {.delay = 25ms, .rate_kbit = 100'000});
+  network.left.link->report_load(kInterface, 1'000'000);
+  network.run_busy_for(10s);
+  EXPECT_LT(get_cost(network), 2 * kBaseCost);
 }
 
 TEST_P(LinkCostTest, FollowsTheRateUpToOneGigabit) {
