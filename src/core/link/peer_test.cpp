@@ -27,7 +27,7 @@ TEST_P(PeerTest, ConnectsInOneRoundTrip) {
   ASSERT_TRUE(network.wait_for_adjacency(50ms));
   const NeighborInfo& info = network.left.link->get_neighbor(network.left.neighbor);
   EXPECT_EQ(info.node_id, 2U);
-  EXPECT_EQ(info.cost, 16U);
+  EXPECT_EQ(info.cost, 500U);
   EXPECT_EQ(info.round_trip_time, 50ms);
   network.left.send_messages(Priority::kControl, 1, 20);
   EXPECT_TRUE(network.wait_for_messages(network.right, Priority::kControl, 1, 25ms));

@@ -50,7 +50,9 @@ float Suspicion::get_assumed_loss() const {
 
 void Suspicion::record_answer(Instant now) {
   // The route changes of false suspicions must not add to the overload that causes them.
-  if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0)
+  // A silence that no threshold would have outlasted was an outage, and the next must be found as quickly.
+  if ((std::exchange(is_late_, false) || is_suspect()) && timeout_count_ > 0 &&
+      now - silent_since_ <= kMaxPeakRoundTrip * 3 / 2)
     record_round_trip(now, now - silent_since_);
   timeout_count_ = 0;
   if (!is_suspect()) return;

@@ -187,7 +187,7 @@ TEST(SuspicionHistory, OnlyARepeatedSuspicionOutlastsItsAnswer) {
   const link_detail::LinkQuality quality(now, 1ms);
   link_detail::Suspicion suspicion(quality);
   for (const bool is_repeated : {false, true}) {
-    ASSERT_TRUE(record_silence(suspicion, now, 1s));
+    ASSERT_TRUE(record_silence(suspicion, now, is_repeated ? 300ms : 1s));
     suspicion.record_answer(now);
     EXPECT_EQ(suspicion.is_suspect(), is_repeated);
   }
@@ -262,6 +262,16 @@ TEST_P(LatenessTest, RepeatedInterruptionsAreLateOnlyAtFirst) {
   }
   EXPECT_GE(get_late_count(), 2U);
   EXPECT_LE(get_late_count(), 4U);
+}
+
+TEST_P(LatenessTest, AnOutageDoesNotDelayTheDetectionOfTheNext) {
+  for (int count = 0; count < 3; ++count) {
+    network.set_loss(100);
+    EXPECT_TRUE(network.run_until(100ms, [&] { return is_late(network.left); })) << count;
+    network.run_busy_for(2s);
+    network.set_loss(0);
+    network.run_busy_for(8s);
+  }
 }
 
 TEST_P(LatenessTest, AStalledNeighborWhoseKernelAnswersIsNotLate) {
