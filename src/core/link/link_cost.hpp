@@ -75,7 +75,8 @@ class LinkCost {
   int deferred_update_count_ = 0;
   /// A fine cost.
   std::uint32_t cost_ = 0;
-  std::optional<std::uint8_t> sent_hello_index_;
+  /// Negative before the first.
+  int sent_hello_index_ = -1;
   bool may_be_slow_ = true;
   bool is_rate_from_radio_ = false;
   bool is_marginal_ = false;
