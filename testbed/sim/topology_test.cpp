@@ -78,6 +78,26 @@ TEST(SlowCollection, WaitsForAReportBehindASlowLink) {
   EXPECT_EQ(progress->graph->get_reports().size(), 3);
 }
 
+// The share of control traffic alone would take over 4 s.
+TEST(SlowCollection, UsesTheIdleCapacityOfASlowLink) {
+  constexpr NodeIndex kCollector = 150;
+  RunInput input{{}, {}};
+  for (NodeIndex node = 0; node <= kCollector; ++node) input.scenario.nodes.push_back({node});
+  for (NodeIndex node = 1; node < kCollector; ++node)
+    input.scenario.links.push_back({.source = node / 10, .target = node});
+  input.scenario.links.push_back({.source = 0, .target = kCollector, .rate_kbit = 256, .delay_ms = 25});
+  Mesh mesh{input};
+  mesh.start_hosts();
+  mesh.run_until(30s);
+  Host& host = mesh.get_host(kCollector);
+  host.run_command(
+      [&](Node& node) { node.get_topology_collector().start_collection(host.get_local_time()); });
+  mesh.run_until(32500ms);
+  const auto progress = host.get_node()->get_topology_collector().read_progress(host.get_local_time());
+  ASSERT_TRUE(progress);
+  EXPECT_EQ(progress->graph->get_reports().size(), kCollector + 1);
+}
+
 TEST(MeshGraphTest, PathsAvoidRelaysThatMayHaveStopped) {
   MeshGraph graph;
   graph.add_report({.incarnation = 1, .links = {{.neighbor = 2, .cost = 1}, {.neighbor = 3, .cost = 50}}});
