@@ -149,7 +149,10 @@ bool Retirement::poll_identity(Membership& group, Identity& identity) {
   const bool is_abandoned = group.view.is_closed || group.failure_timer.has_lasted(context_, kRepairHoldTime);
   Duration empty_timeout = is_abandoned ? kEmptyGroupTimeout : kRepairHoldTime;
   // If the founder died before it sent any routes, no holder advertises itself until its repair has moved it.
-  if (!group.is_ready) empty_timeout = kMaxRepairTime + kRepairHoldTime;
+  // That time counts from the failure, since the levels become identities one after another.
+  constexpr Duration kUnreadyTimeout = kMaxRepairTime + kRepairHoldTime;
+  if (!group.is_ready && !group.failure_timer.has_lasted(context_, kUnreadyTimeout))
+    empty_timeout = kUnreadyTimeout;
   if (!is_pinned && identity.empty_timer.has_lasted(context_, empty_timeout)) return true;
 
   const bool must_stay = is_pinned || is_committee_member_(group.id);

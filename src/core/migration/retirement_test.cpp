@@ -57,6 +57,22 @@ TEST(Retirement, StaysBetweenPeersThatHaveSentNoRoutesUntilTheirRepairHasEnded) 
   EXPECT_FALSE(is_member_after(2 * kRepairHoldTime));
 }
 
+TEST(Retirement, TheLevelsThatHaveSentNoRoutesWaitTogether) {
+  TestLayers node(2);
+  node.groups.attach_group(kGroup, 2);
+  node.groups.accept_view({.id = kGroup, .version = {1, 1}, .holder = {{{.parent = kGroup + 1}}}}, 0);
+  for (const NeighborStatus& peer : node.links.get_neighbors())
+    node.groups.set_summary(peer.id, {{{kGroup, 2, 1}, {kGroup + 1, 3, 2}}});
+  ASSERT_EQ(node.groups.get_memberships().size(), 2U);
+  Retirement retirement(node.services, [](GroupId) { return false; });
+  for (const Instant end = node.context.now + kMaxRepairTime + 2 * kRepairHoldTime; node.context.now < end;
+       node.context.now += 100ms) {
+    node.groups.poll();
+    retirement.poll();
+  }
+  EXPECT_TRUE(node.groups.get_memberships().empty());
+}
+
 /// The parameter is whether the node is a holder of the group, or has only an identity in it.
 class StallPenaltyTest : public testing::TestWithParam<bool>, public TestLayers {
  public:
