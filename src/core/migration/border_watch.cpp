@@ -155,7 +155,10 @@ void BorderWatch::order_move(const Ancestry& ancestry, const JoinTarget& target,
   const int level = block != nullptr ? block->level : 0;
   const MembershipSummary* destination =
       block != nullptr ? find_preferred_group(*target.summary, level + 1) : target.group;
-  const std::pair order(holder, target.summary->network.id);
+  // A node on the previous path may have failed, and with it the order, the request or the grant.
+  const Route* coordinator = block != nullptr ? block->routes.find_coordinator() : nullptr;
+  const std::tuple order(holder, target.summary->network.id,
+                         coordinator != nullptr ? coordinator->path : Path{});
   if (std::exchange(last_order_, order) != order) retry_timer_ = {};
   const bool was_refused = !ancestry.groups.empty() && ancestry.groups.front()->view.was_refused;
   const bool may_move_alone =

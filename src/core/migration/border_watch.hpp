@@ -53,8 +53,8 @@ class BorderWatch {
   NetworkId network_id_ = 0;
   std::uint32_t largest_node_count_ = 0;
   Instant growth_end_{};
-  /// The holder and the network of the last order.
-  std::pair<HolderId, NetworkId> last_order_;
+  /// The holder and the network of the last order, and its path to the holder's coordinator.
+  std::tuple<HolderId, NetworkId, Path> last_order_;
   RetryTimer retry_timer_;
   /// Until this time, a new network is that of unite_part.
   Instant uniting_end_{};

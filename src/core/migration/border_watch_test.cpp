@@ -102,6 +102,22 @@ TEST_F(BorderWatchTest, RepeatsAnOrderAfterTheRetryInterval) {
   EXPECT_EQ(orders.size(), 2U);
 }
 
+TEST_F(BorderWatchTest, RepeatsAnOrderAtOnceForANewCoordinator) {
+  const Route remote_route{{DestinationKind::kVoter, 11}, 0, VoterState{2, false, true}.to_value()};
+  groups.set_summary(neighbor,
+                     {{{.id = kGroup, .level = 1, .handle = 1},
+                       {.id = kAdjacentGroup, .level = 1, .is_preferred = true, .is_joinable = true},
+                       {.id = kAdjacentRoot, .level = 2, .is_preferred = true}},
+                      kGreaterNetwork});
+  group.routes.apply_update(neighbor, {.routes = {remote_route}});
+  advance_time({});
+  ASSERT_TRUE(orders.empty());
+  group.routes.apply_update(neighbor,
+                            {.routes = {{.destination = remote_route.destination, .is_withdrawn = true}}});
+  advance_time(1ms);
+  EXPECT_EQ(orders.size(), 1U);
+}
+
 TEST_F(BorderWatchTest, GivesNoOrderDuringAShutdown) {
   daemon.is_shutting_down = true;
   set_adjacent_network(kGreaterNetwork);
