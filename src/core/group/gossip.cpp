@@ -87,7 +87,7 @@ void Gossip::begin_exchange(NeighborId neighbor) {
   groups_.get_global_routes().set_peer(neighbor, kGlobalHandle);
   // The neighbor's first summary replaces this filter.
   groups_.get_global_routes().set_export_filter(neighbor, ExportFilter::kNone);
-  deferral_.add_neighbor(neighbor);
+  gateway_deferral_.add_neighbor(neighbor);
 
   groups_.get_permits().add_neighbor(neighbor);
   waves_.add_neighbor(neighbor);
@@ -106,7 +106,7 @@ void Gossip::end_exchange(NeighborId neighbor) {
   groups_.remove_neighbor(neighbor);
   groups_.get_permits().remove_neighbor(neighbor);
   waves_.remove_neighbor(neighbor);
-  deferral_.remove_neighbor(neighbor);
+  gateway_deferral_.remove_neighbor(neighbor);
 }
 
 void Gossip::update_link_cost(NeighborId neighbor) {
@@ -143,7 +143,7 @@ bool Gossip::handle_message(NeighborId neighbor, ByteSpan bytes) {
   if (message->former_memberships) groups_.accept_former_memberships(std::move(*message->former_memberships));
   if (message->summary || message->permits) groups_.get_permits().handle_batch(neighbor, message->permits);
   if (message->summary) {
-    deferral_.handle_summary(neighbor, message->summary->network.id, message->has_deferred_gateways);
+    gateway_deferral_.handle_summary(neighbor, message->summary->network.id, message->has_deferred_gateways);
     handle_summary(neighbor, std::move(*message->summary));
   }
   for (const FailureHint& hint : message->hints) hints_.handle_hint(neighbor, hint);
@@ -240,17 +240,14 @@ Bytes Gossip::produce_message(NeighborId neighbor) {
   if (std::exchange(state.summary_urgency, std::nullopt)) {
     message.summary = make_summary(neighbor);
     state.has_offer = find_offer(neighbor).has_value();
-    message.has_deferred_gateways = deferral_.has_deferred_gateways(neighbor);
+    message.has_deferred_gateways = gateway_deferral_.has_deferred_gateways(neighbor);
   }
   message.hints = hints_.take_hints(neighbor);
   message.permits = groups_.get_permits().take_batch(neighbor);
   collect_views(neighbor, state.estimate_clock(context_.now, links_.get_neighbor(neighbor)), message.views);
 
   // Routes can change faster than a slow link sends them, and waves would then wait indefinitely.
-  // Nor must the view of a switch outrun the routes that were deferred.
-  const bool is_bulk =
-      deferral_.take_deferred_routes(neighbor) || state.partial_message_count >= kMaxPartialMessages;
-  int batch_count = is_bulk ? kMaxPartialMessages : 1;
+  int batch_count = state.partial_message_count < kMaxPartialMessages ? 1 : kMaxPartialMessages;
   bool is_flushed = false;
   while (!is_flushed && message.views.size() < kMaxViewsPerMessage && batch_count-- > 0)
     is_flushed = collect_updates(neighbor, message.updates);
@@ -279,8 +276,7 @@ bool Gossip::collect_updates(NeighborId neighbor, std::vector<ScopeUpdate>& upda
          groups_.get_global_routes().collect_updates(neighbor, updates, size) &&
          std::ranges::all_of(groups_.list_shared_groups(neighbor), [&](Membership* group) {
            // The waves of a new root reach a leaf before it has attached, so they could not release these.
-           return deferral_.defer_routes(neighbor, *group) ||
-                  group->routes.collect_updates(neighbor, updates, size, group->level == 1);
+           return group->routes.collect_updates(neighbor, updates, size, group->level == 1);
          });
 }
 
@@ -305,7 +301,7 @@ void Gossip::collect_views(NeighborId neighbor, Instant remote_now, std::vector<
 }
 
 void Gossip::update_summary(const BootState& boot) {
-  deferral_.poll();
+  gateway_deferral_.poll();
   const Ancestry ancestry = groups_.get_ancestry(context_.self);
   NodeSummary summary{.network = ancestry.network,
                       .boot = boot,

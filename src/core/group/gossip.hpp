@@ -5,8 +5,8 @@
 #pragma once
 
 #include "group/failure_hints.hpp"
+#include "group/gateway_deferral.hpp"
 #include "group/link_standby.hpp"
-#include "group/merge_deferral.hpp"
 #include "group/neighbor_history.hpp"
 #include "group/summary_change.hpp"
 #include "group/waves.hpp"
@@ -25,7 +25,7 @@ struct GossipMessage {
   std::optional<StandbyReport> standby;
   std::vector<FailureHint> hints;
   std::optional<PermitBatch> permits;
-  /// With a summary. See MergeDeferral.
+  /// With a summary. See GatewayDeferral.
   bool has_deferred_gateways = false;
 
   VENTO_FIELDS(clock, summary, views, updates, waves.requests, waves.results, former_memberships, standby,
@@ -106,7 +106,7 @@ class Gossip {
   Waves waves_;
   LinkStandby standby_{context_, links_, groups_};
   FailureHints hints_{context_, links_, groups_};
-  MergeDeferral deferral_{context_, links_, groups_, summary_};
+  GatewayDeferral gateway_deferral_{context_, links_, groups_, summary_};
   /// Without those on standby.
   NeighborMap<NeighborState> neighbors_;
   /// The latest neighbor at each address.

@@ -75,7 +75,7 @@ struct WaveRequest {
   /// A stub forwards by its default hops whether or not it has applied the wave, so none is asked.
   bool skips_stubs = false;
   /// In a merge. The mover's members reach the destination by the route to its network, so they answer
-  /// without the routes of `required_group`. Those precede the view of the switch on each link.
+  /// without the routes of `required_group`.
   bool is_merge = false;
 
   VENTO_FIELDS(id, group, kind, required_group, holder, position, change.old_network, change.new_network, age,
