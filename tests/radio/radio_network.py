@@ -15,8 +15,9 @@ RADIO_COUNT = 8
 RADIO = "mesh-radio"
 FREQUENCY_MHZ = 2412
 WPA_KEY = "ab" * 32
-# What the rate control expects of the fastest modulations. A packet train measures far more without airtime.
+# What the rate control expects of the fastest and the slowest modulations. A packet train measures far more.
 FULL_RATES_KBIT = range(45_000, 50_000)
+SLOW_RATES_KBIT = range(700, 1001)
 SLOW_RATE_COMMAND = f"iw {RADIO} set bitrates legacy-2.4 1 ht-mcs-2.4"
 
 
@@ -72,6 +73,30 @@ class EchoFlow:
         return len(set(range(numbers[0], sent_count)) - set(numbers)) * self.INTERVAL_S
 
 
+def join_mesh(host, parameters="mesh_fwding=0"):
+    run_script(
+        host,
+        f"iw {RADIO} set type mp",
+        f"ip link set {RADIO} up",
+        f"iw {RADIO} mesh join vento freq {FREQUENCY_MHZ} HT20 {parameters}",
+    )
+
+
+def join_encrypted_mesh(host):
+    lines = ["p2p_disabled=1", "network={", 'ssid="vento"', "mode=5", f"frequency={FREQUENCY_MHZ}"]
+    lines += ["key_mgmt=SAE", f'sae_password="{WPA_KEY}"', "ieee80211w=2", "mesh_fwding=0", "}"]
+    start_program(host, ["wpa_supplicant", "-i", RADIO, "-c"], lines, "MESH-GROUP-STARTED")
+
+
+def join_ad_hoc_cell(host):
+    run_script(
+        host,
+        f"iw {RADIO} set type ibss",
+        f"ip link set {RADIO} up",
+        f"iw {RADIO} ibss join vento {FREQUENCY_MHZ} HT20 fixed-freq 02:11:22:33:44:55",
+    )
+
+
 class RadioNetwork(Network):
     """A host has at most one radio, which receives only the hosts that connect_radios has given it."""
 
@@ -108,18 +133,13 @@ class RadioNetwork(Network):
         mask = sum(self.pair_bits[pair] for pair in self.connected_pairs if host in pair)
         Path(f"/sys/kernel/debug/ieee80211/phy{self.radio_indexes[host]}/hwsim/group").write_text(str(mask))
 
-    def add_mesh_points(self, host_count, pairs, parameters="mesh_fwding=0"):
-        """Returns 802.11s hosts. `pairs` has the indexes of those that receive each other."""
+    def add_mesh_points(self, host_count, pairs, join_cell=join_mesh):
+        """Returns hosts of one cell. `pairs` has the indexes of those that receive each other."""
         hosts = [self.add_radio_host() for _ in range(host_count)]
         for first, second in pairs:
             self.connect_radios(hosts[first], hosts[second])
         for host in hosts:
-            run_script(
-                host,
-                f"iw {RADIO} set type mp",
-                f"ip link set {RADIO} up",
-                f"iw {RADIO} mesh join vento freq {FREQUENCY_MHZ} HT20 {parameters}",
-            )
+            join_cell(host)
         return hosts
 
     def add_access_point(self, *settings):

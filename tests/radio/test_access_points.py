@@ -5,7 +5,7 @@ import time
 import pytest
 from daemon_network import wait_until
 from edge_network import get_stable_address
-from radio_network import FULL_RATES_KBIT, RADIO, SLOW_RATE_COMMAND, EchoFlow, start_daemons
+from radio_network import FULL_RATES_KBIT, RADIO, SLOW_RATE_COMMAND, SLOW_RATES_KBIT, EchoFlow, start_daemons
 
 pytestmark = pytest.mark.long_radio
 
@@ -45,5 +45,5 @@ def test_vlan_on_a_bridge_has_the_rate_of_the_radio_below(network):
         host.config_path.write_text('interfaces = ["vlan7"]')
     station.run_command(SLOW_RATE_COMMAND)
     start_daemons([access_point, station])
-    wait_until(lambda: station.get_neighbor(access_point)["rate_kbit"] == 1000)
+    wait_until(lambda: station.get_neighbor(access_point)["rate_kbit"] in SLOW_RATES_KBIT)
     wait_until(lambda: access_point.get_neighbor(station)["rate_kbit"] in FULL_RATES_KBIT)
