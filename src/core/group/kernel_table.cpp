@@ -116,7 +116,7 @@ bool KernelTable::update_entries() {
   const bool has_outdated_routes = expire_outdated_routes();
   bool needs_full_update =
       update_inputs() || has_filter_changed || has_outdated_routes || next_expiry_ <= context_.now;
-  bool has_changed = aggregator_.update_default_hops() || needs_full_update;
+  bool has_changed = aggregator_.update_default_hops(groups_.get_permits()) || needs_full_update;
   for (auto& [id, group] : groups_.get_memberships()) {
     const PositionSet changed = group.routes.take_changed_children();
     if (needs_full_update || !group.is_forwarding() || changed.none()) continue;

@@ -1,5 +1,7 @@
 #include "group/route_aggregator.hpp"
 
+#include "routing/permit_table.hpp"
+
 namespace vento {
 namespace {
 
@@ -29,8 +31,11 @@ bool is_downstream(const RouteScope& routes, const Route& voter, NeighborId neig
   });
 }
 
-/// Returns whether this node originates `group`, and `neighbor` forwards that prefix to another member.
-bool may_return_packets(const GroupSet& groups, const Membership& group, NeighborId neighbor) {
+/// Returns whether this node originates `group`, and `neighbor` forwards that prefix to another member
+/// without permits.
+bool may_return_packets(const GroupSet& groups, const PermitTable& permits, const Membership& group,
+                        NeighborId neighbor) {
+  if (!permits.is_legacy(neighbor)) return false;
   // A leaf needs its default hop in place of the exports.
   const auto& summaries = groups.get_summaries();
   if (summaries.size() == 1 && !summaries.begin()->second.is_leaf) return false;
@@ -79,7 +84,7 @@ RouteAggregator::RouteAggregator(Context& context, const LinkLayer& links, const
   std::ranges::sort(installed_routes_, {}, &KernelRoute::prefix);
 }
 
-bool RouteAggregator::update_default_hops() {
+bool RouteAggregator::update_default_hops(const PermitTable& permits) {
   std::erase_if(default_hops_, [&](const auto& entry) { return groups_.find_group(entry.first) == nullptr; });
   bool has_changed = false;
   for (const auto& [id, group] : groups_.get_memberships()) {
@@ -91,7 +96,8 @@ bool RouteAggregator::update_default_hops() {
     has_changed |= std::exchange(hop.overrides_route, overrides_route) != overrides_route;
     const Route* voter = group.routes.find_highest_voter();
     NeighborId neighbor = select_default_hop(links_, groups_, group);
-    const bool may_return = may_return_packets(groups_, group, neighbor != 0 ? neighbor : hop.neighbor);
+    const bool may_return =
+        may_return_packets(groups_, permits, group, neighbor != 0 ? neighbor : hop.neighbor);
     if (may_return) neighbor = 0;
     const KernelRoute route = make_kernel_route(links_, {}, neighbor);
     hop.outdated_timer.update(context_, route != hop.route);

@@ -38,7 +38,7 @@ class RouteAggregator {
                   std::vector<KernelRoute> inherited_routes);
 
   /// Returns whether the next hop towards the coordinator of a group has changed.
-  bool update_default_hops();
+  bool update_default_hops(const PermitTable& permits);
   /// Applies the default hops and the bypasses to `entries`, which are sorted by prefix.
   std::vector<SelectedRoute> select_routes(std::span<const ForwardingEntry> entries);
   /// Appends the changes that make the kernel forward as `routes`, which are sorted by prefix.

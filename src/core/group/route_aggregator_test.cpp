@@ -20,7 +20,7 @@ class RouteAggregatorTest : public testing::Test, public TestLayers {
   void apply_entries(const std::vector<ForwardingEntry>& entries) {
     std::vector<KernelRoute> replaced_routes;
     std::vector<Ipv6Prefix> removed_routes;
-    aggregator.update_default_hops();
+    aggregator.update_default_hops(groups.get_permits());
     std::vector<KernelRoute> routes;
     for (const SelectedRoute& selected : aggregator.select_routes(entries)) routes.push_back(selected.route);
     aggregator.collect_changes(routes, replaced_routes, removed_routes);

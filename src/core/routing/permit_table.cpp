@@ -212,9 +212,10 @@ void PermitTable::add_neighbor(NeighborId neighbor) {
   remove_claims(peer);
   peer.mac_address = info.mac_address;
   // A reboot changes the link-local address. The new kernel honors none of the permits of the previous one.
+  // If a clone has that address and still answers, it gives them again.
   for (auto& [other_address, other] : peers_) {
-    if (other.state != PeerState::kLost || other_address.first != address.first ||
-        other.mac_address != info.mac_address)
+    if (&other == &peer || other_address.first != address.first || other.mac_address != info.mac_address ||
+        (other.state != PeerState::kLost && links_.get_neighbor(other.neighbor).node_id != info.node_id))
       continue;
     remove_claims(other);
     drop_routes(other, false);

@@ -379,6 +379,19 @@ TEST_F(PermitTableTest, ARebootedNeighborGetsNoPermitWhileARouteLeadsToIt) {
   EXPECT_EQ(nodes[1].kernel_routes.front().gateway, get_address(2));
 }
 
+TEST_F(PermitTableTest, ANeighborThatReturnsWithAnotherAddressGetsNoPacketsByItsPreviousPermits) {
+  connect_nodes({{0, 1}, {1, 2}});
+  install_path(kLocator, {2, 1, 0});
+  nodes[1].kernel_routes.clear();
+  start_daemon(1);
+  ++network.hosts[1].interface.link_local_address.back();
+  network.restart_host(network.hosts[1]);
+  network.run_for(2s);
+  start_daemon(1);
+  connect_nodes({{1, 2}});
+  EXPECT_EQ(get_next_hop(2), kDrop);
+}
+
 TEST_F(PermitTableTest, ALeafNeedsPermitsOnlyInsideAPrefixThatItsHubSendsToIt) {
   makes_offers = false;
   connect_nodes({{0, 1}, {1, 2}});

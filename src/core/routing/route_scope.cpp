@@ -407,7 +407,13 @@ void RouteScope::select_route(Destination destination, Entry& entry) {
   }
 
   if (selected_metric > previous_metric) {
-    const Duration hold_time = selected != nullptr ? kRouteHoldTime : record_loss(entry);
+    // A route that only costs more still works. The alternatives often share the link whose cost has risen,
+    // and switching among their stale paths would leave some nodes without any.
+    const bool still_works = selected_metric < entry.feasible_metric + to_fine_cost(kStallPenalty / 2, 0) &&
+                             context_.now >= entry.failure_expiry;
+    const Duration hold_time = selected == nullptr ? record_loss(entry)
+                               : still_works       ? kMaxRouteHoldTime / 2
+                                                   : kRouteHoldTime;
     entry.hold_end = context_.now + hold_time;
     entry.query = ++last_query_;
   }
@@ -439,8 +445,8 @@ bool RouteScope::has_worsened(const Entry& entry) const {
 }
 
 bool RouteScope::is_explained_by_failure(const Entry& entry) const {
-  // An origin raises its cost when a failure has split its group.
-  if (entry.best->next_hop == 0) return true;
+  // An origin raises its cost when a failure has split its group, which ends its origination.
+  if (entry.best->next_hop == 0 || contains(ended_originations_, entry.best->origination)) return true;
   Path path = entry.best->path;
   path.insert(path.begin(), context_.self);
   return failed_links_.is_affected(context_.now, path);

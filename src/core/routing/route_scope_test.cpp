@@ -218,6 +218,15 @@ TEST_F(RouteScopeTest, APathOverASharedLinkWaitsForTheHoldTimeAlthoughItAvoidsTh
   EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
 }
 
+TEST_F(RouteScopeTest, ARouteThatOnlyCostsMoreYieldsToAFartherNeighborAfterALongerHold) {
+  advertise_path(0, {kOrigin});
+  advertise_path(1, {5, 6, kOrigin});
+  scope.apply_update(peers[0].id, {.routes = {{kDestination, 200, kOrigin, {kOrigin}}}});
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[0].id);
+  context.now += kMaxRouteHoldTime / 2;
+  EXPECT_EQ(get_next_hop_after_hold_time(), peers[1].id);
+}
+
 class PointToPointScopeTest : public RouteScopeTest {
  protected:
   PointToPointScopeTest() : RouteScopeTest(1) {}
@@ -234,6 +243,17 @@ class PointToPointScopeTest : public RouteScopeTest {
 
 TEST_F(PointToPointScopeTest, SwitchesAtOnceAfterAFailureOnThePath) {
   EXPECT_TRUE(is_hold_skipped({7, kOrigin}));
+}
+
+TEST_F(PointToPointScopeTest, SwitchesAtOnceIfTheOriginHasYieldedAfterAFailureElsewhere) {
+  advertise_path(0, {6, kOrigin});
+  ASSERT_TRUE(scope.record_failure({50, 6}));
+  scope.apply_update(peers[0].id,
+                     {.routes = {{.destination = kDestination, .value = kOrigin, .origination = 9}}});
+  scope.apply_update(peers[0].id, {.routes = {{.destination = kDestination, .is_withdrawn = true}},
+                                   .ended_originations = {9}});
+  advertise_path(0, {1, 2, 3, 4, 5, kOrigin});
+  EXPECT_NE(scope.find_route(kDestination), nullptr);
 }
 
 TEST_F(PointToPointScopeTest, AFailureElsewhereDoesNotShortenTheHoldTime) {
