@@ -62,7 +62,7 @@ A flow of 50 echoes a second, and three silent cuts of 2 s that are about 10 s a
 |---|---|---|---|
 | Access point with one station | 0.24, 0.26, 0.26 | 0.04, 0.06, 0.02 | 0.04, 0.06, 0.04 |
 | 802.11s, two nodes | 0.24, 0.24, 0.26 | 0.04, 0.78, 0.76 | 0.02, 0.06, 0.02 |
-| 802.11s, a triangle | 0.58, 0.46, 0.44 | 0.58, 0.94, 0.94 | Not run |
+| 802.11s, a triangle | 0.58, 0.46, 0.44 | 0.58, 0.94, 0.94 | 0.54, 0.38, 0.44 |
 
 - The repeated cuts were worse because the adjacency now survives, and the first silence counted as a round trip of 600 ms. A station reassociates, which forgets it. So long a silence no longer counts.
 - A radio with two or more neighbors sends no bursts, and gains nothing.

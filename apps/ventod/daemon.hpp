@@ -66,7 +66,7 @@ class Daemon {
   Node node_;
   TunnelGuard tunnel_guard_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   LinkDriver link_driver_;
-  RadioDriver radio_driver_{node_.get_link_layer(), kernel_, event_loop_};
+  RadioDriver radio_driver_{node_.get_link_layer(), kernel_, event_loop_, logger_};
   StallProber stall_prober_{node_.get_link_layer()};
   BestEffortProber best_effort_prober_{node_.get_link_layer(), link_driver_};
   MtuProber mtu_prober_{node_.get_link_layer(), kernel_, event_loop_, logger_};

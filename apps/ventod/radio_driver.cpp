@@ -12,7 +12,12 @@ constexpr Duration kStationReadInterval = 3s;
 }  // namespace
 
 void RadioDriver::poll(Instant now) {
-  if (std::exchange(link_version_, kernel_.get_link_version()) != kernel_.get_link_version()) update_radios();
+  try {
+    if (std::exchange(link_version_, kernel_.get_link_version()) != kernel_.get_link_version())
+      update_radios();
+  } catch (const std::system_error& error) {
+    logger_.log_warning(std::string("cannot read the stations of radios: ") + error.what());
+  }
   if (!client_ || now < get_next_deadline()) return;
   next_read_time_ = now + kStationReadInterval;
   for (UsedRadio& used : radios_) {

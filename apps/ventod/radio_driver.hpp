@@ -4,14 +4,15 @@
 #include "device/nl80211.hpp"
 #include "kernel/kernel.hpp"
 #include "link/link_layer.hpp"
+#include "logger.hpp"
 #include "os/event_loop.hpp"
 
 namespace vento {
 
 class RadioDriver {
  public:
-  RadioDriver(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop)
-      : link_layer_(link_layer), kernel_(kernel), event_loop_(event_loop) {}
+  RadioDriver(LinkLayer& link_layer, Kernel& kernel, EventLoop& event_loop, Logger& logger)
+      : link_layer_(link_layer), kernel_(kernel), event_loop_(event_loop), logger_(logger) {}
 
   void poll(Instant now);
   /// Reports the rate of a new neighbor, before a packet train gives it another cost.
@@ -34,6 +35,7 @@ class RadioDriver {
   LinkLayer& link_layer_;
   Kernel& kernel_;
   EventLoop& event_loop_;
+  Logger& logger_;
   /// Exists once the host has had a link that may be a radio.
   std::optional<Nl80211Client> client_;
   std::vector<UsedRadio> radios_;
