@@ -53,7 +53,7 @@ bench: build
 package: build
 	@tools/install-packages dpkg-dev file
 	cpack --config build/CPackConfig.cmake -B build/package
-	mkdir -p build/dist && mv build/package/*.deb build/dist/
+	mkdir -p build/dist && rm -f build/dist/*.deb && mv build/package/*.deb build/dist/
 
 router-build: router-packages
 	JOBS=$(JOBS) packaging/router/build
